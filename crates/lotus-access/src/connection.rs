@@ -1,6 +1,6 @@
 //! What the order port and the feed port share: accepting, framing, logins and logouts.
 
-use crate::{LoginTable, Logins};
+use crate::{IdleTimer, LoginTable, Logins};
 use lotus_protocol::{
     ClientMessage, IDLE_INTERVAL_COUNT, LogoutReason, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION,
     ServerMessage,
@@ -139,8 +139,7 @@ fn check_secret(
 pub struct Connection {
     /// The member's socket.
     pub socket: Socket,
-    /// When the client must have sent its next message.
-    idle_deadline: std::cell::Cell<Time>,
+    idle_timer: IdleTimer,
     idle_timeout: std::cell::Cell<Duration>,
 }
 
@@ -149,7 +148,7 @@ impl Connection {
     pub fn new(socket: Socket, now: Time, heartbeat_interval: Duration) -> Self {
         socket.set_output_limit(MAX_OUTPUT_BYTES);
         let idle_timeout = (heartbeat_interval * IDLE_INTERVAL_COUNT).into();
-        Self { socket, idle_deadline: (now + LOGIN_TIMEOUT).into(), idle_timeout }
+        Self { socket, idle_timer: IdleTimer::new(now + LOGIN_TIMEOUT), idle_timeout }
     }
 
     /// Changes the idle timeout, from the message that is being read on.
@@ -159,7 +158,7 @@ impl Connection {
 
     /// Starts the login timeout again.
     pub fn restart_login(&self, now: Time) {
-        self.idle_deadline.set(now + LOGIN_TIMEOUT);
+        self.idle_timer.set_deadline(now + LOGIN_TIMEOUT);
     }
 
     /// Passes at most `max_count` complete messages to `handle`, each with its earliest possible
@@ -195,7 +194,7 @@ impl Connection {
             offset
         });
         if consumed_count > 0 {
-            self.idle_deadline.set(now + self.idle_timeout.get());
+            self.idle_timer.set_deadline(now + self.idle_timeout.get());
         }
         result
     }
@@ -218,16 +217,23 @@ impl Connection {
     /// Returns when to check again.
     #[inline]
     pub fn check_idle(&self, now: Time) -> Result<Time, Logout> {
-        // Unread input means that this node was stalled, and not the client.
-        let deadline = match self.socket.get_input_length() {
-            0 => self.idle_deadline.get(),
-            _ => self.idle_deadline.get() + LOGIN_TIMEOUT,
-        };
-        if now < deadline { Ok(deadline) } else { Err(LogoutReason::IdleTimeout.into()) }
+        let deadline =
+            self.idle_timer.poll_deadline(now, &self.socket, || self.has_unread_message());
+        deadline.ok_or_else(|| LogoutReason::IdleTimeout.into())
+    }
+
+    fn has_unread_message(&self) -> bool {
+        let mut has_message = false;
+        self.socket.read_with(|bytes| {
+            has_message = matches!(ClientMessage::decode(bytes), Ok(Some(_)));
+            0
+        });
+        has_message
     }
 
     /// Sends `logout`, and returns the reason with which the process exits and closes the socket.
     pub fn log_out(&self, Logout { reason, value, text }: Logout) -> ExitReason {
+        self.socket.set_output_limit(usize::MAX);
         self.send(&ServerMessage::Logout { reason, value, text });
         ExitReason::Normal
     }
@@ -245,5 +251,81 @@ impl Connection {
             address = %self.socket.get_remote_address(),
             "version 1 cannot report a broken trade; contact the member"
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_protocol::Message;
+    use lotus_runtime::testing::ManualClock;
+    use lotus_runtime::{NetworkCommand, Runtime, SocketPort, Waker};
+
+    const HEARTBEAT: ClientMessage = ClientMessage::Heartbeat { client_time: 0 };
+    const IDLE_DEADLINE: Time = Time(3_000_000_000);
+
+    /// Returns a connection with a heartbeat interval of 1 s, which has read a message at time 0.
+    fn open_connection() -> (Runtime, SocketPort, Connection) {
+        let runtime = Runtime::new(ManualClock::default(), Default::default());
+        let network = runtime.get_system().get_network();
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        let listener = network.listen(address, Waker::noop());
+        let Some(NetworkCommand::Listen(port)) = network.pop_command() else { unreachable!() };
+        let port = port.deliver_connection(address);
+        let connection =
+            Connection::new(listener.accept().unwrap(), Time::ZERO, Duration::from_secs(1));
+        port.deliver_input(&HEARTBEAT.encode_frame(), Time::ZERO);
+        assert!(connection.read_messages(Time::ZERO, 1, |_, _| Ok(())).is_ok());
+        (runtime, port, connection)
+    }
+
+    #[test]
+    fn counts_an_incomplete_frame_as_silence() {
+        let (_runtime, port, connection) = open_connection();
+
+        port.deliver_input(&HEARTBEAT.encode_frame()[..11], Time::ZERO);
+
+        assert_eq!(connection.check_idle(Time(1)).ok(), Some(IDLE_DEADLINE));
+        assert!(connection.check_idle(IDLE_DEADLINE).is_err());
+    }
+
+    #[test]
+    fn reads_the_input_of_a_pause_before_it_times_out() {
+        let (runtime, port, connection) = open_connection();
+        let network = runtime.get_system().get_network();
+        let mut now = IDLE_DEADLINE + Duration::from_secs(60);
+        let mut wait_for_timer = || now = connection.check_idle(now).ok().unwrap();
+
+        network.set_poll_time(Time::ZERO);
+        wait_for_timer();
+        network.set_poll_time(Time::MAX);
+        port.set_read_pending(true);
+        wait_for_timer();
+        port.set_read_pending(false);
+        port.deliver_input(&HEARTBEAT.encode_frame(), Time::ZERO);
+        wait_for_timer();
+
+        assert!(connection.read_messages(now, 1, |_, _| Ok(())).is_ok());
+        assert_eq!(connection.check_idle(now).ok(), Some(now + Duration::from_secs(3)));
+    }
+
+    #[test]
+    fn times_out_input_that_never_yields_a_message() {
+        let (_runtime, port, connection) = open_connection();
+        port.set_read_pending(true);
+
+        let times = std::iter::successors(Some(Time::ZERO), |&now| connection.check_idle(now).ok());
+
+        assert!(times.take(10_000).last().unwrap() <= IDLE_DEADLINE + LOGIN_TIMEOUT);
+    }
+
+    #[test]
+    fn sends_the_logout_of_a_slow_consumer() {
+        let (_runtime, port, connection) = open_connection();
+        connection.socket.write_with(|output| output.resize(MAX_OUTPUT_BYTES + 1, 0)).unwrap();
+
+        connection.log_out(connection.check_limits().unwrap_err());
+
+        assert!(port.get_output_length() > MAX_OUTPUT_BYTES + 1);
     }
 }

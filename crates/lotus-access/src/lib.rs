@@ -3,6 +3,7 @@
 
 mod addresses;
 mod connection;
+mod idle_timer;
 mod logins;
 mod reference;
 
@@ -10,6 +11,7 @@ pub use addresses::{AddressBook, MemberAddresses};
 pub use connection::{
     Acceptor, Connection, Logout, authenticate, authenticate_with_table, check_credentials,
 };
+pub use idle_timer::IdleTimer;
 pub use logins::{Grant, LOGIN_PAGE_COUNT, LoginRecord, LoginTable, Logins, SecretHashes};
 pub use reference::{
     AffectedLogins, ChangeRequest, FirmLimits, FirmRecord, Importer, ListingRecord,

@@ -22,6 +22,9 @@ use crate::spin::SpinPolicy;
 const EVENT_CAPACITY: usize = 1024;
 /// For events that only end a sleep: job and log completions are checked in every iteration.
 const WAKEUP_TOKEN: Token = Token(usize::MAX);
+/// How long a stopping node waits for its clients to read their last output.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The parameters of a [`Driver`].
 #[derive(Clone, Debug, Default)]
@@ -206,10 +209,23 @@ impl Driver {
         Ok(())
     }
 
-    /// Terminates all processes and sends what they wrote, as far as that needs no waiting.
+    /// Terminates all processes, sends what they wrote, and briefly waits for the clients to close.
     pub fn shut_down(mut self) {
         self.runtime.shut_down();
-        while self.network.write_output() {}
+        let deadline = self.runtime.get_system().get_time() + SHUTDOWN_TIMEOUT;
+        loop {
+            while self.network.write_output() {}
+            let now = self.runtime.get_system().get_time();
+            if !self.network.has_lingering_clients()
+                || now >= deadline
+                || self.poll_events(now).is_err()
+            {
+                return;
+            }
+            if self.network.read_input(now) == 0 {
+                std::thread::sleep(SHUTDOWN_POLL_INTERVAL);
+            }
+        }
     }
 
     /// Collects up to [`EVENT_CAPACITY`] events without blocking, and returns whether the waker has fired.
@@ -232,6 +248,7 @@ impl Driver {
             } else {
                 self.network.schedule_peer_reads(self.last_poll_time);
             }
+            self.runtime.get_system().get_network().set_poll_time(self.last_poll_time);
             return Ok(was_woken);
         }
     }

@@ -4,7 +4,7 @@ use super::FeedServer;
 use super::backpressure::Backpressure;
 use super::cursor::{Cursor, Wait};
 use super::history::{SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest};
-use lotus_access::Grant;
+use lotus_access::{Grant, IdleTimer};
 use lotus_itch::soup::{ClientPacket, Login, RejectReason, ServerPacket, append_sequenced};
 use lotus_itch::{ADDRESSES_TEXT, Content, HISTORY_CHANGED_TEXT, SessionName};
 use lotus_runtime::{Context, ExitReason, Outcome, Process, Socket, Time};
@@ -45,7 +45,7 @@ pub(super) struct SoupConnection {
     grant: Option<Grant>,
     firm: FirmId,
     backpressure: Backpressure,
-    input_deadline: Time,
+    idle_timer: IdleTimer,
     next_heartbeat_time: Time,
     stale_since: Option<Time>,
     has_requested_addresses: bool,
@@ -77,7 +77,7 @@ impl SoupConnection {
             grant: None,
             firm: FirmId(0),
             backpressure: Backpressure::default(),
-            input_deadline: now + LOGIN_TIMEOUT,
+            idle_timer: IdleTimer::new(now + LOGIN_TIMEOUT),
             next_heartbeat_time: now + HEARTBEAT_INTERVAL,
             stale_since: None,
             has_requested_addresses: false,
@@ -125,7 +125,7 @@ impl SoupConnection {
                 Some(_) => {}
             }
             if !matches!(self.subscription, None | Some((_, Phase::Ended))) {
-                self.input_deadline = context.get_time() + IDLE_TIMEOUT;
+                self.idle_timer.set_deadline(context.get_time() + IDLE_TIMEOUT);
             }
         }
         Ok(true)
@@ -292,11 +292,13 @@ impl Process for SoupConnection {
             self.server.receive_report();
             self.send_addresses();
         }
-        let mut has_more = self.read_packets(context)?;
+        let has_more_input = self.read_packets(context)?;
+        let mut has_more = has_more_input;
         if self.backpressure.poll_capacity(&self.socket, now) {
             has_more |= self.send_messages()?;
         }
-        let deadline = self.input_deadline.min(self.backpressure.get_deadline());
+        let idle_deadline = self.idle_timer.poll_deadline(now, &self.socket, || has_more_input);
+        let deadline = idle_deadline.unwrap_or(now).min(self.backpressure.get_deadline());
         if self.socket.is_closed() || now >= deadline {
             return Err(ExitReason::Normal);
         }

@@ -9,6 +9,7 @@ use mio::{Interest, Registry, Token};
 use super::dual_path::DualPath;
 use super::faults::{DelayQueue, LinkFaults, PeerFaults};
 use super::handshakes::HandshakeRole;
+use super::linger::Linger;
 use super::stream::Stream;
 
 /// The most bytes that one iteration encrypts and sends for one client, unless it is closing.
@@ -48,7 +49,6 @@ pub(super) struct Connection {
     /// `Some` if the kernel may hold input, none of which is older than this time. Only a read
     /// that empties the kernel's buffer clears it, so a backlog stays old to its last byte.
     pub input_time: Option<Time>,
-    pub is_in_read_queue: bool,
     /// The time of its entry among the write timers, or `Time::MAX`.
     pub write_time: Time,
     /// Moves to `stream` when that is created.
@@ -58,6 +58,8 @@ pub(super) struct Connection {
     pub is_send_buffer_full: bool,
     /// The process has dropped its socket.
     pub is_closing: bool,
+    /// `Some` if the close waits for the client.
+    pub linger: Option<Box<Linger>>,
     /// The connection has had a peer tag while both directions were unblocked.
     has_reached_peer: bool,
     is_descriptor_raised: bool,
@@ -75,12 +77,12 @@ impl Connection {
             is_unauthenticated: false,
             is_connecting: false,
             input_time: None,
-            is_in_read_queue: false,
             write_time: Time::MAX,
             dual_path: None,
             is_hung_up: false,
             is_send_buffer_full: false,
             is_closing: false,
+            linger: None,
             has_reached_peer: false,
             is_descriptor_raised: false,
             delay_queue: None,
@@ -143,6 +145,9 @@ impl Connection {
 
     /// Reads once, at most `buffer.len()` bytes. Returns the byte count and what to do next.
     pub fn read(&mut self, buffer: &mut [u8], faults: &PeerFaults) -> (usize, ReadResult) {
+        if let (Some(linger), Some(stream)) = (&mut self.linger, &mut self.stream) {
+            return linger.discard_input(stream, buffer);
+        }
         let is_held = self.is_closing || self.apply_faults(faults).is_inbound_blocked;
         let (Some(stream), Some(input_time), false) = (&mut self.stream, self.input_time, is_held)
         else {
@@ -259,6 +264,9 @@ impl Connection {
                 Some(_) => {}
                 None => self.delay_queue = None,
             }
+        }
+        if let Some(linger) = &mut self.linger {
+            return linger.end_output(stream, is_full, now);
         }
         if self.is_closing {
             return WriteResult::Finished;

@@ -141,7 +141,7 @@ impl OsNetwork {
     /// Queues a step. The connection counts as being in a read queue until the step has finished.
     pub(super) fn schedule_handshake_step(&mut self, key: usize) {
         let connection = &mut self.connections[key];
-        connection.is_in_read_queue = true;
+        connection.port.set_read_pending(true);
         let is_client = connection.handshake_role == Some(HandshakeRole::ClientAcceptor);
         let index = if is_client { 1 + key % (LANE_COUNT - 1) } else { 0 };
         self.handshakes.lanes[index].waiting_connections.push_back((key, connection.port.get_id()));
@@ -201,7 +201,7 @@ impl OsNetwork {
         };
         let Ok(output) = result else { return self.remove_connection(key) };
         connection.stream = Some(stream);
-        connection.is_in_read_queue = false;
+        connection.port.set_read_pending(false);
         let can_send_again = output.is_send_buffer_full && !connection.is_send_buffer_full;
         connection.is_send_buffer_full &= output.is_send_buffer_full;
         if connection.may_have_more_input(output.read_count, READ_SIZE) || can_send_again {

@@ -1,16 +1,19 @@
-//! Keeps unauthenticated connections, and those of any one account, from filling the node.
+//! Keeps unauthenticated and lingering connections, and those of one account, from filling the node.
 
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use super::OsNetwork;
+use super::linger::Linger;
 use crate::{ConnectionGroups, count_reserved_descriptors, get_source_host};
 
 /// For all client listeners together.
 const MAX_UNAUTHENTICATED_CLIENTS: usize = 4096;
-/// For one account on one client listener.
+/// For one account on one client listener, and again for its lingering connections.
 const MAX_ACCOUNT_CONNECTIONS: usize = 64;
+/// The unsent output of all lingering connections together.
+const MAX_LINGERING_BYTES: usize = 256 << 20;
 
 /// One driver's part of the process's connections. The secondary driver gets at most half of them,
 /// and always a sixteenth.
@@ -64,6 +67,9 @@ pub(super) struct AcceptedConnections {
     max_unauthenticated_peers: usize,
     /// Keys by listener key and account.
     authenticated_clients: ConnectionGroups<(usize, u32), usize>,
+    /// Keys by account. A lingering connection is in no other group.
+    lingering_clients: ConnectionGroups<Option<u32>, usize>,
+    lingering_byte_count: usize,
 }
 
 impl AcceptedConnections {
@@ -74,10 +80,14 @@ impl AcceptedConnections {
             // Normally 192: above the number of nodes, and below the peer listener's own limit.
             max_unauthenticated_peers: count_reserved_descriptors() * 3 / 16,
             authenticated_clients: Default::default(),
+            lingering_clients: Default::default(),
+            lingering_byte_count: 0,
         }
     }
 
-    pub fn remove(&mut self, socket_id: u64) {
+    pub fn remove(&mut self, socket_id: u64, linger: Option<&Linger>) {
+        self.lingering_clients.remove(socket_id);
+        self.lingering_byte_count -= linger.map_or(0, |linger| linger.output_length);
         self.unauthenticated_clients.remove(socket_id);
         self.unauthenticated_peers.remove(socket_id);
         self.authenticated_clients.remove(socket_id);
@@ -85,8 +95,8 @@ impl AcceptedConnections {
 }
 
 impl OsNetwork {
-    /// Closes unauthenticated connections until a new one is within the limits. Returns false if
-    /// authenticated connections alone exceed them.
+    /// Closes lingering and unauthenticated connections until a new one is within the limits.
+    /// Returns false if authenticated connections alone exceed them.
     pub(super) fn reserve_connection(&mut self, is_peer: bool) -> bool {
         if is_peer {
             let peers = &mut self.accepted.unauthenticated_peers;
@@ -98,8 +108,12 @@ impl OsNetwork {
             }
             return true;
         }
-        while self.connections.len() - self.accepted.unauthenticated_peers.count_connections()
-            >= self.budget.get_limit()
+        while self.is_budget_exhausted()
+            && let Some(key) = self.accepted.lingering_clients.evict()
+        {
+            self.remove_connection(key);
+        }
+        while self.is_budget_exhausted()
             || self.accepted.unauthenticated_clients.count_connections()
                 >= MAX_UNAUTHENTICATED_CLIENTS
         {
@@ -110,6 +124,38 @@ impl OsNetwork {
             }
         }
         true
+    }
+
+    fn is_budget_exhausted(&self) -> bool {
+        self.connections.len() - self.accepted.unauthenticated_peers.count_connections()
+            >= self.budget.get_limit()
+    }
+
+    /// Makes the close of an accepted client wait for it. This can close any lingering connection.
+    pub(super) fn start_lingering(&mut self, key: usize) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        let (accepted, port) = (&mut self.accepted, &connection.port);
+        let (id, output_length) = (port.get_id(), port.get_output_length());
+        if connection.is_peer()
+            || accepted.lingering_byte_count + output_length > MAX_LINGERING_BYTES
+            || (accepted.unauthenticated_clients.remove(id).is_none()
+                && accepted.authenticated_clients.remove(id).is_none())
+        {
+            return;
+        }
+        accepted.lingering_clients.insert(id, port.get_account(), key);
+        accepted.lingering_byte_count += output_length;
+        connection.linger = Some(Box::new(Linger::start(self.system.get_time(), output_length)));
+        if accepted.lingering_clients.get_largest_group_size() > MAX_ACCOUNT_CONNECTIONS
+            && let Some(oldest_key) = accepted.lingering_clients.evict()
+        {
+            self.remove_connection(oldest_key);
+        }
+        self.schedule_read(key);
+    }
+
+    pub fn has_lingering_clients(&self) -> bool {
+        self.accepted.lingering_clients.count_connections() > 0
     }
 
     pub(super) fn record_acceptance(&mut self, key: usize, listener_key: usize, is_peer: bool) {

@@ -10,6 +10,7 @@ mod dual_path;
 mod faults;
 mod handshakes;
 mod limits;
+mod linger;
 mod listener;
 mod peer_datagrams;
 mod stream;
@@ -288,6 +289,7 @@ impl OsNetwork {
                 let Some(key) = port.get_token() else { return };
                 self.connections[key].is_closing = true;
                 self.schedule_write(key);
+                self.start_lingering(key);
             }
         }
     }
@@ -371,17 +373,17 @@ impl OsNetwork {
     }
 
     fn remove_connection(&mut self, key: usize) {
-        let port = self.connections.remove(key).port;
+        let Connection { port, linger, .. } = self.connections.remove(key);
         self.budget.set_count(self.connections.len());
-        self.accepted.remove(port.get_id());
+        self.accepted.remove(port.get_id(), linger.as_deref());
         port.set_token(None);
         port.set_closed();
     }
 
     fn schedule_read(&mut self, key: usize) {
         let Some(connection) = self.connections.get_mut(key) else { return };
-        if connection.input_time.is_some() && !connection.is_in_read_queue {
-            connection.is_in_read_queue = true;
+        if connection.input_time.is_some() && !connection.port.is_read_pending() {
+            connection.port.set_read_pending(true);
             let queue =
                 if connection.is_peer() { &mut self.peer_reads } else { &mut self.client_reads };
             queue.push_back(key);
@@ -399,7 +401,7 @@ impl OsNetwork {
     /// Returns the number of bytes read, at most `max_byte_count`.
     fn read_connection(&mut self, key: usize, max_byte_count: usize) -> usize {
         let Some(connection) = self.connections.get_mut(key) else { return 0 };
-        connection.is_in_read_queue = false;
+        connection.port.set_read_pending(false);
         let (count, result) =
             connection.read(&mut self.read_buffer[..max_byte_count], &self.faults);
         match result {

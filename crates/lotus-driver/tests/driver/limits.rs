@@ -1,5 +1,6 @@
 //! Limits on unauthenticated connections and on those of one account.
 
+use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
 
 use lotus_driver::DriverOptions;
@@ -14,6 +15,14 @@ fn connect_other_host(fixture: &mut Fixture) -> (TcpStream, Socket) {
     rustix::net::bind(&remote, &SocketAddr::from(([127, 0, 0, 2], 0))).unwrap();
     rustix::net::connect(&remote, &fixture.port.address).unwrap();
     (remote.into(), fixture.accept_socket())
+}
+
+fn log_in(fixture: &mut Fixture, account: u32) -> (TcpStream, Socket) {
+    let (remote, socket) = fixture.connect_client();
+    socket.set_authenticated(account);
+    write_bytes(&socket, b"A");
+    assert_eq!(fixture.receive_bytes(&remote, 1), b"A");
+    (remote, socket)
 }
 
 fn list_open_indexes(connections: &[(TcpStream, Socket)]) -> Vec<usize> {
@@ -53,15 +62,39 @@ fn idle_connections_to_the_peer_listener_do_not_displace_another_host() {
 #[test]
 fn account_above_its_limit_loses_only_its_own_oldest_connections() {
     let mut fixture = Fixture::new();
-    let log_in = |account| {
-        let (remote, socket) = fixture.connect_client();
-        socket.set_authenticated(account);
-        write_bytes(&socket, b"A");
-        assert_eq!(fixture.receive_bytes(&remote, 1), b"A");
-        (remote, socket)
-    };
 
-    let connections: Vec<_> = [1].into_iter().chain([2; 66]).map(log_in).collect();
+    let connections: Vec<_> =
+        [1].into_iter().chain([2; 66]).map(|account| log_in(&mut fixture, account)).collect();
 
     assert_eq!(list_open_indexes(&connections), Vec::from_iter([0].into_iter().chain(3..67)));
+}
+
+#[test]
+fn lingering_connections_displace_no_live_one() {
+    for max_connections in [None, Some(2)] {
+        let mut fixture =
+            Fixture::with_options(DriverOptions { max_connections, ..Default::default() });
+        let (live, mut remotes) = (log_in(&mut fixture, 1), Vec::new());
+
+        for _ in 0..70 {
+            let (remote, socket) = log_in(&mut fixture, 1);
+            drop(socket);
+            assert_eq!(fixture.receive_bytes(&remote, usize::MAX), b"");
+            remotes.push(remote);
+        }
+
+        assert!(live.1.is_connected());
+    }
+}
+
+#[test]
+fn lingering_ends_when_the_client_floods_the_connection() {
+    let mut fixture = Fixture::new();
+    let (mut remote, socket) = fixture.connect_client();
+    drop(socket);
+
+    let sender = std::thread::spawn(move || remote.write_all(&vec![0; 128 << 20]));
+    fixture.run_until(|| sender.is_finished());
+
+    assert!(sender.join().unwrap().is_err());
 }

@@ -66,6 +66,55 @@ fn dropped_socket_sends_its_output_and_closes() {
 }
 
 #[test]
+fn dropped_socket_sends_all_its_output_to_a_late_reader_that_keeps_sending() {
+    let mut fixture = Fixture::new();
+    // The kernel takes all of the first output at once, and only a part of the second.
+    for length in [300_000, 24 << 20] {
+        let (mut remote, socket) = fixture.connect_client();
+        let expected = create_pattern(length);
+        write_bytes(&socket, &expected);
+
+        drop(socket);
+        fixture.run_briefly();
+        remote.write_all(b"heartbeat").unwrap();
+        fixture.run_briefly();
+
+        assert!(fixture.receive_bytes(&remote, usize::MAX) == expected);
+    }
+}
+
+#[test]
+fn stopping_driver_waits_for_a_client_that_has_not_closed() {
+    let mut fixture = Fixture::new();
+    let (_remote, socket) = fixture.connect_client();
+    drop(socket);
+    let start_time = std::time::Instant::now();
+
+    fixture.driver.shut_down();
+
+    assert!((Duration::from_secs(1)..TIMEOUT / 3).contains(&start_time.elapsed()));
+}
+
+#[test]
+fn input_beyond_the_read_budget_is_reported_as_undelivered() {
+    let mut fixture = Fixture::new();
+    let mut clients: Vec<_> = (0..300).map(|_| fixture.connect_client()).collect();
+    clients.iter_mut().for_each(|(remote, _)| remote.write_all(b"h").unwrap());
+    let time = fixture.system.get_time();
+    let sockets = || clients.iter().map(|(_, socket)| socket);
+    assert!(sockets().all(|socket| socket.may_have_undelivered_input(time)));
+
+    fixture.driver.run_iteration().unwrap();
+
+    assert!(sockets().any(|socket| socket.may_have_undelivered_input(time)));
+    fixture.run_until(|| {
+        sockets().all(|socket| {
+            socket.get_input_length() == 1 && !socket.may_have_undelivered_input(time)
+        })
+    });
+}
+
+#[test]
 fn outbound_connection_sends_what_was_written_while_connecting() {
     let mut fixture = Fixture::new();
     let socket = fixture.system.get_network().connect(fixture.port.address, Waker::noop());

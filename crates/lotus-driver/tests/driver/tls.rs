@@ -247,3 +247,21 @@ fn ignores_a_datagram_that_an_observer_of_the_connection_has_forged() {
 
     transfer_byte(&mut pair);
 }
+
+#[test]
+fn dropped_socket_encrypts_and_sends_all_its_output() {
+    let mut pair = Pair::new();
+    let (client, accepted) = pair.connect_sockets();
+    write_bytes(&client, b"login");
+    pair.run_until(|| accepted.get_input_length() > 0);
+    let (expected, mut actual) = (create_pattern(12 << 20), Vec::new());
+    write_bytes(&accepted, &expected);
+
+    drop(accepted);
+
+    pair.run_until(|| {
+        actual.extend(read_all(&client));
+        client.is_closed()
+    });
+    assert!(actual == expected);
+}

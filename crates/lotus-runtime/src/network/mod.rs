@@ -18,7 +18,7 @@ pub use datagram::{DatagramPort, DatagramSocket};
 pub use listener::{Listener, ListenerPort};
 pub use socket::{Socket, SocketPort, WriteError};
 
-use crate::Waker;
+use crate::{Time, Waker};
 use buffer::BufferPool;
 
 /// A request from the processes to the driver. Commands are executed in order.
@@ -31,7 +31,7 @@ pub enum NetworkCommand {
     Connect(SocketPort),
     /// The input buffer was full and has capacity again.
     ResumeInput(SocketPort),
-    /// The [`Socket`] was dropped: send what can be sent without waiting, then close.
+    /// The [`Socket`] was dropped: send its output, for which only a client is awaited, and close.
     Close(SocketPort),
     /// Bind a UDP socket. If that fails, the driver stops the node.
     BindDatagramSocket(DatagramPort),
@@ -44,6 +44,7 @@ struct NetworkState {
     dirty_client_sockets: RefCell<VecDeque<SocketPort>>,
     buffers: BufferPool,
     last_id: Cell<u64>,
+    poll_time: Cell<Option<Time>>,
     /// Set when the runtime is dropped, after which nothing drains the queues.
     is_discarded: Cell<bool>,
 }
@@ -91,6 +92,12 @@ impl Network {
         !(self.0.commands.borrow().is_empty()
             && self.0.dirty_peer_sockets.borrow().is_empty()
             && self.0.dirty_client_sockets.borrow().is_empty())
+    }
+
+    /// For drivers that can fall behind: reports that all input that had arrived by `time` has been
+    /// delivered, or is marked with [`SocketPort::set_read_pending`].
+    pub fn set_poll_time(&self, time: Time) {
+        self.0.poll_time.set(Some(time));
     }
 
     fn push_command(&self, command: NetworkCommand) {

@@ -43,6 +43,7 @@ struct SocketState {
     input_limit: Cell<usize>,
     /// The input reached its limit, so the driver waits for `ResumeInput`.
     is_input_paused: Cell<bool>,
+    is_read_pending: Cell<bool>,
     last_arrival_time: Cell<Time>,
     output: BufferSlot,
     output_limit: Cell<usize>,
@@ -96,6 +97,7 @@ impl Socket {
             input: RefCell::new(None),
             input_limit: Cell::new(DEFAULT_INPUT_LIMIT),
             is_input_paused: Cell::new(false),
+            is_read_pending: Cell::new(false),
             last_arrival_time: Cell::new(Time::ZERO),
             output: RefCell::new(None),
             output_limit: Cell::new(DEFAULT_OUTPUT_LIMIT),
@@ -133,6 +135,13 @@ impl Socket {
     #[inline]
     pub fn get_input_length(&self) -> usize {
         get_length(&self.0.input)
+    }
+
+    /// Returns whether the driver may not have read some input that had arrived by `time`, as after
+    /// a pause of this node. Silence up to that time then proves nothing.
+    pub fn may_have_undelivered_input(&self, time: Time) -> bool {
+        let poll_time = self.0.network.0.poll_time.get();
+        self.0.is_read_pending.get() || poll_time.is_some_and(|poll_time| poll_time < time)
     }
 
     /// Sets how many unread bytes stop the driver from reading (64 KiB by default).
@@ -293,6 +302,18 @@ impl SocketPort {
     /// Stores the driver's own index of this connection.
     pub fn set_token(&self, token: Option<usize>) {
         self.0.driver_token.set(token);
+    }
+
+    /// Returns the value of [`set_read_pending`](Self::set_read_pending), initially false.
+    #[inline]
+    pub fn is_read_pending(&self) -> bool {
+        self.0.is_read_pending.get()
+    }
+
+    /// Reports whether the connection waits for the driver to read it.
+    #[inline]
+    pub fn set_read_pending(&self, is_pending: bool) {
+        self.0.is_read_pending.set(is_pending);
     }
 
     /// Reports that the connection is established.
