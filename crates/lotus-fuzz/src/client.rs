@@ -2,10 +2,10 @@
 
 use crate::chunks::{create_step, join_chunks, split_steps};
 use crate::protocol::decode_output;
-use crate::samples::{self, ACTIONS, CREDENTIALS, PARTITION, SYMBOL, WALL_TIME, get_address};
+use crate::samples::{self, ACTIONS, CREDENTIALS, PARTITION, SYMBOL, get_address};
 use lotus_client::{
-    Command, ConnectionId, OrderBook, SessionEvent, SessionOptions, SessionPosition, SessionState,
-    Start, StateMachine, SubscriberEvent, SubscriberOptions, SubscriberState,
+    Command, ConnectionId, OrderBook, SessionEvent, SessionOptions, SessionState, Start,
+    StateMachine, SubscriberEvent, SubscriberOptions, SubscriberState,
 };
 use lotus_protocol::{ClientMessage, Message};
 use lotus_types::Side;
@@ -81,8 +81,8 @@ impl<M: StateMachine> Driver<M> {
 /// until then. Returns whether a request got an outcome.
 pub fn check_session(input: &[u8]) -> bool {
     let options = SessionOptions::new([0, 1].map(get_address), CREDENTIALS);
-    let mut driver =
-        Driver::new(SessionState::new(options, Some(SessionPosition::default()), 0, WALL_TIME));
+    // At this wall time, request ids start at 1, like those of the samples.
+    let mut driver = Driver::new(SessionState::new(options, None, 0, lotus_types::Timestamp(0)));
     driver.machine.connect(0);
     let (mut outstanding, mut last_numbers) = (BTreeSet::new(), BTreeMap::new());
     let mut has_outcome = false;

@@ -9,6 +9,7 @@ mod http_server;
 mod output;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
+use output::print_diagnostic;
 use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
 
@@ -94,10 +95,13 @@ fn run_command_line() -> ExitCode {
         if io_error.is_some_and(|io_error| io_error.kind() == ErrorKind::BrokenPipe) {
             return ExitCode::FAILURE;
         }
-        eprintln!("error: {error}");
-        error.chain().skip(1).for_each(|cause| eprintln!("  caused by: {cause}"));
+        print_diagnostic(format_args!("error: {error}"));
+        error
+            .chain()
+            .skip(1)
+            .for_each(|cause| print_diagnostic(format_args!("  caused by: {cause}")));
         if let Some(hint) = find_hint(&error) {
-            eprintln!("hint: {hint}");
+            print_diagnostic(format_args!("hint: {hint}"));
         }
         if error.is::<commands::UsageError>() { ExitCode::from(2) } else { ExitCode::FAILURE }
     })

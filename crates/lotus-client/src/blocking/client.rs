@@ -1,7 +1,7 @@
 //! The blocking order session.
 
 use super::{ClientError, driver::Driver};
-use crate::machine::convert_to_ns;
+use crate::machine::{MILLISECOND, convert_to_ns};
 use crate::session::RETRY_INTERVAL;
 use crate::{SentRequest, SessionEvent, SessionOptions, SessionPosition, SessionState};
 use lotus_types::{
@@ -9,6 +9,12 @@ use lotus_types::{
     RequestId, Symbol, Timestamp,
 };
 use std::{collections::BTreeMap, time::Duration};
+
+/// A failover takes about ten polls. With longer pauses between them it could outlast the shortest
+/// grace period of cancel on disconnect, so the call after such a pause completes it.
+const MAX_POLL_INTERVAL_NS: u64 = 50 * MILLISECOND;
+/// How long that call waits for a heartbeat's reply and a failover.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The one outcome of a request. Only a report means that the request was journaled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +37,8 @@ pub enum Outcome {
 /// A blocking order session. Events stay queued until [`receive`](Self::receive) takes them.
 pub struct Client {
     driver: Driver<SessionState>,
+    /// When [`receive`](Self::receive) last returned.
+    last_receive_time: u64,
 }
 
 impl Client {
@@ -44,8 +52,8 @@ impl Client {
             SessionState::new(options, position, now, Timestamp(now))
         })?;
         driver.update(SessionState::connect);
-        let mut client = Self { driver };
-        client.wait_for_login(timeout)?;
+        let mut client = Self { last_receive_time: driver.poller.get_time(), driver };
+        client.wait_until_ready(timeout, None)?;
         Ok(client)
     }
 
@@ -53,6 +61,8 @@ impl Client {
     /// event.
     pub fn send(&mut self, symbol: Symbol, action: Action) -> Result<SentRequest, ClientError> {
         let sent = self.driver.update(|session, now| session.send(now, symbol, action))?;
+        // The request has been sent, so an error must not say otherwise. The next poll repeats it.
+        let _ = self.driver.run_due_timers();
         while self.get_state().has_held_requests() {
             self.driver.poll(RETRY_INTERVAL)?;
         }
@@ -70,11 +80,12 @@ impl Client {
         action: Action,
         timeout: Duration,
     ) -> Result<Outcome, ClientError> {
-        let expiry = self.get_state().compute_expiry(self.driver.poller.get_time(), &action);
-        match self.submit_once(symbol, action, expiry, timeout)? {
-            // An earlier client used higher ids, which the attachment has revealed by now.
+        let start_time = self.driver.poller.get_time();
+        match self.submit_once(symbol, action, start_time, timeout, None)? {
+            // An earlier client used higher ids, which only the end of the replay reveals.
             Outcome::Invalid(RejectReason::DuplicateRequestId) => {
-                self.submit_once(symbol, action, expiry, timeout)
+                let partition = symbol.get_partition(self.get_partition_count());
+                self.submit_once(symbol, action, start_time, timeout, Some(partition))
             }
             outcome => Ok(outcome),
         }
@@ -88,7 +99,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<u64, ClientError> {
         let deadline = self.driver.poller.get_time() + convert_to_ns(timeout);
-        let partition_count = self.get_state().get_position().last_report_numbers.len() as u16;
+        let partition_count = self.get_partition_count();
         let mut unsent = Vec::from_iter((0..partition_count).rev().map(PartitionId));
         let (mut sent, mut canceled_count) = (BTreeMap::new(), 0);
         let (mut retry_time, mut checked_count) = (0, self.driver.events.len());
@@ -151,7 +162,7 @@ impl Client {
             }
             _ => return Err(outcome),
         };
-        let partition_count = self.get_state().get_position().last_report_numbers.len() as u16;
+        let partition_count = self.get_partition_count();
         for event in std::mem::take(&mut self.driver.events).into_iter().rev() {
             match event {
                 SessionEvent::Report { partition, report, .. }
@@ -172,8 +183,23 @@ impl Client {
     }
 
     /// Returns the next event, or `None` after `timeout`. A stop is an error, after all events.
+    ///
+    /// A call that comes over 50 ms after the previous one also awaits the reply to a heartbeat that
+    /// is due, and any failover. It can then exceed `timeout`: normally by a round trip once in each
+    /// heartbeat interval, and by at most 2 s.
     pub fn receive(&mut self, timeout: Duration) -> Result<Option<SessionEvent>, ClientError> {
-        self.driver.wait_until(timeout, |_, events| events.pop_front())
+        let start_time = self.driver.poller.get_time();
+        self.maintain_connection(start_time - self.last_receive_time)?;
+        let elapsed = Duration::from_nanos(self.driver.poller.get_time() - start_time);
+        let timeout = timeout.saturating_sub(elapsed);
+        let result = self.driver.wait_until(timeout, |_, events| events.pop_front());
+        self.last_receive_time = self.driver.poller.get_time();
+        result
+    }
+
+    /// Returns the venue's number of partitions, the argument of [`Symbol::get_partition`].
+    pub fn get_partition_count(&self) -> u16 {
+        self.get_state().get_position().last_report_numbers.len() as u16
     }
 
     /// Returns the session. Its position includes the events that are still queued.
@@ -189,25 +215,53 @@ impl Client {
         Ok((self.driver.events.into(), position))
     }
 
-    fn wait_for_login(&mut self, timeout: Duration) -> Result<(), ClientError> {
-        (self.driver.wait_until(timeout, |session, _| session.is_logged_in().then_some(()))?)
-            .ok_or_else(|| self.driver.create_timeout_error("login", timeout))
+    /// Runs the timers that are due, or would be during another pause of `pause_ns`.
+    fn maintain_connection(&mut self, pause_ns: u64) -> Result<(), ClientError> {
+        if pause_ns <= MAX_POLL_INTERVAL_NS {
+            return Ok(self.driver.run_due_timers()?);
+        }
+        self.driver.update(|session, now| session.advance_heartbeat(now, now + pause_ns));
+        self.driver.poll(Duration::ZERO)?;
+        let result = self.driver.wait_until(FAILOVER_TIMEOUT, |session, _| {
+            (!session.is_awaiting_gateway()).then_some(())
+        });
+        match result {
+            // A stop is reported after the queued events.
+            Ok(_) | Err(ClientError::Stopped(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Waits for a login, and for the replay of `partition` if there is one.
+    fn wait_until_ready(
+        &mut self,
+        timeout: Duration,
+        partition: Option<PartitionId>,
+    ) -> Result<(), ClientError> {
+        let is_ready = |session: &SessionState| {
+            session.is_logged_in() && partition.is_none_or(|id| session.is_partition_replayed(id))
+        };
+        let result = self.driver.wait_until(timeout, |state, _| is_ready(state).then_some(()))?;
+        let awaited = if self.get_state().is_logged_in() { "end of the replay" } else { "login" };
+        result.ok_or_else(|| self.driver.create_timeout_error(awaited, timeout))
     }
 
     fn submit_once(
         &mut self,
         symbol: Symbol,
         action: Action,
-        expiry: Option<u64>,
+        start_time: u64,
         timeout: Duration,
+        awaited_partition: Option<PartitionId>,
     ) -> Result<Outcome, ClientError> {
         // The connection may have ended since the last call.
         self.driver.poll(Duration::ZERO)?;
+        let expiry = self.get_state().compute_expiry(start_time, &action);
         let get_remaining_lifetime = |client: &Self| {
             let now = client.driver.poller.get_time();
             expiry.map_or(Duration::MAX, |time| Duration::from_nanos(time.saturating_sub(now)))
         };
-        match self.wait_for_login(timeout.min(get_remaining_lifetime(self))) {
+        match self.wait_until_ready(timeout.min(get_remaining_lifetime(self)), awaited_partition) {
             Err(ClientError::Timeout { .. }) if get_remaining_lifetime(self).is_zero() => {
                 let reason = RefuseReason::Unavailable;
                 return Ok(Outcome::Refused { reason, retry_after: RETRY_INTERVAL });
@@ -216,7 +270,7 @@ impl Client {
         }
         let SentRequest { request_id, .. } = self
             .driver
-            .update(|session, now| session.send_with_expiry(now, symbol, action, expiry))?;
+            .update(|session, now| session.send_with_start_time(now, symbol, action, start_time))?;
         let is_outcome = |event: &SessionEvent| event.get_resolved_request_id() == Some(request_id);
         match self.driver.wait_for_event(timeout, is_outcome) {
             Ok(Some(SessionEvent::Report { report, .. })) => Ok(Outcome::Report(report)),

@@ -72,6 +72,14 @@ impl<M: StateMachine<Event: Event>> Driver<M> {
         Ok(())
     }
 
+    /// Polls without waiting if a timer is due. A call that finds its result queued needs this.
+    pub fn run_due_timers(&mut self) -> io::Result<()> {
+        match self.poller.get(0).get_next_deadline() {
+            Some(deadline) if deadline <= self.poller.get_time() => self.poll(Duration::ZERO),
+            _ => Ok(()),
+        }
+    }
+
     /// Polls until `check` returns a value, or returns `None` after `timeout` and at least one poll.
     pub fn wait_until<T>(
         &mut self,

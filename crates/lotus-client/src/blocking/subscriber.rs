@@ -5,6 +5,9 @@ use crate::{Snapshot, Start, SubscriberEvent, SubscriberOptions, SubscriberState
 use lotus_types::{PartitionId, Symbol};
 use std::time::Duration;
 
+/// Reading pauses at this length. A node may then disconnect the subscriber, which loses nothing.
+const MAX_QUEUED_EVENT_COUNT: usize = 1 << 16;
+
 /// A blocking market-data subscriber.
 pub struct Subscriber {
     driver: Driver<SubscriberState>,
@@ -58,6 +61,14 @@ impl Subscriber {
 
     /// Returns the next event, or `None` after `timeout`. A stop is an error, after all events.
     pub fn receive(&mut self, timeout: Duration) -> Result<Option<SubscriberEvent>, ClientError> {
+        if self.driver.events.len() < MAX_QUEUED_EVENT_COUNT {
+            self.driver.run_due_timers()?;
+        }
         self.driver.wait_until(timeout, |_, events| events.pop_front())
+    }
+
+    /// See [`SubscriberState::is_streaming`]. The result includes the events that are still queued.
+    pub fn is_streaming(&self, partition: PartitionId) -> bool {
+        self.driver.poller.get(0).is_streaming(partition)
     }
 }

@@ -74,6 +74,10 @@ impl Ledger {
         self.is_replayed.iter().all(|&is_replayed| is_replayed)
     }
 
+    pub fn is_partition_replayed(&self, partition: PartitionId) -> bool {
+        self.is_replayed.get(usize::from(partition.0)) == Some(&true)
+    }
+
     /// Assigns the next request id, unless none is left.
     pub fn assign_request_id(&mut self, symbol: Symbol) -> Option<(RequestId, PartitionId)> {
         let request_id = RequestId(self.position.last_request_id.0.checked_add(1)?);

@@ -78,6 +78,16 @@ impl Liveness {
         deadline.min(self.silence.get_deadline())
     }
 
+    pub fn is_awaiting_heartbeat(&self) -> bool {
+        self.heartbeat_send_time.is_some()
+    }
+
+    pub fn advance_heartbeat(&mut self, now: u64, horizon: u64) {
+        if self.next_heartbeat_time <= horizon {
+            self.next_heartbeat_time = self.next_heartbeat_time.min(now);
+        }
+    }
+
     pub fn record_request(&mut self, now: u64, request_id: RequestId) {
         self.await_if_idle(now, Awaited::Request(request_id));
         self.watch_for_silence(now);

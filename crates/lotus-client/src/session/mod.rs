@@ -28,7 +28,7 @@ use held::HeldRequests;
 use ledger::Ledger;
 use liveness::Liveness;
 use lotus_protocol::ClientMessage;
-use lotus_types::{RequestId, Timestamp};
+use lotus_types::{PartitionId, Timestamp};
 use rand::SeedableRng;
 use rand_pcg::Pcg32;
 use selector::GatewaySelector;
@@ -82,10 +82,10 @@ impl SessionState {
     /// Creates a stopped session; [`connect`](Self::connect) starts it. `wall_time` is the Unix
     /// time at `now`.
     ///
-    /// Without a saved `position`, all the session's reports are replayed, and request ids start at
-    /// the Unix time in microseconds, above those of any earlier run of this library. In either
-    /// case ids rise above each `highest_request_id` that the venue reports, so if an earlier client
-    /// used higher ones, only requests sent before `ReplayComplete` can be invalid for that reason.
+    /// Without a saved `position`, all the session's reports are replayed. Request ids start above
+    /// the Unix time in microseconds, and above those of any earlier run of this library. They
+    /// rise above each `highest_request_id` that the venue reports, so if an earlier client used
+    /// higher ones, only requests sent before `ReplayComplete` can be invalid for that reason.
     ///
     /// # Panics
     ///
@@ -97,10 +97,8 @@ impl SessionState {
         wall_time: Timestamp,
     ) -> Self {
         let random = Pcg32::seed_from_u64(options.seed);
-        let position = position.unwrap_or_else(|| SessionPosition {
-            last_request_id: RequestId(wall_time.0 / 1000),
-            ..SessionPosition::default()
-        });
+        let mut position = position.unwrap_or_default();
+        position.skip_unsaved_request_ids(wall_time.0 / 1000);
         Self {
             phase: Phase::Stopped,
             ledger: Ledger::new(position),
@@ -180,6 +178,11 @@ impl SessionState {
         self.is_logged_in() && self.ledger.is_replay_complete()
     }
 
+    /// Like [`is_replay_complete`](Self::is_replay_complete), for one partition.
+    pub fn is_partition_replayed(&self, partition: PartitionId) -> bool {
+        self.is_logged_in() && self.ledger.is_partition_replayed(partition)
+    }
+
     /// Returns the gateway in use, or the next to be tried.
     pub fn get_gateway(&self) -> SocketAddr {
         self.selector.current.address
@@ -203,6 +206,21 @@ impl SessionState {
     /// Returns whether a request waits for the next connection.
     pub(crate) fn has_held_requests(&self) -> bool {
         self.held.get_count() > 0
+    }
+
+    /// Makes the next heartbeat due at `now`, if it would be due by `horizon`.
+    pub(crate) fn advance_heartbeat(&mut self, now: u64, horizon: u64) {
+        if let Phase::LoggedIn { liveness, .. } = &mut self.phase {
+            liveness.advance_heartbeat(now, horizon);
+        }
+    }
+
+    /// Returns whether a heartbeat is unanswered, or the first attempts of a failover are running.
+    pub(crate) fn is_awaiting_gateway(&self) -> bool {
+        match &self.phase {
+            Phase::LoggedIn { liveness, .. } => liveness.is_awaiting_heartbeat(),
+            _ => self.is_moving && self.remaining_failover_count > 0,
+        }
     }
 
     /// Stops the session, and returns its connection for the caller to close.

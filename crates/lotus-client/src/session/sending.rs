@@ -23,7 +23,7 @@ impl SessionState {
         symbol: Symbol,
         action: Action,
     ) -> Result<SentRequest, SendError> {
-        self.send_with_expiry(now, symbol, action, self.compute_expiry(now, &action))
+        self.send_with_start_time(now, symbol, action, now)
     }
 
     /// Returns when the lifetime of `action` ends if it starts at `start_time`, unless it has none.
@@ -36,14 +36,15 @@ impl SessionState {
         }
     }
 
-    /// Like [`send`](Self::send), with an `expiry` on the caller's clock.
-    pub(crate) fn send_with_expiry(
+    /// Like [`send`](Self::send), for a request whose lifetime began at `start_time`.
+    pub(crate) fn send_with_start_time(
         &mut self,
         now: u64,
         symbol: Symbol,
         action: Action,
-        expiry: Option<u64>,
+        start_time: u64,
     ) -> Result<SentRequest, SendError> {
+        let expiry = self.compute_expiry(start_time, &action);
         if !(self.is_logged_in() || self.is_moving && self.remaining_failover_count > 0) {
             return Err(SendError::Disconnected);
         }
@@ -58,9 +59,13 @@ impl SessionState {
             || (self.selector.is_target_ready() && !action.is_cancel())
             || self.selector.find_departure(now).is_some();
         match &mut self.phase {
-            Phase::LoggedIn { liveness, .. } if !must_hold => {
-                let (expiry, latest_expiry) =
-                    expiry.map(|time| liveness.clock.convert_expiry(time)).unzip();
+            Phase::LoggedIn { liveness, login_time, .. } if !must_hold => {
+                // A request that has waited for the login must not gain that login's duration.
+                let convert_time = |time| match start_time < *login_time {
+                    true => (liveness.clock.convert_deadline(time), time),
+                    false => liveness.clock.convert_expiry(time),
+                };
+                let (expiry, latest_expiry) = expiry.map(convert_time).unzip();
                 self.write_request(now, request, partition, expiry);
                 let connection = self.connection_number;
                 return Ok(SentRequest { request_id, partition, connection, latest_expiry });

@@ -25,8 +25,8 @@ pub struct MoldReceiver {
     buffered_packets: BTreeMap<StreamPosition, Vec<u8>>,
     /// The node that is asked, and the one that is asked after a timeout.
     servers: [Option<SocketAddr>; 2],
-    /// When the receiver last had no gap or made progress.
-    progress_time: u64,
+    /// The sum of the timeouts of the re-requests that went unanswered since the last progress.
+    unanswered_ns: u64,
     /// Set while there is a gap.
     request_time: Option<u64>,
     /// The timeout of the request that is in flight.
@@ -43,7 +43,7 @@ impl MoldReceiver {
             live_position: None,
             buffered_packets: BTreeMap::new(),
             servers: [None; 2],
-            progress_time: 0,
+            unanswered_ns: 0,
             request_time: None,
             request_timeout: None,
             is_stopped: false,
@@ -98,7 +98,7 @@ impl MoldReceiver {
         }
 
         if self.request_time.is_none() || self.next_position > previous_position {
-            self.progress_time = now;
+            self.unanswered_ns = 0;
         }
         let is_answered =
             self.next_position > previous_position && self.request_timeout.take().is_some();
@@ -111,9 +111,10 @@ impl MoldReceiver {
         };
     }
 
-    /// Returns the first missing message, and since when the stream has waited for it.
+    /// Returns the first missing message, and for how long re-requests for it have gone unanswered.
+    /// That excludes the time in which the caller sent none.
     pub fn get_gap(&self) -> Option<(StreamPosition, u64)> {
-        self.request_time.map(|_| (self.next_position, self.progress_time))
+        self.request_time.map(|_| (self.next_position, self.unanswered_ns))
     }
 
     /// Returns when [`poll_request`](Self::poll_request) is next due.
@@ -125,6 +126,7 @@ impl MoldReceiver {
     /// which it is sent.
     pub fn poll_request(&mut self, now: u64) -> Option<(Vec<u8>, SocketAddr)> {
         self.request_time.filter(|&time| time <= now)?;
+        self.unanswered_ns += self.request_timeout.unwrap_or(0);
         if self.request_timeout.is_some() && self.servers[1].is_some() {
             self.servers.reverse();
         }

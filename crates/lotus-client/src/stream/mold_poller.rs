@@ -86,9 +86,16 @@ impl MoldPoller {
 
     pub fn find_stalled_position(&self, timeout: Duration) -> Option<StreamPosition> {
         let mut gaps = self.receivers.iter().filter_map(|(receiver, _)| receiver.get_gap());
-        Some(
-            gaps.find(|&(_, time)| Duration::from_nanos(self.clock.get_time() - time) > timeout)?.0,
-        )
+        Some(gaps.find(|&(_, unanswered_ns)| Duration::from_nanos(unanswered_ns) > timeout)?.0)
+    }
+
+    /// Shortens `timeout` to the time until this poller has work, unless a datagram arrives first.
+    pub fn limit_timeout(&self, timeout: Duration) -> Duration {
+        let deadlines =
+            self.receivers.iter().filter_map(|(receiver, _)| receiver.get_next_deadline());
+        let deadline = if self.readable_indexes.is_empty() { deadlines.min() } else { Some(0) };
+        let remaining_time = deadline.unwrap_or(u64::MAX).saturating_sub(self.clock.get_time());
+        timeout.min(Duration::from_nanos(remaining_time))
     }
 
     pub fn poll(
@@ -96,14 +103,8 @@ impl MoldPoller {
         timeout: Duration,
         mut handle_event: impl FnMut(u64, StreamEvent),
     ) -> io::Result<()> {
-        let deadlines =
-            self.receivers.iter().filter_map(|(receiver, _)| receiver.get_next_deadline());
-        let deadline = if self.readable_indexes.is_empty() { deadlines.min() } else { Some(0) };
-        let remaining_time = deadline.unwrap_or(u64::MAX).saturating_sub(self.clock.get_time());
-        match self
-            .poll
-            .poll(&mut self.ready, Some(timeout.min(Duration::from_nanos(remaining_time))))
-        {
+        let timeout = self.limit_timeout(timeout);
+        match self.poll.poll(&mut self.ready, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
             result => result?,
         }

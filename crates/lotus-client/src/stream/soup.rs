@@ -110,6 +110,13 @@ impl SoupReceiver {
         }
     }
 
+    /// Closes any connection, and opens no other.
+    pub(super) fn stop(&mut self) {
+        if let Phase::Connected(link) = std::mem::replace(&mut self.phase, Phase::Stopped) {
+            self.commands.close(link.id);
+        }
+    }
+
     fn start_silence_timeout(&self, now: u64) -> Timeout {
         Timeout::start(now, self.backoff.scale_timeout(convert_to_ns(self.options.silence_timeout)))
     }

@@ -8,6 +8,9 @@ use lotus_itch::Content;
 use std::io;
 use std::time::Duration;
 
+/// The longest wait for snapshots before the datagram sockets, which have their own poller, are read.
+const SNAPSHOT_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
 /// How a [`StreamSubscriber`] receives.
 #[derive(Clone, Debug)]
 pub enum Transport {
@@ -64,7 +67,7 @@ impl StreamSubscriber {
         self.mold.as_ref().map_or(0, |mold| mold.request_count)
     }
 
-    /// Returns a message that a MoldUDP64 channel has been missing for longer than `timeout`.
+    /// Returns a message that a MoldUDP64 channel has re-requested in vain for longer than `timeout`.
     pub fn find_stalled_position(&self, timeout: Duration) -> Option<StreamPosition> {
         self.mold.as_ref()?.find_stalled_position(timeout)
     }
@@ -84,9 +87,10 @@ impl StreamSubscriber {
         match (&mut self.soup, &mut self.mold) {
             (Some(soup), Some(mold)) => {
                 let mut starts = Vec::new();
-                soup.poll(timeout, |_, time, event| match event {
+                let timeout = timeout.min(SNAPSHOT_POLL_INTERVAL);
+                soup.poll(mold.limit_timeout(timeout), |index, time, event| match event {
                     StreamEvent::Snapshot { next_position, .. } => {
-                        starts.push(next_position);
+                        starts.push((index, next_position));
                         handle_event(time, event);
                     }
                     StreamEvent::Warning(..)
@@ -95,8 +99,12 @@ impl StreamSubscriber {
                     _ => {}
                 })?;
                 self.missing_snapshot_count -= starts.len();
+                for (index, start) in starts {
+                    soup.get_mut(index).stop();
+                    mold.add_channel(start)?;
+                }
                 self.soup.take_if(|_| self.missing_snapshot_count == 0);
-                starts.into_iter().try_for_each(|start| mold.add_channel(start))
+                mold.poll(Duration::ZERO, handle_event)
             }
             (Some(soup), None) => soup.poll(timeout, |_, time, event| handle_event(time, event)),
             (None, Some(mold)) => mold.poll(timeout, handle_event),

@@ -81,6 +81,11 @@ impl SubscriberState {
         }
     }
 
+    /// Returns whether a replica has accepted the subscription to `partition`, and still serves it.
+    pub fn is_streaming(&self, partition: PartitionId) -> bool {
+        self.channels.get(usize::from(partition.0)).is_some_and(Channel::is_streaming)
+    }
+
     /// Starts a channel's stream, replacing its earlier subscription.
     pub fn subscribe(
         &mut self,

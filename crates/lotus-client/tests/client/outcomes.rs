@@ -168,6 +168,31 @@ fn continues_from_a_saved_position() {
 }
 
 #[test]
+fn takes_no_report_from_after_a_saved_position_as_an_outcome() {
+    for highest_id in [0, WALL_TIME.0] {
+        let mut first = Harness::start_session(create_session_options(), None);
+        first.deliver(create_login_accepted(0));
+        first.deliver(create_replay_complete(0, 0, highest_id));
+        let position = Some(first.machine.get_position().clone());
+        let unsaved_id = first.send_order(0).request_id;
+        let wall_time = Timestamp(WALL_TIME.0 + MILLISECOND);
+        let mut session = SessionState::new(create_session_options(), position, 0, wall_time);
+        session.connect(0);
+        let mut second = Harness::new(session);
+        second.deliver(create_login_accepted(0));
+        let SentRequest { partition, request_id, .. } = second.send_order(0);
+
+        second.close();
+        second.wait_for_login();
+        second.deliver(create_login_accepted(0));
+        second.deliver(ServerMessage::Report(create_report(0, 1, unsaved_id)));
+        second.deliver(create_replay_complete(0, 1, unsaved_id.0));
+
+        assert!(second.events.contains(&SessionEvent::Voided { partition, request_id }));
+    }
+}
+
+#[test]
 fn fails_to_send_when_disconnected_or_at_the_outstanding_limit() {
     let options = SessionOptions { max_outstanding_count: 1, ..create_session_options() };
     let mut harness = Harness::start_session(options, None);

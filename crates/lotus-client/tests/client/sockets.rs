@@ -2,11 +2,11 @@
 
 use crate::harness::*;
 use lotus_client::*;
-use lotus_protocol::{ClientMessage, LogoutReason, ServerMessage};
+use lotus_protocol::{ClientMessage, LogoutReason, Message, ServerMessage};
 use lotus_types::*;
 use std::{
     io::{Read, Write},
-    net::{SocketAddr, TcpListener},
+    net::{SocketAddr, TcpListener, TcpStream},
     sync::mpsc,
     thread,
     time::{Duration, Instant},
@@ -32,7 +32,7 @@ fn start_gateway(
 }
 
 fn serve_connection(
-    mut stream: std::net::TcpStream,
+    mut stream: TcpStream,
     mut respond: impl FnMut(ClientMessage) -> Vec<ServerMessage>,
 ) -> std::io::Result<()> {
     let (mut input, mut chunk) = (Vec::new(), [0; 4096]);
@@ -223,9 +223,12 @@ fn counts_the_wait_for_a_login_against_the_lifetime() {
 
     client.submit(get_symbol(0), ORDER, TIMEOUT).unwrap();
 
-    // The gateway's time 0 corresponds to the start of the login.
+    // The gateway's time 0 is the end of the delay.
     let ClientMessage::Request { expiry, .. } = requests.recv().unwrap() else { unreachable!() };
-    assert!(Duration::from_nanos(expiry).abs_diff(lifetime) < delay / 2, "expiry is {expiry}");
+    assert!(
+        Duration::from_nanos(expiry).abs_diff(lifetime - delay) < delay / 2,
+        "expiry is {expiry}"
+    );
 }
 
 #[test]
@@ -303,4 +306,114 @@ fn reconnects_with_sixteen_unanswered_tls_connections_per_100_ms() {
         let max_count = 16 * (1 + elapsed.as_millis() as usize / 100);
         assert!(streams.len() <= max_count && elapsed < TIMEOUT, "{}, {elapsed:?}", streams.len());
     }
+}
+
+/// Accepts one login, sends `messages`, and passes the connection to `serve`.
+fn start_scripted_gateway(
+    heartbeat_interval_ms: u32,
+    messages: Vec<ServerMessage>,
+    serve: impl FnOnce(TcpStream) + Send + 'static,
+) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let accepted = ServerMessage::LoginAccepted {
+        firm: FirmId(1),
+        partition_count: PARTITION_COUNT,
+        gateway_time: 0,
+        order_deadline_ns: 5 * MILLISECOND,
+        heartbeat_interval_ms,
+    };
+    thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        read_message(&mut stream);
+        let mut output = accepted.encode_frame();
+        messages.iter().for_each(|message| message.encode(&mut output));
+        stream.write_all(&output).unwrap();
+        serve(stream);
+    });
+    address
+}
+
+fn read_message(stream: &mut TcpStream) -> Option<ClientMessage> {
+    let (mut input, mut byte) = (Vec::new(), [0]);
+    loop {
+        stream.read_exact(&mut byte).ok()?;
+        input.extend(byte);
+        if let Some((message, _)) = ClientMessage::decode(&input).unwrap() {
+            return Some(message);
+        }
+    }
+}
+
+#[test]
+fn submits_again_only_after_the_replay_has_revealed_the_highest_request_id() {
+    const HIGHEST_ID: u64 = 1 << 62;
+    let gateway = start_scripted_gateway(10_000, Vec::new(), |stream| {
+        let mut replay_stream = stream.try_clone().ok();
+        let _ = serve_connection(stream, |message| {
+            if let Some(mut stream) = replay_stream.take() {
+                thread::spawn(move || {
+                    thread::sleep(Duration::from_millis(200));
+                    stream.write_all(&create_replay_complete(0, 0, HIGHEST_ID).encode_frame())
+                });
+            }
+            let request_id = get_request_id(&message);
+            vec![match request_id.0 <= HIGHEST_ID {
+                true => {
+                    ServerMessage::Invalid { request_id, reason: RejectReason::DuplicateRequestId }
+                }
+                false => ServerMessage::Report(create_report(0, 1, request_id)),
+            }]
+        });
+    });
+    let mut client = Client::connect(create_options(&[gateway]), None, TIMEOUT).unwrap();
+    let cancel = Action::Cancel { order_id: OrderId(1), side: Side::Buy };
+
+    let outcome = client.submit(get_symbol(0), cancel, TIMEOUT).unwrap();
+
+    assert_eq!(outcome, Outcome::Report(create_report(0, 1, RequestId(HIGHEST_ID + 1))));
+}
+
+#[test]
+fn sends_heartbeats_while_the_application_takes_queued_events() {
+    const REPORT_COUNT: u64 = 1000;
+    let create_message = |number| ServerMessage::Report(create_report(0, number, RequestId(1)));
+    let (sender, messages) = mpsc::channel();
+    let reports = (1..=REPORT_COUNT).map(create_message).collect();
+    let gateway = start_scripted_gateway(100, reports, move |mut stream| {
+        sender.send(read_message(&mut stream)).unwrap();
+    });
+    let mut client = Client::connect(create_options(&[gateway]), None, TIMEOUT).unwrap();
+
+    for _ in 0..200 {
+        assert!(client.receive(TIMEOUT).unwrap().is_some());
+        thread::sleep(Duration::from_millis(1));
+    }
+
+    drop(client);
+    assert!(matches!(messages.recv().unwrap(), Some(ClientMessage::Heartbeat { .. })));
+}
+
+#[test]
+fn leaves_a_silent_gateway_within_one_call_after_a_pause() {
+    let silent_gateway =
+        start_scripted_gateway(
+            200,
+            Vec::new(),
+            |mut stream| {
+                while read_message(&mut stream).is_some() {}
+            },
+        );
+    let gateways = [silent_gateway, start_gateway(usize::MAX, |_| Vec::new())];
+    let response_timeout = Duration::from_millis(10);
+    let options = SessionOptions { response_timeout, ..create_options(&gateways) };
+    let mut client = Client::connect(options, None, TIMEOUT).unwrap();
+    thread::sleep(Duration::from_millis(100));
+
+    client.receive(Duration::ZERO).unwrap();
+
+    let (events, _) = client.log_out().unwrap();
+    let is_login =
+        |event| matches!(event, SessionEvent::LoggedIn { gateway, .. } if gateway == gateways[1]);
+    assert!(events.into_iter().any(is_login));
 }

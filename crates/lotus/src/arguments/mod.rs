@@ -1,9 +1,11 @@
 //! The arguments that several commands share.
 
+mod channel_monitor;
 mod connection;
 mod creation;
 mod stream;
 
+pub use channel_monitor::ChannelMonitor;
 pub use connection::ConnectionArguments;
 pub use creation::{CreationArguments, START_TIMEOUT, create_samples};
 pub use stream::StreamArguments;

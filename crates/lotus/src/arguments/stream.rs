@@ -1,6 +1,8 @@
 //! What `lotus feed` and `lotus drop-copy` share.
 
+use super::channel_monitor::{ChannelMonitor, POLL_TIMEOUT};
 use crate::arguments::parse_seconds;
+use crate::output::print_diagnostic;
 use lotus_client::{Start, Subscriber, SubscriberEvent};
 use lotus_types::PartitionId;
 use std::io::{self, BufWriter, StdoutLock, Write};
@@ -26,39 +28,56 @@ pub struct StreamArguments {
 }
 
 impl StreamArguments {
-    /// Follows `channels`. `write_event` returns `None` for an event that it does not print.
+    /// Follows `channels`, each of which a node must serve within `timeout`.
+    /// `write_event` returns `None` for an event that it does not print.
     pub fn print_events(
         &self,
         mut subscriber: Subscriber,
         channels: impl IntoIterator<Item = PartitionId>,
+        timeout: Duration,
         write_event: impl Fn(&mut BufWriter<StdoutLock>, SubscriberEvent) -> Option<io::Result<()>>,
     ) -> anyhow::Result<()> {
         let start = if self.today { Start::TradingDay } else { Start::Live };
-        for partition in channels {
+        let channels = Vec::from_iter(channels);
+        for &partition in &channels {
             subscriber.subscribe(partition, self.from_number.map_or(start, Start::Number))?;
         }
 
         let mut output = BufWriter::new(io::stdout().lock());
         let mut remaining_count = self.count.unwrap_or(u64::MAX);
+        let mut monitor = ChannelMonitor::new(channels.iter().copied(), timeout);
         let start = Instant::now();
+        let mut check_time = start;
         while remaining_count > 0
-            && let Some(timeout) =
+            && let Some(remaining_time) =
                 self.duration.unwrap_or(Duration::MAX).checked_sub(start.elapsed())
         {
-            let mut event = subscriber.receive(Duration::ZERO)?;
+            if check_time.elapsed() >= POLL_TIMEOUT {
+                check_time = Instant::now();
+                check_channels(&subscriber, &channels, &mut monitor);
+                if monitor.has_timed_out() {
+                    break;
+                }
+            }
+            let mut event = monitor.measure_wait(|_| subscriber.receive(Duration::ZERO))?;
             if event.is_none() {
                 output.flush()?;
-                event = subscriber.receive(timeout)?;
+                event =
+                    monitor.measure_wait(|limit| subscriber.receive(limit.min(remaining_time)))?;
             }
             match event {
                 Some(SubscriberEvent::Disconnected { address, reason }) => {
-                    eprintln!("warning: {address}: {reason}");
+                    print_diagnostic(format_args!("warning: {address}: {reason}"));
                 }
-                Some(SubscriberEvent::GenerationStarted { partition, fork }) => eprintln!(
-                    "warning: channel {partition} was restored or recovered after message {}, and continues after {}",
-                    fork.last_number, fork.generation
-                ),
-                Some(SubscriberEvent::Anomaly(anomaly)) => eprintln!("warning: {anomaly}"),
+                Some(SubscriberEvent::GenerationStarted { partition, fork }) => {
+                    print_diagnostic(format_args!(
+                        "warning: channel {partition} was restored or recovered after message {}, and continues after {}",
+                        fork.last_number, fork.generation
+                    ))
+                }
+                Some(SubscriberEvent::Anomaly(anomaly)) => {
+                    print_diagnostic(format_args!("warning: {anomaly}"))
+                }
                 Some(event) => {
                     if let Some(written) = write_event(&mut output, event) {
                         written?;
@@ -68,6 +87,20 @@ impl StreamArguments {
                 None => {}
             }
         }
-        Ok(output.flush()?)
+        output.flush()?;
+        check_channels(&subscriber, &channels, &mut monitor);
+        match monitor.describe_outage() {
+            Some(outage) if remaining_count > 0 => anyhow::bail!(outage),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn check_channels(subscriber: &Subscriber, channels: &[PartitionId], monitor: &mut ChannelMonitor) {
+    for &channel in channels {
+        match subscriber.is_streaming(channel) {
+            true => monitor.record_stream(channel),
+            false => monitor.record_outage(channel),
+        }
     }
 }

@@ -28,10 +28,15 @@ pub fn run(Arguments { channel, stream, connection }: Arguments) -> anyhow::Resu
     };
     let subscriber = Subscriber::connect(options, connection.timeout)?;
     let channels = channel.map_or(0..=subscriber.get_partition_count() - 1, |only| only..=only);
-    stream.print_events(subscriber, channels.map(PartitionId), |output, event| {
-        let SubscriberEvent::DropCopy { partition, copy } = event else { return None };
-        Some(writeln!(output, "{}", format_copy(partition, &copy, stream.json)))
-    })
+    stream.print_events(
+        subscriber,
+        channels.map(PartitionId),
+        connection.timeout,
+        |output, event| {
+            let SubscriberEvent::DropCopy { partition, copy } = event else { return None };
+            Some(writeln!(output, "{}", format_copy(partition, &copy, stream.json)))
+        },
+    )
 }
 
 fn format_copy(partition: PartitionId, copy: &DropCopy, is_json: bool) -> String {

@@ -39,6 +39,11 @@ pub fn print_json(value: impl Serialize) -> Result<()> {
     if IS_JSON.load(Ordering::Relaxed) { print_result("", value) } else { Ok(()) }
 }
 
+/// Prints a line to standard error. Unlike `eprintln!`, a failure does not change the exit status.
+pub fn print_diagnostic(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{text}");
+}
+
 /// Returns the stream for instructions to the user, which `--json` moves to standard error.
 pub fn open_text_output() -> Box<dyn Write> {
     if IS_JSON.load(Ordering::Relaxed) { Box::new(io::stderr()) } else { Box::new(io::stdout()) }

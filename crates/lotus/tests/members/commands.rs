@@ -2,7 +2,10 @@
 
 use crate::common::{capture_output, run_lotus};
 use crate::venue::*;
+use lotus_protocol::{ClientMessage, Message, ServerMessage, SubscribeRejectReason};
+use lotus_types::*;
 use serde_json::{Value, json};
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
@@ -154,4 +157,111 @@ fn does_not_send_an_order_after_a_late_login() {
 
     assert!(error.contains("not sent: the command started"), "{error}");
     venue.assert_output("order status AAPL 7", 3, "no live order");
+}
+
+#[test]
+fn exits_with_the_outcome_when_no_output_can_be_written() {
+    let venue = Venue::start();
+    let open_full_device = || std::fs::File::create("/dev/full").unwrap();
+    for request in ["new buy AAPL 1 1", "mass-cancel", "kill-switch engage"] {
+        let mut command = create_command(&format!("order {request} {RETRIES}"));
+        command.arg("--dir").arg(venue.directory.path());
+
+        let status = command.stdout(open_full_device()).stderr(open_full_device()).status();
+
+        assert_eq!(status.unwrap().code(), Some(0), "{request}");
+    }
+}
+
+/// Returns a command for a mock node, which passes each message but a heartbeat to `respond`.
+fn create_command_for_mock(
+    arguments: &str,
+    respond: impl Fn(ClientMessage, &dyn Fn(ServerMessage)) + Send + 'static,
+) -> Command {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let send = |message: ServerMessage| _ = (&stream).write_all(&message.encode_frame());
+            let (mut input, mut chunk) = (Vec::new(), [0; 4096]);
+            while let Ok(length @ 1..) = (&stream).read(&mut chunk) {
+                input.extend(&chunk[..length]);
+                while let Some((message, length)) = ClientMessage::decode(&input).unwrap() {
+                    input.drain(..length);
+                    match message {
+                        ClientMessage::Heartbeat { client_time } => {
+                            send(ServerMessage::Heartbeat { client_time, gateway_time: 0 })
+                        }
+                        ClientMessage::FeedLogin { .. } | ClientMessage::DropCopyLogin { .. } => {
+                            let (partition_count, heartbeat_interval_ms) = (1, 10_000);
+                            send(ServerMessage::FeedLoginAccepted {
+                                partition_count,
+                                heartbeat_interval_ms,
+                            });
+                            send(ServerMessage::ChannelInfo {
+                                partition: PartitionId(0),
+                                addresses: vec![address],
+                            });
+                        }
+                        _ => respond(message, &send),
+                    }
+                }
+            }
+        }
+    });
+    let mut command =
+        crate::common::create_command(&format!("{arguments} --session 0 --address {address}"));
+    command.env("LOTUS_SECRET", "00".repeat(32));
+    command
+}
+
+#[test]
+fn fails_if_no_node_serves_a_channel() {
+    for arguments in ["drop-copy --seconds 0.5 --timeout 60", "feed --seconds 20 --timeout 3"] {
+        let mut command = create_command_for_mock(arguments, |_, send| {
+            let (partition, reason) = (PartitionId(0), SubscribeRejectReason::Unavailable);
+            send(ServerMessage::SubscribeRejected { partition, reason });
+        });
+
+        let error = run_command(&mut command, 1);
+
+        assert!(error.contains("no node served channel 0"), "{error}");
+    }
+}
+
+#[test]
+fn uses_no_retry_for_an_order_that_is_refused_during_the_replay() {
+    let last_number = std::cell::Cell::new(0);
+    let arguments = "order new buy AAPL 1 1 --retries 0 --timeout 60";
+    let mut command = create_command_for_mock(arguments, move |message, send| {
+        let ClientMessage::Request { request: Request { request_id, .. }, .. } = message else {
+            return send(ServerMessage::LoginAccepted {
+                firm: FirmId(0),
+                partition_count: 1,
+                gateway_time: 0,
+                order_deadline_ns: TIMEOUT.as_nanos() as u64,
+                heartbeat_interval_ms: 10_000,
+            });
+        };
+        let send_report = |request_id| {
+            last_number.update(|number| number + 1);
+            let (order_id, reason) = (OrderId(1), RejectReason::Halted);
+            let kind = ReportKind::Rejected { request_id, order_id, reason };
+            let (number, timestamp) = (last_number.get(), Timestamp(0));
+            send(ServerMessage::Report(Report { number, timestamp, symbol: SYMBOL, kind }));
+        };
+        if last_number.get() < 2 {
+            send_report(RequestId(1));
+            let reason = RefuseReason::DeadlineExpired;
+            return send(ServerMessage::Refused { request_id, reason, retry_after_us: 0 });
+        }
+        send(ServerMessage::ReplayComplete {
+            partition: PartitionId(0),
+            last_report_number: 2,
+            highest_request_id: RequestId(1),
+        });
+        send_report(request_id);
+    });
+
+    assert!(run_command(&mut command, 3).contains("rejected"));
 }

@@ -1,8 +1,9 @@
 //! `lotus feed` over SoupBinTCP and MoldUDP64.
 
 use super::{Arguments, write_feed_message};
-use crate::arguments::StreamArguments;
+use crate::arguments::{ChannelMonitor, StreamArguments};
 use crate::commands::UsageError;
+use crate::output::print_diagnostic;
 use anyhow::{Context, Result, bail};
 use lotus_client::{
     MoldOptions, SoupOptions, StreamEvent, StreamPosition, StreamSubscriber, Transport,
@@ -17,8 +18,6 @@ use std::io::{self, BufWriter, Write};
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
-
-const POLL_TIMEOUT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum TransportName {
@@ -73,20 +72,20 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     {
         bail!("the cluster has the setting extended_range, and therefore no ITCH feed");
     }
-    let mut waiting_channels = select_channels(arguments, config.as_ref())?;
-    let starts =
-        Vec::from_iter(waiting_channels.iter().map(|&channel| get_start(arguments, channel)));
+    let channels = select_channels(arguments, config.as_ref())?;
+    let starts = Vec::from_iter(channels.iter().map(|&channel| get_start(arguments, channel)));
     let mut subscriber =
         StreamSubscriber::start(create_transport(arguments, config.as_ref())?, &starts)?;
     let mut writer = MessageWriter::create(arguments)?;
+    let mut monitor = ChannelMonitor::new(channels, arguments.connection.timeout);
     let (start, mut events) = (Instant::now(), Vec::new());
     while writer.remaining_count > 0
         && start.elapsed() < arguments.stream.duration.unwrap_or(Duration::MAX)
     {
-        subscriber.poll(POLL_TIMEOUT, |_, event| events.push(event))?;
+        monitor.measure_wait(|timeout| subscriber.poll(timeout, |_, event| events.push(event)))?;
         for event in events.drain(..) {
             if let StreamEvent::Started(position, _) = event {
-                waiting_channels.remove(&position.session.partition);
+                monitor.record_stream(position.session.partition);
             }
             if let (StreamEvent::Snapshot { messages, next_position }, Some(config)) =
                 (&event, &config)
@@ -108,18 +107,14 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                 "no node answered the re-requests for message {sequence} of {session}; --interface must be in the venue's rerequest_sources"
             );
         }
-        if !waiting_channels.is_empty() && start.elapsed() > arguments.connection.timeout {
+        if monitor.has_timed_out() {
             break;
         }
     }
-    if let Some(channel) = waiting_channels.first().filter(|_| writer.remaining_count > 0) {
+    if let Some(outage) = monitor.describe_outage().filter(|_| writer.remaining_count > 0) {
         let cause =
             subscriber.format_last_error().map(|error| format!("; last failure at {error}"));
-        bail!(
-            "no node served channel {channel} within {:.1?}{}",
-            start.elapsed(),
-            cause.unwrap_or_default()
-        );
+        bail!("{outage}{}", cause.unwrap_or_default());
     }
     Ok(())
 }
@@ -274,7 +269,9 @@ impl<'a> MessageWriter<'a> {
                     )?;
                 }
             }
-            StreamEvent::Warning(address, text) => eprintln!("warning: {address}: {text}"),
+            StreamEvent::Warning(address, text) => {
+                print_diagnostic(format_args!("warning: {address}: {text}"))
+            }
             StreamEvent::NotAuthorized => bail!("the venue rejected the username or password"),
             StreamEvent::HistoryChanged(session) => {
                 bail!("{session}: {}", lotus_itch::HISTORY_CHANGED_TEXT)

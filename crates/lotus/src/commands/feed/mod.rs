@@ -33,7 +33,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut subscriber = arguments.connection.connect_subscriber()?;
     let symbols: BTreeSet<_> = arguments.symbols.iter().copied().collect();
     let channels = select_channels(&mut subscriber, &arguments)?;
-    arguments.stream.print_events(subscriber, channels, |output, event| match event {
+    let timeout = arguments.connection.timeout;
+    arguments.stream.print_events(subscriber, channels, timeout, |output, event| match event {
         SubscriberEvent::Message { partition, message }
             if symbols.is_empty() || symbols.contains(&message.symbol) =>
         {

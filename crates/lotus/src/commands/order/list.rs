@@ -2,7 +2,7 @@
 
 use super::retries::submit_with_retries;
 use super::{Arguments, EXIT_REFUSED, EXIT_REJECTED};
-use crate::output::{describe_report, open_text_output, print_result};
+use crate::output::{describe_report, open_text_output, print_diagnostic, print_result};
 use lotus_client::{Client, Outcome};
 use lotus_types::{Action, PartitionId, Symbol};
 use std::process::ExitCode;
@@ -14,7 +14,7 @@ pub(super) fn print_open_orders(
     action: Action,
     arguments: &Arguments,
 ) -> anyhow::Result<ExitCode> {
-    let partition_count = client.get_state().get_position().last_report_numbers.len() as u16;
+    let partition_count = client.get_partition_count();
     let symbols = match symbol {
         Some(symbol) => vec![symbol],
         None => (0..partition_count).map(PartitionId).map(Symbol::create_wildcard).collect(),
@@ -32,7 +32,7 @@ pub(super) fn print_open_orders(
             Err(Outcome::Refused { reason, .. }) => (reason.to_string(), EXIT_REFUSED),
             Err(Outcome::Voided) => ("the connection ended".to_owned(), EXIT_REFUSED),
         };
-        eprintln!("cannot list the orders in {symbol}: {cause}");
+        print_diagnostic(format_args!("cannot list the orders in {symbol}: {cause}"));
         return Ok(ExitCode::from(status));
     }
     for report in &reports {

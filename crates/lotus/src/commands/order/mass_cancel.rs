@@ -1,12 +1,12 @@
 //! The subcommands of `lotus order` that act on many orders.
 
-use super::EXIT_UNKNOWN;
 use super::request::SideArgument;
+use super::{EXIT_UNKNOWN, print_outcome};
 use crate::arguments::SwitchOperation;
+use crate::output::print_diagnostic;
 use lotus_client::ClientError;
 use lotus_types::{CancelScope, ProtectionAction, Symbol};
 use serde_json::json;
-use std::io::{self, Write};
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
@@ -50,13 +50,14 @@ pub fn print_result(
     action: ProtectionAction,
     result: Result<u64, ClientError>,
     is_json: bool,
-) -> anyhow::Result<ExitCode> {
+) -> ExitCode {
     let count = match result {
-        Err(error @ ClientError::Incomplete { .. }) => {
-            eprintln!("error: {:#}", anyhow::Error::from(error));
-            return Ok(ExitCode::from(EXIT_UNKNOWN));
+        Ok(count) => count,
+        // Any error can follow the requests to some partitions.
+        Err(error) => {
+            print_diagnostic(format_args!("error: {:#}", anyhow::Error::from(error)));
+            return ExitCode::from(EXIT_UNKNOWN);
         }
-        result => result?,
     };
     let line = match action {
         _ if is_json => json!({ "type": "mass_canceled", "canceled_count": count }).to_string(),
@@ -66,6 +67,6 @@ pub fn print_result(
         }
         _ => format!("mass cancel: {count} orders canceled"),
     };
-    writeln!(io::stdout(), "{line}")?;
-    Ok(ExitCode::SUCCESS)
+    print_outcome(&line);
+    ExitCode::SUCCESS
 }

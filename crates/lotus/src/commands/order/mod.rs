@@ -6,7 +6,7 @@ mod request;
 mod retries;
 
 use crate::arguments::{ConnectionArguments, parse_seconds};
-use crate::output::{describe_failure, describe_rejection, describe_report};
+use crate::output::{describe_failure, describe_rejection, describe_report, print_diagnostic};
 use lotus_client::{Client, ClientError, Outcome, SessionEvent, SessionOptions};
 use lotus_config::ClusterConfig;
 use lotus_types::{Action, OrderId, ProtectionAction, Report, ReportKind, Symbol};
@@ -96,26 +96,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Some(symbol) = symbol else {
         let Action::Protection(action) = action else { unreachable!("{action:?} has a symbol") };
         let result = client.submit_everywhere(action, arguments.connection.timeout);
-        return mass_cancel::print_result(action, result, arguments.json);
+        return Ok(mass_cancel::print_result(action, result, arguments.json));
     };
 
     let order_id = action.get_created_order_id().unwrap_or(action.get_order_id());
-    // The request has been sent, so the exit status must give its outcome even if output fails.
     let print = |(text, mut value): (String, Value)| {
         value["symbol"] = symbol.to_string().into();
         let line = if arguments.json { value.to_string() } else { format!("{symbol} {text}") };
-        if let Err(error) = writeln!(io::stdout(), "{line}")
-            && error.kind() != io::ErrorKind::BrokenPipe
-        {
-            eprintln!("warning: cannot print {line:?}: {error}");
-        }
+        print_outcome(&line);
     };
     let outcome = submit_with_retries(&mut client, symbol, action, &arguments, start_time);
     let (description, status) = match outcome {
         Ok(Outcome::Report(report)) if !matches!(report.kind, ReportKind::Rejected { .. }) => {
             print(describe_report(&report));
             if let Err(error) = print_fills(&mut client, &report, action, &arguments, print) {
-                eprintln!("warning: later fills may be missing: {error}");
+                print_diagnostic(format_args!("warning: later fills may be missing: {error}"));
             }
             return Ok(ExitCode::SUCCESS);
         }
@@ -126,9 +121,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Ok(Outcome::Refused { reason, .. }) => {
             if reason == lotus_types::RefuseReason::DeadlineExpired && !action.is_cancel() {
                 let deadline = client.get_state().get_order_deadline();
-                eprintln!(
+                print_diagnostic(format_args!(
                     "hint: order_deadline is {deadline:?}; `lotus doctor` shows whether the disk can meet it"
-                );
+                ));
             }
             (describe_failure("refused", order_id, &format!("{reason:?}"), &reason), EXIT_REFUSED)
         }
@@ -144,6 +139,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     print(description);
     Ok(ExitCode::from(status))
+}
+
+/// The request has been sent, so the exit status must give its outcome even if output fails.
+fn print_outcome(line: &str) {
+    if let Err(error) = writeln!(io::stdout(), "{line}")
+        && error.kind() != io::ErrorKind::BrokenPipe
+    {
+        print_diagnostic(format_args!("warning: cannot print {line:?}: {error}"));
+    }
 }
 
 /// Prints the reports of the acknowledged order until it is finished or the wait ends.
