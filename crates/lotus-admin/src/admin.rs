@@ -9,11 +9,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::path::Path;
-use std::time::Duration;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
 use ureq::http::Request;
 use ureq::tls::{Certificate, TlsConfig};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RESPONSE_LENGTH: u64 = 256 << 20;
 
 /// The JSON body of `POST /partitions/{partition}/force-recovery`.
@@ -75,6 +77,40 @@ impl AdminClient {
         let body = self.send_request("POST", path, serde_json::to_vec(request)?)?;
         serde_json::from_slice(&body)
             .with_context(|| format!("POST {path} at {} returned unexpected JSON", self.address))
+    }
+
+    /// Calls `POST /partitions/{partition}/{resource}`, which may take long. Fails before the timeout
+    /// once the node's replica has been unreachable or unable to answer for 5 s.
+    pub(crate) fn post_to_replica<T: DeserializeOwned>(
+        &self,
+        (partition, resource): (PartitionId, &str),
+        request: &impl Serialize,
+    ) -> Result<T> {
+        let (path, body) =
+            (format!("/partitions/{partition}/{resource}"), serde_json::to_vec(request)?);
+        let context = format!("POST {path} at {}", self.address);
+        let ((sender, receiver), client) = (mpsc::channel(), self.clone());
+        std::thread::spawn(move || sender.send(client.send_request("POST", &path, body)).is_ok());
+        let (prober, mut last_success) =
+            (self.clone().with_timeout(DEFAULT_TIMEOUT), Instant::now());
+        let response = loop {
+            match receiver.recv_timeout(PROBE_INTERVAL) {
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                result => break result??,
+            }
+            match prober.fetch_applied_index(partition) {
+                Ok(_) => last_success = Instant::now(),
+                Err(_) if last_success.elapsed() < DEFAULT_TIMEOUT => {}
+                Err(error) => return Err(error.context(format!("{context} was abandoned"))),
+            }
+        };
+        serde_json::from_slice(&response)
+            .with_context(|| format!("{context} returned unexpected JSON"))
+    }
+
+    /// Fails unless the node's replica of `partition` follows a live leader and its disk responds.
+    pub(crate) fn fetch_applied_index(&self, partition: PartitionId) -> Result<u64> {
+        self.get_json(&format!("/partitions/{partition}/trades"))
     }
 
     /// Calls `POST /faults`. The cluster must have the setting `fault_injection`.

@@ -86,7 +86,7 @@ fn write_backup(
             create_copy_directory(&directory.join(name.to_string()), owner)
                 .with_context(|| format!("cannot create {name} in {}", directory.display()))?;
             let request = BackupRequest { directory: directory.to_owned(), min_index };
-            client.post_json(&format!("/partitions/{id}/backup"), &request)
+            client.post_to_replica((id, "backup"), &request)
         })
     })?;
     let copies = read_complete_copies(directory)

@@ -41,12 +41,12 @@ pub(crate) fn probe_nodes(config: &ClusterConfig) -> mpsc::Receiver<(u16, Option
     receiver
 }
 
-/// Returns the members, without those of at most one zone that have not answered for long enough
-/// that their peers have replaced them. Fails if `config` has another `partition_count` than the
-/// cluster, because a command would then omit partitions.
-pub(crate) fn list_responsive_nodes(config: &ClusterConfig) -> Result<Vec<NodeConfig>> {
+/// Returns the newest layout of any node, because a removed or cut-off one has an old layout. Also
+/// returns the nodes, of at most one zone, that have not answered for long enough that their peers
+/// have replaced them.
+pub(crate) fn fetch_newest_layout(config: &ClusterConfig) -> (Option<Layout>, Vec<&NodeConfig>) {
     let threshold = (2 * config.settings.failure_timeout).max(MIN_UNRESPONSIVE_DURATION);
-    let (receiver, mut layout) = (probe_nodes(config), None);
+    let (receiver, mut layout) = (probe_nodes(config), None::<Layout>);
     let mut pending = Vec::from_iter(config.iterate_members());
     while let Some(zone) = pending.first().map(|node| node.zone) {
         let is_unresponsive = |node: &&NodeConfig| {
@@ -56,13 +56,20 @@ pub(crate) fn list_responsive_nodes(config: &ClusterConfig) -> Result<Vec<NodeCo
         match receiver.recv_timeout(POLL_INTERVAL) {
             Ok((id, answer)) => {
                 pending.retain(|node| node.id != id);
-                layout = layout.or(answer);
+                layout = layout.into_iter().chain(answer).max_by_key(|layout| layout.version);
             }
             Err(_) if layout.is_some() && pending.iter().all(is_unresponsive) => break,
             Err(mpsc::RecvTimeoutError::Timeout) => {}
-            Err(error) => return Err(error.into()),
+            Err(mpsc::RecvTimeoutError::Disconnected) => break,
         }
     }
+    (layout, pending)
+}
+
+/// Returns the members, without the unresponsive ones of [`fetch_newest_layout`]. Fails if `config`
+/// has another `partition_count` than the cluster, because a command would then omit partitions.
+pub(crate) fn list_responsive_nodes(config: &ClusterConfig) -> Result<Vec<NodeConfig>> {
+    let (layout, pending) = fetch_newest_layout(config);
     if let Some(layout) = &layout {
         let (actual, expected) = (config.partition_count, layout.placement.get_group_count());
         ensure!(

@@ -50,7 +50,7 @@ pub use members::{
 pub use names::{check_action, check_names};
 pub use nodes::{NodeAdministration, discover_nodes, merge_nodes, refresh_nodes};
 pub use ports::reserve_addresses;
-pub use protection::{execute_operator_action, fetch_firm_risks};
+pub use protection::{OperatorRequest, execute_operator_action, fetch_firm_risks};
 pub use reference::{
     BACKUP_RECORDS_FILE, ChangeResponse, Difference, Directory, MAX_CHANGE_COUNT, RecordPage,
     ReferenceFiles, ReferenceVersions, commit_changes_since, commit_reference_changes,

@@ -129,10 +129,9 @@ fn query_partitions<T: DeserializeOwned + Send>(
         None => (0..config.partition_count).map(PartitionId).collect(),
     };
     let query_partition = |&partition: &PartitionId| {
-        let path = format!("/partitions/{partition}/{name}");
         Replicas::find(config, partition, replica_timeout)
             .with_context(|| format!("partition {partition} has no replica that follows a leader"))?
-            .post_json(&path, query, answer_timeout)
+            .post_json((partition, name), query, answer_timeout)
     };
     for batch in partitions.chunks(CONCURRENT_PARTITION_COUNT) {
         for answer in map_concurrently(batch, query_partition) {
@@ -202,12 +201,13 @@ pub fn cancel_order(
     id: &str,
     timeout: Duration,
 ) -> Result<()> {
-    let try_cancel = |text: &str| {
-        let order_id = OrderId::from_operator_text(text);
+    let try_cancel = |order_id| {
         let action = OperatorAction::CancelOrder { symbol, session, order_id };
         execute_operator_action(config, action, timeout).map(|canceled_count| canceled_count > 0)
     };
-    let mut is_canceled = try_cancel(id)?;
+    // These differ for a decimal `ClOrdID` of at least 2^63.
+    let (native_id, fix_id) = (OrderId::from_operator_text(id), OrderId::from_client_order_id(id));
+    let mut is_canceled = try_cancel(native_id)? || (fix_id != native_id && try_cancel(fix_id)?);
     if !is_canceled && id.starts_with(&format!("{symbol}-")) {
         let query = OrderQuery {
             firm: None,
@@ -218,7 +218,7 @@ pub fn cancel_order(
         let orders = fetch_open_orders(config, query, timeout)?.orders;
         if let Some(order) = orders.iter().find(|order| order.venue_order_id.as_deref() == Some(id))
         {
-            is_canceled = try_cancel(&order.order_id)?;
+            is_canceled = try_cancel(OrderId::from_operator_text(&order.order_id))?;
         }
     }
     ensure!(

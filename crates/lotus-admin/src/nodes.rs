@@ -3,8 +3,9 @@
 //! The control group has the authoritative node list. A cluster file can lack later changes, so
 //! tools ask a node for the layout and [`merge_nodes`] the two.
 
+use crate::broadcast::{fetch_newest_layout, probe_nodes};
 use crate::{AdminClient, ClusterStatus};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use lotus_config::{ClusterConfig, ClusterFiles, NodeAddresses, NodeConfig, Role};
 use lotus_placement::Layout;
 use lotus_transport::NodeState;
@@ -26,20 +27,19 @@ pub fn merge_nodes(config: &ClusterConfig, layout: &Layout) -> Vec<NodeConfig> {
     nodes
 }
 
-/// Returns the members of the cluster according to the first node that answers, or else to `config`.
+/// Returns the members of the cluster according to the newest layout, or else to `config`.
 pub fn discover_nodes(config: &ClusterConfig) -> Vec<NodeConfig> {
-    list_members(
-        config,
-        crate::broadcast::probe_nodes(config).iter().find_map(|(_, layout)| layout),
-    )
+    list_members(config, fetch_newest_layout(config).0)
 }
 
-/// Returns `config` with the nodes according to the first one that answers within `timeout`.
+/// Returns `config` with the nodes according to the first majority that answers within `timeout`.
 pub fn refresh_nodes(config: &ClusterConfig, timeout: Duration) -> ClusterConfig {
-    let (receiver, start) = (crate::broadcast::probe_nodes(config), std::time::Instant::now());
+    let (receiver, start) = (probe_nodes(config), std::time::Instant::now());
     let receive_answer = || receiver.recv_timeout(timeout.saturating_sub(start.elapsed())).ok();
+    let layouts = std::iter::from_fn(receive_answer).filter_map(|(_, layout)| layout);
+    let layouts = layouts.take(config.iterate_members().count() / 2 + 1);
     let mut refreshed = config.clone();
-    if let Some(layout) = std::iter::from_fn(receive_answer).find_map(|(_, layout)| layout) {
+    if let Some(layout) = layouts.max_by_key(|layout| layout.version) {
         refreshed.nodes = merge_nodes(config, &layout);
     }
     refreshed
@@ -64,9 +64,21 @@ impl NodeAdministration {
         Self { status: ClusterStatus::fetch(&config, STATUS_TIMEOUT), config }
     }
 
-    /// Fetches the status again.
-    pub fn refresh(&mut self) {
-        self.status = ClusterStatus::fetch(&self.config, STATUS_TIMEOUT);
+    /// Fetches the status again. Fails, and keeps the old one, unless a node has answered and the
+    /// layout is at least as new as the last one and as every node's.
+    pub fn refresh(&mut self) -> Result<()> {
+        let status = ClusterStatus::fetch(
+            &ClusterConfig { nodes: self.list_nodes(), ..self.config.clone() },
+            STATUS_TIMEOUT,
+        );
+        let versions = status.iterate_answers().map(|(_, node)| node.control.layout_version);
+        let version = versions
+            .max()
+            .context("no node of the cluster answers")?
+            .max(self.status.layout.version);
+        ensure!(status.layout.version >= version, "no node has sent layout version {version}");
+        self.status = status;
+        Ok(())
     }
 
     /// Returns every node, indexed by id.
@@ -109,11 +121,13 @@ impl NodeAdministration {
 
     /// Registers a node, by default in the zone with the fewest matching nodes, and writes its
     /// files. If a joined node has the same peer address, it completes that registration instead.
+    /// That node may be running only if it is the replacement of `replaced_node`.
     pub fn add_node(
         &mut self,
         addresses: NodeAddresses,
         zone: Option<u16>,
         roles: &[Role],
+        replaced_node: Option<u16>,
     ) -> Result<NodeConfig> {
         self.select_client()?;
         let mut nodes = self.list_nodes();
@@ -124,7 +138,17 @@ impl NodeAdministration {
         if let Some(registered) = nodes.iter().find(is_same) {
             let (id, address) = (registered.id, registered.peer_address);
             let is_running = self.status.nodes[usize::from(id)].error.is_none();
-            anyhow::ensure!(!is_running, "node {id} is already running at {address}");
+            ensure!(
+                replaced_node != Some(id),
+                "{address} is the address of node {id} itself; to replace only its machine or disk, \
+                 start node {id} there with an empty data directory"
+            );
+            let is_replacement =
+                replaced_node.is_some_and(|old| old < id) && zone == Some(registered.zone);
+            if is_running {
+                ensure!(is_replacement, "node {id} is already running at {address}");
+                return Ok(registered.clone());
+            }
             node = registered.clone();
         } else {
             node.zone = zone.unwrap_or_else(|| find_smallest_zone(&nodes));
@@ -132,10 +156,10 @@ impl NodeAdministration {
             node.roles.retain(|role| roles.is_empty() || roles.contains(role));
             nodes.push(node.clone());
             self.config.check_nodes(&nodes)?;
-            let client = self.select_registration_client(&node)?;
-            let files: ClusterFiles = client.post_json("/nodes", &node)?;
-            lotus_config::write_cluster_files(&self.config.path.with_file_name(""), &files)?;
         }
+        let files: ClusterFiles =
+            self.select_registration_client(&node)?.post_json("/nodes", &node)?;
+        lotus_config::write_cluster_files(&self.config.path.with_file_name(""), &files)?;
         self.config = self.config.store_nodes(&nodes)?;
         Ok(node)
     }

@@ -7,29 +7,44 @@ use lotus_config::ClusterConfig;
 use lotus_ledger::FirmRisk;
 use lotus_node::OperatorCommand;
 use lotus_types::{FirmId, OperatorAction, PartitionId};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-/// Merges the answers of all nodes until each of `partitions` has given one.
+/// The JSON body of `POST /operator-commands`.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorRequest {
+    /// What to do.
+    pub command: OperatorCommand,
+    /// Those that have not confirmed it. The others may have forgotten its id.
+    pub partitions: Vec<u16>,
+}
+
+/// Merges the answers of all nodes until each of `partitions` has given one. `call` gets those
+/// that have not.
 fn collect_partitions<T: Send>(
     config: &ClusterConfig,
     partitions: Range<u16>,
     timeout: Duration,
-    call: impl Fn(&AdminClient) -> Result<BTreeMap<PartitionId, T>> + Sync,
+    call: impl Fn(&AdminClient, &[u16]) -> Result<BTreeMap<PartitionId, T>> + Sync,
 ) -> Result<BTreeMap<PartitionId, T>> {
-    let mut answers = BTreeMap::new();
+    let (mut answers, mut missing) = (BTreeMap::new(), Vec::from_iter(partitions));
     retry_until(timeout, || {
-        answers.extend(call_all_nodes(config, NODE_TIMEOUT, &call)?.into_values().flatten());
-        let is_missing = |&partition: &u16| !answers.contains_key(&PartitionId(partition));
-        let missing: Vec<_> = partitions.clone().filter(is_missing).collect();
+        answers.extend(
+            call_all_nodes(config, NODE_TIMEOUT, |client| call(client, &missing))?
+                .into_values()
+                .flatten(),
+        );
+        missing.retain(|&partition| !answers.contains_key(&PartitionId(partition)));
         ensure!(missing.is_empty(), "all partitions but {missing:?} confirmed within {timeout:?}");
         Ok(())
     })?;
     Ok(answers)
 }
 
-/// Applies `action` once in every partition, and returns the number of canceled orders.
+/// Applies `action` once in every partition that it concerns, and returns the number of canceled orders.
 pub fn execute_operator_action(
     config: &ClusterConfig,
     action: OperatorAction,
@@ -38,14 +53,19 @@ pub fn execute_operator_action(
     let command_id = getrandom::u64().map_err(anyhow::Error::msg)?;
     let command = OperatorCommand { command_id, action };
     let partitions = match action {
-        OperatorAction::CancelOrder { symbol, .. } => {
+        OperatorAction::CancelOrder { symbol, .. }
+        | OperatorAction::SetReferencePrice { symbol, .. }
+        | OperatorAction::MassCancel { symbol: Some(symbol), .. } => {
             let PartitionId(id) = symbol.get_partition(config.partition_count);
             id..id + 1
         }
         _ => 0..config.partition_count,
     };
-    let counts = collect_partitions::<u64>(config, partitions, timeout, |client| {
-        client.post_json("/operator-commands", &command)
+    let counts = collect_partitions::<u64>(config, partitions, timeout, |client, missing| {
+        client.post_json(
+            "/operator-commands",
+            &OperatorRequest { command, partitions: missing.to_vec() },
+        )
     })
     .context("the command is not confirmed, and may still take effect")?;
     Ok(counts.values().sum())
@@ -56,7 +76,7 @@ pub fn fetch_firm_risks(
     config: &ClusterConfig,
     timeout: Duration,
 ) -> Result<BTreeMap<PartitionId, BTreeMap<FirmId, FirmRisk>>> {
-    collect_partitions(config, 0..config.partition_count, timeout, |client| {
+    collect_partitions(config, 0..config.partition_count, timeout, |client, _| {
         client.get_json("/firm-risks")
     })
 }

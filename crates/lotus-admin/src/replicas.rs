@@ -14,8 +14,8 @@ pub(crate) struct Replicas(Vec<(u64, AdminClient)>);
 impl Replicas {
     /// Waits up to `timeout` for a replica that follows a live leader.
     pub fn find(config: &ClusterConfig, partition: PartitionId, timeout: Duration) -> Result<Self> {
-        let path = format!("/partitions/{partition}/trades");
-        let find_replica = |client: &AdminClient| Ok((client.get_json(&path)?, client.clone()));
+        let find_replica =
+            |client: &AdminClient| Ok((client.fetch_applied_index(partition)?, client.clone()));
         let replicas = retry_until(timeout, || call_all_nodes(config, NODE_TIMEOUT, find_replica))?;
         let mut replicas = Vec::from_iter(replicas.into_values());
         replicas.sort_by_key(|(applied_index, _)| *applied_index);
@@ -25,13 +25,13 @@ impl Replicas {
     /// Continues at another replica if one fails or exceeds `timeout`.
     pub fn post_json<T: DeserializeOwned>(
         &mut self,
-        path: &str,
+        resource: (PartitionId, &str),
         query: &impl Serialize,
         timeout: Duration,
     ) -> Result<T> {
         loop {
             let (_, client) = self.0.last().context("no node answers")?;
-            match client.clone().with_timeout(timeout).post_json(path, query) {
+            match client.clone().with_timeout(timeout).post_to_replica(resource, query) {
                 Err(_) if self.0.len() > 1 => _ = self.0.pop(),
                 result => return result,
             }

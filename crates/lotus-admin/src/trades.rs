@@ -23,10 +23,10 @@ pub fn visit_trades(
     timeout: Duration,
     mut visit: impl FnMut(TradeSide) -> Result<()>,
 ) -> Result<bool> {
-    let path = format!("/partitions/{partition}/trades");
     let mut replicas = Replicas::find(config, partition, timeout)?;
     loop {
-        let page: TradePage = replicas.post_json(&path, &query, TRADE_PAGE_TIMEOUT)?;
+        let page: TradePage =
+            replicas.post_json((partition, "trades"), &query, TRADE_PAGE_TIMEOUT)?;
         page.sides.into_iter().try_for_each(&mut visit)?;
         let Some(next_index) = page.next_index else { return Ok(page.has_day_ended) };
         query.after_index = next_index;
@@ -80,9 +80,7 @@ pub fn break_trade(
         let leader = leader.with_context(|| format!("partition {partition} has no leader"))?;
         let client =
             AdminClient::for_cluster(config, status.nodes[usize::from(leader)].admin_address);
-        client
-            .with_timeout(timeout)
-            .post_json(&format!("/partitions/{partition}/broken-trades"), &request)
+        client.with_timeout(timeout).post_to_replica((partition, "broken-trades"), &request)
     });
     match response.context("the trade may have been broken; repeat the command")? {
         BreakResponse::Broken(sides) => summarize_break(config, request, &sides),

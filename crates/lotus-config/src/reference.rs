@@ -113,6 +113,7 @@ pub(crate) fn check_instruments(
     let mut listed_counts = vec![0; partition_count.into()];
     for instrument in instruments {
         let index = usize::from(instrument.symbol.get_partition(partition_count).0);
+        instrument.symbol.check_reservation(partition_count)?;
         instrument.check_locate(listed_counts[index], partition_count)?;
         listed_counts[index] += 1;
         if let Some(&price) = prices.get(&instrument.symbol) {

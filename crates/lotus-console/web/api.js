@@ -19,6 +19,7 @@
  * @typedef {object} Partition
  * @property {number} id
  * @property {number | null} leader
+ * @property {boolean} is_trading
  * @property {number} term
  * @property {number} commit_index
  * @property {Replica[]} replicas

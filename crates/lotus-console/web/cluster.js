@@ -17,7 +17,7 @@ function isHealthy({ state }) {
  * @returns {[string, string]} A tone and a label.
  */
 function describeCluster({ nodes, partitions, control }) {
-  const stoppedCount = partitions.filter((partition) => partition.leader === null).length;
+  const stoppedCount = partitions.filter((partition) => !partition.is_trading).length;
   if (stoppedCount > 0)
     return ["bad", `${stoppedCount} of ${partitions.length} partitions not trading`];
   const isReplicated = [...partitions, control].every(({ replicas }) => replicas.every(isHealthy));

@@ -28,13 +28,13 @@ function renderFigures(overview) {
     (family) => point && computeSum(Object.values(point.rates[family] ?? {})),
   );
   const upCount = nodes.filter((node) => !node.error && !node.is_isolated).length;
-  const ledCount = partitions.filter((partition) => partition.leader !== null).length;
+  const tradingCount = partitions.filter((partition) => partition.is_trading).length;
   const figures = [
     ["Nodes up", `${upCount} / ${nodes.length}`, upCount < nodes.length ? "warning" : ""],
     [
       "Partitions trading",
-      `${ledCount} / ${partitions.length}`,
-      ledCount < partitions.length ? "bad" : "",
+      `${tradingCount} / ${partitions.length}`,
+      tradingCount < partitions.length ? "bad" : "",
     ],
     ["Sessions", formatCount(computeSum(nodes.map((node) => node.session_count ?? 0)))],
     ["Requests/s", formatCount(requestRate)],

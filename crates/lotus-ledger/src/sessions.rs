@@ -73,6 +73,11 @@ impl SessionRecord {
         self.login
     }
 
+    /// Returns the gateway of that connection.
+    pub fn get_gateway(&self) -> NodeId {
+        self.gateway
+    }
+
     /// Returns whether that connection has [`DisconnectPolicy::Auxiliary`].
     pub fn is_auxiliary(&self) -> bool {
         self.is_auxiliary

@@ -22,12 +22,17 @@ pub struct OperatorCommand {
 }
 
 impl Node {
-    /// Proposes `command` in the partitions that this node leads. Returns those that have already
-    /// completed it, each with the number of canceled orders. Repeat it on every node until all
-    /// partitions have.
-    pub fn poll_operator_command(&self, command: OperatorCommand) -> BTreeMap<PartitionId, u64> {
+    /// Proposes `command` in the selected partitions that this node leads. Returns those that have
+    /// already completed it, each with the number of canceled orders. Repeat it on every node, for
+    /// the others, until all have.
+    pub fn poll_operator_command(
+        &self,
+        command: OperatorCommand,
+        is_selected: impl Fn(PartitionId) -> bool,
+    ) -> BTreeMap<PartitionId, u64> {
         let (OperatorCommand { command_id, action }, mut counts) = (command, BTreeMap::new());
-        for partition in self.list_partitions() {
+        for partition in self.list_partitions().iter().filter(|partition| is_selected(partition.id))
+        {
             partition.propose_commands(|_, ledger| {
                 let count = ledger.protection.find_operator_result(command_id);
                 counts.extend(count.map(|count| (partition.id, count)));

@@ -3,7 +3,7 @@
 use lotus_journal::DiskStatus;
 use lotus_partition::{PartitionPhase, PartitionStatus};
 use lotus_placement::ControlStatus;
-use lotus_replication::GroupStatus;
+use lotus_replication::{GroupStatus, Readiness};
 use lotus_transport::{MembershipStatus, NodeState};
 use lotus_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -42,7 +42,11 @@ impl NodeStatus {
             return Err("the node's round trips exceed half of order_deadline");
         }
         self.check_restoration()?;
-        if !self.has_reference_data {
+        let is_stalled =
+            |replica: &GroupStatus| !replica.is_learner && replica.readiness == Readiness::Stalled;
+        if self.iterate_replicas().any(is_stalled) {
+            Err("the disk is full or has stalled")
+        } else if !self.has_reference_data {
             Err("the node is fetching the reference data")
         } else if !self.partitions.iter().all(can_serve) {
             Err("a replica is rebuilding its books")
@@ -54,12 +58,15 @@ impl NodeStatus {
         }
     }
 
+    fn iterate_replicas(&self) -> impl Iterator<Item = &GroupStatus> {
+        self.partitions.iter().map(|partition| &partition.replica).chain(&self.control.replica)
+    }
+
     /// Fails until the node has regained everything that its disk may have lost before its start.
     pub fn check_restoration(&self) -> Result<(), &'static str> {
         // No group depends on a learner yet, so healing takes no gateway out of service.
         let is_restored = |replica: &GroupStatus| replica.is_learner || replica.is_restored();
-        let replicas = self.partitions.iter().map(|partition| &partition.replica);
-        if replicas.chain(&self.control.replica).any(GroupStatus::is_loss_proven) {
+        if self.iterate_replicas().any(GroupStatus::is_loss_proven) {
             Err("a group has lost committed entries and waits for an operator")
         } else if !self.control.has_synchronized_layout {
             Err("the node is fetching the layout")

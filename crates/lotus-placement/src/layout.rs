@@ -60,6 +60,15 @@ pub enum LayoutChange {
     /// An operator's override: gives up the node's retiring replicas, and with them any history that
     /// their replacements lack.
     DiscardRetiringReplicas(NodeId),
+    /// Like [`SetNodeState`](Self::SetNodeState), but a drain or removal must leave a gateway active.
+    SetStateKeepingGateway {
+        /// The node.
+        node: NodeId,
+        /// Its new state.
+        state: NodeState,
+        /// The nodes that count as gateways, which the placement does not record.
+        gateways: Vec<NodeId>,
+    },
 }
 
 impl Layout {
@@ -112,6 +121,14 @@ impl Layout {
             LayoutChange::SetNodeState(node, state) => layout.set_node_state(node, state)?,
             LayoutChange::DiscardRetiringReplicas(node) => {
                 layout.retiring_replicas.retain(|&(_, host)| host != node);
+            }
+            LayoutChange::SetStateKeepingGateway { node, state, gateways } => {
+                layout.set_node_state(node, state)?;
+                let is_active = |id| layout.placement.get_node_state(id) == NodeState::Active;
+                let mut nodes = layout.placement.iterate_nodes();
+                if !is_active(node) && !nodes.any(|id| is_active(id) && gateways.contains(&id)) {
+                    return Err(format!("node {node} is the last active gateway"));
+                }
             }
             LayoutChange::Plan { base_version, .. } if base_version != self.version => {
                 return Err(format!("layout version {base_version} is outdated"));

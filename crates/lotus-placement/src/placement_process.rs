@@ -6,7 +6,7 @@ use super::message::Message;
 use super::planner::{Observer, Report, plan_change};
 use super::{Change, Control, LayoutChange, Submission};
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
-use lotus_transport::CONTROL_GROUP;
+use lotus_transport::{CONTROL_GROUP, RemovalProbe};
 use lotus_types::NodeId;
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -23,11 +23,19 @@ pub(super) struct PlacementProcess {
     /// Planning the repair of a zone takes milliseconds, so it runs off the scheduler thread.
     planning: Option<Job<Option<LayoutChange>>>,
     submission: Option<Submission>,
+    removal_probe: RemovalProbe,
 }
 
 impl PlacementProcess {
     pub fn new(control: Control, hosting: Rc<RefCell<Hosting>>) -> Self {
-        Self { control, hosting, leadership: None, planning: None, submission: None }
+        Self {
+            control,
+            hosting,
+            leadership: None,
+            planning: None,
+            submission: None,
+            removal_probe: RemovalProbe::default(),
+        }
     }
 
     fn observe_nodes(&mut self, now: Time) {
@@ -112,7 +120,9 @@ impl Process for PlacementProcess {
         self.start_planning(context);
         let state = &self.control.0;
         let is_member = state.peers.get_placement().is_member(state.peers.get_local_node());
-        if !is_member && state.storage.borrow().is_saved() {
+        if (!is_member && state.storage.borrow().is_saved())
+            || self.removal_probe.poll_removal(&state.peers)
+        {
             tracing::warn!("stopping, because this node was removed from the cluster");
             state.system.stop_node(ExitReason::Shutdown);
         }

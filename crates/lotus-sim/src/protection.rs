@@ -97,7 +97,7 @@ impl Simulation {
         let (now, mut counts) = (self.now, BTreeMap::new());
         for (host, node) in self.nodes.iter_mut().enumerate() {
             counts.extend(
-                node.access_venue(now, |node| node.poll_operator_command(command))
+                node.access_venue(now, |node| node.poll_operator_command(command, |_| true))
                     .unwrap_or_default(),
             );
             self.network.wake_host(host, now);

@@ -18,6 +18,7 @@ pub use node::{MAX_NODE_COUNT, NodeSet};
 pub use placement::{
     CONTROL_GROUP, NodeState, Placement, PlacementError, PlacementNode, REPLICATION_FACTOR,
 };
+pub use transport::removal::RemovalProbe;
 pub use transport::{LinkDown, LinkId, PeerHandler, Peers, Service, handshake, wire};
 
 #[cfg(feature = "fuzzing")]

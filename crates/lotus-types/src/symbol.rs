@@ -62,6 +62,14 @@ impl Symbol {
         self.0[0] == b'_'
     }
 
+    /// Fails for a reserved symbol that is not one of the [probes](Self::list_probes).
+    pub fn check_reservation(self, partition_count: u16) -> Result<(), String> {
+        match self.is_reserved() && !Self::list_probes(partition_count).contains(&self) {
+            true => Err(format!("symbol {self} starts with `_`, which is reserved for probes")),
+            false => Ok(()),
+        }
+    }
+
     /// Returns the first of `_0`, `_1`, ... that falls in each partition, in partition order.
     pub fn list_probes(partition_count: u16) -> Vec<Self> {
         let mut symbols = std::collections::BTreeMap::new();

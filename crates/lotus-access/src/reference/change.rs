@@ -269,6 +269,11 @@ impl Reference {
                     };
                     instrument.check_reference_price(price, max_price)?;
                 }
+                let is_delisted =
+                    matches!(record, ReferenceRecord::Listing(new) if new.is_delisted);
+                if self.is_imported() && !is_delisted && current != Some(record) {
+                    symbol.check_reservation(instrument_counts.len() as u16)?;
+                }
                 if !has_record(record.get_key()) {
                     let count = &instrument_counts[self.get_partition_index(symbol)];
                     let listed_count = count.replace(count.get() + 1);

@@ -22,7 +22,7 @@ use std::time::Duration;
 /// The nodes and partitions of a cluster. Its JSON form is the output of `lotus status --json`.
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterStatus {
-    /// Whether every partition has a leader.
+    /// Whether every partition [is trading](PartitionSummary::is_trading).
     pub is_trading: bool,
     /// Indexed by node id.
     pub nodes: Vec<NodeReport>,
@@ -142,7 +142,7 @@ impl ClusterStatus {
         }
         let summarize = |group| summarize_group(group, &layout, &nodes);
         let partitions: Vec<_> = layout.placement.iterate_groups().map(summarize).collect();
-        let is_trading = partitions.iter().all(|partition| partition.leader.is_some());
+        let is_trading = partitions.iter().all(|partition| partition.is_trading);
         Self { is_trading, partitions, control: summarize(CONTROL_GROUP), nodes, layout }
     }
 
@@ -172,8 +172,33 @@ impl ClusterStatus {
         Ok(())
     }
 
-    /// Fails while `node` leads a partition, or holds a replica that another node can take.
+    /// Returns whether the control group's leader cannot reach `node`.
+    pub fn is_node_down(&self, node: NodeId) -> bool {
+        let leader =
+            self.iterate_answers().find(|(report, _)| Some(report.id) == self.control.leader);
+        let mut links = leader.iter().flat_map(|(_, status)| &status.membership.links);
+        links.any(|link| link.node == node && link.is_suspected)
+    }
+
+    /// Fails while `node` may have sessions or lead a partition, or holds a replica that another
+    /// node can take.
     pub fn check_drained(&self, node: NodeId) -> Result<()> {
+        match self.iterate_answers().find(|(report, _)| report.id == node.0) {
+            Some((_, status)) => {
+                let count = status.gateway.map_or(0, |gateway| gateway.session_count);
+                ensure!(count == 0, "node {node} has {count} sessions");
+                let refuses_logins =
+                    status.control.state != NodeState::Active || status.membership.is_isolated;
+                ensure!(refuses_logins, "node {node} is still active");
+            }
+            None => {
+                ensure!(self.is_node_down(node), "node {node} does not answer, but may be running")
+            }
+        }
+        for partition in self.partitions.iter().filter(|partition| partition.leader.is_none()) {
+            let may_lead = partition.replicas.iter().any(|replica| replica.node == node.0);
+            ensure!(!may_lead, partition.describe_group());
+        }
         let led_count =
             self.partitions.iter().filter(|partition| partition.leader == Some(node.0)).count();
         ensure!(led_count == 0, "node {node} leads {led_count} partitions");
@@ -193,7 +218,9 @@ impl ClusterStatus {
     /// Returns whether every replica of every group leads or could take over, and holds the whole
     /// history.
     pub fn is_replicated(&self) -> bool {
-        self.iterate_groups().flat_map(|group| &group.replicas).all(ReplicaSummary::is_ready)
+        self.iterate_groups().all(|group| {
+            group.leader.is_some() && group.replicas.iter().all(ReplicaSummary::is_ready)
+        })
     }
 }
 

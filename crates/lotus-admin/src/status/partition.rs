@@ -14,8 +14,10 @@ use serde::Serialize;
 pub struct PartitionSummary {
     /// The partition.
     pub id: PartitionId,
-    /// The node that accepts orders.
+    /// The node that sequences requests.
     pub leader: Option<u16>,
+    /// Whether it has a leader, and enough working disks with free space to accept orders.
+    pub is_trading: bool,
     /// The highest term of any replica.
     pub term: u64,
     /// The highest commit index of any replica.
@@ -31,7 +33,7 @@ pub struct PartitionSummary {
 pub struct ReplicaSummary {
     /// The node that holds it.
     pub node: u16,
-    /// `leader`, `standby`, `joining`, `deposed`, `unreachable`, the step of its recovery or
+    /// `leader`, `standby`, `lagging`, `joining`, `deposed`, `unreachable`, the step of its recovery or
     /// rebuild, or a readiness such as `backfilling`.
     pub state: String,
     /// Whether it is deleted once its replacement is ready.
@@ -49,7 +51,8 @@ pub struct ReplicaSummary {
 impl ReplicaSummary {
     /// Returns whether the replica leads or could take over, and holds the whole history.
     pub fn is_ready(&self) -> bool {
-        ["leader", "standby"].contains(&self.state.as_str()) && self.missing_entry_count == 0
+        ["leader", "standby", "low_on_space"].contains(&self.state.as_str())
+            && self.missing_entry_count == 0
     }
 }
 
@@ -74,7 +77,7 @@ impl PartitionSummary {
         self.leader.is_none() && self.replicas.iter().any(is_waiting)
     }
 
-    /// Returns what a partition without a leader waits for, such as `an election`.
+    /// Returns what a partition that is not trading waits for, such as `an election`.
     pub fn describe_wait(&self) -> String {
         let list_replicas = |state: &str| {
             self.replicas.iter().filter(|replica| replica.state == state).collect::<Vec<_>>()
@@ -87,7 +90,9 @@ impl PartitionSummary {
             nodes.sort();
             nodes
         };
-        if !list_replicas(&format_variant(RecoveryPhase::LossProven)).is_empty() {
+        if self.leader.is_some() {
+            "replicas whose disks are stalled or low on space".to_owned()
+        } else if !list_replicas(&format_variant(RecoveryPhase::LossProven)).is_empty() {
             "an operator, because committed entries are provably lost".to_owned()
         } else if let Some(replica) =
             list_replicas(&format_variant(RecoveryPhase::MajorityLostData)).first()
@@ -154,6 +159,26 @@ fn find_replica(status: &NodeStatus, group: GroupId) -> Option<ReplicaView<'_>> 
     Some(ReplicaView { phase: partition.phase, replica: &partition.replica })
 }
 
+/// Returns whether the `replica` on `node` hears `leader`, which gets its acknowledgements.
+fn is_following(leader: &GroupStatus, node: NodeId, replica: &GroupStatus) -> bool {
+    let follower = leader.followers.iter().find(|follower| follower.node == node);
+    replica.leader.is_some() && follower.is_some_and(|follower| follower.is_caught_up)
+}
+
+/// Returns false if `leader` refuses orders, or cannot commit them, because of its group's disks.
+fn has_working_disks(leader: &GroupStatus) -> bool {
+    let is_impaired = |readiness| matches!(readiness, Readiness::Stalled | Readiness::LowOnSpace);
+    let standbys =
+        || leader.followers.iter().filter(|follower| leader.voters.contains(&follower.node));
+    let working_count = 1 + standbys()
+        .filter(|standby| standby.is_caught_up && !is_impaired(standby.readiness))
+        .count();
+    // If all disks stall at once, no replica reports it, and entries stay uncommitted.
+    let is_affected = leader.commit_index < leader.last_index
+        || standbys().any(|standby| is_impaired(standby.readiness));
+    !is_impaired(leader.readiness) && (2 * working_count > leader.voters.len() || !is_affected)
+}
+
 /// `nodes` is indexed by node id.
 pub(super) fn summarize_group(
     group: GroupId,
@@ -173,7 +198,8 @@ pub(super) fn summarize_group(
     let is_settled = leader.is_some_and(|(_, ReplicaView { replica, .. })| {
         replica.is_settled && replica.target_voters == layout.placement.get_voters(group)
     });
-    let leader = leader.map(|(node, _)| node);
+    let (leader, leader_view) = leader.map(|(node, view)| (node, view.replica)).unzip();
+    let is_trading = leader_view.is_some_and(has_working_disks);
     let summarize_replica = |&(node, view): &(u16, Option<ReplicaView<'_>>)| ReplicaSummary {
         node,
         state: match view {
@@ -183,6 +209,14 @@ pub(super) fn summarize_group(
             Some(view) if view.phase == PartitionPhase::Trading => "deposed".to_owned(),
             Some(view) if leader.is_some() && !view.replica.voters.contains(&NodeId(node)) => {
                 "joining".to_owned()
+            }
+            Some(ReplicaView { phase: PartitionPhase::Standby, replica })
+                if replica.recovery.is_none()
+                    && replica.readiness >= Readiness::LowOnSpace
+                    && leader_view
+                        .is_some_and(|leader| !is_following(leader, NodeId(node), replica)) =>
+            {
+                "lagging".to_owned()
             }
             Some(ReplicaView { phase: PartitionPhase::Standby, replica })
                 if replica.recovery.is_none() && replica.readiness < Readiness::Ready =>
@@ -205,5 +239,13 @@ pub(super) fn summarize_group(
         can_force_recovery: view.is_some_and(|view| view.replica.can_force_recovery),
     };
     let replicas = voters.iter().map(summarize_replica).collect();
-    PartitionSummary { id: PartitionId(group.0), leader, term, commit_index, is_settled, replicas }
+    PartitionSummary {
+        id: PartitionId(group.0),
+        leader,
+        is_trading,
+        term,
+        commit_index,
+        is_settled,
+        replicas,
+    }
 }

@@ -7,10 +7,12 @@ use super::{COMMIT_POLL_INTERVAL, POLL_INTERVAL};
 use lotus_access::{
     ListingRecord, PartitionChanges, RecordKey, Reference, ReferenceEvent, ReferenceRecord,
 };
-use lotus_ledger::{Command, Ledger, Listing, ProtectionCommand};
+use lotus_ledger::{
+    Attach, AttachBatch, Command, Ledger, Listing, Login, ProtectionCommand, SessionRecord,
+};
 use lotus_partition::Partitions;
 use lotus_runtime::Time;
-use lotus_types::{FirmId, PartitionId};
+use lotus_types::{DisconnectPolicy, FirmId, PartitionId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -218,6 +220,15 @@ fn create_revocations(firm: FirmId, ledger: &Ledger) -> impl Iterator<Item = Pro
     })
 }
 
+/// In format 1, a session whose row had another firm moved there at its next login. An auxiliary
+/// attach does that, and leaves its orders and their cancel on disconnect as they are.
+fn create_move(record: &SessionRecord, firm: FirmId) -> Command {
+    let login = Login { epoch: record.get_login().epoch.saturating_add(1), token: 0 };
+    let (session, policy) = (record.session, DisconnectPolicy::Auxiliary);
+    let attaches = vec![Attach { session, firm, login, policy, last_report_number: 0 }];
+    Command::Attach(record.get_gateway(), AttachBatch { serials: 0..0, attaches })
+}
+
 /// In format 1, deleting a row from the files left its orders in the book. This cancels them before
 /// the partition first trades under the control group's settings. Returns the next cursor.
 fn remove_deleted_rows(
@@ -231,7 +242,10 @@ fn remove_deleted_rows(
         let (session, firm) = (record.session, ledger.sessions.get_firm(record.session));
         match reference.logins.find_record(session) {
             Some(login) if login.firm == firm => return,
-            Some(_) => tracing::error!(%session, %firm, "the session has traded for another firm"),
+            Some(login) => {
+                tracing::warn!(%session, from = %firm, to = %login.firm, "moving a session to another firm");
+                return commands.push(create_move(record, login.firm));
+            }
             None if record.open_order_count == 0 => return,
             None => tracing::warn!(%session, "canceling the orders of a deleted login"),
         }

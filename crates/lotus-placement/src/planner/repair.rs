@@ -23,7 +23,12 @@ impl Draft<'_> {
                 None => self.get_voters(group).to_vec(),
             };
             let placement = &self.layout.placement;
-            voters.sort_by_key(|&node| placement.get_node_state(node) != NodeState::Active);
+            let is_draining = |node: &NodeId| placement.get_node_state(*node) != NodeState::Active;
+            if voters.iter().any(is_draining) {
+                // A draining leader hands over only to the first voter.
+                let is_down = |node: &NodeId| observation.health[node.get_index()] < Health::Up;
+                voters.sort_by_key(|node| (is_draining(node), is_down(node)));
+            }
             self.set_target(group, voters);
         }
     }
@@ -67,8 +72,19 @@ impl Draft<'_> {
         };
         others.retain(|node| !voters.contains(node));
         others.sort_by_key(|&node| !self.is_usable(node, Health::Stable));
-        candidates.extend(others);
-        if let Some(selected) = self.layout.placement.select_control_voters(&candidates)
+        let placement = &self.layout.placement;
+        let usable_nodes = [&candidates[..], &others].concat();
+        // A voter whose zone has no replacement must not block the replacement of another.
+        let select_with_irreplaceable_voters = || {
+            candidates.extend(
+                voters.iter().filter(|&&node| placement.count_in_zone(&usable_nodes, node) == 0),
+            );
+            let has_replaceable_voter = candidates.len() < voters.len();
+            candidates.extend(others);
+            placement.select_control_voters(&candidates).filter(|_| has_replaceable_voter)
+        };
+        if let Some(selected) =
+            placement.select_control_voters(&usable_nodes).or_else(select_with_irreplaceable_voters)
             && (!is_intact || selected.len() > voters.len())
         {
             self.set_target(CONTROL_GROUP, selected);

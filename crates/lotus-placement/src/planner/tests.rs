@@ -377,3 +377,35 @@ fn raises_the_protocol_version_only_when_every_member_supports_it() {
     model.run_for(1);
     assert_eq!(model.layout.protocol_version, 4);
 }
+
+#[test]
+fn heals_the_control_group_while_the_last_node_of_another_zone_is_drained() {
+    let mut model = Model::new(4, 3);
+    model.apply_change(LayoutChange::SetNodeState(NodeId(2), NodeState::Draining));
+    model.down_nodes.insert(0);
+    model.run_for(30);
+    assert_eq!(model.get_control_voters(), [1, 2, 3].into());
+}
+
+#[test]
+fn gives_the_leaderships_of_a_drained_node_to_a_running_one() {
+    let mut model = Model::new(3, 3);
+    model.down_nodes.insert(1);
+    model.apply_change(LayoutChange::SetNodeState(NodeId(0), NodeState::Draining));
+    model.run_for(5);
+    assert_eq!(model.list_led_groups(2).len(), 12);
+}
+
+#[test]
+fn refuses_the_second_of_two_drains_that_each_counted_on_the_other_gateway() {
+    let create_drain = |id| LayoutChange::SetStateKeepingGateway {
+        node: NodeId(id),
+        state: NodeState::Draining,
+        gateways: vec![NodeId(1), NodeId(2)],
+    };
+    let layout = Model::new(3, 3).layout.apply_change(create_drain(1), 1).unwrap();
+    assert_eq!(
+        layout.apply_change(create_drain(2), 2).unwrap_err(),
+        "node 2 is the last active gateway"
+    );
+}

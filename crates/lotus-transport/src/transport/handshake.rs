@@ -58,6 +58,8 @@ pub enum Purpose {
     Bulk(u64),
     /// After the handshake, the acceptor forwards all bytes to and from this node.
     Relay(NodeId),
+    /// After the handshake, the acceptor says whether the dialer was removed from the cluster.
+    RemovalQuery,
 }
 
 /// The part of a hello that only the dialer sends.

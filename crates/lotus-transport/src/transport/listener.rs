@@ -4,6 +4,7 @@ use super::RelayProcess;
 use super::connection::{AuthenticatedConnection, HANDSHAKE_TIMEOUT, poll_handshake};
 use super::handshake::{Handshake, Hello, MAX_HANDSHAKE_FRAME_LENGTH, Purpose};
 use super::link::LinkError;
+use super::removal::answer_removal_query;
 use super::wire::HEADER_LENGTH;
 use crate::{MAX_NODE_COUNT, Peers};
 use lotus_runtime::{Address, Context, Lane, Listener, Outcome, Process, Socket, Time};
@@ -79,6 +80,7 @@ impl ListenerProcess {
         let connection = AuthenticatedConnection { socket, remote, request, serial };
         match request.purpose {
             Purpose::Relay(target) => drop(self.relay.send(Lane::Normal, (connection, target))),
+            Purpose::RemovalQuery => answer_removal_query(&self.peers, &connection.socket, dialer),
             Purpose::Link(_) | Purpose::Bulk(_) => drop(link.send(Lane::Normal, connection)),
         }
     }

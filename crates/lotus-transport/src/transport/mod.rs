@@ -23,6 +23,7 @@ mod listener;
 mod loopback;
 mod peers;
 mod relay;
+pub(crate) mod removal;
 pub mod wire;
 
 pub(crate) use bulk::BulkProcess;

@@ -99,18 +99,17 @@ fn write_partitions(output: &mut impl Write, status: &ClusterStatus) -> io::Resu
     }
     let (control, version) = (status.control.describe_replicas(), status.layout.protocol_version);
     writeln!(output, "\nControl group (protocol version {version}): {control}")?;
-    let trading_count =
-        status.partitions.iter().filter(|partition| partition.leader.is_some()).count();
+    let trading_count = status.partitions.iter().filter(|partition| partition.is_trading).count();
     writeln!(output, "\n{trading_count} of {} partitions are trading.", status.partitions.len())
 }
 
-/// Writes one line for each cause for which some of `partitions` have no leader.
+/// Writes one line for each cause for which some of `partitions` are not trading.
 pub(super) fn write_waits<'a>(
     output: &mut impl Write,
     partitions: impl Iterator<Item = &'a PartitionSummary>,
 ) -> io::Result<()> {
     let mut waits = BTreeMap::<_, Vec<_>>::new();
-    for partition in partitions.filter(|partition| partition.leader.is_none()) {
+    for partition in partitions.filter(|partition| !partition.is_trading) {
         waits.entry(partition.describe_wait()).or_default().push(partition.id.0);
     }
     waits

@@ -139,6 +139,8 @@ fn joins_through_a_seed_over_tls_and_leaves_again() {
     assert!(!cluster.get_path("machine").exists());
     std::fs::rename(&offline_key_file, &key_file).unwrap();
     assert!(cluster.run_command(&format!("{join}/admin.secret")).contains("node 3 in zone 2"));
+    // An interrupted command has not stored the certificate.
+    std::fs::remove_dir_all(cluster.get_path("machine")).unwrap();
     assert!(cluster.run_command(&format!("{join}/admin.secret")).contains("node 3 in zone 2"));
     let machine = LocalCluster::open(&cluster.get_path("machine")).unwrap();
     let machine = machine.with_executable(LOTUS);

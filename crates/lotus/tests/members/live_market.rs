@@ -127,6 +127,18 @@ fn lists_traces_and_cancels_a_fix_order_by_its_names() {
 }
 
 #[test]
+fn cancels_a_fix_order_by_a_decimal_client_order_id_above_63_bits() {
+    let venue = Venue::start();
+    let mut member = RawSession::log_on(&venue, 1, [2, 2], 1);
+    member.send("D", "11=12345678901234567890|55=AAPL|54=1|38=9|40=2|44=100|59=1");
+    member.expect_messages(&["35=A", "150=0"]);
+
+    venue.run_operator_command("admin cancel-order AAPL 12345678901234567890 --session 2", 0);
+
+    member.expect_messages(&["150=4|58=Operator"]);
+}
+
+#[test]
 fn cancels_a_replaced_fix_order_by_the_venues_order_id() {
     let venue = Venue::start();
     let mut member = RawSession::log_on(&venue, 1, [2, 2], 1);

@@ -18,6 +18,7 @@ mod itch_limits;
 mod live_market;
 mod manual;
 mod monitoring;
+mod node_commands;
 mod operations;
 mod orders;
 mod protection;

@@ -394,6 +394,7 @@ fn replaces_the_records_of_a_node_that_returns_after_a_forced_recovery_has_disca
     for id in 10..20 {
         venue.run_command(&format!("admin add-firm {id} Discarded"), 0);
     }
+    let discarded_version = fetch_version(&venue);
     venue.cluster.stop().unwrap();
     venue.cluster.wipe_node(1).unwrap();
     venue.cluster.start_node(2).unwrap();
@@ -411,8 +412,9 @@ fn replaces_the_records_of_a_node_that_returns_after_a_forced_recovery_has_disca
     });
     venue.cluster.start_node(1).unwrap();
     let revocation = ReferenceChange::SetFirmRevoked(FirmId(2), true);
-    let (_, revoked) =
+    let (version, revoked) =
         lotus_admin::commit_reference_changes(config, &[revocation], TIMEOUT).unwrap();
+    assert!(version > discarded_version, "a ledger at {discarded_version} would skip {version}");
 
     venue.cluster.start_node(0).unwrap();
 
@@ -428,4 +430,14 @@ fn replaces_the_records_of_a_node_that_returns_after_a_forced_recovery_has_disca
         let text = format!("{:?}", page.records);
         assert!(text.contains("Kept") && !text.contains("Discarded"), "{text}");
     }
+}
+
+#[test]
+fn refuses_to_list_a_reserved_symbol() {
+    let venue = Venue::start();
+    venue.assert_output("admin list-instrument _X --tick-size 1 --lot-size 1", 1, "reserved");
+    edit_file(&venue, "instruments.csv", |text| text.to_owned() + "_X,1,1\n");
+    assert!(venue.run_operator_command("admin apply-files --confirm", 1).contains("reserved"));
+    let error = venue.cluster.get_config().load_reference_data().map(drop).unwrap_err();
+    assert!(error.to_string().contains("reserved"), "{error}");
 }

@@ -118,7 +118,7 @@ fn adds_joined_nodes_to_a_rewritten_cluster_file_and_reports_a_file_without_its_
     let stale_text = venue.read_file("cluster.toml");
     let (addresses, _reservation) = lotus_admin::reserve_addresses().unwrap();
     let mut nodes = lotus_admin::NodeAdministration::new(venue.cluster.get_config().clone());
-    nodes.add_node(addresses, None, &[lotus_config::Role::Gateway]).unwrap();
+    nodes.add_node(addresses, None, &[lotus_config::Role::Gateway], None).unwrap();
     let cluster = lotus_admin::LocalCluster::open(venue.directory.path()).unwrap();
     let cluster = cluster.with_executable(crate::common::LOTUS);
     cluster.start_node(3).unwrap();

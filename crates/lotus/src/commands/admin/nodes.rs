@@ -5,7 +5,8 @@ use crate::commands::init::{create_addresses, resolve_host};
 use crate::output::{open_text_output, print_json, print_result};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_admin::{
-    ClusterStatus, LocalCluster, NodeAdministration, ReplicaSummary, load_cluster_config,
+    ClusterStatus, LocalCluster, NodeAdministration, ReplicaSummary, UnconfirmedCommand,
+    load_cluster_config,
 };
 use lotus_config::{NodeConfig, Role, get_node_file};
 use lotus_transport::NodeState;
@@ -17,6 +18,8 @@ use std::time::{Duration, Instant};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const START_TIMEOUT_SECONDS: u64 = 60;
+/// How long a node must be down before that refuses a drain.
+const DOWN_TIMEOUT_SECONDS: u64 = 3;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -84,6 +87,8 @@ pub struct NewNodeArguments {
     /// `matching` or `gateway` [default: both]
     #[arg(long = "role", value_name = "ROLE", value_delimiter = ',', value_parser = parse_role)]
     roles: Vec<Role>,
+    #[arg(skip)]
+    replaced_node: Option<u16>,
 }
 
 fn parse_role(text: &str) -> serde_json::Result<Role> {
@@ -93,7 +98,9 @@ fn parse_role(text: &str) -> serde_json::Result<Role> {
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::AddNode { directory, node } => {
-            add_node(&mut open_cluster(&directory)?, &directory, &node).map(drop)
+            let mut cluster = open_cluster(&directory)?;
+            let registration = register_node(&mut cluster, &node)?;
+            start_added_node(&mut cluster, &directory, &node, registration).map(drop)
         }
         Command::Drain(arguments) => drain_node(&mut open_node(&arguments)?.0, &arguments),
         Command::Undrain(arguments) => {
@@ -101,15 +108,7 @@ pub fn run(command: Command) -> Result<()> {
             print_state(arguments.node, "active", ".")
         }
         Command::Remove(arguments) => remove_node(&mut open_node(&arguments.target)?.0, &arguments),
-        Command::Replace { old, machine } => {
-            let (mut cluster, NodeConfig { zone, roles, .. }) = open_node(&old.target)?;
-            let new = NewNodeArguments { machine, zone: Some(zone), roles };
-            let id = add_node(&mut cluster, &old.target.directory, &new)?;
-            wait_until(&mut cluster, old.target.timeout_seconds, |status| {
-                check_answer(status, id)
-            })?;
-            remove_node(&mut cluster, &old)
-        }
+        Command::Replace { old, machine } => replace_node(&old, machine),
     }
 }
 
@@ -127,28 +126,18 @@ pub(super) fn find_member(cluster: &NodeAdministration, id: u16) -> Result<NodeC
     node.ok_or_else(|| UsageError(format!("the cluster has no node {id}")).into())
 }
 
-/// Returns the id of the new node.
-pub fn add_node(
-    cluster: &mut NodeAdministration,
-    directory: &Path,
-    arguments: &NewNodeArguments,
-) -> Result<u16> {
-    let registration = register_node(cluster, arguments)?;
-    start_added_node(cluster, directory, arguments, registration)
-}
-
 /// A node that the cluster knows, and the reservation of its loopback ports.
 pub type Registration = (NodeConfig, Option<std::net::UdpSocket>);
 
 pub fn register_node(
     cluster: &mut NodeAdministration,
-    NewNodeArguments { machine, zone, roles }: &NewNodeArguments,
+    NewNodeArguments { machine, zone, roles, replaced_node }: &NewNodeArguments,
 ) -> Result<Registration> {
     let (addresses, reservation) = match &machine.host {
         Some(host) => (create_addresses(resolve_host(host)?, machine.base_port, 0)?, None),
         None => lotus_admin::reserve_addresses().map(|(ports, socket)| (ports, Some(socket)))?,
     };
-    Ok((cluster.add_node(addresses, *zone, roles)?, reservation))
+    Ok((cluster.add_node(addresses, *zone, roles, *replaced_node)?, reservation))
 }
 
 /// Starts a local node, or prints the command that starts a remote one. Returns its id.
@@ -191,8 +180,62 @@ fn check_answer(status: &ClusterStatus, id: u16) -> Result<()> {
     Ok(())
 }
 
+/// Fails if the replicas of `node` would move, but a node that is down prevents that from finishing.
+/// Their groups would keep four voters, and so need every running one.
+fn check_destinations(status: &ClusterStatus, node: NodeId) -> Result<()> {
+    let placement = &status.layout.placement;
+    let is_usable = |&target: &NodeId| {
+        placement.get_node_state(target) == NodeState::Active && !status.is_node_down(target)
+    };
+    let targets = Vec::from_iter(placement.iterate_nodes().filter(is_usable));
+    if !placement.is_replaceable(node) {
+        return Ok(());
+    }
+    for group in placement.iterate_groups().filter(|&id| placement.get_voters(id).contains(&node)) {
+        for &voter in placement.get_voters(group) {
+            let has_target =
+                targets.iter().any(|&target| placement.can_replace(group, voter, target));
+            ensure!(has_target || voter != node, "every node that could take its replicas is down");
+            ensure!(
+                has_target || !status.is_node_down(voter),
+                "node {voter}, which shares partition {} with it, is down; start node {voter}, or add a \
+                 node to its zone",
+                group.0
+            );
+        }
+    }
+    Ok(())
+}
+
+fn replace_node(old: &RemovalArguments, machine: MachineArguments) -> Result<()> {
+    let NodeArguments { ref directory, node, timeout_seconds } = old.target;
+    let (mut cluster, NodeConfig { zone, roles, .. }) = open_node(&old.target)?;
+    // A local node gets new ports each time, so its address cannot identify a repetition.
+    let command = UnconfirmedCommand::new(&cluster.config, &format!("replace-{node}"));
+    let is_local = machine.host.is_none();
+    let added_node =
+        command.read_parameters()?.filter(|&id| is_local && find_member(&cluster, id).is_ok());
+    let new = NewNodeArguments { machine, zone: Some(zone), roles, replaced_node: Some(node) };
+    let id = match added_node {
+        Some(id) if check_answer(&cluster.status, id).is_ok() => id,
+        _ => {
+            let registration = match added_node {
+                Some(id) => (find_member(&cluster, id)?, None),
+                None => register_node(&mut cluster, &new)?,
+            };
+            command.write_parameters(&registration.0.id)?;
+            start_added_node(&mut cluster, directory, &new, registration)?
+        }
+    };
+    wait_until(&mut cluster, timeout_seconds, |status| check_answer(status, id))?;
+    remove_node(&mut cluster, old)?;
+    command.confirm_command()
+}
+
 fn drain_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Result<()> {
     let node = NodeId(arguments.node);
+    wait_until(cluster, DOWN_TIMEOUT_SECONDS, |status| check_destinations(status, node))
+        .with_context(|| format!("refusing to drain node {node}"))?;
     cluster.set_node_state(node.0, NodeState::Draining)?;
     let is_replaceable = cluster.status.layout.placement.is_replaceable(node);
     wait_until(cluster, arguments.timeout_seconds, |status| {
@@ -265,8 +308,8 @@ pub(super) fn wait_until(
 ) -> Result<()> {
     let (start, mut last_cause) = (Instant::now(), String::new());
     loop {
-        cluster.refresh();
-        let Err(cause) = check(&cluster.status).map_err(|error| format!("{error:#}")) else {
+        let result = cluster.refresh().and_then(|()| check(&cluster.status));
+        let Err(cause) = result.map_err(|error| format!("{error:#}")) else {
             return Ok(());
         };
         if start.elapsed().as_secs() >= timeout_seconds {

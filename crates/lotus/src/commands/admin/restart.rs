@@ -105,6 +105,23 @@ fn check_redundancy(status: &ClusterStatus, node: u16) -> Result<()> {
     })
 }
 
+/// Fails if two other replicas of `group` reach each other only through `node`.
+fn check_relays(status: &ClusterStatus, group: &PartitionSummary, node: u16) -> Result<()> {
+    let is_replica = |id: u16| group.replicas.iter().any(|replica| replica.node == id);
+    for (report, view) in status.iterate_answers().filter(|(report, _)| is_replica(report.id)) {
+        for link in view.membership.links.iter().filter(|link| is_replica(link.node.0)) {
+            let is_relayed = link.relay.is_some_and(|relay| relay.0 == node);
+            ensure!(
+                !is_relayed,
+                "node {node} relays the link between nodes {} and {}",
+                report.id,
+                link.node
+            );
+        }
+    }
+    Ok(())
+}
+
 fn check_readiness(status: &ClusterStatus, node: u16) -> Result<()> {
     iterate_groups(status, node).try_for_each(|group| {
         let is_ready = |replica: &ReplicaSummary| replica.is_ready() && !replica.is_retiring;
@@ -112,6 +129,6 @@ fn check_readiness(status: &ClusterStatus, node: u16) -> Result<()> {
             group.leader.is_some() && group.replicas.iter().all(is_ready),
             group.describe_group()
         );
-        Ok(())
+        check_relays(status, group, node)
     })
 }

@@ -1,6 +1,7 @@
 //! `lotus node`: runs one node on the real driver.
 
 mod admin;
+mod exit_timer;
 mod feed_thread;
 pub(super) mod logging;
 mod options;
@@ -83,6 +84,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut running = start_node(&config, node_id, driver_options)?;
     let request_latency = running.get_system().get_metrics().register_stage("admin_request");
     let restart_process = restart::prepare_restart()?;
+    // An early return drops it before `running`.
+    let exit_timer = exit_timer::ExitTimer::new()?;
     // After the background threads have started, because they would inherit the CPU.
     arguments.cpu.map(lotus_admin::pin_thread).transpose()?;
     while interrupt.check().is_ok() && !running.is_restart_requested {
@@ -112,6 +115,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         if is_restarting { "restarting" } else { "stopping on a signal" }
     );
     hand_over_groups(&mut running)?;
+    drop(exit_timer);
     running.driver.shut_down();
     running.node.close().context("cannot record a clean stop")?;
     running.feed.stop()?;

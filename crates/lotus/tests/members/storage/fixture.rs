@@ -170,3 +170,21 @@ fn writes_a_fixture_that_this_build_opens() {
         fs::write(get_repository_path(&path), fs::read(&file).unwrap()).unwrap();
     }
 }
+
+#[test]
+fn keeps_the_orders_of_a_session_whose_row_has_another_firm_at_the_upgrade_from_format_1() {
+    let directory = tempfile::tempdir().unwrap();
+    let fixture = get_repository_path(FIXTURE_DIRECTORY).join("format-1.tar.gz");
+    let mut tar = Command::new("tar");
+    run_tool(tar.args(["--no-same-owner", "-xzf"]).arg(fixture).current_dir(&directory));
+    assign_free_ports(&directory.path().join("cluster.toml"));
+    let path = directory.path().join("logins.csv");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\n1,1,", "\n1,2,")).unwrap();
+
+    let venue = Venue::open(directory);
+
+    assert_eq!(list_levels(&venue.run_command("book AAPL --json", 0))[0], "69@100.00 45@99.50");
+    venue.run_command(&format!("order cancel buy AAPL 5 --session 1 {RETRIES}"), 0);
+    venue.cluster.stop().unwrap();
+    list_trades(venue.directory.path());
+}

@@ -48,6 +48,7 @@ async fn has_certificate(Extension(config): Config, Path(id): Path<u16>) -> Json
 }
 
 /// Answers with the node's certificate if it needs one and this node has the authority's key.
+/// A repetition registers nothing.
 async fn add_node(
     State(api): State<Api>,
     Extension(config): Config,
@@ -55,6 +56,13 @@ async fn add_node(
 ) -> Answer<ClusterFiles> {
     let node = NodeConfig { joined: true, removed: false, ..node };
     let mut nodes = merge_nodes(&config, &get_layout(State(api.clone())).await?.0);
+    if let Some(registered) = nodes.get(usize::from(node.id))
+        && registered.joined
+        && !registered.removed
+        && registered.peer_address == node.peer_address
+    {
+        return Ok(Json(config.collect_certificate(registered).unwrap_or_default()));
+    }
     nodes.push(node.clone());
     config.check_nodes(&nodes).map_err(create_refusal)?;
     let joined = JoinedNode {
@@ -74,15 +82,21 @@ async fn set_node_state(
     Json(state): Json<NodeState>,
 ) -> Answer<Layout> {
     let Json(layout) = get_layout(State(api.clone())).await?;
-    let mut nodes = layout.placement.iterate_nodes().zip(merge_nodes(&config, &layout));
-    let has_other_gateway = nodes.any(|(other, node)| {
-        let is_active = layout.placement.get_node_state(other) == NodeState::Active;
-        other.0 != id && is_active && node.has_role(Role::Gateway)
-    });
-    if state != NodeState::Active && !has_other_gateway {
-        return Err(create_refusal(format!("node {id} is the last active gateway")));
+    let links = api.execute(|running| running.node.get_status().membership.links).await?;
+    let is_down =
+        |id| links.iter().any(|link| link.node == id && link.is_suspected && !link.is_connected);
+    let nodes =
+        merge_nodes(&config, &layout).into_iter().filter(|node| node.has_role(Role::Gateway));
+    let (node, mut gateways) = (NodeId(id), Vec::from_iter(nodes.map(|node| NodeId(node.id))));
+    if gateways.contains(&node) && !is_down(node) {
+        gateways.retain(|&gateway| !is_down(gateway));
     }
-    api.submit_change(Change::Layout(LayoutChange::SetNodeState(NodeId(id), state))).await?;
+    api.submit_change(Change::Layout(LayoutChange::SetStateKeepingGateway {
+        node,
+        state,
+        gateways,
+    }))
+    .await?;
     get_layout(State(api)).await
 }
 

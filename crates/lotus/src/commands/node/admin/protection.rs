@@ -4,8 +4,8 @@ use super::{Answer, Api};
 use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use lotus_admin::OperatorRequest;
 use lotus_ledger::FirmRisk;
-use lotus_node::OperatorCommand;
 use lotus_types::{FirmId, PartitionId};
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -18,10 +18,14 @@ pub(super) fn create_routes() -> Router<Api> {
 
 async fn poll_command(
     State(api): State<Api>,
-    Json(command): Json<OperatorCommand>,
+    Json(OperatorRequest { command, partitions }): Json<OperatorRequest>,
 ) -> Answer<BTreeMap<PartitionId, u64>> {
     tracing::info!(?command, "an operator sent a command");
-    api.execute(move |running| running.node.poll_operator_command(command)).await.map(Json)
+    api.execute(move |running| {
+        running.node.poll_operator_command(command, |id| partitions.contains(&id.0))
+    })
+    .await
+    .map(Json)
 }
 
 async fn list_firm_risks(

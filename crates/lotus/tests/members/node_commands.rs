@@ -1,0 +1,280 @@
+//! Operators' commands and probes while nodes, links or disks fail.
+
+use crate::venue::*;
+use lotus_admin::{ClusterStatus, LocalCluster, NodeAdministration, OperatorRequest};
+use lotus_config::Settings;
+use lotus_node::OperatorCommand;
+use lotus_testing::wait_until;
+use lotus_transport::NodeState;
+use lotus_types::{NodeId, OperatorAction, PartitionId, Side};
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+fn start_venue(adjust_settings: impl FnOnce(&mut Settings)) -> Venue {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        settings.fault_injection = true;
+        settings.set("leader_return_delay", "100ms").unwrap();
+        adjust_settings(settings);
+    });
+    venue.wait_for_status(ClusterStatus::is_replicated);
+    venue
+}
+
+/// Also stops the nodes that a command has added to the venue's directory.
+struct AddedNodes<'a>(&'a Venue);
+
+impl Drop for AddedNodes<'_> {
+    fn drop(&mut self) {
+        LocalCluster::open(self.0.directory.path()).unwrap().stop().unwrap();
+    }
+}
+
+/// Forwards requests to `target`, unless `intercept` returns a body for their first line.
+fn start_proxy(
+    target: SocketAddr,
+    intercept: impl Fn(&str) -> Option<String> + Clone + Send + 'static,
+) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let forward = move |mut client: TcpStream| -> std::io::Result<()> {
+        let (mut reader, mut line) = (BufReader::new(client.try_clone()?), String::new());
+        reader.read_line(&mut line)?;
+        if let Some(body) = intercept(&line) {
+            write!(client, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len())?;
+            return std::io::copy(&mut reader, &mut std::io::sink()).map(drop);
+        }
+        let mut server = TcpStream::connect(target)?;
+        server.write_all(line.as_bytes())?;
+        let mut responses = server.try_clone()?;
+        std::thread::spawn(move || std::io::copy(&mut responses, &mut client));
+        std::io::copy(&mut reader, &mut server)?;
+        server.shutdown(std::net::Shutdown::Both)
+    };
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let forward = forward.clone();
+            std::thread::spawn(move || forward(client));
+        }
+    });
+    address
+}
+
+#[test]
+fn restarts_no_node_while_another_is_cut_off_from_its_peers() {
+    let venue = start_venue(|_| {});
+    venue.run_operator_command("fault cut:node=2", 0);
+    let before = venue.wait_for_status(|status| {
+        status.nodes[2].status["membership"]["is_isolated"] == true
+            && status.is_node_down(NodeId(2))
+            && status.iterate_groups().all(|group| group.leader.is_some_and(|node| node != 2))
+            && status
+                .iterate_groups()
+                .flat_map(|group| &group.replicas)
+                .all(|it| it.state != "deposed")
+    });
+    assert!(!before.is_replicated());
+
+    let output = venue.run_operator_command("admin rolling-restart --node 0 --timeout 0", 1);
+
+    assert!(output.contains("node 2 lagging"), "{output}");
+}
+
+#[test]
+fn restarts_a_node_whose_disk_is_critical_and_does_not_count_it_as_trading() {
+    let venue = start_venue(|_| {});
+    venue.cluster.stop().unwrap();
+    let mut settings = venue.cluster.get_config().settings.clone();
+    let available_size = lotus_journal::FileSystem::read_available_bytes(
+        &lotus_journal::OsFileSystem,
+        venue.directory.path(),
+    );
+    for key in ["disk_warning_size", "disk_reserve_size"] {
+        settings.set(key, &(2 * available_size.as_ref().unwrap()).to_string()).unwrap();
+    }
+    lotus_config::update_settings(venue.cluster.get_config(), &settings).unwrap();
+    venue.cluster.start().unwrap();
+    let status = venue.wait_for_status(|status| {
+        let mut replicas = status.iterate_groups().flat_map(|group| &group.replicas);
+        status.check_trading().is_ok()
+            && replicas.all(|it| ["leader", "low_on_space"].contains(&&*it.state))
+    });
+
+    venue.run_command("admin rolling-restart --node 0", 0);
+    assert!(!status.is_trading);
+}
+
+#[test]
+fn is_neither_ready_nor_trading_with_stalled_disks() {
+    let venue = start_venue(|_| {});
+    let mut client = venue.connect_client(1, 1);
+    let mut order_ids = 1..;
+    venue.run_operator_command("fault slow-disk=600000:node=0", 0);
+    wait_until(|| {
+        submit_action(&mut client, create_order(order_ids.next().unwrap(), Side::Buy, 1, "99"));
+        venue.send_http(0, "GET /ready", &[]).body.contains("has stalled")
+    });
+
+    venue.run_operator_command("fault slow-disk=600000:all", 0);
+    wait_until(|| {
+        venue.run_operator_command("admin mass-cancel --all --timeout 0.1", 1);
+        venue.run_operator_command("status", 0).contains("0 of 3 partitions are trading")
+    });
+    venue.cluster.kill_nodes(&[0, 1, 2]).unwrap();
+}
+
+#[test]
+fn exits_on_a_signal_although_a_write_to_the_log_hangs() {
+    let venue = start_venue(|_| {});
+    venue.run_operator_command("fault slow-disk=600000:node=0", 0);
+    submit_action(&mut venue.connect_client(1, 1), create_order(1, Side::Buy, 1, "99"));
+
+    let pid = venue.cluster.find_pid(0).unwrap().unwrap();
+    let pid = rustix::process::Pid::from_raw(pid.cast_signed()).unwrap();
+    rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+    wait_until(|| venue.cluster.find_pid(0).unwrap().is_none());
+}
+
+#[test]
+fn takes_neither_a_missing_answer_nor_a_remaining_session_for_a_finished_drain() {
+    let venue = start_venue(|_| {});
+    let _client = venue.connect_client(1, 2);
+    let status =
+        venue.wait_for_status(|status| status.nodes[2].status["gateway"]["session_count"] == 1);
+    assert_eq!(status.check_drained(NodeId(2)).unwrap_err().to_string(), "node 2 has 1 sessions");
+    let mut cluster = NodeAdministration { config: venue.cluster.get_config().clone(), status };
+
+    venue.cluster.kill_nodes(&[0, 1, 2]).unwrap();
+
+    assert!(cluster.refresh().is_err());
+    assert!(ClusterStatus::fetch(&cluster.config, TIMEOUT).check_drained(NodeId(2)).is_err());
+}
+
+#[test]
+fn repeats_a_replacement_and_tells_the_removed_node_when_it_returns() {
+    let venue = start_venue(|settings| settings.set("heal_delay", "1s").unwrap());
+    let _added_nodes = AddedNodes(&venue);
+    let (addresses, _reservation) = lotus_admin::reserve_addresses().unwrap();
+    let host = format!("--host 127.0.0.1 --base-port {}", addresses[0].port());
+    let output = venue.run_operator_command(&format!("admin replace 2 {host} --timeout 0"), 1);
+    assert!(output.contains("Added node 3"), "{output}");
+    let output = venue.run_operator_command(&format!("admin replace 3 {host} --timeout 0"), 1);
+    assert!(output.contains("the address of node 3 itself"), "{output}");
+    let grown =
+        LocalCluster::open(venue.directory.path()).unwrap().with_executable(crate::common::LOTUS);
+    grown.start_node(3).unwrap();
+    venue.wait_for_status(|status| status.nodes.get(3).is_some_and(|node| node.error.is_none()));
+    venue.cluster.stop_nodes(&[2]).unwrap();
+    let own_file = venue.directory.path().join("removed.toml");
+    std::fs::copy(&venue.cluster.get_config().path, &own_file).unwrap();
+
+    venue.assert_output(&format!("admin replace 2 {host}"), 0, "Node 2 is removed");
+
+    let status = venue.wait_for_status(|status| status.nodes[2].state == NodeState::Removed);
+    assert_eq!(status.nodes.len(), 4);
+    let mut node = std::process::Command::new("timeout");
+    node.args(["60", crate::common::LOTUS, "node", "--node", "2", "--config"]).arg(own_file);
+    crate::common::capture_output(&mut node, 0);
+}
+
+#[test]
+fn refuses_a_drain_that_a_dead_node_would_keep_from_finishing() {
+    let venue = start_venue(|_| {});
+    let _added_nodes = AddedNodes(&venue);
+    venue.cluster.kill_nodes(&[1]).unwrap();
+    venue.wait_for_status(|status| status.is_node_down(NodeId(1)));
+    venue.run_operator_command("admin add-node --zone 0", 0);
+
+    let output = venue.run_operator_command("admin drain 0 --timeout 0", 1);
+
+    assert!(output.contains("refusing to drain node 0"), "{output}");
+    assert!(output.contains("start node 1"), "{output}");
+}
+
+#[test]
+fn lists_the_nodes_of_the_newest_layout_although_an_old_one_arrives_first() {
+    let venue = start_venue(|_| {});
+    let old_layout: serde_json::Value =
+        venue.cluster.get_admin_client(0).get_json("/layout").unwrap();
+    let (addresses, _reservation) = lotus_admin::reserve_addresses().unwrap();
+    venue.run_operator_command(
+        &format!("admin add-node --host 127.0.0.1 --base-port {}", addresses[0].port()),
+        0,
+    );
+    venue.wait_for_status(|status| {
+        let versions = status.iterate_answers().map(|(_, node)| node.control.layout_version);
+        versions.eq([status.layout.version; 3])
+    });
+    let mut config = venue.cluster.get_config().clone();
+    for node in &mut config.nodes {
+        let body = (node.id == 0).then(|| old_layout.to_string());
+        node.admin_address = start_proxy(node.admin_address, move |_| {
+            std::thread::sleep(std::time::Duration::from_millis(if body.is_some() {
+                0
+            } else {
+                50
+            }));
+            body.clone()
+        });
+    }
+
+    wait_until(|| (0..10).all(|_| lotus_admin::discover_nodes(&config).len() == 4));
+    wait_until(|| (0..10).all(|_| lotus_admin::refresh_nodes(&config, TIMEOUT).nodes.len() == 4));
+}
+
+#[test]
+fn sends_an_operator_command_only_to_the_partitions_that_have_to_confirm_it() {
+    let venue = start_venue(|_| {});
+    submit_action(&mut venue.connect_client(1, 0), create_order(1, Side::Buy, 1, "99"));
+    let action = OperatorAction::MassCancel { firm: None, session: None, symbol: None };
+    let other_partition = (SYMBOL.get_partition(PARTITION_COUNT).0 + 1) % PARTITION_COUNT;
+    let request = OperatorRequest {
+        command: OperatorCommand { command_id: 1, action },
+        partitions: vec![other_partition],
+    };
+    let send_request = |node| {
+        let client = venue.cluster.get_admin_client(node);
+        client
+            .post_json::<BTreeMap<PartitionId, u64>>("/operator-commands", &request)
+            .unwrap_or_default()
+    };
+    wait_until(|| (0..3).flat_map(send_request).count() > 0);
+    assert_eq!(venue.count_orders(), 1);
+
+    // No other partition ever confirms.
+    let body = format!("{{\"{}\": 1}}", SYMBOL.get_partition(PARTITION_COUNT));
+    let intercept = move |line: &str| line.contains("/operator-commands").then(|| body.clone());
+    let mut config = venue.cluster.get_config().clone();
+    for node in &mut config.nodes {
+        node.admin_address = start_proxy(node.admin_address, intercept.clone());
+    }
+    for action in [
+        OperatorAction::MassCancel { firm: None, session: None, symbol: Some(SYMBOL) },
+        OperatorAction::SetReferencePrice { symbol: SYMBOL, price: lotus_types::Price(100) },
+    ] {
+        assert_eq!(lotus_admin::execute_operator_action(&config, action, TIMEOUT).unwrap(), 1);
+    }
+}
+
+#[test]
+fn abandons_a_long_request_when_its_node_stops_answering() {
+    let venue = start_venue(|_| {});
+    let mut config = venue.cluster.get_config().clone();
+    for node in &mut config.nodes {
+        let is_paused = Arc::new(AtomicBool::new(false));
+        node.admin_address = start_proxy(node.admin_address, move |line| {
+            is_paused.fetch_or(line.starts_with("POST /partitions/"), Ordering::Relaxed);
+            is_paused.load(Ordering::Relaxed).then(|| {
+                std::thread::sleep(TIMEOUT);
+                String::new()
+            })
+        });
+    }
+
+    let error =
+        lotus_admin::back_up_cluster(&config, &venue.directory.path().join("backup")).unwrap_err();
+
+    assert!(format!("{error:#}").contains("was abandoned"), "{error:#}");
+}
