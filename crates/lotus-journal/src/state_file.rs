@@ -10,6 +10,7 @@ use crate::{FileSystem, Identity, Result};
 const FILE_NAME: &str = "state";
 const CHANGES_FILE_NAME: &str = "recent-state";
 const FOUNDING_FILE_NAME: &str = "founding";
+const POSITIONS_FILE_NAME: &str = "committed-positions";
 
 /// The state that a node needs before it starts any group. Every method blocks.
 #[derive(Clone)]
@@ -51,6 +52,16 @@ impl StateFile {
         self.0.write_body(FOUNDING_FILE_NAME, self.get_founding_label(), bytes)
     }
 
+    /// Returns the committed positions of all groups that the node has heard of, if it stored any.
+    pub fn read_committed_positions(&self) -> Result<Option<Vec<u8>>> {
+        self.read_file(POSITIONS_FILE_NAME, self.get_positions_label())
+    }
+
+    /// Replaces those positions atomically and durably.
+    pub fn write_committed_positions(&self, bytes: &[u8]) -> Result<()> {
+        self.0.write_body(POSITIONS_FILE_NAME, self.get_positions_label(), bytes)
+    }
+
     pub(crate) fn check_compatibility(&self) -> Result<()> {
         self.0.check_compatibility(FILE_NAME, self.get_label())
     }
@@ -58,6 +69,10 @@ impl StateFile {
     fn read_file(&self, name: &str, label: FileLabel) -> Result<Option<Vec<u8>>> {
         let is_present = self.0.list_names()?.iter().any(|other| other == name);
         is_present.then(|| self.0.read_body(name, label)).transpose()
+    }
+
+    fn get_positions_label(&self) -> FileLabel {
+        FileLabel { index: 3, ..self.get_label() }
     }
 
     fn get_changes_label(&self) -> FileLabel {

@@ -179,7 +179,8 @@ impl Node {
     /// Records a clean stop on disk, and blocks until it is synced. Call it only after the runtime
     /// has shut down.
     pub fn close(self) -> lotus_journal::Result<()> {
-        self.journal.close()
+        let result = self.replicas.close();
+        self.journal.close().and(result)
     }
 
     pub(crate) fn find_partition(&self, id: PartitionId) -> Option<Rc<Partition>> {

@@ -6,6 +6,7 @@ use super::{Change, Control, Submission};
 use lotus_replication::{Group, Readiness, Replicas};
 use lotus_runtime::{Supervisor, SupervisorOptions, Time};
 use lotus_transport::{CONTROL_GROUP, GroupId};
+use lotus_types::NodeId;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The application's side of the replicas that a node runs.
@@ -78,6 +79,13 @@ impl Hosting {
         if self.layout_version == Some(layout.version) {
             return false;
         }
+        // Version 0 is computed from the cluster file, so it shows no registration.
+        let placement = self.control.0.peers.get_placement();
+        let is_unknown = |node: &NodeId| {
+            !placement.is_founder(*node)
+                && (layout.version == 0 || node.get_index() >= layout.placement.get_node_count())
+        };
+        self.replicas.set_unknown_nodes(placement.iterate_nodes().filter(is_unknown).collect());
         self.obsolete_groups.extend(self.groups.keys());
         for id in layout.iterate_hosted_groups(self.control.0.peers.get_local_node()) {
             self.obsolete_groups.remove(&id);

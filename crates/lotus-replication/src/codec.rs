@@ -166,6 +166,7 @@ fn has_valid_counters(message: &Message) -> bool {
         | Message::TermReserved { .. }
         | Message::Probe { .. }
         | Message::ArchivePiece { .. }
+        | Message::EvidenceEnd
         | Message::Behind { .. } => true,
     }
 }

@@ -31,6 +31,8 @@ pub(super) struct Log {
     /// Raft can read only entries that start before this offset. Raft reads entries only to send
     /// them, so this gives each standby a window in bytes.
     pub send_limit: u64,
+    /// Whether Recovery has ended once since the entries were read from the disk.
+    pub is_tail_verified: bool,
     has_group: bool,
     /// The highest position that another node has reported as committed.
     reported_commit: LogPosition,

@@ -66,6 +66,8 @@ pub(super) enum Message {
     LossProven {
         term: u64,
     },
+    /// The sender's node has sent every `Committed` that it has, for all groups, on this link.
+    EvidenceEnd,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +143,9 @@ pub(super) struct ProbeAnswer {
     pub is_loss_proven: bool,
     /// The answerer's log holds everything that it has ever acknowledged.
     pub has_reached_floor: bool,
+    /// A random number of the answerer's process, until its first round completes.
+    pub term_offset: Option<u16>,
+    pub is_recovering: bool,
     /// The configuration at `last`.
     pub configuration: Configuration,
     /// Whether it has a voter whose promotion the answerer does not know to be committed.

@@ -66,6 +66,9 @@ impl ReplicaProcess {
             consensus.update_peer(now, from, PeerView::default());
         }
         self.update_peers(&mut consensus, now);
+        if matches!(message, Message::ProbeAnswer(_)) {
+            consensus.update_cluster_evidence(now, self.services.get_cluster_evidence());
+        }
         consensus.handle_message(now, from, message);
         context.wake();
     }
@@ -191,6 +194,9 @@ impl ReplicaProcess {
     #[inline(never)]
     fn flush_all(&mut self, consensus: &mut Replica, now: Time, context: &mut Context<Self>) {
         consensus.set_disk_level(self.services.journal.get_disk_status().level);
+        if consensus.is_recovering() {
+            consensus.update_cluster_evidence(now, self.services.get_cluster_evidence());
+        }
         self.executor.archiver.poll_jobs(consensus, now);
         consensus.flush(now, &mut self.executor);
         if let Some(evidence) = consensus.take_loss_evidence() {

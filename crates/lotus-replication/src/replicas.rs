@@ -11,13 +11,13 @@ use super::ReplicaOptions;
 use super::archiver::TransferPacer;
 use super::codec::{DecodeError, decode_frame, decode_group};
 use super::compact::decode_compact;
-use super::consensus::Consensus;
+use super::consensus::{ClusterEvidence, Consensus};
 use super::group::{Group, GroupState};
 use super::message::Message;
 use super::process::ReplicaProcess;
 use super::tombstones::{TombstoneProcess, Tombstones};
-use super::witness::{CommittedPositions, WitnessProcess};
-use lotus_transport::{CONTROL_GROUP, PeerHandler, Peers, Service};
+use super::witness::{CommittedPositions, EvidenceSources, WitnessProcess};
+use lotus_transport::{CONTROL_GROUP, NodeSet, PeerHandler, Peers, Service};
 use lotus_types::{NodeId, prefetch};
 
 /// What the replicas of a node share.
@@ -30,6 +30,13 @@ pub(super) struct Services {
     pub archives: Archives,
     pub tombstones: Tombstones,
     pub committed_positions: CommittedPositions,
+    pub evidence_sources: EvidenceSources,
+}
+
+impl Services {
+    pub fn get_cluster_evidence(&self) -> ClusterEvidence {
+        self.evidence_sources.get_evidence(&self.peers, &self.options)
+    }
 }
 
 pub(super) struct Router {
@@ -57,11 +64,26 @@ impl Router {
         let (_, message) = decode_frame(frame)?;
         if let Message::Committed(position) = message {
             self.services.committed_positions.record_position(group, position);
+        } else if message == Message::EvidenceEnd {
+            self.services.evidence_sources.record_table(&self.services.peers, from);
+            if !self.services.get_cluster_evidence().is_pending {
+                self.groups.borrow().values().for_each(|group| group.address.wake());
+            }
+            return Ok(());
         }
         if let Some(address) = address {
             let _ = address.call(|process, context| process.handle_frame(from, message, context));
         }
         Ok(())
+    }
+
+    /// Returns the job that stores the committed positions, if they have changed. A node that has
+    /// met no peer knows only what its own logs show.
+    pub fn prepare_evidence_write(
+        &self,
+    ) -> Option<impl FnOnce() -> lotus_journal::Result<()> + use<>> {
+        let Services { committed_positions, evidence_sources, .. } = &*self.services;
+        evidence_sources.has_table().then(|| committed_positions.prepare_write())?
     }
 
     pub fn list_commit_positions(&self) -> Vec<(GroupId, LogPosition)> {
@@ -115,7 +137,8 @@ impl Replicas {
             pacer: TransferPacer::default(),
             archives: store.get_archives(),
             tombstones,
-            committed_positions: CommittedPositions::default(),
+            committed_positions: CommittedPositions::load(store.get_state_file()),
+            evidence_sources: EvidenceSources::default(),
         });
         let witness = system.create_address("witness", ProcessOptions::with_class(Class::Control));
         let router =
@@ -153,6 +176,17 @@ impl Replicas {
     pub fn is_handing_over(&self) -> bool {
         let groups = self.router.groups.borrow();
         groups.values().any(|group| group.state.consensus.borrow().is_handing_over())
+    }
+
+    /// Declares the joined nodes of the cluster file that the layout lacks. While there are any, this
+    /// node's disk is older than the cluster, and no group starts from a restarted quorum.
+    pub fn set_unknown_nodes(&self, nodes: NodeSet) {
+        self.services.evidence_sources.unknown_nodes.set(nodes);
+    }
+
+    /// Stores the committed positions that this node knows of. Blocks.
+    pub fn close(&self) -> lotus_journal::Result<()> {
+        self.router.prepare_evidence_write().map_or(Ok(()), |write| write())
     }
 
     /// Returns how full the disk of the journal is.

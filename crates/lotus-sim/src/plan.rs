@@ -43,6 +43,8 @@ pub(crate) struct Plan {
     pub nodes: Vec<NodePlan>,
     /// How many of the last `nodes` are not part of the cluster until they join.
     pub spare_count: usize,
+    /// How many of those the cluster file of every node lists.
+    pub listed_spare_count: usize,
     /// Whether the schedule adds, drains, removes and loses nodes.
     pub has_administration: bool,
     pub control: ControlOptions,
@@ -98,6 +100,7 @@ impl Plan {
         let mut plan = Self {
             nodes: generate_nodes(random),
             spare_count: 0,
+            listed_spare_count: 0,
             has_administration: false,
             control: ControlOptions { snapshot_interval: 3, ..ControlOptions::default() },
             partition_count,
@@ -233,8 +236,10 @@ impl Plan {
 
     pub fn create_node_options(&self, node: HostIndex, random: &mut Random) -> NodeOptions {
         // A node's configuration lists the founders, and the nodes that joined up to itself.
-        let (mut placement, node_count) =
-            (self.compute_placement(), self.get_founder_count().max(node + 1));
+        let (mut placement, node_count) = (
+            self.compute_placement(),
+            (self.get_founder_count() + self.listed_spare_count).max(node + 1),
+        );
         for &joined in &self.nodes[self.get_founder_count()..node_count] {
             placement.add_node(joined.into());
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lotus_runtime::Time;
 use lotus_types::NodeId;
 
-use super::{Effect, Output};
+use super::{ClusterEvidence, Effect, Output};
 use crate::ReplicaOptions;
 use crate::message::Message;
 
@@ -14,6 +14,9 @@ pub(super) struct Environment {
     pub node: NodeId,
     /// The time of the current input.
     pub now: Time,
+    /// Random, and constant for one replica process.
+    pub term_offset: u16,
+    pub cluster_evidence: ClusterEvidence,
     evidence_lifetime: Duration,
     effects: Vec<Effect>,
     last_nonce: u64,
@@ -22,7 +25,16 @@ pub(super) struct Environment {
 impl Environment {
     pub fn new(now: Time, node: NodeId, options: ReplicaOptions, random: u64) -> Self {
         let evidence_lifetime = options.get_tick_interval() * 2;
-        Self { options, node, now, evidence_lifetime, effects: Vec::new(), last_nonce: random }
+        Self {
+            options,
+            node,
+            now,
+            term_offset: (random >> 16) as u16,
+            cluster_evidence: ClusterEvidence::default(),
+            evidence_lifetime,
+            effects: Vec::new(),
+            last_nonce: random,
+        }
     }
 
     pub fn push_effect(&mut self, effect: Effect) {

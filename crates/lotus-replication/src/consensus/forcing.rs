@@ -17,7 +17,8 @@ const FORCED_TERM_INCREMENT: u64 = 256 * get_next_fork_term(0);
 /// Records which entries keep their numbers after an override although their commit is unknown.
 ///
 /// Among three voters, a standby and its leader are a majority. Neither has voted in a later term
-/// without the standby's entries of the current one, so no leader can replace those.
+/// without the standby's entries of the current one, so no leader can replace those. That says nothing
+/// about entries read from a disk, because the node may have voted with another disk meanwhile.
 pub fn update_majority_position(core: &mut Core) {
     let (log, position) = (core.raft.get_log(), core.raft.get_durable_position());
     let configuration = log.get_configuration();
@@ -25,6 +26,7 @@ pub fn update_majority_position(core: &mut Core) {
     let mut other_ids = (voters - core.env.node.into()).iter().map(get_raft_id);
     let is_standby = !core.raft.has_voted() || other_ids.any(|id| id == core.raft.get_vote());
     if is_standby
+        && log.is_tail_verified
         && position.term == core.raft.get_term()
         && voters.contains(core.env.node)
         && configuration.get_members().len() <= 3
@@ -42,7 +44,10 @@ pub fn can_force_recovery(core: &Core, recovery: &Recovery) -> bool {
     let reachable_nodes = core.peers.select_nodes(|peer| peer.view.is_reachable());
     let is_waiting = !summary.nodes_with_data_loss.is_empty()
         || core.gate.get_floor().is_none_or(|floor| !reachable_nodes.contains(floor.holder));
+    let is_about_to_complete = summary.awaits_evidence
+        && (summary.missing_nodes | summary.nodes_with_data_loss).is_empty();
     is_waiting
+        && !is_about_to_complete
         && !recovery.loss.has_diverged()
         && !core.gate.has_reached_floor(&core.raft)
         && voters.contains(core.env.node)
@@ -61,7 +66,7 @@ pub fn force_recovery(core: &mut Core, recovery: &mut Recovery) -> bool {
         core.raft.get_log_mut().set_founding_configuration(summary.configuration);
         core.collect_raft_output();
     }
-    recovery.complete_round(core, summary.configuration);
+    recovery.complete_round(core, &summary);
     let witnessed = recovery.loss.discard_evidence(core).unwrap_or_default();
     core.become_follower(get_next_fork_term(core.raft.get_term().max(witnessed.term)));
     true

@@ -5,19 +5,25 @@
 //! position that any node remembers can prove a loss. The group then stops until an operator's
 //! override raises the fork count, which voids all older evidence.
 
+use std::collections::VecDeque;
+
 use lotus_journal::{LogPosition, get_fork_count};
 use lotus_types::NodeId;
 
 use super::core::Core;
-use super::election;
 use super::probe::RoundSummary;
+use super::{Effect, election};
+use crate::chunk::{ArchiveQuery, Chunk, EncodedEntries};
 use crate::configuration::ConfigurationExt;
 use crate::message::{Message, RaftBody};
 use crate::raft_adapter::StateRole;
 
 /// The consecutive probe rounds without a committed position that prove its loss. The first can be
-/// older than the position, and the answers of one round are not simultaneous.
-const PROVING_ROUND_COUNT: u32 = 3;
+/// older than the position, and the answers of one round are not simultaneous. The later rounds are
+/// an election timeout apart, in which former members learn of the current ones.
+const PROVING_ROUND_COUNT: u32 = 4;
+/// The most positions that await a lookup in the archive, and the most that are remembered after it.
+const MAX_LOOKUP_COUNT: usize = 32;
 
 /// What new evidence requires of Recovery.
 pub(super) enum RequiredStep {
@@ -36,6 +42,13 @@ pub(super) struct Loss {
     witnessed: Option<LogPosition>,
     /// The complete rounds in which no log has reached `witnessed`.
     round_count: u32,
+    /// Whether `round_count` includes the open round.
+    is_round_counted: bool,
+    /// The committed positions before the log's base that the archive has yet to confirm.
+    pending_lookups: VecDeque<LogPosition>,
+    /// Whether the first of `pending_lookups` is being read.
+    is_reading: bool,
+    confirmed_positions: VecDeque<LogPosition>,
 }
 
 impl Loss {
@@ -45,6 +58,19 @@ impl Loss {
 
     pub fn has_witnessed_position(&self) -> bool {
         self.witnessed.is_some()
+    }
+
+    pub fn is_round_counted(&self) -> bool {
+        self.is_round_counted
+    }
+
+    pub fn forget_round(&mut self) {
+        self.is_round_counted = false;
+    }
+
+    /// Returns what survives a restart of the replica process, which forgets its jobs.
+    pub fn restart(self) -> Self {
+        Self { is_reading: false, ..self }
     }
 
     pub fn take_required_step(&mut self) -> Option<RequiredStep> {
@@ -74,7 +100,12 @@ impl Loss {
 
     pub fn handle_loss_proven(&mut self, core: &mut Core, from: NodeId, term: u64) {
         let members = core.raft.get_log().get_configuration().get_members();
-        if members.contains(from)
+        if !core.gate.has_reached_floor(&core.raft) {
+            // `members` may be obsolete, so a round decides whether `from` is a member.
+            if !core.persistence.markers.is_loss_proven {
+                self.required_step.get_or_insert(RequiredStep::ReplaceRound);
+            }
+        } else if members.contains(from)
             && members.contains(core.env.node)
             && get_fork_count(term) >= get_fork_count(core.raft.get_term())
         {
@@ -91,9 +122,9 @@ impl Loss {
         core.raft.get_log_mut().record_reported_commit(position);
         if core.raft.get_log().contradicts_commit(position) {
             self.handle_contradiction(core, position, position.term);
-        } else if position.index > core.raft.get_log().hard_state.commit
-            && Some(position) > self.witnessed
-        {
+        } else if position.index <= core.raft.get_log().hard_state.commit {
+            self.request_lookup(core, position);
+        } else if Some(position) > self.witnessed {
             (self.witnessed, self.round_count) = (Some(position), 0);
             // A deposed leader may lack the position. The winner of a later election may not.
             if core.raft.get_role() != StateRole::Follower
@@ -102,6 +133,43 @@ impl Loss {
                 core.peers.broadcast(&mut core.env, &Message::Committed(position));
                 election::step_down(core);
             }
+        }
+    }
+
+    /// Queues a comparison with the archive, unless the entries in memory confirm `position`.
+    fn request_lookup(&mut self, core: &Core, position: LogPosition) {
+        if position.index > 0
+            && position.term < core.raft.get_log().get_base().term
+            && self.pending_lookups.len() < MAX_LOOKUP_COUNT
+            && !self.pending_lookups.contains(&position)
+            && !self.confirmed_positions.contains(&position)
+        {
+            self.pending_lookups.push_back(position);
+        }
+    }
+
+    /// Reads the entry of the next lookup, as a chunk for this node itself.
+    pub fn advance_lookup(&mut self, core: &mut Core) {
+        if let Some(&LogPosition { index, .. }) = self.pending_lookups.front()
+            && !std::mem::replace(&mut self.is_reading, true)
+        {
+            let query =
+                ArchiveQuery::Entries { first_index: index, last_index: index, may_skip: false };
+            core.env.push_effect(Effect::ReadChunk { to: core.env.node, nonce: 0, query });
+        }
+    }
+
+    /// Completes a lookup. A gap or an expired entry proves nothing.
+    pub fn handle_lookup_result(&mut self, core: &mut Core, Chunk { pieces, .. }: Chunk) {
+        self.is_reading = false;
+        let Some(position) = self.pending_lookups.pop_front() else { return };
+        let encoded = EncodedEntries { first_index: position.index, max_term: u64::MAX, pieces };
+        let Some(entry) = encoded.decode_pieces().flatten().flatten().next() else { return };
+        if entry.term == position.term {
+            self.confirmed_positions.truncate(MAX_LOOKUP_COUNT - 1);
+            self.confirmed_positions.push_front(position);
+        } else if get_fork_count(position.term) >= get_fork_count(core.raft.get_term()) {
+            self.handle_contradiction(core, position, position.term);
         }
     }
 
@@ -115,6 +183,7 @@ impl Loss {
             self.handle_contradiction(core, position, position.term);
         } else if position.index <= log.hard_state.commit {
             self.witnessed = None;
+            self.request_lookup(core, position);
         } else if core.raft.is_leader() && !log.contains_position(position) {
             self.report_loss(core, &format!("a new leader lacks the committed {position:?}"));
         }
@@ -182,11 +251,14 @@ impl Loss {
             *position > summary.last && get_fork_count(position.term) >= fork_count
         };
         let Some(position) = self.witnessed.filter(is_missing) else { return true };
-        if summary.is_complete() {
+        if summary.is_complete()
+            && summary.silent_targets.is_empty()
+            && !std::mem::replace(&mut self.is_round_counted, true)
+        {
             self.round_count += 1;
             if self.round_count >= PROVING_ROUND_COUNT {
                 self.report_loss(core, &format!("no member has the committed {position:?}"));
-            } else {
+            } else if self.round_count == 1 {
                 self.required_step = Some(RequiredStep::ReplaceRound);
             }
         }

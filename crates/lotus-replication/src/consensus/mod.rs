@@ -47,6 +47,7 @@ use crate::{GroupStatus, HistoryStatus, Readiness, ReplicaOptions};
 
 pub(super) use self::output::{Effect, Output, Write};
 pub(super) use self::peer::PeerView;
+pub(super) use self::probe::ClusterEvidence;
 pub use self::recovery::{detect_data_loss, is_initial_state};
 pub(super) use self::steady::Replica;
 pub(super) use self::transfer::Priority;
@@ -96,7 +97,9 @@ impl Consensus {
         let env = Environment::new(now, env.node, env.options, env.get_last_nonce());
         let restarted = Self::create(Core::new(env, log, persistence.markers), peers.get_target());
         let old = std::mem::replace(self, restarted);
-        self.recovery.loss = old.recovery.loss;
+        self.recovery.loss = old.recovery.loss.restart();
+        self.core.env.cluster_evidence = old.core.env.cluster_evidence;
+        self.core.peers.set_retiring_nodes(old.core.peers.get_retiring_nodes());
         self.transfers.backfill = old.transfers.backfill.restart();
         self.is_eligible = old.is_eligible;
         self.is_stopping = old.is_stopping;
@@ -158,6 +161,7 @@ impl Consensus {
             Message::LossProven { term } => {
                 self.recovery.loss.handle_loss_proven(&mut self.core, from, term)
             }
+            Message::EvidenceEnd => {}
             Message::ReserveTerm { term } => {
                 handover::handle_reserve_term(&mut self.core, from, term)
             }
@@ -208,6 +212,7 @@ impl Consensus {
         self.announce_readiness();
         election::advance_election(&mut self.core);
         self.recovery.loss.check_witnessed_position(&mut self.core);
+        self.recovery.loss.advance_lookup(&mut self.core);
         self.run_required_steps();
         membership::advance_membership(&mut self.core, &self.handover, &self.transfers);
         self.core.persistence.advance_reservation(&mut self.core.env, &self.core.raft);
@@ -517,7 +522,12 @@ impl Consensus {
     }
 
     pub fn handle_chunk_read(&mut self, to: NodeId, nonce: u64, chunk: Chunk) {
-        self.transfers.handle_chunk_read(&mut self.core, to, nonce, chunk);
+        if to == self.core.env.node {
+            self.recovery.loss.handle_lookup_result(&mut self.core, chunk);
+            self.run_required_steps();
+        } else {
+            self.transfers.handle_chunk_read(&mut self.core, to, nonce, chunk);
+        }
     }
 
     pub fn handle_archive_updated(&mut self, now: Time, last: ArchiveEnd, is_complete: bool) {
@@ -533,6 +543,17 @@ impl Consensus {
     pub fn handle_committed_position(&mut self, now: Time, position: LogPosition) {
         self.core.env.now = now;
         self.recovery.loss.handle_committed_position(&mut self.core, position);
+        self.run_required_steps();
+    }
+
+    pub fn get_cluster_evidence(&self) -> ClusterEvidence {
+        self.core.env.cluster_evidence
+    }
+
+    /// Reports what the node awaits. Like a message, it must follow the reports of the links.
+    pub fn set_cluster_evidence(&mut self, now: Time, evidence: ClusterEvidence) {
+        (self.core.env.now, self.core.env.cluster_evidence) = (now, evidence);
+        self.recovery.check_round(&mut self.core);
         self.run_required_steps();
     }
 

@@ -12,6 +12,9 @@
 //!
 //! The disk that cluster creation wrote can be installed again at any time. So it counts as lost
 //! data, unless no log is longer and no voter has lost data: only then is the group new.
+//!
+//! If a quorum has restarted, its disks may all be old, and only other nodes can show that. Such a
+//! round also awaits the node's [`ClusterEvidence`].
 
 use lotus_journal::{Configuration, LogPosition, get_fork_count};
 use lotus_transport::NodeSet;
@@ -21,6 +24,15 @@ use super::core::Core;
 use super::forcing;
 use crate::configuration::{ConfigurationExt, create_configuration};
 use crate::message::{Message, ProbeAnswer};
+
+/// What this node has yet to learn from the other nodes of the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ClusterEvidence {
+    /// Whether the committed positions of some node are still awaited. This ends by itself.
+    pub is_pending: bool,
+    /// The nodes that the cluster file lists as joined, and that the layout is too old to know.
+    pub unknown_nodes: NodeSet,
+}
 
 pub(super) struct Round {
     pub nonce: u64,
@@ -47,11 +59,17 @@ pub(super) struct RoundSummary {
     pub last: LogPosition,
     /// Whether another member has stopped for a loss that no override has accepted.
     pub is_loss_proven: bool,
+    /// Whether a quorum has restarted, and other nodes' committed positions may still arrive.
+    pub awaits_evidence: bool,
+    /// The target voters that have not answered. They may be the members of a later configuration.
+    pub silent_targets: NodeSet,
+    /// The number of terms to skip, so that none is used again that old disks have forgotten.
+    pub term_increment: u64,
 }
 
 impl RoundSummary {
     pub fn is_complete(&self) -> bool {
-        (self.missing_nodes | self.nodes_with_data_loss).is_empty()
+        (self.missing_nodes | self.nodes_with_data_loss).is_empty() && !self.awaits_evidence
     }
 }
 
@@ -129,6 +147,23 @@ impl Prober {
             let is_reinstalled = answer.is_initial && (has_any_loss || answer.last < last);
             answer.has_lost_data || best.is_none() || is_reinstalled
         });
+        let restarted_voters = select_voters(&|answer| answer.term_offset.is_some());
+        let has_restarted_quorum =
+            core.gate.is_probing() && restarted_voters.is_quorum_of(configuration.get_voters());
+        // Replicas with equal answers skip to one term. A later one adopts it from their answers.
+        let skips_terms = has_restarted_quorum
+            && restarted_voters.contains(core.env.node)
+            && restarted_voters == select_voters(&|answer| answer.is_recovering);
+        let voter_answers =
+            round.answers.iter().filter(|(node, _)| restarted_voters.contains(*node));
+        let offsets = voter_answers.filter_map(|(_, answer)| answer.term_offset);
+        let term_offset = offsets.fold(core.env.term_offset, u16::wrapping_add);
+        let evidence = if has_restarted_quorum {
+            core.env.cluster_evidence
+        } else {
+            ClusterEvidence::default()
+        };
+        let answerers = round.select_answerers(|_| true) | core.env.node.into();
         let term = answers.map(|answer| answer.term).max().unwrap_or(0);
         let stopped_nodes = round.select_answerers(|answer| {
             answer.is_loss_proven && get_fork_count(answer.term) == get_fork_count(term)
@@ -139,11 +174,15 @@ impl Prober {
         Some(RoundSummary {
             configuration,
             is_configuration_known: best.is_some(),
-            missing_nodes: find_missing_nodes(core, round, configuration),
+            missing_nodes: find_missing_nodes(core, round, configuration)
+                | (evidence.unknown_nodes - (answerers & configuration.get_members())),
             nodes_with_data_loss: if needs_operator { losses } else { NodeSet::default() },
             term,
             last,
             is_loss_proven: !(stopped_nodes & configuration.get_members()).is_empty(),
+            awaits_evidence: evidence.is_pending,
+            silent_targets: core.peers.get_target_set() - answerers,
+            term_increment: if skips_terms { term_offset.into() } else { 0 },
         })
     }
 }
@@ -160,6 +199,8 @@ fn create_probe_answer(core: &Core, nonce: u64) -> ProbeAnswer {
         is_initial: core.persistence.markers.is_initial,
         is_loss_proven: core.persistence.markers.is_loss_proven,
         has_reached_floor: core.gate.has_reached_floor(&core.raft),
+        term_offset: core.gate.is_probing().then_some(core.env.term_offset),
+        is_recovering: core.gate.is_recovering(),
         configuration: core.raft.get_log().get_configuration(),
         has_uncommitted_voter: !(core.peers.get_voters() - committed_voters).is_empty(),
     }

@@ -9,16 +9,17 @@
 //!
 //! The argument fails if a majority has lost data. Empty and damaged disks and the loss of
 //! unsynced writes are detected, and then no round completes without an operator. Old disks are
-//! detected only if some node has [evidence](super::loss).
+//! detected only if some node has [evidence](super::loss). Evidence is a position, so a restarted
+//! quorum skips a random number of terms: two histories then do not share a position.
 
-use lotus_journal::{Configuration, HardState, LogPosition, StoredGroup};
+use lotus_journal::{HardState, LogPosition, StoredGroup, get_next_fork_term};
 use lotus_types::NodeId;
 
 use super::copy::Copier;
 use super::core::Core;
 use super::forcing;
 use super::loss::Loss;
-use super::probe::Prober;
+use super::probe::{Prober, RoundSummary};
 use super::transfer::Transfers;
 use super::vote_gate::{Floor, VoteGate};
 use crate::RecoveryPhase;
@@ -32,6 +33,8 @@ use crate::options::TICKS_PER_TIMEOUT;
 const DATA_LOSS_VOTE: u64 = u64::MAX;
 /// Likewise, from the proof that committed entries are lost until an operator's override.
 const LOSS_PROVEN_VOTE: u64 = HardState::INITIAL_VOTE - 1;
+/// The terms at the end of a fork count that only elections use, so that no skip raises that count.
+const RESERVED_TERM_COUNT: u64 = 1 << 30;
 
 /// Returns whether `stored` holds only what cluster creation or a restore wrote.
 pub fn is_initial_state(stored: &StoredGroup) -> bool {
@@ -97,6 +100,7 @@ impl Recovery {
     }
 
     fn forget_progress(&mut self) {
+        self.loss.forget_round();
         *self = Self { loss: std::mem::take(&mut self.loss), ..Self::default() };
     }
 
@@ -108,6 +112,7 @@ impl Recovery {
     /// Starts a round in which no earlier answer counts.
     pub fn replace_round(&mut self, core: &mut Core) {
         self.prober.take_round();
+        self.loss.forget_round();
         self.start_round(core);
     }
 
@@ -118,21 +123,22 @@ impl Recovery {
         }
     }
 
-    fn check_round(&mut self, core: &mut Core) {
+    pub fn check_round(&mut self, core: &mut Core) {
         let Some(summary) = self.prober.summarize_round(core) else { return };
         // A new peer is probed when the driver reports its link.
         core.peers.add_peers(summary.configuration.get_members());
         if self.loss.check_round_for_loss(core, &summary) && summary.is_complete() {
-            self.complete_round(core, summary.configuration);
+            self.complete_round(core, &summary);
         }
     }
 
     /// Clause 3.
-    pub fn complete_round(&mut self, core: &mut Core, configuration: Configuration) {
+    pub fn complete_round(&mut self, core: &mut Core, summary: &RoundSummary) {
         let round = self.prober.take_round().expect("a round is open");
         let is_first_round = core.gate.is_probing();
         forcing::update_majority_position(core);
-        let term = round.answers.iter().map(|(_, answer)| answer.term).max().unwrap_or(0);
+        let max_skipped_term = get_next_fork_term(summary.term) - RESERVED_TERM_COUNT;
+        let term = summary.term.max(max_skipped_term.min(summary.term + summary.term_increment));
         let is_term_adopted = term > core.raft.get_term();
         if is_term_adopted {
             core.become_follower(term);
@@ -153,7 +159,7 @@ impl Recovery {
         if was_initial {
             self.marker_write = covering_write;
         }
-        let is_voter = configuration.get_voters().contains(core.env.node);
+        let is_voter = summary.configuration.get_voters().contains(core.env.node);
         core.gate.set_floor(Floor { position, holder, nonce: round.nonce, is_voter });
         self.copier.cancel();
         if is_first_round {
@@ -169,6 +175,9 @@ impl Recovery {
         self.ticks_since_probe += 1;
         if self.ticks_since_probe >= TICKS_PER_TIMEOUT {
             self.ticks_since_probe = 0;
+            if self.loss.is_round_counted() {
+                return self.replace_round(core);
+            }
             self.start_round(core);
         }
     }
@@ -195,7 +204,8 @@ impl Recovery {
                 .backfill
                 .set_restoring(core.gate.get_floor().is_some_and(|floor| floor.is_voter));
             self.end_recovery(core);
-            // The vote stays spent, and tells the next start that this replica was a standby.
+            core.raft.get_log_mut().is_tail_verified = true;
+            // The vote stays spent, and tells an override that this replica was a standby.
             core.raft.spend_vote(core.raft.get_leader().unwrap_or(core.env.node));
             core.persistence.store_raft_state(&mut core.raft);
         }
@@ -205,7 +215,10 @@ impl Recovery {
     pub fn get_recovery_progress(&self, core: &Core) -> Option<(RecoveryPhase, Vec<NodeId>)> {
         let floor = core.gate.is_recovering().then(|| core.gate.get_floor())?;
         let (missing_nodes, nodes_with_data_loss) = (self.prober.summarize_round(core))
-            .map(|summary| (summary.missing_nodes, summary.nodes_with_data_loss))
+            .map(|summary| match summary.is_complete() {
+                true => (summary.silent_targets, summary.nodes_with_data_loss),
+                false => (summary.missing_nodes, summary.nodes_with_data_loss),
+            })
             .unwrap_or_default();
         Some(match floor {
             _ if self.loss.has_diverged() => (RecoveryPhase::Diverged, Vec::new()),

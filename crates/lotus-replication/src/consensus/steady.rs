@@ -14,7 +14,7 @@ use lotus_runtime::Time;
 use lotus_types::{NodeId, prefetch};
 
 use super::core::Core;
-use super::{Consensus, Output, PeerView};
+use super::{ClusterEvidence, Consensus, Output, PeerView};
 use crate::Readiness;
 use crate::compact::CompactHeader;
 use crate::log::Log;
@@ -136,6 +136,12 @@ impl Replica {
             self.end_time = Time::ZERO;
         }
         self.consensus.update_peer(now, node, view);
+    }
+
+    pub fn update_cluster_evidence(&mut self, now: Time, evidence: ClusterEvidence) {
+        if evidence != self.get_cluster_evidence() {
+            self.set_cluster_evidence(now, evidence);
+        }
     }
 
     pub fn flush(&mut self, now: Time, output: &mut impl Output) {

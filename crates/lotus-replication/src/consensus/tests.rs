@@ -453,6 +453,7 @@ fn counts_uncommitted_entries_as_final_only_as_a_standby_of_their_term_among_thr
         stored.hard_state = HardState { term, vote, commit: 1 };
         [stored.entries[0].configuration, stored.entries[1].configuration] = configurations;
         let mut fixture = Fixture::start(stored);
+        fixture.consensus.core.raft.get_log_mut().is_tail_verified = true;
         forcing::update_majority_position(&mut fixture.consensus.core);
         let actual = fixture.consensus.get_log().get_majority_position();
         assert_eq!(actual, create_position(2, expected_index), "{case:?}");

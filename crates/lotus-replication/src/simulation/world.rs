@@ -16,7 +16,7 @@ use super::network::{Network, Packet};
 use super::parameters::Parameters;
 use super::{Failure, Summary, ViolationKind};
 use crate::codec::encode_frame;
-use crate::consensus::{Consensus, Effect, PeerView, Replica, Write};
+use crate::consensus::{ClusterEvidence, Consensus, Effect, PeerView, Replica, Write};
 use crate::message::Message;
 use lotus_types::NodeId;
 
@@ -40,6 +40,8 @@ pub(super) struct Running {
     pub views: Vec<PeerView>,
     pub cursor: Cursor,
     pub claimed_term: Option<u64>,
+    /// Until when the node awaits the committed positions of other nodes.
+    evidence_time: Time,
     timer: Time,
     /// Writes and jobs with their completion times, and whether the replica still awaits them.
     pub writes: VecDeque<(Time, Write, bool)>,
@@ -78,6 +80,8 @@ pub(super) struct World {
     pub is_proposing: bool,
     /// Whether a replica learns the latest committed position whenever its view of a peer changes.
     pub has_witness: bool,
+    /// How long a starting node awaits the committed positions of other nodes.
+    pub evidence_delay: Duration,
     /// Whether the last event changed a term, a leader or a configuration, or advanced Recovery.
     pub is_in_transition: bool,
     events: BinaryHeap<Reverse<(Time, Event)>>,
@@ -112,6 +116,7 @@ impl World {
             max_first_index: 1,
             is_proposing: true,
             has_witness: false,
+            evidence_delay: Duration::ZERO,
             is_in_transition: false,
             events: BinaryHeap::from([Reverse((Time::ZERO, Event::Propose))]),
             effects: Vec::new(),
@@ -183,6 +188,7 @@ impl World {
             views: vec![PeerView::default(); self.nodes.len()],
             cursor: Cursor::default(),
             claimed_term: None,
+            evidence_time: self.now + self.evidence_delay,
             timer: Time::MAX,
             writes: VecDeque::new(),
             jobs: VecDeque::new(),
@@ -287,7 +293,7 @@ impl World {
         function: impl FnOnce(&mut Replica, Time),
     ) -> Result<(), Failure> {
         let Node { running, has_lost_data, has_lost_history, .. } = &mut self.nodes[node];
-        let Running { consensus, cursor, views, .. } =
+        let Running { consensus, cursor, views, evidence_time, .. } =
             running.as_mut().expect("the node is running");
         let get_state = |c: &Consensus| {
             (c.get_term(), c.get_leader(), c.is_recovering(), c.get_log().get_configuration())
@@ -296,6 +302,9 @@ impl World {
         for peer in consensus.get_peer_nodes().iter() {
             consensus.update_peer(self.now, peer, views[peer.get_index()]);
         }
+        let is_pending = self.now < *evidence_time;
+        let evidence = ClusterEvidence { is_pending, ..ClusterEvidence::default() };
+        consensus.update_cluster_evidence(self.now, evidence);
         function(consensus, self.now);
         self.checker.check_replica(node, consensus, cursor)?;
         consensus.set_applied_index(consensus.get_log().hard_state.commit);

@@ -14,13 +14,18 @@ use crate::fixture::{CATCH_UP_BYTES_PER_SECOND, ENTRY_LENGTH, Fixture, MILLISECO
 #[test]
 fn starts_every_group_on_its_preferred_leader_and_keeps_it() {
     let mut fixture = Fixture::start(3);
-    fixture.commit_entries(20);
+    fixture.commit_entries(1);
+    let first_terms =
+        fixture.nodes[0].groups.iter().map(|group| (group.get_id(), group.get_term()));
+    let first_terms = std::collections::BTreeMap::from_iter(first_terms);
+    fixture.commit_entries(19);
     fixture.harness.advance(30 * SECOND);
     for node in &fixture.nodes {
         for group in &node.groups {
             let (status, preferred) = (group.get_status(), group.get_voters()[0]);
-            assert_eq!((status.leader, status.term), (Some(preferred), 1));
-            assert_eq!(node.peers.get_leader(group.get_id()), Some((preferred, 1)));
+            assert_eq!((status.leader, status.leader_change_count), (Some(preferred), 0));
+            assert_eq!(status.term, first_terms[&group.get_id()]);
+            assert_eq!(node.peers.get_leader(group.get_id()), Some((preferred, status.term)));
         }
     }
     assert_eq!(fixture.get_group(fixture.voters[1]).propose(&[]), Err(NotLeader));
@@ -114,7 +119,7 @@ fn refills_wiped_standby_from_archive_at_the_paced_rate() {
         duration.as_secs_f64() * CATCH_UP_BYTES_PER_SECOND as f64 / (2100 * ENTRY_LENGTH) as f64;
     assert!((0.9..1.2).contains(&ratio), "the catch-up took {ratio} times its paced duration");
     fixture.check_replicas();
-    assert_eq!(fixture.get_group(third).get_term(), 1);
+    assert_eq!(fixture.get_group(third).get_status().leader_change_count, 0);
 }
 
 #[test]
@@ -186,7 +191,10 @@ fn ignores_malformed_frames() {
     }
     fixture.commit_entries(10);
     fixture.check_replicas();
-    assert_eq!(fixture.nodes[0].peers.get_leader(GroupId(0)).map(|(_, term)| term), Some(1));
+    let status = fixture.get_group(0).get_status();
+    assert_eq!(status.leader_change_count, 0);
+    let claim = fixture.nodes[0].peers.get_leader(GroupId(0));
+    assert_eq!(claim.map(|(_, term)| term), Some(status.term));
 }
 
 #[test]

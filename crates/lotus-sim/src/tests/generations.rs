@@ -1,12 +1,12 @@
 //! Two replicas lose acknowledged entries while the gateway and the clients keep running.
 
 use super::scenarios::*;
-use crate::fault::{Fault, list_two_way_links};
+use crate::fault::{Fault, list_links, list_two_way_links};
 use crate::market::{OVERNIGHT, create_calendar};
 use crate::market_data::MarketDataPlan;
 use crate::node::Damage;
 use crate::plan::Plan;
-use crate::random::{Random, SECOND};
+use crate::random::{MICROSECOND, Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_client::StreamEvent;
 use lotus_partition::MarketRequest;
@@ -124,7 +124,10 @@ fn closes_without_an_uncross_and_continues_a_connected_member_that_has_lost_noth
                 send_action(simulation, create_order(1, Side::Buy, 10))?;
                 send_action(simulation, create_order(2, Side::Sell, 10))?;
 
-                let events = lose_history(simulation, roles, |_| Ok(()))?;
+                // The survivor's process lives on, so it knows that its last entries are final.
+                let pause = Fault::Pause { nodes: vec![roles.third] };
+                simulation.start_fault(&pause);
+                let events = force_recovery(simulation, [roles.leader, roles.successor], &pause)?;
 
                 assert_eq!(events, Vec::<String>::new());
                 assert_eq!(count_fills(simulation), 0);
@@ -140,6 +143,19 @@ fn closes_without_an_uncross_and_continues_a_connected_member_that_has_lost_noth
     }
 }
 
+/// Sends order 1, and returns as soon as its entry has reached `standby`.
+fn send_order_to_standby(simulation: &mut Simulation, standby: usize) -> Verdict {
+    let symbol = simulation.plan.instruments[0].symbol;
+    let old_index = get_status(simulation, standby).last_index;
+    simulation.access_member(simulation.plan.member_count, |member, context| {
+        member.send_request(symbol, create_order(1, Side::Buy, 10), context);
+    });
+    simulation.poll_until(SECOND, 10 * MICROSECOND, |simulation| {
+        let has_entry = get_status(simulation, standby).last_index > old_index;
+        has_entry.then_some(()).ok_or("the standby lacks the order".to_owned())
+    })
+}
+
 #[test]
 fn continues_a_member_whose_last_order_only_a_standby_holds_without_its_commit() {
     for seed in 0..4 {
@@ -151,11 +167,24 @@ fn continues_a_member_whose_last_order_only_a_standby_holds_without_its_commit()
                 // The survivor spends its vote of the leader's term.
                 run_fault(simulation, &create_kill(&[successor]), ROUND_TRIP)?;
                 simulation.wait_until_healthy()?;
-                send_action(simulation, create_order(1, Side::Buy, 10))?;
+                wait_for_quiet_links(simulation)?;
+                send_order_to_standby(simulation, successor)?;
+                let cut = Fault::Cut { links: list_links(&[leader], &[successor]) };
+                simulation.start_fault(&cut);
+                simulation.poll_until(SECOND, 10 * MICROSECOND, |simulation| {
+                    list_reports(simulation).first().map(drop).ok_or("no report".to_owned())
+                })?;
 
                 // No running node remembers the commit.
-                let kill = create_kill(&[successor, GATEWAY]);
+                let kill = create_kill(&[GATEWAY]);
                 simulation.start_fault(&kill);
+                simulation.start_fault(&create_kill(&[leader, third]));
+                simulation.run_for(SECOND)?;
+                simulation.end_fault(&cut);
+                simulation.run_for(ROUND_TRIP)?;
+                let status = get_status(simulation, successor);
+                assert!(status.commit_index < status.durable_index, "{status:?}");
+                simulation.end_fault(&create_kill(&[leader, third]));
                 let events = force_recovery(simulation, [leader, third], &kill)?;
 
                 assert_eq!(events, Vec::<String>::new());
@@ -358,14 +387,17 @@ fn keeps_a_recovered_market_closed_against_the_schedule_until_an_operator_sets_a
 }
 
 /// Returns every replica to its backed-up disk while `stopped_nodes` restart.
-fn roll_back_replicas(simulation: &mut Simulation, stopped_nodes: &[usize]) -> Verdict {
+pub(super) fn roll_back_replicas(simulation: &mut Simulation, stopped_nodes: &[usize]) -> Verdict {
     simulation.start_fault(&create_kill(stopped_nodes));
     REPLICAS.iter().for_each(|&node| simulation.nodes[node].damage_disk(Damage::Rollback));
     simulation.end_fault(&create_kill(stopped_nodes));
     simulation.run_for(5 * SECOND)
 }
 
-fn has_proven_loss(simulation: &Simulation, partition: lotus_types::PartitionId) -> bool {
+pub(super) fn has_proven_loss(
+    simulation: &Simulation,
+    partition: lotus_types::PartitionId,
+) -> bool {
     let mut statuses = simulation.nodes.iter().filter_map(|node| node.get_group_status(partition));
     statuses.all(|status| status.is_loss_proven())
 }
@@ -484,7 +516,13 @@ fn stops_a_partition_whose_log_ends_before_a_fix_position_in_other_partitions() 
         // The member confirms the report.
         simulation.run_for(2 * SECOND)?;
 
-        // Every node restarts, so that only the stored position remains as evidence.
+        // Every node restarts without its committed positions, so that only the session's stored
+        // position remains as evidence.
+        for node in 3..10 {
+            let path =
+                std::path::Path::new(crate::plan::DATA_DIRECTORY).join("committed-positions");
+            simulation.nodes[node].corrupt_byte(&path, 20);
+        }
         roll_back_replicas(simulation, &Vec::from_iter(0..10))?;
 
         assert!(has_proven_loss(simulation, PARTITION));

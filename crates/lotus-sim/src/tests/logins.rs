@@ -151,6 +151,10 @@ fn run_script_with_options(
         adjust_options(&mut plan.venue);
     };
     run_script(seed, adjust_plan, |simulation, _| {
+        simulation.wait_until(5 * SECOND, |simulation| {
+            let is_attached = !count_attaches(simulation).contains(&0);
+            is_attached.then_some(()).ok_or("member 0 has not logged in".to_owned())
+        })?;
         simulation.access_member(0, |member, context| member.disconnect(context));
         simulation.run_for(SECOND)?;
         // The member's host must leave the input of the script's connections unread.

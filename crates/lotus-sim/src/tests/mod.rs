@@ -5,6 +5,7 @@ mod allowances;
 mod control_log;
 mod data_loss;
 mod disconnect;
+mod evidence;
 mod experience;
 mod feed_thread;
 mod fix;

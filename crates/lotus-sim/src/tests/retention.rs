@@ -144,3 +144,16 @@ fn archives_what_it_holds_of_the_days_that_the_others_removed_while_it_was_down(
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
 }
+
+#[test]
+fn reads_offline_the_days_that_only_one_replica_has_removed() {
+    let violations = find_violations(0, set_small_files, |simulation, Roles { third, .. }| {
+        simulation.plan.retention.retained_day_count = Some(0);
+        run_fault(simulation, &create_kill(&[third]), ROUND_TRIP)?;
+        simulation.wait_until_healthy()?;
+        trade_day(simulation, 1)?;
+        // No archive directory exists, so the history check needs day 1 from the other two.
+        wait_for_removal(simulation, &[third])
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}

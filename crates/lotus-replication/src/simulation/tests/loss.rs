@@ -161,3 +161,105 @@ fn forms_no_second_group_from_former_voters_with_old_disks() {
     scenario.finish();
     assert_eq!(scenario.count_leaderships(), leadership_count);
 }
+
+#[test]
+fn stops_on_evidence_whose_index_the_new_log_has_reached_or_archived() {
+    // Either all three replicas restart, or only the two with old disks.
+    for (proposal_count, is_third_restarted) in [(60, true), (3000, true), (60, false)] {
+        let mut scenario = Scenario::start();
+        scenario.stop_load();
+        scenario.advance(ELECTION_TIMEOUT);
+        scenario.inject(&[0, 1, 2].map(SaveDisk));
+        if is_third_restarted {
+            scenario.inject(&[Crash(0), Crash(1), Crash(2), Start(0), Start(1), Start(2)]);
+        } else {
+            scenario.inject(&[SetPaused(2, true), RequestHandover(0)]);
+        }
+        scenario.advance(ELECTION_TIMEOUT);
+        let position = scenario.propose(scenario.0.find_leader().unwrap()).get_position();
+        scenario.advance(ELECTION_TIMEOUT);
+        scenario.roll_back(if is_third_restarted { &[0, 1, 2] } else { &[0, 1] });
+        (0..2).for_each(|node| scenario.0.network.get_channel(node, 2).packets.clear());
+        scenario.accept_loss(0);
+        scenario.0.checker.leaders.clear();
+        scenario.0.end_faults().unwrap();
+        scenario.0.is_proposing = true;
+        let count = position.index as usize + proposal_count;
+        scenario.wait_until(30 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > count);
+        assert_eq!(scenario.get_status(1).first_index > position.index, proposal_count > 1000);
+
+        scenario.0.apply_input(1, |it, now| it.handle_committed_position(now, position)).unwrap();
+
+        scenario.assert_waiting(&[0, 1, 2], RecoveryPhase::LossProven);
+    }
+}
+
+#[test]
+fn elects_no_leader_on_old_disks_before_the_evidence_of_other_nodes_has_arrived() {
+    let mut scenario = Scenario::start();
+    scenario.lose_entries();
+    let position = scenario.0.checker.committed.last().unwrap().0.get_position();
+    scenario.0.evidence_delay = 4 * ELECTION_TIMEOUT;
+    scenario.inject(&[0, 1, 2].map(Start));
+    scenario.advance(3 * ELECTION_TIMEOUT);
+    assert!(!scenario.get_status(0).can_force_recovery);
+
+    for node in 0..3 {
+        let world = &mut scenario.0;
+        world.apply_input(node, |it, now| it.handle_committed_position(now, position)).unwrap();
+    }
+
+    scenario.assert_waiting(&[0, 1, 2], RecoveryPhase::LossProven);
+    assert_eq!(scenario.count_leaderships(), 1);
+}
+
+#[test]
+fn proves_no_loss_among_former_voters_while_the_current_ones_are_unreachable() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.spare_count = 2);
+    scenario.0.target = [2, 3, 4].map(NodeId).to_vec();
+    scenario.finish();
+    scenario.0.has_witness = true;
+    scenario.roll_back(&[0, 1, 2]);
+    [3, 4].into_iter().for_each(|node| scenario.set_isolated(node, true));
+
+    scenario.inject(&[0, 1, 2].map(Start));
+    // The layout arrives later than the evidence.
+    scenario.advance(ELECTION_TIMEOUT);
+    scenario.inject(&[0, 1, 2].map(DeliverTarget));
+
+    scenario.assert_waiting(&[0, 1, 2], RecoveryPhase::Probing);
+    assert_eq!(scenario.get_status(2).waiting_for, [NodeId(3), NodeId(4)]);
+    scenario.finish();
+}
+
+#[test]
+fn serves_nothing_with_a_replica_that_has_committed_in_a_second_group() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.spare_count = 2);
+    scenario.stop_load();
+    scenario.advance(ELECTION_TIMEOUT);
+    scenario.inject(&[0, 1, 2].map(SaveDisk));
+    scenario.roll_back(&[0, 1, 2]);
+    scenario.0.target = [0, 3, 4].map(NodeId).to_vec();
+    scenario.finish();
+    scenario.inject(&[Crash(3), Crash(4)]);
+    scenario.roll_back(&[0, 1, 2]);
+    let real_entries = scenario.0.checker.committed.clone();
+    scenario.accept_loss(0);
+    scenario.0.checker.leaders.clear();
+    scenario.inject(&[0, 1, 2].map(Start));
+    scenario.wait_for_leader(0, ELECTION_TIMEOUT);
+    let position = scenario.propose(0).get_position();
+    scenario.advance(ELECTION_TIMEOUT);
+
+    scenario.inject(&[Crash(0), Crash(1), Crash(2), Start(0), Start(3), Start(4)]);
+    scenario.0.checker.committed = real_entries;
+    scenario.0.get_running(0).cursor.commit_index = position.index;
+    // A node sends its own commit positions on every new link.
+    for node in [3, 4] {
+        let world = &mut scenario.0;
+        world.apply_input(node, |it, now| it.handle_committed_position(now, position)).unwrap();
+    }
+
+    scenario.advance(10 * ELECTION_TIMEOUT);
+    assert_eq!(scenario.0.find_leader(), None);
+}

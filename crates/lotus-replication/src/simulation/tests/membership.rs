@@ -243,3 +243,31 @@ fn hands_over_at_once_whenever_the_preference_changes() {
         scenario.advance(10 * MILLISECOND);
     }
 }
+
+#[test]
+fn renumbers_the_tail_of_a_replaced_disk_but_not_that_of_a_running_standby() {
+    for is_replaced in [false, true] {
+        let mut scenario = Scenario::start();
+        scenario.stop_load();
+        scenario.advance(ELECTION_TIMEOUT);
+        scenario.inject(&[Crash(2), SetDiskHung(0, true)]);
+        let entry = scenario.propose(0);
+        scenario.advance(3 * MILLISECOND);
+        scenario.0.get_running(0).writes.clear();
+        scenario.inject(&[Crash(0)]);
+        if is_replaced {
+            scenario.inject(&[SaveDisk(1), Wipe(1)]);
+            scenario.finish();
+            assert!(!scenario.is_committed(&entry));
+            scenario.inject(&[Crash(0), Crash(2), RollBack(1), Start(1)]);
+            scenario.0.checker.committed.truncate(entry.index as usize - 1);
+        }
+        scenario.advance(ELECTION_TIMEOUT);
+
+        assert!(scenario.force_sole_voter(1));
+
+        let range = scenario.0.get_consensus(1).unwrap().get_log().get_configuration().forced_range;
+        let first_index = range.get_first_index().unwrap_or(range.get_end_index());
+        assert_eq!(first_index <= entry.index, is_replaced);
+    }
+}

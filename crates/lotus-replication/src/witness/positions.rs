@@ -1,0 +1,126 @@
+//! The committed positions that a node has heard of, and their file.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use lotus_journal::{GroupId, LogPosition, StateFile, get_fork_count};
+
+/// How often a displaced position is sent to a quorum of its group's voters.
+const FORWARDING_COUNT: u32 = 3;
+/// Bounds the displaced positions of one group while its voters are unreachable.
+const MAX_DISPLACED_COUNT: usize = 8;
+
+#[derive(Default)]
+struct GroupPositions {
+    highest: LogPosition,
+    /// Former values of `highest`, each with its remaining forwardings. The later term that has
+    /// replaced one may belong to a log that lost it.
+    displaced: Vec<(LogPosition, u32)>,
+}
+
+/// The highest committed position of each group that this node has heard of.
+pub(crate) struct CommittedPositions {
+    groups: RefCell<BTreeMap<GroupId, GroupPositions>>,
+    /// The file and the number of its last write. A job may still run during the write at a stop.
+    file: Arc<Mutex<(StateFile, u64)>>,
+    write_count: Cell<u64>,
+    has_unwritten_change: Cell<bool>,
+}
+
+impl CommittedPositions {
+    /// Reads the stored positions. An unreadable file is no evidence, and peers replace it. Blocks.
+    pub fn load(file: StateFile) -> Self {
+        let bytes = file.read_committed_positions().unwrap_or_else(|error| {
+            tracing::warn!(%error, "ignoring the stored committed positions");
+            None
+        });
+        let stored: Option<Vec<(u16, LogPosition)>> =
+            bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        let positions = Self {
+            groups: RefCell::default(),
+            file: Arc::new(Mutex::new((file, 0))),
+            write_count: Cell::new(0),
+            has_unwritten_change: false.into(),
+        };
+        for (group, position) in stored.unwrap_or_default() {
+            positions.record_position(GroupId(group), position);
+        }
+        positions.has_unwritten_change.set(false);
+        positions
+    }
+
+    pub fn get_position(&self, group: GroupId) -> LogPosition {
+        self.groups.borrow().get(&group).map(|positions| positions.highest).unwrap_or_default()
+    }
+
+    pub fn record_position(&self, group: GroupId, position: LogPosition) {
+        let old = self.get_position(group);
+        if position <= old {
+            return;
+        }
+        let mut groups = self.groups.borrow_mut();
+        let positions = groups.entry(group).or_default();
+        if old.index > 0
+            && old.term < position.term
+            && get_fork_count(old.term) == get_fork_count(position.term)
+            && positions.displaced.len() < MAX_DISPLACED_COUNT
+        {
+            positions.displaced.push((old, FORWARDING_COUNT));
+        }
+        positions.highest = position;
+        self.has_unwritten_change.set(true);
+    }
+
+    /// Returns the displaced and the highest positions, in ascending order.
+    pub fn list_positions(&self) -> Vec<(GroupId, LogPosition)> {
+        let mut list = Vec::new();
+        for (&group, GroupPositions { highest, displaced }) in self.groups.borrow().iter() {
+            list.extend(displaced.iter().map(|&(position, _)| (group, position)));
+            list.push((group, *highest));
+        }
+        list
+    }
+
+    /// Returns the displaced positions of the groups that satisfy `is_reachable`, and counts one
+    /// forwarding of each.
+    pub fn take_forwardings(
+        &self,
+        is_reachable: impl Fn(GroupId) -> bool,
+    ) -> Vec<(GroupId, LogPosition)> {
+        let mut list = Vec::new();
+        for (&group, GroupPositions { displaced, .. }) in self.groups.borrow_mut().iter_mut() {
+            if !displaced.is_empty() && is_reachable(group) {
+                displaced.retain_mut(|(position, remaining_count)| {
+                    list.push((group, *position));
+                    *remaining_count -= 1;
+                    *remaining_count > 0
+                });
+            }
+        }
+        list
+    }
+
+    /// Returns the blocking job that stores the positions, if they have changed since the last one.
+    pub fn prepare_write(&self) -> Option<impl FnOnce() -> lotus_journal::Result<()> + use<>> {
+        let list = self.has_unwritten_change.take().then(|| self.list_positions())?;
+        self.write_count.update(|count| count + 1);
+        let (shared_file, write_number) = (self.file.clone(), self.write_count.get());
+        Some(move || {
+            let (file, last_number) =
+                &mut *shared_file.lock().unwrap_or_else(PoisonError::into_inner);
+            if write_number < *last_number {
+                return Ok(());
+            }
+            *last_number = write_number;
+            let list =
+                Vec::from_iter(list.into_iter().map(|(group, position)| (group.0, position)));
+            let bytes = postcard::to_extend(&list, Vec::new()).expect("a vector takes any value");
+            match file.write_committed_positions(&bytes) {
+                // The previous file stays valid.
+                Err(error) if error.is_disk_full() => Ok(()),
+                result => result,
+            }
+        })
+    }
+}
