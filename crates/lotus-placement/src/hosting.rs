@@ -157,10 +157,15 @@ impl Hosting {
 
     pub fn create_report(&self) -> Report {
         let local_node = self.control.0.peers.get_local_node();
+        let layout = self.control.get_layout();
         let create_group_report = |HostedGroup { group, load, .. }: &HostedGroup| {
             let (term, status) = (group.get_serving_term()?, group.get_status());
-            let followers = (status.followers.iter())
-                .filter(|follower| follower.is_caught_up && follower.readiness == Readiness::Ready);
+            // A move ends once a replica is complete, even if its disk is too slow for a leader.
+            let is_moving = layout.iterate_retiring_nodes(group.get_id()).next().is_some();
+            let followers = status.followers.iter().filter(|follower| {
+                let is_complete = is_moving && !self.control.0.peers.is_suspected(follower.node);
+                (follower.is_caught_up || is_complete) && follower.readiness == Readiness::Ready
+            });
             let ready_leader = (status.history.missing_entry_count == 0).then_some(local_node);
             Some(GroupReport {
                 group: group.get_id().0,

@@ -167,6 +167,7 @@ fn has_valid_counters(message: &Message) -> bool {
         | Message::Probe { .. }
         | Message::ArchivePiece { .. }
         | Message::EvidenceEnd
+        | Message::ReadPending { .. }
         | Message::Behind { .. } => true,
     }
 }

@@ -68,6 +68,10 @@ pub(super) enum Message {
     },
     /// The sender's node has sent every `Committed` that it has, for all groups, on this link.
     EvidenceEnd,
+    /// The sender is still reading the answer to the request with `nonce`.
+    ReadPending {
+        nonce: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -62,7 +62,7 @@ pub struct FollowerStatus {
     pub matched_index: u64,
     /// The number of the leader's entries after `matched_index`.
     pub lag: u64,
-    /// Whether it acknowledges entries within a fifth of the election timeout.
+    /// Whether it acknowledges entries within a fifth of the election timeout, or four commits.
     pub is_caught_up: bool,
     /// What the standby last reported.
     pub readiness: Readiness,

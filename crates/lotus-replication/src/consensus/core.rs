@@ -8,6 +8,7 @@ use lotus_journal::{ArchiveEnd, Configuration, Entry, LogPosition};
 use lotus_runtime::Time;
 use lotus_types::NodeId;
 
+use super::commit_timer::CommitTimer;
 use super::election::Election;
 use super::environment::Environment;
 use super::peer::{Peer, PeerRole, Peers, Standby};
@@ -30,6 +31,7 @@ pub(super) struct Core {
     pub election: Election,
     /// The application no longer needs the entries up to this index in memory.
     pub applied_index: u64,
+    pub commit_timer: CommitTimer,
     /// The last index of the log when this replica became leader.
     inherited_index: u64,
     /// The leader's first entry or latest change of the configuration.
@@ -48,6 +50,7 @@ impl Core {
             persistence: Persistence::new(markers),
             election: Election::default(),
             applied_index: 0,
+            commit_timer: CommitTimer::default(),
             inherited_index: 0,
             change_index: 0,
             current_until: Time::ZERO,
@@ -290,6 +293,7 @@ impl Core {
 
     fn start_leadership(&mut self) {
         self.raft.stop_commit_broadcasts();
+        self.commit_timer = CommitTimer::default();
         self.change_index = self.raft.get_log().get_last_index();
         self.inherited_index = self.change_index - 1;
         self.peers.iter_mut().for_each(|peer| peer.standby = Standby::default());

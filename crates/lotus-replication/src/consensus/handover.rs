@@ -246,11 +246,13 @@ fn may_start_draining(core: &Core, Attempt { target, deadline, phase }: Attempt)
 }
 
 fn get_phase_deadline(core: &Core, target: &Peer) -> Time {
-    core.env.now + core.env.options.handover_timeout + target.standby.lag.unwrap_or_default() * 2
+    let lag = target.standby.lag.unwrap_or_default().max(core.commit_timer.get_latency());
+    core.env.now + core.env.options.handover_timeout + lag * 2
 }
 
 fn is_prompt(core: &Core, peer: &Peer) -> bool {
-    peer.standby.lag.is_some_and(|lag| lag <= core.env.options.handover_timeout)
+    let max_lag = core.env.options.handover_timeout.max(core.commit_timer.get_latency() * 2);
+    peer.standby.lag.is_some_and(|lag| lag <= max_lag)
 }
 
 /// Returns the preferred leader once it has been stable for long enough.

@@ -55,7 +55,7 @@ fn plan_step(core: &Core, transfers: &Transfers) -> Option<(NodeSet, NodeSet)> {
 
 /// Returns whether `peer` is as complete a replica as this leader, history included.
 fn is_complete_replica(core: &Core, transfers: &Transfers, peer: &Peer) -> bool {
-    peer.is_caught_up()
+    peer.has_bounded_lag()
         && peer.readiness >= core.peers.own_readiness.max(Readiness::Ineligible)
         && (peer.readiness != Readiness::Backfilling || !transfers.backfill.is_complete())
 }
@@ -63,7 +63,7 @@ fn is_complete_replica(core: &Core, transfers: &Transfers, peer: &Peer) -> bool 
 fn may_join(core: &Core, transfers: &Transfers, peer: &Peer) -> bool {
     // A group that lacks a voter does not wait for the learner's application and history.
     let is_degraded = core.peers.iterate_voting_peers().any(|voter| !voter.is_available());
-    let can_vote = peer.is_caught_up() && peer.readiness > Readiness::Stalled;
+    let can_vote = peer.has_bounded_lag() && peer.readiness > Readiness::Stalled;
     (core.peers.get_target_set() - core.peers.get_voters()).contains(peer.node)
         && (is_complete_replica(core, transfers, peer) || (is_degraded && can_vote))
 }

@@ -5,6 +5,7 @@
 //! order, and flushes again no later than [`Consensus::get_next_deadline`].
 
 mod backfill;
+mod commit_timer;
 mod copy;
 mod core;
 mod election;
@@ -162,6 +163,7 @@ impl Consensus {
                 self.recovery.loss.handle_loss_proven(&mut self.core, from, term)
             }
             Message::EvidenceEnd => {}
+            Message::ReadPending { nonce } => self.transfers.handle_read_pending(nonce),
             Message::ReserveTerm { term } => {
                 handover::handle_reserve_term(&mut self.core, from, term)
             }

@@ -82,8 +82,10 @@ pub(super) struct Standby {
     pub sent_commit: u64,
     /// An index whose acknowledgement is being timed, and when the timing started.
     pub lag_marker: Option<(u64, Time)>,
-    /// How long the last timed acknowledgement took; `None` if it exceeded a tick.
+    /// How long the last timed acknowledgement took; `None` if it exceeded a tick and several commits.
     pub lag: Option<Duration>,
+    /// The ticks since a timed acknowledgement last exceeded that by two election timeouts.
+    pub bounded_lag_ticks: u32,
     /// Since when the peer has been caught up, reachable and ready.
     pub stable_since: Option<Time>,
 }
@@ -107,6 +109,12 @@ impl Peer {
     /// Returns whether the peer can be reached and acknowledges entries promptly.
     pub fn is_caught_up(&self) -> bool {
         self.view.is_reachable() && self.standby.lag.is_some()
+    }
+
+    /// Returns whether the peer is caught up, or has a slow disk but does not fall behind.
+    pub fn has_bounded_lag(&self) -> bool {
+        self.is_caught_up()
+            || (self.view.is_reachable() && self.standby.bounded_lag_ticks > 4 * TICKS_PER_TIMEOUT)
     }
 
     /// Returns whether the peer can be reached, and is neither recovering nor catching up.

@@ -15,6 +15,8 @@ use crate::raft_adapter::StandbyProgress;
 
 /// The most entries that one flush removes from memory.
 const MAX_TRIM_COUNT: u64 = 1024;
+/// A learner gets an entry after its commit, and can then need two syncs, each as long as a commit.
+const MAX_LAG_IN_COMMITS: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Replication {
@@ -31,6 +33,7 @@ impl Replication {
         if !core.raft.is_leader() {
             return;
         }
+        core.commit_timer.measure_latency(&core.env, core.raft.get_log());
         for peer_index in 0..core.peers.len() {
             if core.peers[peer_index].role == PeerRole::External {
                 continue;
@@ -185,11 +188,17 @@ pub fn tick_replication(core: &mut Core) {
         send_heartbeat(core, node, true);
         report_if_behind(core, node);
         let last_index = core.raft.get_log().get_last_index();
+        let max_lag = core.commit_timer.get_latency() * MAX_LAG_IN_COMMITS;
         let standby = &mut core.peers[peer_index].standby;
-        if standby.lag_marker.is_some() {
+        let age = standby.lag_marker.map(|(_, start)| core.env.now - start);
+        if age >= Some(max_lag) {
             (standby.lag, standby.stable_since) = (None, None);
         }
-        standby.lag_marker = Some((last_index, core.env.now));
+        standby.bounded_lag_ticks = standby.bounded_lag_ticks.saturating_add(1);
+        if age >= Some(max_lag + core.env.options.election_timeout * 2) {
+            (standby.lag_marker, standby.bounded_lag_ticks) = (None, 0);
+        }
+        standby.lag_marker.get_or_insert((last_index, core.env.now));
     }
 }
 
@@ -221,7 +230,16 @@ fn measure_lag(core: &mut Core, peer_index: usize, matched_index: u64) {
         standby.lag_marker.get_or_insert((last_index, now));
     }
     if let Some((_, start)) = standby.lag_marker.take_if(|(index, _)| *index <= matched_index) {
-        standby.lag = Some(now - start);
+        // Only ticks end being caught up, so that a pause of this node does not.
+        let max_lag = (core.commit_timer.get_latency() * MAX_LAG_IN_COMMITS)
+            .max(core.env.options.get_tick_interval());
+        if standby.lag.is_some() || now - start <= max_lag {
+            standby.lag = Some(now - start);
+        } else if matched_index < last_index {
+            standby.lag_marker = Some((last_index, now));
+        } else {
+            standby.lag = Some(max_lag);
+        }
     }
     if peer.is_caught_up() && peer.readiness >= min_readiness {
         peer.standby.stable_since.get_or_insert(now);

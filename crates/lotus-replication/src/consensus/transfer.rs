@@ -17,6 +17,7 @@ use lotus_types::NodeId;
 use super::Effect;
 use super::backfill::Backfill;
 use super::core::Core;
+use crate::Readiness;
 use crate::chunk::{ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries};
 use crate::message::{ChunkHeader, Message};
 use crate::options::TICKS_PER_TIMEOUT;
@@ -28,6 +29,12 @@ use self::gap_fill::GapFill;
 const MAX_PIECE_COUNT: usize = 1024;
 /// The reads for one peer: its current request, and one that it has abandoned.
 const MAX_READS_PER_PEER: usize = 2;
+/// The ticks without a message after which a request is abandoned.
+const SILENCE_TIMEOUT_TICKS: u32 = 2 * TICKS_PER_TIMEOUT;
+/// The ticks for which a source may report that it is still reading, because its disk may hang.
+/// The limit doubles with each expiry in a transfer, at most [`MAX_READ_EXPONENT`] times.
+const READ_TIMEOUT_TICKS: u32 = 16 * TICKS_PER_TIMEOUT;
+const MAX_READ_EXPONENT: u32 = 8;
 
 enum Purpose {
     CatchUp(CatchUp),
@@ -38,8 +45,17 @@ struct Request {
     nonce: u64,
     query: ArchiveQuery,
     pieces: Vec<Bytes>,
-    /// The ticks since the request was sent or a piece arrived.
+    /// The ticks since the request was sent or a message for it arrived.
     silent_ticks: u32,
+    /// The ticks for which the source has reported that it is still reading.
+    read_ticks: u32,
+}
+
+/// A `ReadChunk` effect that has not ended.
+struct PendingRead {
+    node: NodeId,
+    nonce: u64,
+    tick_count: u32,
 }
 
 struct Transfer {
@@ -64,8 +80,9 @@ pub(super) struct Transfers {
     transfer: Option<Transfer>,
     /// The `UpdateArchive` effects that have not ended.
     pending_update_count: usize,
-    /// The peer of each `ReadChunk` effect that has not ended.
-    chunk_readers: Vec<NodeId>,
+    pending_reads: Vec<PendingRead>,
+    /// The reads that have exceeded their limit since a transfer last completed.
+    read_timeout_count: u32,
 }
 
 impl Transfers {
@@ -121,9 +138,9 @@ impl Transfers {
         self.update_expired_gaps(core);
         self.start_due_backfill(core);
         let Some(transfer @ Transfer { request: None, .. }) = &self.transfer else { return };
-        // A backfill receives one chunk while it stores another. A catch-up awaits each result.
+        // A transfer normally receives one chunk while it stores another.
         let (max_pending_count, max_disk_level) = match transfer.purpose {
-            Purpose::CatchUp(_) => (0, DiskLevel::Critical),
+            Purpose::CatchUp(_) => (usize::from(self.may_request_ahead(core)), DiskLevel::Critical),
             Purpose::Backfill(_) => (1, DiskLevel::Low),
         };
         if self.pending_update_count > max_pending_count
@@ -147,7 +164,8 @@ impl Transfers {
             return self.complete_transfer(core);
         };
         let (nonce, source) = (core.env.create_nonce(), transfer.source);
-        transfer.request = Some(Request { nonce, query, pieces: Vec::new(), silent_ticks: 0 });
+        transfer.request =
+            Some(Request { nonce, query, pieces: Vec::new(), silent_ticks: 0, read_ticks: 0 });
         core.env.send(source, Message::ArchiveRequest { nonce, query });
     }
 
@@ -155,7 +173,7 @@ impl Transfers {
         if self.is_catching_up() && !core.raft.is_leader() {
             core.peers.broadcast(&mut core.env, &Message::Resync);
         }
-        self.transfer = None;
+        (self.transfer, self.read_timeout_count) = (None, 0);
     }
 
     /// Turns to the next source, or ends the transfer if it has tried them all.
@@ -180,11 +198,17 @@ impl Transfers {
 
     pub fn tick_transfer(&mut self, core: &mut Core) {
         self.backfill.tick_backfill();
+        for PendingRead { node, nonce, tick_count } in &mut self.pending_reads {
+            *tick_count = tick_count.saturating_add(1);
+            if *tick_count > 1 && core.peers.own_readiness != Readiness::Stalled {
+                core.env.send(*node, Message::ReadPending { nonce: *nonce });
+            }
+        }
         let Some(Transfer { source, request: Some(request), .. }) = &mut self.transfer else {
             return;
         };
         request.silent_ticks += 1;
-        let (source, is_overdue) = (*source, request.silent_ticks >= 2 * TICKS_PER_TIMEOUT);
+        let (source, is_overdue) = (*source, request.silent_ticks >= SILENCE_TIMEOUT_TICKS);
         if is_overdue || !core.peers.find_peer(source).is_some_and(|peer| peer.view.is_reachable())
         {
             self.leave_source(core);
@@ -208,19 +232,17 @@ impl Transfers {
         }
         if core.gate.is_probing() {
             self.send_chunk(core, from, nonce, Chunk::default());
-        } else if self.chunk_readers.iter().filter(|node| **node == from).count()
+        } else if self.pending_reads.iter().filter(|read| read.node == from).count()
             < MAX_READS_PER_PEER
         {
-            self.chunk_readers.push(from);
+            self.pending_reads.push(PendingRead { node: from, nonce, tick_count: 0 });
             core.env.push_effect(Effect::ReadChunk { to: from, nonce, query });
         }
     }
 
     /// Reports the result of an [`Effect::ReadChunk`].
     pub fn handle_chunk_read(&mut self, core: &mut Core, to: NodeId, nonce: u64, chunk: Chunk) {
-        if let Some(slot) = self.chunk_readers.iter().position(|node| *node == to) {
-            self.chunk_readers.swap_remove(slot);
-        }
+        self.pending_reads.retain(|read| (read.node, read.nonce) != (to, nonce));
         self.send_chunk(core, to, nonce, chunk);
     }
 
@@ -247,6 +269,20 @@ impl Transfers {
             .into_iter()
             .for_each(|payload| core.env.send(to, Message::ArchivePiece { nonce, payload }));
         core.env.send(to, Message::ArchiveChunk(header));
+    }
+
+    pub fn handle_read_pending(&mut self, nonce: u64) {
+        let max_ticks = READ_TIMEOUT_TICKS << self.read_timeout_count.min(MAX_READ_EXPONENT);
+        if let Some(Transfer { request: Some(request), .. }) = &mut self.transfer
+            && request.nonce == nonce
+            && request.read_ticks < max_ticks
+        {
+            request.read_ticks += std::mem::take(&mut request.silent_ticks);
+            if request.read_ticks >= max_ticks {
+                request.read_ticks = u32::MAX;
+                self.read_timeout_count += 1;
+            }
+        }
     }
 
     pub fn handle_archive_piece(&mut self, nonce: u64, payload: Bytes) {
@@ -312,6 +348,7 @@ impl Transfers {
             ChunkContent::Entries { first_index, last_index } => {
                 let entries = EncodedEntries { first_index, max_term: header.term, pieces };
                 if let Purpose::CatchUp(_) = transfer.purpose {
+                    transfer.next_index = last_index + 1;
                     ArchiveUpdate::Append(entries)
                 } else {
                     (transfer.next_index, transfer.may_skip) = (last_index + 1, false);

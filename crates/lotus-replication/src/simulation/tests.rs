@@ -553,3 +553,27 @@ fn replicates_in_steady_periods_also_without_the_preferred_leader() {
         scenario.inject(&[Crash(first_node)]);
     }
 }
+
+#[test]
+fn copies_a_long_log_in_small_chunks_to_a_learner_in_time() {
+    for seed in [814_160_695, 817_040_587] {
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
+}
+
+#[test]
+fn catches_up_from_sources_whose_reads_outlast_every_initial_timeout() {
+    for read_timeout_count in [3, 40] {
+        let mut scenario = Scenario::start_with(|parameters| {
+            parameters.options.catch_up_chunk_bytes = 1000 * ENTRY_BYTES as usize;
+        });
+        scenario.advance(2 * ELECTION_TIMEOUT);
+        scenario.stop_load();
+        let job_delay = read_timeout_count * 2 * ELECTION_TIMEOUT;
+        scenario.0.parameters.job_delay = job_delay;
+
+        scenario.inject(&[Wipe(1), Start(1)]);
+
+        scenario.wait_until(8 * job_delay, |world| !world.nodes[1].has_lost_data);
+    }
+}

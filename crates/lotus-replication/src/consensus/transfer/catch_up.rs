@@ -92,6 +92,17 @@ impl Transfers {
         log.archived_index >= required_index
     }
 
+    /// Returns whether the next request does not depend on the result of storing the previous chunk.
+    pub(super) fn may_request_ahead(&self, core: &Core) -> bool {
+        let (Some(transfer), Some(catch_up)) = (&self.transfer, self.get_catch_up()) else {
+            return false;
+        };
+        let log = core.raft.get_log();
+        let last_index = catch_up.target_index.max(catch_up.source_index);
+        log.archived_index == log.get_last_index()
+            && (log.archived_index + 2..=last_index).contains(&transfer.next_index)
+    }
+
     /// Handles a gap in the archive of `source`, which is in `term`, before the committed `next`.
     pub fn handle_source_gap(
         &mut self,

@@ -271,3 +271,27 @@ fn renumbers_the_tail_of_a_replaced_disk_but_not_that_of_a_running_standby() {
         assert_eq!(first_index <= entry.index, is_replaced);
     }
 }
+
+#[test]
+fn hands_over_to_the_preferred_leader_when_every_commit_outlasts_the_handover_timeout() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[0, 1, 2].map(|node| SetSyncDelay(node, 15 * MILLISECOND)));
+    scenario.advance(3 * ELECTION_TIMEOUT);
+    scenario.set_target(&[1, 2, 0]);
+    scenario.wait_for_leader(1, 5 * ELECTION_TIMEOUT);
+}
+
+#[test]
+fn replaces_a_dead_voter_when_acknowledgements_outlast_a_tick() {
+    for slow_nodes in [&[0, 1, 3][..], &[3]] {
+        let mut scenario = Scenario::start_with_spares(3);
+        slow_nodes
+            .iter()
+            .for_each(|&node| scenario.inject(&[SetSyncDelay(node, 50 * MILLISECOND)]));
+        scenario.inject(&[Crash(2)]);
+        scenario.set_target(&[0, 1, 3]);
+        scenario.wait_until(20 * ELECTION_TIMEOUT, |world| {
+            world.get_consensus(0).unwrap().is_settled()
+        });
+    }
+}
