@@ -101,7 +101,11 @@ impl ClusterStatus {
             ensure!(is_asked(node.id), "it was not asked");
             let client = AdminClient::for_cluster(config, node.admin_address);
             let answer: serde_json::Value = client.with_timeout(timeout).get_json("/status")?;
-            anyhow::Ok((StatusResponse::deserialize(&answer)?, answer))
+            let response = StatusResponse::deserialize(&answer)?;
+            // A node can join at the address of a removed one that the cluster file still lists.
+            let NodeId(actual_id) = response.status.node;
+            ensure!(actual_id == node.id, "node {actual_id} answers at its address");
+            anyhow::Ok((response, answer))
         };
         let mut answers = map_concurrently(&config.nodes, fetch_node);
         let get_version = |(node, answer): (_, &Result<(StatusResponse, _)>)| {

@@ -63,6 +63,8 @@ struct Transfer {
     source: NodeId,
     /// The next entry to request.
     next_index: u64,
+    /// The first entry that `source` lacks, while it is asked for later ones and has sent none.
+    first_skipped_index: Option<u64>,
     /// Whether a snapshot may still replace entries from `next_index` on.
     may_skip: bool,
     /// The index and the next offset of the snapshot that is being received.
@@ -115,6 +117,7 @@ impl Transfers {
             purpose,
             source,
             next_index,
+            first_skipped_index: None,
             may_skip: true,
             snapshot: None,
             request: None,
@@ -183,6 +186,9 @@ impl Transfers {
         }
         let Some(mut transfer) = self.transfer.take() else { return };
         transfer.failed_sources = transfer.failed_sources | transfer.source.into();
+        if let Some(index) = transfer.first_skipped_index.take() {
+            (transfer.next_index, transfer.may_skip) = (index, true);
+        }
         if (core.peers.get_peer_nodes() - transfer.failed_sources).is_empty()
             && let Purpose::CatchUp(catch_up) = &mut transfer.purpose
             && catch_up::abandon_unconfirmed_tail(core, catch_up)
@@ -312,6 +318,11 @@ impl Transfers {
             (Purpose::CatchUp(_), ChunkContent::Nothing, Some(index)) => {
                 return self.handle_source_expiry(core, source, index);
             }
+            (Purpose::Backfill(fill), ChunkContent::Gap { next }, None)
+                if (transfer.next_index + 1..=fill.last_index).contains(&next.index) =>
+            {
+                return transfer.skip_entries(next.index);
+            }
             (Purpose::Backfill(_), ChunkContent::Gap { .. }, _)
             | (Purpose::Backfill(_), ChunkContent::Nothing, Some(_)) => {
                 return self.handle_absent_range(core, retained_index);
@@ -329,7 +340,7 @@ impl Transfers {
                 == ArchiveQuery::Entries { first_index: start, last_index: start, may_skip: true }
             && matches!(header.content, ChunkContent::Entries { .. });
         if !lacks_start_snapshot {
-            transfer.failed_sources = NodeSet::default();
+            (transfer.failed_sources, transfer.first_skipped_index) = (NodeSet::default(), None);
         }
         if self.is_catching_up() && !self.accept_catch_up_chunk(core, &header) {
             return;

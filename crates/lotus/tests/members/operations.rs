@@ -326,3 +326,34 @@ fn stops_a_partition_whose_old_disks_lack_an_acknowledged_order() {
     venue.wait_until_replicated();
     venue.verify_journals();
 }
+
+#[test]
+fn forces_no_survivor_that_is_only_cut_off_from_an_answering_majority() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
+    venue.wait_for_status(|status| {
+        let mut replicas = status.iterate_groups().flat_map(|group| &group.replicas);
+        status.is_replicated() && replicas.all(|replica| replica.lag == Some(0))
+    });
+    let cut = NodeFault::SetBlockedPeers { inbound: vec![0, 1], outbound: vec![0, 1] };
+    venue.cluster.get_admin_client(2).inject_fault(&cut).unwrap();
+    venue.wait_for_status(|status| {
+        let node = &status.nodes[2];
+        node.error.is_none() && !node.status.to_string().contains(r#""can_force_sole_voter":false"#)
+    });
+
+    let text = venue.run_operator_command("admin force-recovery --majority-lost", 1);
+
+    assert!(text.contains("no selected partition"), "{text}");
+}
+
+#[test]
+fn attributes_no_status_to_a_node_at_whose_address_another_answers() {
+    let venue = Venue::start();
+    let mut config = venue.cluster.get_config().clone();
+    config.nodes[0].admin_address = config.nodes[1].admin_address;
+
+    let status = ClusterStatus::fetch(&config, std::time::Duration::from_secs(60));
+
+    assert_eq!(status.nodes[0].error.as_deref(), Some("node 1 answers at its address"));
+    assert_eq!(Vec::from_iter(status.iterate_answers().map(|(node, _)| node.id)), [1, 2]);
+}

@@ -29,16 +29,20 @@ fn select_required_sources(core: &Core) -> NodeSet {
         - core.env.node.into()
 }
 
+impl Transfer {
+    /// Continues at `index` with the same source. A later transfer requests the skipped entries.
+    pub(super) fn skip_entries(&mut self, index: u64) {
+        self.first_skipped_index.get_or_insert(self.next_index);
+        (self.next_index, self.may_skip) = (index, true);
+    }
+}
+
 impl Transfers {
     /// Handles a source that lacks the requested entry. If it has expired there, the source's
     /// history continues at `retained_index`.
     pub(super) fn handle_absent_range(&mut self, core: &mut Core, retained_index: Option<u64>) {
-        let Some(Transfer {
-            purpose: Purpose::Backfill(fill), source, next_index, may_skip, ..
-        }) = &mut self.transfer
-        else {
-            return self.leave_source(core);
-        };
+        let Some(transfer) = &mut self.transfer else { return };
+        let Purpose::Backfill(fill) = &mut transfer.purpose else { return self.leave_source(core) };
         match retained_index {
             Some(index) if core.env.options.adopts_peer_expiry => {
                 self.transfer = None;
@@ -48,11 +52,9 @@ impl Transfers {
                 }
                 self.update_archive(core, ArchiveUpdate::SetFirstIndex(index));
             }
-            Some(index) if index <= fill.last_index => {
-                (*next_index, *may_skip, *fill) = (index, true, GapFill::new(fill.last_index));
-            }
+            Some(index) if index <= fill.last_index => transfer.skip_entries(index),
             _ => {
-                fill.lacking_sources = fill.lacking_sources | (*source).into();
+                fill.lacking_sources = fill.lacking_sources | transfer.source.into();
                 fill.retained_index = fill.retained_index.into_iter().chain(retained_index).min();
                 self.leave_source(core);
             }

@@ -44,3 +44,10 @@ fn keeps_its_entries_and_is_ready_when_every_peer_has_removed_the_next_ones() {
     assert_eq!(scenario.get_status(1).history.first_index, 1200);
     scenario.finish();
 }
+
+#[test]
+fn completes_a_backfill_from_sources_that_each_lack_a_part_of_the_gap() {
+    for seed in [28_616, 900_013_259, 900_036_007, 900_040_732, 900_054_080, 900_078_683] {
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
+}

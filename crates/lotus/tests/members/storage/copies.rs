@@ -278,3 +278,17 @@ fn runs_exported_commands_as_a_script_with_the_same_trades() {
 
     assert_eq!(list_trade_quantities(&replayed), [3]);
 }
+
+#[test]
+fn refuses_to_restore_into_a_cluster_file_with_a_joined_node() {
+    let venue = Venue::start();
+    let (backup, directory) = (venue.write_backup("backup"), venue.directory.path().join("new"));
+    run_lotus(&INIT.replace("--host ", "--host 127.0.0.1,"), &directory, 0);
+    let path = directory.join("cluster.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.replace("\nid = 3\n", "\nid = 3\njoined = true\n")).unwrap();
+
+    let output = restore_backup(&backup, &directory, 1);
+
+    assert!(output.contains("lists joined nodes"), "{output}");
+}

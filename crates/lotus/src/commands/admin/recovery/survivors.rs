@@ -2,8 +2,9 @@
 
 use lotus_admin::ClusterStatus;
 use lotus_node::NodeStatus;
-use lotus_replication::GroupStatus;
+use lotus_replication::{GroupStatus, RecoveryPhase};
 use lotus_transport::{CONTROL_GROUP, GroupId};
+use lotus_types::NodeId;
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -33,10 +34,24 @@ pub(super) fn list_replicas(status: &ClusterStatus) -> Vec<Replica> {
 pub(super) fn find_survivors(mut replicas: Vec<Replica>) -> Vec<Survivor> {
     replicas.sort_by_key(|(_, _, status)| (status.last_term, status.last_index));
     let mut best_replicas = BTreeMap::new();
-    for (group, node, status) in replicas {
+    for (group, node, status) in replicas.iter().cloned() {
         best_replicas.insert(group, Survivor { group, node, status });
     }
-    best_replicas.into_values().filter(|best| best.status.can_force_sole_voter).collect()
+    let is_survivor =
+        |best: &Survivor| best.status.can_force_sole_voter && !has_majority(best, &replicas);
+    best_replicas.into_values().filter(is_survivor).collect()
+}
+
+/// Returns whether the group of `best` has a leader, or a majority of voters that hold data. `best`
+/// is then merely cut off from them.
+fn has_majority(best: &Survivor, replicas: &[Replica]) -> bool {
+    let mut holders = (replicas.iter())
+        .filter(|(group, _, status)| *group == best.group && status.last_index > 0)
+        .filter(|(.., status)| status.recovery != Some(RecoveryPhase::Diverged));
+    let voters = &best.status.voters;
+    let voter_count =
+        holders.clone().filter(|(_, node, _)| voters.contains(&NodeId(*node))).count();
+    2 * voter_count > voters.len() || holders.any(|(.., status)| status.is_serving)
 }
 
 impl fmt::Display for Survivor {
