@@ -233,6 +233,9 @@ impl Archiver {
         }
         if let Some(coverage) = self.archive.poll_coverage(&mut self.coverage_version) {
             self.maintenance.handle_coverage(now, &coverage);
+            if !coverage.gaps.is_empty() {
+                consensus.set_snapshots(self.archive.list_snapshots());
+            }
             consensus.set_coverage(coverage);
         }
     }

@@ -10,8 +10,8 @@ use lotus_check::{CheckOptions, PartitionChecker};
 use lotus_partition::PartitionStatus;
 use lotus_replication::{Readiness, RecoveryPhase};
 use lotus_types::{
-    Action, BookControl, JournalRecord, OrderId, OrderOptions, PartitionId, Price, Quantity,
-    RequestId, Side, TimeInForce,
+    Action, BookControl, JournalRecord, NodeId, OrderId, OrderOptions, PartitionId, Price,
+    Quantity, RequestId, Side, TimeInForce,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -119,13 +119,13 @@ impl Simulation {
     /// Checks that every node runs and every partition has a leader and caught-up standbys. With
     /// `requires_idle`, each replica must also have applied the leader's whole log.
     fn check_replicas(&self, requires_idle: bool) -> Result<(), String> {
-        self.check_selected_replicas(requires_idle, |_| true)
+        self.check_selected_replicas(requires_idle, |_, _| true)
     }
 
     fn check_selected_replicas(
         &self,
         requires_idle: bool,
-        is_selected: impl Fn(&PartitionStatus) -> bool,
+        is_selected: impl Fn(NodeId, &PartitionStatus) -> bool,
     ) -> Result<(), String> {
         let mut replicas = BTreeMap::<PartitionId, Vec<_>>::new();
         for (host, node) in self.nodes.iter().enumerate().filter(|(_, node)| !node.is_absent) {
@@ -134,7 +134,9 @@ impl Simulation {
             }
             let status = node.get_status().filter(|_| node.is_running(self.now));
             let partitions = status.ok_or(format!("node {host} is not running"))?.partitions;
-            for partition in partitions.into_iter().filter(&is_selected) {
+            for partition in
+                partitions.into_iter().filter(|status| is_selected(NodeId(host as u16), status))
+            {
                 replicas.entry(partition.partition).or_default().push((host, partition));
             }
         }
@@ -217,8 +219,10 @@ impl Simulation {
         self.set_trading(false);
         self.wait_until(RECOVERY_TIMEOUT, |simulation| {
             // A replica that has left its group stays while the control group waits too.
-            let is_running = |status: &PartitionStatus| {
-                !status.replica.is_learner && !simulation.is_awaiting_operator(status.partition)
+            let is_running = |node, status: &PartitionStatus| {
+                let has_left =
+                    status.replica.is_learner && !status.replica.target_voters.contains(&node);
+                !has_left && !simulation.is_awaiting_operator(status.partition)
             };
             simulation.check_selected_replicas(true, is_running)
         })?;

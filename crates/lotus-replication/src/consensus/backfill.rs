@@ -25,6 +25,8 @@ struct ExpiredGap {
 #[derive(Default)]
 pub(super) struct Backfill {
     coverage: Coverage,
+    /// The indexes of the archive's snapshots. They are current only while it has a gap.
+    pub snapshots: Vec<u64>,
     /// The transfers started since the coverage changed. Each tries another gap, so that one which
     /// no peer can fill does not block the others.
     attempt_count: usize,

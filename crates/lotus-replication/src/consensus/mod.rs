@@ -511,6 +511,11 @@ impl Consensus {
         self.transfers.backfill.set_coverage(coverage);
     }
 
+    /// Must accompany each coverage that has a gap.
+    pub fn set_snapshots(&mut self, indexes: Vec<u64>) {
+        self.transfers.backfill.snapshots = indexes;
+    }
+
     pub fn request_checkpoint(&mut self) {
         self.core.persistence.request_checkpoint(&self.core.raft);
     }

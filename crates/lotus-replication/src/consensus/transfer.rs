@@ -156,6 +156,9 @@ impl Transfers {
             (None, Purpose::CatchUp(_)) => self.create_catch_up_query(core),
             (None, &Purpose::Backfill(GapFill { last_index, .. })) => {
                 let Transfer { next_index: first_index, may_skip, .. } = *transfer;
+                // A skip beyond the gap asks for any later snapshot.
+                let last_index =
+                    if may_skip && first_index > last_index { u64::MAX } else { last_index };
                 (first_index <= last_index).then_some(ArchiveQuery::Entries {
                     first_index,
                     last_index,
@@ -322,6 +325,11 @@ impl Transfers {
                 if (transfer.next_index + 1..=fill.last_index).contains(&next.index) =>
             {
                 return transfer.skip_entries(next.index);
+            }
+            (Purpose::Backfill(fill), ChunkContent::Entries { first_index, .. }, _)
+                if first_index > fill.last_index =>
+            {
+                return self.leave_source(core);
             }
             (Purpose::Backfill(_), ChunkContent::Gap { .. }, _)
             | (Purpose::Backfill(_), ChunkContent::Nothing, Some(_)) => {

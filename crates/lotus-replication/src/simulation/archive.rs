@@ -223,7 +223,9 @@ impl World {
     /// Tells the replica on `node`, if it is running, what its archive holds.
     pub fn report_coverage(&mut self, node: usize) {
         let coverage = self.get_archive(node).get_coverage();
+        let snapshots = Vec::from_iter(self.get_archive(node).snapshots.iter().copied());
         if let Some(running) = &mut self.nodes[node].running {
+            running.consensus.set_snapshots(snapshots);
             running.consensus.set_coverage(coverage);
         }
     }

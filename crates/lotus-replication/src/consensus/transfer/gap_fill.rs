@@ -53,6 +53,10 @@ impl Transfers {
                 self.update_archive(core, ArchiveUpdate::SetFirstIndex(index));
             }
             Some(index) if index <= fill.last_index => transfer.skip_entries(index),
+            // Without a snapshot after the gap, the application could never rebuild its state.
+            Some(index) if self.backfill.snapshots.last() <= Some(&fill.last_index) => {
+                transfer.skip_entries(index)
+            }
             _ => {
                 fill.lacking_sources = fill.lacking_sources | transfer.source.into();
                 fill.retained_index = fill.retained_index.into_iter().chain(retained_index).min();
@@ -73,6 +77,7 @@ impl Transfers {
         if first_index == coverage.first_index
             && coverage.gaps.contains(&gap)
             && retained_index == Some(last_index + 1)
+            && self.backfill.snapshots.contains(&(last_index + 1))
             && have_answered(core.peers.get_retiring_nodes())
         {
             self.update_archive(core, ArchiveUpdate::SetFirstIndex(last_index + 1));

@@ -51,3 +51,8 @@ fn completes_a_backfill_from_sources_that_each_lack_a_part_of_the_gap() {
         assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
     }
 }
+
+#[test]
+fn fetches_a_snapshot_after_damage_that_has_expired_on_every_peer() {
+    assert_eq!(run_seed(900_105_010, SimulationOptions::default()).err(), None);
+}
