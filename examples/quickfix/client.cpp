@@ -6,6 +6,7 @@
 // connection and "logon" starts another. "expect N" requests the venue's messages from number N
 // again. The session's secret is in LOTUS_SECRET.
 
+#include <openssl/ssl.h>
 #include <quickfix/Application.h>
 #include <quickfix/FileStore.h>
 #include <quickfix/SSLSocketInitiator.h>
@@ -22,6 +23,7 @@
 #include <string>
 #include <thread>
 #include <utility>
+#include <vector>
 
 namespace {
 
@@ -111,9 +113,46 @@ FIX::Message parseRequest(const std::string& line) {
     return message;
 }
 
+// The values of SocketConnectHost, SocketConnectHost1 and so on.
+std::vector<std::string> gatewayHosts;
+
+// Names the hosts that the certificate must match, before it arrives.
+void handleTlsEvent(const SSL* connection, int event, int) {
+    if (event == SSL_CB_CONNECT_LOOP && SSL_get_state(connection) == TLS_ST_CR_SRVR_HELLO) {
+        const std::string peerAddress = FIX::socket_peername(SSL_get_fd(connection));
+        for (const std::string& host : gatewayHosts) {
+            const char* address = FIX::socket_hostname(host.c_str());
+            if (address != nullptr && peerAddress == address) {
+                SSL_set1_host(const_cast<SSL*>(connection), nullptr);
+                if (SSL_set1_host(const_cast<SSL*>(connection), host.c_str()) != 1) std::abort();
+                return;
+            }
+        }
+    } else if (event == SSL_CB_WRITE_ALERT && SSL_get_verify_result(connection) != X509_V_OK) {
+        const std::string cause = X509_verify_cert_error_string(SSL_get_verify_result(connection));
+        std::cout << "invalid certificate: " + cause + "\n" << std::flush;
+    }
+}
+
+// QuickFIX verifies only the certificate's issuer, and gives no access to its TLS connections.
+// OpenSSL calls the constructor of extra data for each of them.
+void requireCertificateNames(const FIX::Dictionary& settings) {
+    for (std::string key = FIX::SOCKET_CONNECT_HOST; settings.has(key);) {
+        gatewayHosts.push_back(settings.getString(key));
+        key = FIX::SOCKET_CONNECT_HOST + std::to_string(gatewayHosts.size());
+    }
+    const auto initialize = [](void* connection, void*, CRYPTO_EX_DATA*, int, long, void*) {
+        // No certificate has this name, so an address of no configured host is refused.
+        SSL_set1_host(static_cast<SSL*>(connection), "gateway.invalid");
+        SSL_set_info_callback(static_cast<SSL*>(connection), handleTlsEvent);
+    };
+    SSL_get_ex_new_index(0, nullptr, initialize, nullptr, nullptr);
+}
+
 std::unique_ptr<FIX::Initiator> createInitiator(Member& member, FIX::MessageStoreFactory& store,
                                                 const FIX::SessionSettings& settings) {
     if (settings.get().has("CertificationAuthoritiesFile")) {
+        requireCertificateNames(settings.get(*settings.getSessions().begin()));
         return std::make_unique<FIX::SSLSocketInitiator>(member, store, settings);
     }
     return std::make_unique<FIX::SocketInitiator>(member, store, settings);

@@ -31,13 +31,23 @@ enum JournalState {
     Overtaken,
     Succeeded,
     Rejected,
+    /// Rejected because the id that it creates names a live order.
+    Duplicate,
+}
+
+/// The outcome of a request that creates an id again, in order of how much it changes its meaning.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reuse {
+    Duplicate,
+    Retry,
+    OtherOrder,
 }
 
 struct TrackedRequest {
     sent: SentRequest,
     outcome: Option<Outcome>,
     state: JournalState,
-    /// For a cancel or replace, the index of the latest earlier request that creates its target.
+    /// The index of the latest earlier request that creates its `order_id`.
     creator_index: Option<u32>,
 }
 
@@ -45,6 +55,8 @@ pub(crate) struct SessionHistory {
     session: SessionId,
     /// Sorted by request id.
     requests: Vec<TrackedRequest>,
+    /// The indexes of the requests that create each id, except the first.
+    reusing_indexes: FxHashMap<(Symbol, OrderId), Vec<u32>>,
     /// The index after the last result of [`find_request`](Self::find_request).
     next_index: usize,
     /// Received reports that the journal has not shown yet.
@@ -65,6 +77,7 @@ impl SessionHistory {
         Self {
             session,
             requests: Vec::new(),
+            reusing_indexes: FxHashMap::default(),
             next_index: 0,
             reports: CompactQueue::default(),
             received_numbers: None,
@@ -136,19 +149,19 @@ impl SessionHistory {
         self.reports.push_back(report);
     }
 
-    /// Links each cancel and replace to the request that creates its target. Call it once, after
+    /// Links each request to the one that creates its `order_id`. Call it once, after
     /// the last [`load_event`](Self::load_event).
     pub(crate) fn link_requests(&mut self) {
         let mut creators = FxHashMap::default();
         for (index, tracked) in self.requests.iter_mut().enumerate() {
             let request = tracked.sent.request;
-            if !matches!(request.action, Action::New { .. }) {
-                let target = (request.symbol, request.action.get_order_id());
-                tracked.creator_index = creators.get(&target).copied();
-            }
+            let target = (request.symbol, request.action.get_order_id());
+            tracked.creator_index = creators.get(&target).copied();
             if let Some(order_id) = request.action.get_created_order_id() {
                 let index = u32::try_from(index).expect("a session has under 2^32 requests");
-                creators.insert((request.symbol, order_id), index);
+                if creators.insert((request.symbol, order_id), index).is_some() {
+                    self.reusing_indexes.entry((request.symbol, order_id)).or_default().push(index);
+                }
             }
         }
     }
@@ -190,12 +203,15 @@ impl SessionHistory {
             JournalState::Overtaken => {
                 add_violation!(violations, "overtaken by the cancel of its order: {applied:?}");
             }
-            JournalState::Succeeded | JournalState::Rejected => {
+            JournalState::Succeeded | JournalState::Rejected | JournalState::Duplicate => {
                 return add_violation!(violations, "journaled twice: {applied:?}");
             }
         }
-        self.requests[index].state =
-            if applied.outcome.is_ok() { JournalState::Succeeded } else { JournalState::Rejected };
+        self.requests[index].state = match applied.outcome {
+            Ok(_) => JournalState::Succeeded,
+            Err(RejectReason::DuplicateOrderId) => JournalState::Duplicate,
+            Err(_) => JournalState::Rejected,
+        };
         if let Some(outcome @ (Outcome::Refused | Outcome::Invalid | Outcome::Voided)) = outcome {
             add_violation!(violations, "journaled although {outcome:?}: {applied:?}");
         }
@@ -233,7 +249,8 @@ impl SessionHistory {
     /// should show for it.
     ///
     /// The walk follows the replace chain backwards from the id that the member named, through
-    /// requests that have not succeeded, to the first id that is live.
+    /// requests that have not succeeded, to the first id that is live. It skips an id that another
+    /// order has taken since the replace named it.
     fn check_cancel(
         &mut self,
         index: usize,
@@ -242,38 +259,75 @@ impl SessionHistory {
         violations: &mut Violations,
     ) -> OrderId {
         let cancel = self.requests[index].sent;
-        let named_order_id = cancel.request.action.get_order_id();
         let journaled_order_id = applied.request.action.get_order_id();
-        let mut expected_order_id = named_order_id;
+        let mut expected_order_id = cancel.request.action.get_order_id();
         let mut has_found_live_order = false;
-        let mut is_same_connection = true;
-        let mut current = &self.requests[index];
+        // False from a replace of another connection on, or beyond an id that has named an order.
+        let mut is_required = true;
+        let (mut current_index, mut naming_index) = (index, index);
         loop {
+            let current = &self.requests[current_index];
             let order_id = current.sent.request.action.get_order_id();
-            if !has_found_live_order {
+            let reuse = self.find_reuse(naming_index, index);
+            is_required &= reuse <= Some(Reuse::Duplicate);
+            if !has_found_live_order && reuse != Some(Reuse::OtherOrder) {
                 if order_id == journaled_order_id {
                     expected_order_id = order_id;
                 }
                 has_found_live_order =
                     book.is_some_and(|book| book.get_order(self.session, order_id).is_some());
                 if has_found_live_order
-                    && is_same_connection
+                    && is_required
                     && applied.outcome == Err(RejectReason::UnknownOrder)
                 {
                     add_violation!(violations, "cancel missed live order {order_id}: {applied:?}");
                 }
             }
             let Some(creator_index) = current.creator_index else { break };
-            let creator = &mut self.requests[creator_index as usize];
+            current_index = creator_index as usize;
+            let creator = &mut self.requests[current_index];
             match creator.state {
                 JournalState::Succeeded => break,
                 JournalState::Absent => creator.state = JournalState::Overtaken,
+                JournalState::Duplicate => is_required = false,
                 JournalState::Overtaken | JournalState::Rejected => {}
             }
-            is_same_connection &= creator.sent.connection == cancel.connection;
-            current = creator;
+            is_required &= creator.sent.connection == cancel.connection && reuse.is_none();
+            if let Action::Replace { .. } = creator.sent.request.action {
+                naming_index = current_index;
+            }
         }
         expected_order_id
+    }
+
+    /// Examines the requests between the indexes that create the `order_id` of the first again.
+    fn find_reuse(&self, naming_index: usize, cancel_index: usize) -> Option<Reuse> {
+        let naming = &self.requests[naming_index];
+        let order_id = naming.sent.request.action.get_order_id();
+        let find_source = |index: u32| match self.requests[index as usize].sent.request.action {
+            Action::Replace { order_id, .. } => Some(order_id),
+            _ => None,
+        };
+        let get_creator = |&index: &u32| self.requests[index as usize].creator_index;
+        let indexes = self.reusing_indexes.get(&(naming.sent.request.symbol, order_id));
+        let mut reuse = None;
+        let is_between =
+            |&&index: &&u32| (naming_index + 1..cancel_index).contains(&(index as usize));
+        for &index in indexes.into_iter().flatten().filter(is_between) {
+            let state = self.requests[index as usize].state;
+            // The retry of a failed replace gives the id to the order that it stood for.
+            let is_same_order = find_source(index).is_some_and(|source| {
+                let mut creators = std::iter::successors(naming.creator_index, get_creator);
+                source == order_id || creators.any(|index| find_source(index) == Some(source))
+            });
+            reuse = reuse.max(match state {
+                JournalState::Succeeded if is_same_order => Some(Reuse::Retry),
+                JournalState::Succeeded => Some(Reuse::OtherOrder),
+                JournalState::Duplicate => Some(Reuse::Duplicate),
+                _ => None,
+            });
+        }
+        reuse
     }
 
     /// Checks a journaled report for this session.
@@ -316,7 +370,7 @@ impl SessionHistory {
         self.gaps.check_end(violations);
         let session = self.session;
         for TrackedRequest { sent, outcome, state, .. } in &self.requests {
-            let is_journaled = matches!(state, JournalState::Succeeded | JournalState::Rejected);
+            let is_journaled = !matches!(state, JournalState::Absent | JournalState::Overtaken);
             if *outcome == Some(Outcome::Reported) && !is_journaled {
                 add_violation!(violations, "session {session}: acknowledged but lost: {sent:?}");
             } else if outcome.is_none() && self.is_caught_up {

@@ -61,7 +61,11 @@ pub fn split_frame(bytes: &[u8]) -> Frame<'_> {
     };
     let body_length = match length.strip_prefix(b"9=").map(u64::parse_value) {
         Some(Ok(body_length)) if body_length <= MAX_BODY_LENGTH as u64 => body_length as usize,
-        Some(Ok(_)) => return split_oversized_header(bytes).map_or(Frame::TooLong, Frame::Message),
+        Some(Ok(_)) => {
+            let fallback =
+                if bytes.len() < MAX_HEADER_LENGTH { Frame::Incomplete } else { Frame::TooLong };
+            return split_oversized_header(bytes).map_or(fallback, Frame::Message);
+        }
         _ => return skip_to_next_start(),
     };
     let trailer_start = version.len() + length.len() + 2 + body_length;

@@ -1,7 +1,9 @@
 //! The FIX port: framing, the session layer and the translation of requests, across reconnects.
 
 use crate::chunks::{create_step, join_chunks, split_steps};
-use lotus_fix::{Acceptor, AcceptorContext, Decline, Effect, Frame, Logon, Message, split_frame};
+use lotus_fix::{
+    Acceptor, AcceptorContext, Decline, Effect, Frame, Logon, Message, StoredState, split_frame,
+};
 use lotus_types::{PartitionId, RefuseReason, RejectReason, Timestamp};
 
 /// Without this bit, a payload is the body of a message, and gets a valid length and checksum.
@@ -24,7 +26,10 @@ struct Gateway {
 impl Gateway {
     fn handle_message(&mut self, message: &Message) {
         let output = &mut self.context.output;
-        let now = output.now;
+        let (now, stored) = (
+            output.now,
+            StoredState { checkpoint: &self.checkpoint, login_epoch: output.wall_time.0 / 1000 },
+        );
         match &mut self.acceptor {
             Some(acceptor) => {
                 let mut result = acceptor.handle_message(&mut self.context, message, now);
@@ -36,11 +41,10 @@ impl Gateway {
                 }
             }
             None => match Logon::decode(message, now, output.wall_time)
-                .and_then(|logon| logon.check(&self.checkpoint, output.wall_time).map(|()| logon))
+                .and_then(|logon| logon.check(stored).map(|()| logon))
             {
                 Ok(logon) => {
-                    self.acceptor =
-                        Some(Acceptor::new(logon, &self.checkpoint, 1, output).unwrap());
+                    self.acceptor = Some(Acceptor::new(logon, stored, 1, output).unwrap());
                     self.last_number = message.get_number().unwrap();
                 }
                 Err(error) => Logon::refuse(output, message, format_args!("{error:?}")),

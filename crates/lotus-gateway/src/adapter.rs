@@ -1,6 +1,7 @@
 //! Connects a [`Member`] to a front end that has its own encoding and text order ids.
 
 use super::member::Member;
+use super::renames::Outcome;
 use lotus_frames::DeclineReason;
 use lotus_ledger::CheckpointReply;
 use lotus_protocol::ServerMessage;
@@ -33,6 +34,8 @@ pub(super) struct Adapter {
     events: VecDeque<MemberEvent>,
     /// The requests in flight, which the firm's windows bound.
     labels: BTreeMap<RequestId, (Symbol, Box<RequestLabel>)>,
+    /// Applies to every part of the latest request in all partitions.
+    throttle_delay: Option<std::time::Duration>,
 }
 
 impl Adapter {
@@ -74,12 +77,9 @@ impl Adapter {
         }
     }
 
-    #[inline(never)]
-    fn handle_report(&mut self, report: LabeledReport) {
-        if let Some(request_id) = report.report.kind.get_request_id() {
-            self.labels.remove(&request_id);
-        }
-        self.events.push_back(MemberEvent::Report(report));
+    /// Ends a request whose report has been delivered. A replayed report can have the same id.
+    pub fn remove_label(&mut self, request_id: RequestId) {
+        self.labels.remove(&request_id);
     }
 }
 
@@ -94,7 +94,9 @@ impl Member {
                 self.send(&ServerMessage::Report(report).into_version_1())
             }
             None => self.send(&ServerMessage::Report(report)),
-            Some(adapter) => adapter.handle_report(LabeledReport { report, labels }),
+            Some(adapter) => {
+                adapter.events.push_back(MemberEvent::Report(LabeledReport { report, labels }))
+            }
         }
     }
 
@@ -119,16 +121,30 @@ impl Member {
         let partition = symbol.get_partition(self.gateway.get_partition_count());
         let last_id = self.last_request_id.max(self.get_attachment(partition).highest_request_id);
         let request_id = min_request_id.max(RequestId(last_id.0.saturating_add(1)));
-        self.adapter.get_or_insert_default().labels.insert(request_id, (symbol, Box::new(label)));
-        self.handle_request(&Request { request_id, symbol, action }, arrival_time, expiry);
+        let (request, now) = (Request { request_id, symbol, action }, self.get_time());
+        let adapter = self.adapter.get_or_insert_default();
+        adapter.labels.insert(request_id, (symbol, Box::new(label)));
+        if label.kind.covers_all_partitions() {
+            if partition == PartitionId(0) {
+                let throttle = self.throttle.as_ref();
+                adapter.throttle_delay =
+                    throttle.and_then(|throttle| throttle.find_wildcard_delay(&action, now));
+            }
+            if let Some(delay) = adapter.throttle_delay {
+                return self.decline(&request, DeclineReason::Throttled(delay));
+            }
+        }
+        self.handle_request(&request, arrival_time, expiry);
     }
 
-    /// Records a request that the front end has refused. It takes no request id of its own:
-    /// `last_request_id` orders it before exactly the cancels that arrive later.
+    /// Records a request that the front end has refused. Its id follows those of the requests that
+    /// are resent after a `Logon`, which are their message numbers.
     pub fn record_refusal(&mut self, symbol: Symbol, action: Action) {
+        self.last_request_id =
+            RequestId(self.last_request_id.0.max(u32::MAX.into()).saturating_add(1));
         let request = Request { request_id: self.last_request_id, symbol, action };
         self.renames.handle_request(&request);
-        self.renames.handle_outcome(&request, true);
+        self.record_outcome(&request, Outcome::Failed);
     }
 
     /// Returns the `message_number` of the oldest request in flight.

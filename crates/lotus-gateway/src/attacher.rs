@@ -3,14 +3,17 @@
 //! Connections have serial numbers in order of login, and each partition has a cursor into them. So
 //! a login costs no work per partition until its batch is sent, an unavailable partition only keeps
 //! its cursor, and a reply names its connections by a range.
+//!
+//! A session's last login attaches even after its connection has ended, because only an attach
+//! stores its epoch and its choice for cancel on disconnect.
 
 use crate::Gateway;
 use crate::route::Stream;
-use lotus_frames::Upstream;
-use lotus_ledger::{Attach, AttachBatch};
+use lotus_frames::{Lease, Upstream};
+use lotus_ledger::{Attach, AttachBatch, AttachReply};
 use lotus_runtime::{Context, Outcome, Process, Time};
-use lotus_types::{LoginVersion, PartitionId, SessionId, charge_reductions};
-use std::collections::BTreeMap;
+use lotus_types::{DisconnectPolicy, LoginVersion, PartitionId, SessionId, charge_reductions};
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Range;
 use std::rc::Rc;
@@ -30,9 +33,16 @@ struct Registration {
     version: LoginVersion,
     /// The report numbers that the member has claimed, in order of partition.
     claims: Box<[(PartitionId, u64)]>,
+    /// The close to announce at the first attach, if the connection ended before it.
+    unannounced_close: Option<Lease>,
 }
 
 impl Registration {
+    /// An auxiliary login makes no choice for cancel on disconnect, so it replaces no other.
+    fn get_session_key(&self) -> (SessionId, bool) {
+        (self.attach.session, self.attach.policy == DisconnectPolicy::Auxiliary)
+    }
+
     fn create_attach(&self, partition: PartitionId) -> Attach {
         let index = self.claims.binary_search_by_key(&partition, |&(partition, _)| partition);
         Attach { last_report_number: index.map_or(0, |index| self.claims[index].1), ..self.attach }
@@ -51,9 +61,12 @@ struct Progress {
 
 pub(super) struct Attacher {
     gateway: Rc<Gateway>,
-    /// The open connections, by serial number.
+    /// The open connections and those in `closed_serials`, by serial number.
     registrations: BTreeMap<u64, Registration>,
-    next_serial: u64,
+    /// The ended connections that some partition has yet to attach.
+    closed_serials: BTreeSet<u64>,
+    /// The same, by [`Registration::get_session_key`].
+    closed_sessions: BTreeMap<(SessionId, bool), u64>,
     /// Indexed by partition.
     progress: Box<[Progress]>,
     /// The partition at which the next activation starts.
@@ -63,7 +76,8 @@ pub(super) struct Attacher {
 impl Attacher {
     pub fn new(gateway: Rc<Gateway>) -> Self {
         let progress = vec![Progress::default(); gateway.routes.len()].into();
-        Self { gateway, registrations: BTreeMap::new(), next_serial: 0, progress, next_index: 0 }
+        let (registrations, closed_serials, closed_sessions) = Default::default();
+        Self { gateway, registrations, closed_serials, closed_sessions, progress, next_index: 0 }
     }
 
     /// Returns the connection's serial number. `claims` must be in order of partition.
@@ -74,14 +88,40 @@ impl Attacher {
         claims: Box<[(PartitionId, u64)]>,
         context: &Context<Self>,
     ) -> u64 {
-        self.registrations.insert(self.next_serial, Registration { attach, version, claims });
-        self.next_serial += 1;
+        let serial = self.gateway.next_attach_serial.get();
+        self.gateway.next_attach_serial.set(serial + 1);
+        self.registrations
+            .insert(serial, Registration { attach, version, claims, unannounced_close: None });
         context.wake();
-        self.next_serial - 1
+        serial
     }
 
     pub fn remove_connection(&mut self, serial: u64) {
-        self.registrations.remove(&serial);
+        if let Some(registration) = self.registrations.remove(&serial)
+            && self.closed_serials.remove(&serial)
+        {
+            self.closed_sessions.remove(&registration.get_session_key());
+        }
+    }
+
+    /// Keeps an ended connection until it has attached everywhere, unless a higher epoch does.
+    pub fn close_connection(&mut self, serial: u64, unannounced_close: Option<Lease>) {
+        let Some(registration) = self.registrations.get_mut(&serial) else { return };
+        registration.unannounced_close = unannounced_close;
+        let (key, epoch) = (registration.get_session_key(), registration.attach.login.epoch);
+        let other = self.closed_sessions.get(&key).copied();
+        if serial < self.find_first_unanswered()
+            || other.is_some_and(|other| self.registrations[&other].attach.login.epoch >= epoch)
+        {
+            return self.remove_connection(serial);
+        }
+        other.inspect(|&other| self.remove_connection(other));
+        self.closed_serials.insert(serial);
+        self.closed_sessions.insert(key, serial);
+    }
+
+    fn find_first_unanswered(&self) -> u64 {
+        self.progress.iter().map(|progress| progress.next_serial).min().unwrap_or(0)
     }
 
     /// Continues on a new stream. Unless that `is_complete`, every connection attaches again.
@@ -103,18 +143,36 @@ impl Attacher {
     pub fn handle_reply(
         &mut self,
         partition: PartitionId,
-        serials: Range<u64>,
+        reply: &AttachReply,
         context: &Context<Self>,
     ) -> Vec<(SessionId, u64)> {
+        let serials = reply.serials.clone();
         let progress = &mut self.progress[usize::from(partition.0)];
         if progress.unanswered.take_if(|(expected, _)| *expected == serials).is_some() {
             progress.next_serial = serials.end;
-            if serials.end < self.next_serial {
+            if serials.end < self.gateway.next_attach_serial.get() {
                 context.wake();
             }
         }
-        let attaches = self.iterate_batch(serials).map(|(_, registration)| registration.attach);
-        attaches.map(|attach| (attach.session, attach.login.token)).collect()
+        let mut connections = Vec::new();
+        for serial in Vec::from_iter(self.iterate_batch(serials).map(|(&serial, _)| serial)) {
+            let registration = self.registrations.get_mut(&serial).expect("it is in the batch");
+            let Attach { session, login, .. } = registration.attach;
+            if !self.closed_serials.contains(&serial) {
+                connections.push((session, login.token));
+            } else if reply.get_outcome(login.token).is_err() {
+                self.remove_connection(serial);
+            } else if let Some(lease) = registration.unannounced_close.take() {
+                self.gateway.announcements.record_change(session, lease);
+            }
+        }
+        if !self.closed_serials.is_empty() {
+            let answered = self.closed_serials.range(..self.find_first_unanswered());
+            for serial in Vec::from_iter(answered.take(2 * MAX_BATCH_LENGTH).copied()) {
+                self.remove_connection(serial);
+            }
+        }
+        connections
     }
 
     fn iterate_batch(&self, serials: Range<u64>) -> impl Iterator<Item = (&u64, &Registration)> {
@@ -122,7 +180,7 @@ impl Attacher {
         registrations.take_while(move |&(&serial, _)| serial < serials.end).take(MAX_BATCH_LENGTH)
     }
 
-    /// Sends the first open connections in `serials`, if there is one. Returns the serial numbers
+    /// Sends the first connections in `serials`, if there is one. Returns the serial numbers
     /// and the length of the batch.
     pub fn send_batch(
         &self,
@@ -146,7 +204,8 @@ impl Attacher {
     /// Sends the partition's next batch if it is due, and returns when to poll again.
     fn poll_partition(&mut self, index: usize, now: Time) -> Option<Time> {
         let Progress { next_serial, ref unanswered, next_send_time } = self.progress[index];
-        let serials = Some(next_serial..self.next_serial).filter(|serials| !serials.is_empty())?;
+        let serials = Some(next_serial..self.gateway.next_attach_serial.get())
+            .filter(|serials| !serials.is_empty())?;
         let stream = self.gateway.routes[index].get().get_stream()?;
         let due_time = unanswered.as_ref().map_or(next_send_time, |&(_, time)| time);
         if now < due_time {

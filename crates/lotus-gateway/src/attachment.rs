@@ -8,13 +8,14 @@
 //! and request ids precede this connection, also when the attach had to be repeated.
 
 use super::member::Member;
+use super::renames::Outcome;
 use super::requests::InFlight;
 use super::route::Stream;
 use lotus_access::Logout;
 use lotus_frames::{REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT, Upstream};
 use lotus_ledger::{AttachError, Attached};
 use lotus_protocol::{LogoutReason, ReportFrame, ServerMessage};
-use lotus_types::{Fork, LabeledReport, PartitionId, ReportKind, RequestId, charge_reductions};
+use lotus_types::{Fork, LabeledReport, PartitionId, RequestId, charge_reductions};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -55,6 +56,10 @@ pub(super) struct Attachment {
     rewound_number: u64,
     /// The number of the last report known to exist.
     known: u64,
+    /// The last report of this connection that may have been lost on its way to the gateway.
+    missed_number: u64,
+    /// The nonce of the last stream for which the void cancels were determined during a gap.
+    void_check_nonce: u64,
     /// No order at or below this id may be sent: it would enter twice, or after a later one.
     pub highest_request_id: RequestId,
     /// The highest cancel that may be journaled. No earlier order or replace may be sent again: if
@@ -196,6 +201,13 @@ impl Member {
         if is_current && !has_gap {
             return self.settle_requests(partition, stream);
         }
+        let attachment = self.get_attachment(partition);
+        if is_current
+            && attachment.missed_number <= attachment.delivered
+            && std::mem::replace(&mut attachment.void_check_nonce, stream.nonce) != stream.nonce
+        {
+            attachment.hold_void_cancels(stream);
+        }
         self.forward_held_cancels(partition, stream);
         // A replay needs no commit, so its answer would overtake that of the attach and be ignored.
         let is_confirmed = self.get_attachment(partition).is_confirmed();
@@ -274,6 +286,9 @@ impl Member {
             let text = format_args!("partition {partition} has lost reports of this session");
             return Err(Logout::with_text(LogoutReason::Move, text));
         }
+        if attached.last_report_number > attachment.known.max(attached.initial_report_number) {
+            attachment.missed_number = attached.last_report_number;
+        }
         attachment.known = attachment.known.max(attached.last_report_number);
         (attachment.route_generation, attachment.is_required) = (Some(route.generation), false);
         if !attachment.is_confirmed() {
@@ -281,6 +296,7 @@ impl Member {
             attachment.highest_request_id = attached.initial_request_id;
             attachment.initial_request_id = attached.initial_request_id;
             self.reject_resent_requests(partition);
+            self.announce_lease();
         }
         self.announce_replay_complete(partition);
         self.advance(partition);
@@ -351,6 +367,7 @@ impl Member {
             || attachment.has_gap()
             || frame.number != attachment.delivered + 1
             || self.adapter.is_some()
+            || (frame.is_rejection && !self.renames.is_empty())
             || !self.deferred_output.is_empty()
             || socket.get_output_length() > REPORT_OUTPUT_LIMIT
         {
@@ -358,7 +375,8 @@ impl Member {
         }
         (attachment.delivered, attachment.known) = (frame.number, frame.number);
         let _ = socket.write_with(|output| output.extend_from_slice(frame.bytes));
-        self.complete_request(partition, frame.request_id, frame.is_rejection);
+        let outcome = if frame.is_rejection { Outcome::Failed } else { Outcome::Succeeded };
+        self.complete_request(partition, frame.request_id, outcome);
         true
     }
 
@@ -380,17 +398,23 @@ impl Member {
         for LabeledReport { report, labels } in reports {
             charge_reductions(usize::from(is_replay));
             let attachment = self.get_attachment(partition);
+            if report.number > attachment.known + 1 {
+                attachment.missed_number = report.number - 1;
+            }
             attachment.known = attachment.known.max(report.number);
             if has_capacity && report.number == attachment.delivered + 1 {
                 attachment.delivered = report.number;
                 self.send_report(report, labels);
-                let is_rejection = matches!(report.kind, ReportKind::Rejected { .. });
                 match report.number > initial_number {
-                    true => {
-                        self.complete_request(partition, report.kind.get_request_id(), is_rejection)
-                    }
+                    true => self.complete_request(
+                        partition,
+                        report.kind.get_request_id(),
+                        (&report.kind).into(),
+                    ),
                     false => self.announce_replay_complete(partition),
                 }
+            } else if report.number > initial_number.max(attachment.delivered) {
+                self.release_permit(partition, report.kind.get_request_id());
             }
         }
         let attachment = self.get_attachment(partition);

@@ -3,9 +3,11 @@
 //!
 //! A leader confirms a number from its applied state. It refuses one only through its log, because it
 //! may be deposed. A partition that does not answer in time is left to the check in its attach.
+//! If the session has a connection here, the login waits for every leader whose stream stays open.
 
 use crate::Gateway;
 use crate::attachment::explain_refusal;
+use crate::route::Stream;
 use crate::session::Session;
 use lotus_access::Logout;
 use lotus_frames::Upstream;
@@ -13,18 +15,42 @@ use lotus_ledger::{AttachError, ReportClaim};
 use lotus_protocol::PartitionPosition;
 use lotus_runtime::{Context, Time};
 use lotus_types::{PartitionId, SessionId, charge_reductions};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 /// Well below the time after which clients give up a login.
 const MAX_WAIT: Duration = Duration::from_millis(50);
+/// The same while a connection would be displaced, or a refusal is being committed.
+const MAX_EXTENDED_WAIT: Duration = Duration::from_secs(2);
+/// How often an extended wait looks for streams that have ended.
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The claims of an authenticated login. It is in `Gateway::pending_logons`.
 pub(super) struct ClaimCheck {
     gateway: Rc<Gateway>,
     token: u64,
-    unanswered_count: usize,
+    session: SessionId,
+    unanswered: BTreeMap<PartitionId, Stream>,
+    /// Whether a leader has found a claim invalid, and has yet to commit that.
+    expects_refusal: bool,
     deadline: Time,
+}
+
+impl ClaimCheck {
+    /// Returns `None` if there is nothing more to wait for.
+    fn find_poll_time(&self, now: Time) -> Option<Time> {
+        if self.unanswered.is_empty() || now >= self.deadline + MAX_EXTENDED_WAIT {
+            return None;
+        } else if now < self.deadline {
+            return Some(self.deadline);
+        }
+        let is_open = |(partition, &stream): (&PartitionId, _)| {
+            self.gateway.routes[usize::from(partition.0)].get().get_stream() == Some(stream)
+        };
+        let is_extended = self.expects_refusal || self.gateway.find_session(self.session).is_some();
+        (is_extended && self.unanswered.iter().any(is_open)).then_some(now + POLL_INTERVAL)
+    }
 }
 
 impl Drop for ClaimCheck {
@@ -45,8 +71,10 @@ impl Gateway {
         let _ = address.call(|session, context| {
             let Some((check, _)) = session.pending_login.as_deref_mut() else { return };
             match result {
-                None => check.deadline = context.get_time() + MAX_WAIT,
-                Some(_) => check.unanswered_count -= 1,
+                None => {
+                    (check.expects_refusal, check.deadline) = (true, context.get_time() + MAX_WAIT)
+                }
+                Some(_) => _ = check.unanswered.remove(&partition),
             }
             let result = (result.unwrap_or(Ok(())))
                 .map_err(|error| explain_refusal(error, partition, claim.number))
@@ -89,14 +117,24 @@ impl Session {
         // Requests that directly follow the login keep the rest of their deadline.
         let deadline = context.get_time() + (gateway.options.order_deadline / 2).min(MAX_WAIT);
         context.set_timer(deadline);
-        Ok(Some(ClaimCheck { gateway, token, unanswered_count: claims.len(), deadline }))
+        let unanswered =
+            claims.iter().map(|&(position, stream)| (position.partition, stream)).collect();
+        Ok(Some(ClaimCheck {
+            gateway,
+            token,
+            session,
+            unanswered,
+            expects_refusal: false,
+            deadline,
+        }))
     }
 
     /// Completes the pending login, if there is one and it has nothing more to wait for.
     pub fn poll_claims(&mut self, context: &mut Context<Self>) -> Result<(), Logout> {
         let Some(pending) = self.pending_login.take() else { return Ok(()) };
-        if pending.0.unanswered_count > 0 && context.get_time() < pending.0.deadline {
-            context.set_timer(self.pending_login.insert(pending).0.deadline);
+        if let Some(time) = pending.0.find_poll_time(context.get_time()) {
+            self.pending_login = Some(pending);
+            context.set_timer(time);
             return Ok(());
         }
         context.wake();

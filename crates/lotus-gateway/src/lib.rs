@@ -57,7 +57,7 @@ use route::Route;
 use rustc_hash::FxHashMap;
 use session::Session;
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use watchdog::{ActiveSessions, Watchdog};
@@ -71,6 +71,8 @@ pub struct Gateway {
     /// Until then, items go through the forwarder. `Time::MAX` while it has one.
     gather_end: Cell<lotus_runtime::Time>,
     attacher: Address<Attacher>,
+    /// The attacher's next serial number. Replies to a crashed attacher can still arrive.
+    next_attach_serial: Cell<u64>,
     watchdog: Address<Watchdog>,
     system: System,
     peers: Peers,
@@ -86,6 +88,7 @@ pub struct Gateway {
     active_sessions: RefCell<ActiveSessions>,
     firm_windows: RefCell<FxHashMap<FirmId, FirmWindows>>,
     firm_buckets: RefCell<FxHashMap<FirmId, Rc<throttle::Bucket>>>,
+    session_buckets: RefCell<BTreeMap<SessionId, Rc<throttle::SessionBuckets>>>,
     login_throttle: throttle::LoginThrottle,
     /// The leases of the connections, for cancel on disconnect.
     pub announcements: Rc<Announcements>,
@@ -123,6 +126,7 @@ impl Gateway {
             forwarder: system.create_address("forwarder", ProcessOptions::with_class(Class::Flush)),
             gather_end: Cell::default(),
             attacher: system.create_address("attacher", ProcessOptions::default()),
+            next_attach_serial: Cell::default(),
             watchdog: system.create_address("watchdog", ProcessOptions::default()),
             system: system.clone(),
             fence_positions: (0..partition_count).map(|_| Cell::default()).collect(),
@@ -132,6 +136,7 @@ impl Gateway {
             active_sessions: RefCell::default(),
             firm_windows: RefCell::default(),
             firm_buckets: RefCell::default(),
+            session_buckets: RefCell::default(),
             login_throttle: Default::default(),
             announcements: Rc::default(),
             spare_queues: RefCell::default(),
@@ -197,7 +202,7 @@ impl Gateway {
         let Some(address) = self.find_session(session) else { return false };
         let _ = address.call(|session, context| {
             session.run_as_member(context, |member| {
-                member.throttle = self.create_throttle(member.firm);
+                member.throttle = self.create_throttle(member.session, member.firm);
                 let is_current = self.reference.logins.is_current(&member.grant);
                 is_current.then_some(()).ok_or_else(|| LogoutReason::Revoked.into())
             });
@@ -205,10 +210,11 @@ impl Gateway {
         true
     }
 
-    fn create_throttle(&self, firm: FirmId) -> Option<Box<throttle::Throttle>> {
+    fn create_throttle(&self, session: SessionId, firm: FirmId) -> Option<Box<throttle::Throttle>> {
         let bucket = self.firm_buckets.borrow_mut().entry(firm).or_default().clone();
         let limits = self.reference.get_rate_limits(firm);
-        throttle::Throttle::new(limits, bucket, self.get_partition_count())
+        let session_buckets = self.session_buckets.borrow_mut().entry(session).or_default().clone();
+        throttle::Throttle::new(limits, (session_buckets, bucket), self.get_partition_count())
     }
 
     /// Returns the number of partitions to whose leader a stream is open.

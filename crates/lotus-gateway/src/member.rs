@@ -13,8 +13,11 @@ use lotus_access::{Connection, Grant, Logout};
 use lotus_ledger::{Attach, Login};
 use lotus_protocol::{LogoutReason, PartitionPosition, ServerMessage};
 use lotus_runtime::Time;
-use lotus_types::{DisconnectPolicy, FirmId, PartitionId, RequestId, SessionId, charge_reductions};
+use lotus_types::{
+    DisconnectPolicy, FirmId, PartitionId, RequestId, SessionId, Symbol, charge_reductions,
+};
 use smallvec::SmallVec;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -34,6 +37,8 @@ pub(super) struct Member {
     pub policy: DisconnectPolicy,
     /// `None` before the start, and for an auxiliary login.
     pub lease_guard: Option<Box<LeaseGuard>>,
+    /// Whether a partition has refused the login, so that it must have no further effect.
+    pub is_refused: bool,
     /// False for version 1 of the native protocol, which lacks `GenerationStarted`.
     pub knows_generations: bool,
     /// That of the last `GatewayList` sent. `None` if the protocol lacks it and `MoveRequest`.
@@ -47,7 +52,15 @@ pub(super) struct Member {
     pub attachments: Box<[Attachment]>,
     pub windows: FirmWindows,
     pub renames: Renames,
+    /// Whether an ambiguous cancel waits for the outcome of an earlier request.
+    pub has_blocked_cancel: bool,
     pub last_request_id: RequestId,
+    /// That of the last mass cancel or kill switch engagement that could not be sent at once.
+    pub last_mass_cancel_id: RequestId,
+    /// The last of those that were admitted beyond a full window.
+    pub exempt_ids: BTreeMap<(PartitionId, usize), RequestId>,
+    /// Each instrument's last order that was journaled before an earlier request was answered.
+    pub overtaking_ids: BTreeMap<Symbol, RequestId>,
     /// The partitions that have not had their `ReplayComplete`.
     pub unannounced_count: u16,
     /// Paces this session's replays, over all partitions.
@@ -77,8 +90,9 @@ impl Member {
         Self {
             policy: DisconnectPolicy::default(),
             lease_guard: None,
+            is_refused: false,
             grant: Box::new(gateway.reference.logins.create_grant(session)),
-            throttle: gateway.create_throttle(firm),
+            throttle: gateway.create_throttle(session, firm),
             gateway,
             connection,
             adapter: None,
@@ -91,7 +105,11 @@ impl Member {
             login,
             attachments: (0..partition_count).map(|_| Attachment::default()).collect(),
             windows,
-            renames: Renames::new(login.token),
+            renames: Renames::default(),
+            has_blocked_cancel: false,
+            last_mass_cancel_id: RequestId(0),
+            exempt_ids: BTreeMap::new(),
+            overtaking_ids: BTreeMap::new(),
             last_request_id: RequestId(0),
             unannounced_count: partition_count,
             next_replay_time: Time::ZERO,
@@ -245,7 +263,11 @@ impl Member {
 impl Drop for Member {
     fn drop(&mut self) {
         if let Some(serial) = self.serial {
-            let _ = self.gateway.attacher.call(|attacher, _| attacher.remove_connection(serial));
+            let lease = self.lease_guard.as_ref().and_then(|guard| guard.get_unannounced_close());
+            let _ = self.gateway.attacher.call(|attacher, _| match self.is_refused {
+                true => attacher.remove_connection(serial),
+                false => attacher.close_connection(serial, lease),
+            });
         }
         let mut drop_queue = self.gateway.drop_queue.borrow_mut();
         if let Some(adapter) = self.adapter.take() {

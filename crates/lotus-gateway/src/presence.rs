@@ -110,11 +110,13 @@ impl Announcements {
         next_session
     }
 
-    fn record_change(&self, session: SessionId, lease: Lease) {
+    pub(super) fn record_change(&self, session: SessionId, lease: Lease) {
         self.changes.borrow_mut().push_back((session, lease));
         let mut leases = self.leases.borrow_mut();
         let latest = leases.entry(session).or_insert(lease);
-        if lease.state == LeaseState::Connected || latest.login == lease.login {
+        let is_later_close =
+            lease.state == LeaseState::Closed && lease.login.epoch > latest.login.epoch;
+        if lease.state == LeaseState::Connected || latest.login == lease.login || is_later_close {
             *latest = lease;
         }
     }
@@ -128,17 +130,41 @@ pub(super) struct LeaseGuard {
     grace_period_ms: u32,
     /// Has the failover timeout, unless [`Member::record_end`] finds another cause than the venue.
     final_lease: Lease,
+    /// Whether a partition has attached the login. Until then it may be refused, and does not count.
+    is_announced: bool,
+}
+
+impl LeaseGuard {
+    fn create_close(&self) -> Lease {
+        Lease { start_time: convert_to_milliseconds(self.system.get_time()), ..self.final_lease }
+    }
+
+    /// Returns the lease to announce if the login attaches only after its connection has ended.
+    pub fn get_unannounced_close(&self) -> Option<Lease> {
+        (!self.is_announced).then(|| self.create_close())
+    }
 }
 
 impl Drop for LeaseGuard {
     fn drop(&mut self) {
-        let start_time = convert_to_milliseconds(self.system.get_time());
-        self.announcements.record_change(self.session, Lease { start_time, ..self.final_lease });
+        if self.is_announced {
+            self.announcements.record_change(self.session, self.create_close());
+        }
     }
 }
 
 impl Member {
-    /// Makes the connection count for cancel on disconnect. Its login must have been accepted.
+    /// Makes the connection count for cancel on disconnect, because a partition has attached it.
+    pub fn announce_lease(&mut self) {
+        if let Some(guard) = &mut self.lease_guard
+            && !std::mem::replace(&mut guard.is_announced, true)
+        {
+            let lease = Lease { state: LeaseState::Connected, ..guard.create_close() };
+            guard.announcements.record_change(self.session, lease);
+        }
+    }
+
+    /// Determines the connection's timeouts. Its login must have been accepted.
     pub fn start_lease(&mut self) {
         let timeouts = match self.policy {
             DisconnectPolicy::Auxiliary => return,
@@ -148,19 +174,19 @@ impl Member {
                 compute_native_timeouts(&self.gateway.options, &self.gateway.reference, None)
             }
         };
-        let lease = Lease {
+        let final_lease = Lease {
             login: self.login,
-            state: LeaseState::Connected,
-            start_time: convert_to_milliseconds(self.get_time()),
+            state: LeaseState::Closed,
+            start_time: 0,
             duration_ms: timeouts.failover_timeout_ms,
         };
-        self.gateway.announcements.record_change(self.session, lease);
         self.lease_guard = Some(Box::new(LeaseGuard {
             announcements: self.gateway.announcements.clone(),
             system: self.gateway.system.clone(),
             session: self.session,
             grace_period_ms: timeouts.grace_period_ms,
-            final_lease: Lease { state: LeaseState::Closed, ..lease },
+            final_lease,
+            is_announced: false,
         }));
     }
 
@@ -168,9 +194,8 @@ impl Member {
     #[cold]
     pub fn record_end(&mut self, reason: Option<LogoutReason>) {
         let now = convert_to_milliseconds(self.get_time());
-        let Some(guard) = &mut self.lease_guard else { return };
         // The native protocol accepts a login before the partitions have checked it.
-        let is_refused = match reason {
+        self.is_refused = match reason {
             Some(LogoutReason::Superseded) => {
                 !self.attachments.iter().any(Attachment::is_confirmed)
             }
@@ -181,8 +206,9 @@ impl Member {
             }
             _ => false,
         };
+        let Some(guard) = &mut self.lease_guard else { return };
         let (start, end) = guard.announcements.responsive_interval.get();
-        if is_refused {
+        if self.is_refused {
             guard.final_lease.state = LeaseState::Refused;
         } else if reason != Some(LogoutReason::Move)
             && self.move_phase == MovePhase::Staying

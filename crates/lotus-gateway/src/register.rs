@@ -69,9 +69,9 @@ impl Register {
         }
     }
 
-    /// Returns the login epoch of the connection that wrote what was read.
-    pub fn get_writer_epoch(&self) -> Option<u64> {
-        self.latest.version.map(|(epoch, _)| epoch)
+    /// Returns the login epoch of the connection that wrote what was read, or 0.
+    pub fn get_writer_epoch(&self) -> u64 {
+        self.latest.version.map_or(0, |(epoch, _)| epoch)
     }
 
     pub fn start_write(&mut self, data: Vec<u8>) {

@@ -1,212 +1,279 @@
 //! Remembers replaces that may not have taken effect, so that a cancel never misses its order.
+//!
+//! The new id of such a replace is an alias of the id that it replaces. Only an outcome ends an
+//! alias, by showing that one of the two ids names an order of its own. Until that outcome, a cancel
+//! that depends on it is ambiguous and must not be sent.
 
-use foldhash::fast::FixedState;
-use lotus_types::{Action, OrderId, Request, RequestId, Symbol, charge_reductions};
-use smallvec::SmallVec;
-use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
+use lotus_types::{
+    Action, OrderId, RejectReason, ReportKind, Request, RequestId, Symbol, charge_reductions,
+};
+use std::collections::{BTreeMap, VecDeque};
 
 /// Failed replaces remembered per connection. Overflow forgets the oldest.
 const FAILED_CAPACITY: usize = 4096;
-/// Longest chain of ids that one cancel carries.
+/// Longest chain of ids that one cancel carries. A longer one keeps its newest ids and its oldest.
 const MAX_CHAIN_LENGTH: usize = 1024;
+/// The same for a replace, whose earlier ids only find the order's state for a FIX rejection.
+const MAX_REPLACE_CHAIN_LENGTH: usize = 8;
 
-#[derive(Clone, Copy)]
-struct Rename {
-    previous: OrderId,
-    request_id: RequestId,
-    has_failed: bool,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    Succeeded,
+    Failed,
+    /// It has failed because the id that it creates names a live order.
+    DuplicateId,
+}
+
+impl From<&ReportKind> for Outcome {
+    fn from(kind: &ReportKind) -> Self {
+        match kind {
+            ReportKind::Rejected { reason: RejectReason::DuplicateOrderId, .. } => {
+                Self::DuplicateId
+            }
+            ReportKind::Rejected { .. } => Self::Failed,
+            _ => Self::Succeeded,
+        }
+    }
+}
+
+/// An order id, and a request that names it.
+type Key = (Symbol, OrderId, RequestId);
+
+/// A replaced id, and the request as of which it is meant.
+type Link = (OrderId, RequestId);
+
+/// The ids that the target of a request may still have.
+#[derive(Default)]
+pub(super) struct Chain {
+    /// Newest first.
+    pub order_ids: Vec<OrderId>,
+    /// Whether a request without an outcome may show that one of them names another order.
+    pub is_ambiguous: bool,
 }
 
 /// The replaces of one connection that have failed or have no outcome yet.
+#[derive(Default)]
 pub(super) struct Renames {
-    by_new_id: HashMap<(Symbol, OrderId), Rename, FixedState>,
-    /// The new ids of the same renames. No list is empty.
-    by_previous_id: HashMap<(Symbol, OrderId), SmallVec<[OrderId; 2]>, FixedState>,
-    failed: VecDeque<(Symbol, OrderId, RequestId)>,
-    /// No rename has had a higher id, so a member whose ids increase needs no lookup for an order.
+    /// The previous ids, by created id. `None` if another order has taken the previous id, and for a
+    /// new order without an outcome that reuses an id of a replace.
+    creations: BTreeMap<Key, Option<Link>>,
+    /// The created ids of the same replaces, by previous id.
+    by_previous_id: BTreeMap<Key, OrderId>,
+    /// The keys of `creations` that have no outcome, and whether each id may name another order.
+    pending: BTreeMap<Key, bool>,
+    failed: VecDeque<Key>,
+    /// No replace has had a higher id, so a member whose ids increase needs no lookup for an order.
     highest_order_id: OrderId,
+    /// The highest id of any order or replace.
+    highest_used_id: OrderId,
 }
 
 impl Renames {
-    /// Members choose order ids, so `hash_seed` must be unpredictable to them.
-    pub fn new(hash_seed: u64) -> Self {
-        Self {
-            by_new_id: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
-            by_previous_id: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
-            failed: VecDeque::new(),
-            highest_order_id: OrderId(0),
-        }
-    }
-
-    /// Records a request that has arrived from the client.
-    #[inline]
-    pub fn handle_request(&mut self, request: &Request) {
-        if let Some(created) = request.action.get_created_order_id()
-            && (self.may_contain(created) || matches!(request.action, Action::Replace { .. }))
-        {
-            self.record_creation(request, created);
-        }
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.creations.is_empty()
     }
 
     #[inline(always)]
     fn may_contain(&self, order_id: OrderId) -> bool {
-        order_id <= self.highest_order_id && !self.by_new_id.is_empty()
+        order_id <= self.highest_order_id && !self.is_empty()
+    }
+
+    /// Records a request that has arrived from the client. Request ids must increase.
+    #[inline]
+    pub fn handle_request(&mut self, request: &Request) {
+        let Some(created) = request.action.get_created_order_id() else { return };
+        if self.may_contain(created) || matches!(request.action, Action::Replace { .. }) {
+            self.record_creation((request.symbol, created, request.request_id), &request.action);
+        }
+        self.highest_used_id = self.highest_used_id.max(created).max(self.highest_order_id);
     }
 
     #[inline(never)]
-    fn record_creation(&mut self, request: &Request, created: OrderId) {
-        let Request { request_id, symbol, action } = *request;
-        if self.may_contain(created) {
-            // The id names a different order from now on, so no chain may lead to it.
-            self.remove(symbol, created);
-            for new_id in self.by_previous_id.remove(&(symbol, created)).into_iter().flatten() {
-                charge_reductions(1);
-                self.by_new_id.remove(&(symbol, new_id));
+    fn record_creation(&mut self, key @ (_, created, _): Key, action: &Action) {
+        let previous = get_replaced_id(action);
+        let is_relevant = match previous {
+            Some(previous) => previous != created,
+            None => {
+                self.find_creation(key).is_some()
+                    || self.by_previous_id.range(get_earlier_keys(key)).next().is_some()
             }
-        }
-        if let Action::Replace { order_id, .. } = action {
-            // An id from a failed replace never named the order, so the chain bypasses it.
-            let failed = self.by_new_id.get(&(symbol, order_id)).filter(|rename| rename.has_failed);
-            let previous = failed.map_or(order_id, |rename| rename.previous);
-            if previous != created {
-                self.highest_order_id = self.highest_order_id.max(previous).max(created);
-                let rename = Rename { previous, request_id, has_failed: false };
-                self.by_new_id.insert((symbol, created), rename);
-                self.by_previous_id.entry((symbol, previous)).or_default().push(created);
-            }
+        };
+        if is_relevant {
+            self.highest_order_id = self.highest_order_id.max(created).max(action.get_order_id());
+            self.insert_creation(key, previous.map(|previous| (previous, key.2)));
+            self.pending.insert(key, created <= self.highest_used_id.max(action.get_order_id()));
         }
     }
 
     /// Records the outcome of a request.
     #[inline]
-    pub fn handle_outcome(&mut self, request: &Request, has_failed: bool) {
-        if let Action::Replace { new_order_id, .. } = request.action {
-            self.record_outcome(request, new_order_id, has_failed);
+    pub fn handle_outcome(&mut self, request: &Request, outcome: Outcome) {
+        if let Some(created) = request.action.get_created_order_id()
+            && self.may_contain(created)
+        {
+            self.record_outcome(
+                (request.symbol, created, request.request_id),
+                &request.action,
+                outcome,
+            );
         }
     }
 
     #[inline(never)]
-    fn record_outcome(&mut self, request: &Request, new_order_id: OrderId, has_failed: bool) {
-        let key = (request.symbol, new_order_id);
-        let Some(rename) = self.by_new_id.get_mut(&key) else { return };
-        if rename.request_id != request.request_id {
+    fn record_outcome(&mut self, key: Key, action: &Action, outcome: Outcome) {
+        if self.pending.remove(&key).is_none() {
             return;
         }
-        if !has_failed {
-            return self.remove(request.symbol, new_order_id);
+        match (outcome, get_replaced_id(action)) {
+            (Outcome::Failed, None) => return self.remove_creation(key),
+            (Outcome::Failed, Some(_)) => return self.record_failure(key),
+            (Outcome::DuplicateId, _) => {}
+            (Outcome::Succeeded, source) => {
+                for (dependent, alias) in self.list_dependents(key) {
+                    // The retry of a failed replace gives the id to the order that it stood for.
+                    if alias.is_none_or(|(order_id, _)| Some(order_id) != source) {
+                        self.insert_creation(dependent, alias);
+                    }
+                }
+            }
         }
-        rename.has_failed = true;
-        self.failed.push_back((request.symbol, new_order_id, request.request_id));
-        if self.failed.len() > FAILED_CAPACITY
-            && let Some((symbol, new_id, request_id)) = self.failed.pop_front()
-            && self.by_new_id.get(&(symbol, new_id)).is_some_and(|old| old.request_id == request_id)
-        {
-            self.remove(symbol, new_id);
+        self.remove_creation(key);
+        while let Some((earlier, _)) = self.find_creation(key) {
+            self.remove_creation(earlier);
         }
     }
 
-    /// Returns the ids that the target of a cancel may still have, newest first.
+    fn record_failure(&mut self, key: Key) {
+        self.failed.push_back(key);
+        if self.failed.len() > FAILED_CAPACITY
+            && let Some(oldest @ (symbol, order_id, request_id)) = self.failed.pop_front()
+            && let Some(&alias) = self.creations.get(&oldest)
+        {
+            // A chain of failures of any length still ends at the id that its order has.
+            let successor =
+                self.find_successor(oldest).filter(|&key| self.find_successor(key).is_some());
+            if let Some(successor) = successor
+                && self
+                    .find_creation((symbol, order_id, successor.2))
+                    .is_some_and(|(key, _)| key.2 == request_id)
+            {
+                self.insert_creation(successor, alias);
+            }
+            self.remove_creation(oldest);
+        }
+    }
+
+    /// Returns the chain of a cancel or status request.
     #[inline]
-    pub fn get_previous_order_ids(&self, request: &Request) -> Vec<OrderId> {
-        match request.action.is_cancel() && self.may_contain(request.action.get_order_id()) {
-            true => self.follow_chain(request),
-            false => Vec::new(),
+    pub fn find_chain(&self, request: &Request) -> Chain {
+        use lotus_types::ProtectionAction::OrderStatus;
+        match request.action {
+            Action::Cancel { order_id, .. } | Action::Protection(OrderStatus { order_id })
+                if self.may_contain(order_id) =>
+            {
+                self.follow_chain(request)
+            }
+            _ => Chain::default(),
+        }
+    }
+
+    /// Returns the ids to journal with `request`. `has_label` tells whether it came through FIX.
+    #[inline]
+    pub fn get_previous_order_ids(&self, request: &Request, has_label: bool) -> Vec<OrderId> {
+        match request.action {
+            Action::Replace { .. } if has_label => {
+                let order_ids =
+                    self.iterate_creations(request).map_while(|(_, previous)| Some(previous?.0));
+                order_ids.take(MAX_REPLACE_CHAIN_LENGTH).collect()
+            }
+            _ => self.find_chain(request).order_ids,
         }
     }
 
     #[inline(never)]
-    fn follow_chain(&self, request: &Request) -> Vec<OrderId> {
-        let get_previous = |order_id: &OrderId| {
-            let rename = self.by_new_id.get(&(request.symbol, *order_id))?;
-            (rename.request_id < request.request_id).then_some(rename.previous)
-        };
-        std::iter::successors(get_previous(&request.action.get_order_id()), get_previous)
-            .take(MAX_CHAIN_LENGTH)
-            .inspect(|_| charge_reductions(1))
-            .collect()
+    fn follow_chain(&self, request: &Request) -> Chain {
+        let (mut chain, mut step_count, mut has_pending_replace) = (Chain::default(), 0, false);
+        for (key @ (symbol, ..), previous) in self.iterate_creations(request) {
+            step_count += 1;
+            let Some((previous, request_id)) = previous else {
+                chain.is_ambiguous |=
+                    self.pending.contains_key(&key) && self.find_creation(key).is_some();
+                break;
+            };
+            let later = (symbol, previous, request_id)..(symbol, previous, request.request_id);
+            chain.is_ambiguous |= self.pending.range(later).next().is_some();
+            // A failure for any reason can hide a duplicate, which a later replace would reveal.
+            let may_be_duplicate = self.pending.get(&key).copied();
+            chain.is_ambiguous |= may_be_duplicate.unwrap_or(has_pending_replace);
+            has_pending_replace |= may_be_duplicate.is_some();
+            chain.order_ids.truncate(MAX_CHAIN_LENGTH - 1);
+            chain.order_ids.push(previous);
+        }
+        charge_reductions(step_count);
+        chain
     }
 
-    fn remove(&mut self, symbol: Symbol, new_id: OrderId) {
-        if let Some(rename) = self.by_new_id.remove(&(symbol, new_id))
-            && let Entry::Occupied(mut new_ids) =
-                self.by_previous_id.entry((symbol, rename.previous))
-        {
-            charge_reductions(new_ids.get().len() / 64);
-            new_ids.get_mut().retain(|id| *id != new_id);
-            if new_ids.get().is_empty() {
-                new_ids.remove();
-            }
-        }
+    /// Iterates from the id that `request` names to the ids that it has replaced.
+    fn iterate_creations(&self, request: &Request) -> impl Iterator<Item = (Key, Option<Link>)> {
+        let first =
+            self.find_creation((request.symbol, request.action.get_order_id(), request.request_id));
+        std::iter::successors(first, |&((symbol, ..), previous)| {
+            previous.and_then(|(order_id, request_id)| {
+                self.find_creation((symbol, order_id, request_id))
+            })
+        })
     }
+
+    /// Returns the last creation of the id of `key` before the request of `key`.
+    fn find_creation(&self, key: Key) -> Option<(Key, Option<Link>)> {
+        self.creations
+            .range(get_earlier_keys(key))
+            .next_back()
+            .map(|(&key, &previous)| (key, previous))
+    }
+
+    /// Returns the first replace of the id of `key` after the request of `key`.
+    fn find_successor(&self, key @ (symbol, order_id, _): Key) -> Option<Key> {
+        let mut later = self.by_previous_id.range(key..=(symbol, order_id, RequestId(u64::MAX)));
+        later.next().map(|(&(.., request_id), &created)| (symbol, created, request_id))
+    }
+
+    /// Returns the earlier replaces of the id of `key`, each with the id for which that then stood.
+    fn list_dependents(&self, key: Key) -> Vec<(Key, Option<Link>)> {
+        let describe = |(&named @ (symbol, _, request_id), &created): (&Key, _)| {
+            ((symbol, created, request_id), self.find_creation(named).and_then(|(_, alias)| alias))
+        };
+        self.by_previous_id.range(get_earlier_keys(key)).map(describe).collect()
+    }
+
+    fn insert_creation(
+        &mut self,
+        key @ (symbol, created, request_id): Key,
+        previous: Option<Link>,
+    ) {
+        if let Some(Some((replaced, _))) = self.creations.insert(key, previous) {
+            charge_reductions(1);
+            self.by_previous_id.remove(&(symbol, replaced, request_id));
+        }
+        self.by_previous_id
+            .extend(previous.map(|(previous, _)| ((symbol, previous, request_id), created)));
+    }
+
+    fn remove_creation(&mut self, key: Key) {
+        self.insert_creation(key, None);
+        self.creations.remove(&key);
+        self.pending.remove(&key);
+    }
+}
+
+fn get_earlier_keys(key @ (symbol, order_id, _): Key) -> std::ops::Range<Key> {
+    (symbol, order_id, RequestId(0))..key
+}
+
+fn get_replaced_id(action: &Action) -> Option<OrderId> {
+    matches!(action, Action::Replace { .. }).then(|| action.get_order_id())
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use lotus_types::{Price, Quantity, Side, TimeInForce};
-
-    fn create_request(request_id: u64, action: Action) -> Request {
-        Request { request_id: RequestId(request_id), symbol: "A".parse().unwrap(), action }
-    }
-
-    fn send_replace(renames: &mut Renames, request_id: u64, from: u64, to: u64) -> Request {
-        let action = Action::Replace {
-            order_id: OrderId(from),
-            new_order_id: OrderId(to),
-            side: Side::Buy,
-            price: Price(1),
-            quantity: Quantity(1),
-        };
-        let request = create_request(request_id, action);
-        renames.handle_request(&request);
-        request
-    }
-
-    fn get_chain(renames: &Renames, order_id: u64) -> Vec<u64> {
-        let cancel = Action::Cancel { order_id: OrderId(order_id), side: Side::Buy };
-        let chain = renames.get_previous_order_ids(&create_request(u64::MAX, cancel));
-        chain.iter().map(|order_id| order_id.0).collect()
-    }
-
-    #[test]
-    fn follows_replaces_until_they_succeed() {
-        let mut renames = Renames::new(1);
-        let first = send_replace(&mut renames, 1, 10, 11);
-        let second = send_replace(&mut renames, 2, 11, 12);
-        assert_eq!(get_chain(&renames, 12), [11, 10]);
-
-        renames.handle_outcome(&first, false);
-        renames.handle_outcome(&second, true);
-        assert_eq!(get_chain(&renames, 12), [11]);
-    }
-
-    #[test]
-    fn keeps_the_chain_short_when_every_replace_fails() {
-        let mut renames = Renames::new(1);
-        for order_id in 1..10_000 {
-            let request = send_replace(&mut renames, order_id, order_id, order_id + 1);
-            renames.handle_outcome(&request, true);
-        }
-        assert_eq!(get_chain(&renames, 10_000), [1]);
-        assert_eq!(renames.by_new_id.len(), FAILED_CAPACITY);
-    }
-
-    #[test]
-    fn does_not_lead_to_a_new_order_that_reuses_an_id() {
-        let mut renames = Renames::new(1);
-        let request = send_replace(&mut renames, 1, 10, 11);
-        renames.handle_outcome(&request, true);
-        let action = Action::New {
-            order_id: OrderId(10),
-            side: Side::Buy,
-            price: None,
-            quantity: Quantity(1),
-            time_in_force: TimeInForce::Day,
-            options: Default::default(),
-        };
-        renames.handle_request(&create_request(2, action));
-
-        assert_eq!(get_chain(&renames, 11), [0; 0]);
-    }
-}
+mod tests;

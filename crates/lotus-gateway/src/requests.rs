@@ -3,14 +3,16 @@
 use super::attachment::Attachment;
 use super::member::Member;
 use super::moves::MovePhase;
+use super::renames::Outcome;
 use super::route::Stream;
 use super::window::Permit;
 use lotus_frames::{DeclineReason, RequestEnvelope};
 use lotus_ledger::packing::RecordFields;
+use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
 use lotus_types::{
-    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, Request, RequestId,
+    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, Request, RequestId, Symbol,
     charge_reductions,
 };
 use std::collections::BTreeSet;
@@ -27,17 +29,34 @@ const MAX_SPARE_QUEUE_CAPACITY: usize = 256;
 /// An answered request further than this from both ends of its queue is removed with a batch of others.
 const MAX_SHIFT_COUNT: usize = 32;
 
+/// The ids from this one on do not raise a session's highest id, so no order may have one.
+const FIRST_RESERVED_REQUEST_ID: RequestId = RequestId(u64::MAX << 32);
+
 /// Examining this many requests in flight costs one reduction.
 const REQUESTS_PER_REDUCTION: usize = 8;
 
 /// Returns whether `action` only removes orders, so that it must not wait for a replay.
 fn removes_orders(action: &Action) -> bool {
-    use ProtectionAction::{KillSwitch, MassCancel};
-    matches!(
-        action,
-        Action::Cancel { .. }
-            | Action::Protection(MassCancel { .. } | KillSwitch { is_engaged: true })
-    )
+    matches!(action, Action::Cancel { .. }) || find_exemption_index(action).is_some()
+}
+
+/// Returns the index of a mass cancel or a kill switch engagement in the key of `Member::exempt_ids`.
+fn find_exemption_index(action: &Action) -> Option<usize> {
+    match action {
+        Action::Protection(ProtectionAction::MassCancel { .. }) => Some(0),
+        Action::Protection(ProtectionAction::KillSwitch { is_engaged: true }) => Some(1),
+        _ => None,
+    }
+}
+
+/// Includes the release of a kill switch, which must not follow a later engagement.
+fn must_precede_cancels(action: &Action) -> bool {
+    !removes_orders(action) && !action.is_status_request()
+}
+
+fn spans_instruments(symbol: Symbol, action: &Action) -> bool {
+    symbol.get_wildcard_partition().is_some()
+        || matches!(action, Action::Protection(ProtectionAction::KillSwitch { .. }))
 }
 
 /// A request that has no outcome yet.
@@ -51,6 +70,8 @@ pub(super) struct InFlight {
     is_pending_sent: bool,
     /// Whether it is held, and a later cancel that is about to be sent may select it.
     is_overtaken: bool,
+    /// Whether its report has arrived, but waits for earlier ones or for the client to read.
+    is_journaled: bool,
     /// `None` once it has its outcome.
     permit: Option<Permit>,
 }
@@ -72,6 +93,24 @@ impl Attachment {
             self.remove_answered_requests();
         }
         removed
+    }
+
+    /// Holds the cancels that earlier streams carried without effect, unless a later order has had
+    /// one. Every report before the fence of `stream` must have arrived, even if it is undelivered.
+    pub fn hold_void_cancels(&mut self, stream: Stream) {
+        self.remove_answered_requests();
+        charge_reductions(self.in_flight.len() / (4 * REQUESTS_PER_REDUCTION));
+        for entry in self.in_flight.iter_mut().rev() {
+            let Request { request_id, action, .. } = entry.request;
+            if request_id < self.highest_request_id
+                || (entry.is_journaled && must_precede_cancels(&action))
+            {
+                break;
+            } else if entry.is_in_doubt(stream) && !entry.is_journaled && removes_orders(&action) {
+                (entry.sent, self.has_held_cancel) = (None, true);
+                self.first_held_id = self.first_held_id.min(request_id);
+            }
+        }
     }
 
     fn remove_answered_requests(&mut self) {
@@ -98,8 +137,9 @@ impl Member {
         let request_id = request.request_id;
         charge_reductions(2);
         self.gateway.metrics.count_request(request.action.is_cancel());
-        if request_id <= self.last_request_id.max(self.get_attachment(partition).highest_request_id)
-            && !self.can_repeat_last_id(partition, request)
+        let last_id = self.last_request_id.max(self.get_attachment(partition).highest_request_id);
+        if (request_id <= last_id && !self.can_repeat_last_id(partition, request))
+            || (request_id >= FIRST_RESERVED_REQUEST_ID && !request.action.is_cancel())
         {
             return self.send(&ServerMessage::Invalid {
                 request_id,
@@ -112,7 +152,9 @@ impl Member {
         let order_deadline = arrival_time + options.order_deadline;
         let pending_time = order_deadline + options.order_deadline;
         let deadline = match request.action.is_cancel() {
-            true => arrival_time + options.cancel_deadline,
+            // `arrival_time` is only a lower bound, and nothing but a release is harmful if late.
+            true if must_precede_cancels(&request.action) => arrival_time + options.cancel_deadline,
+            true => now + options.cancel_deadline,
             false => order_deadline.min(expiry),
         };
         if now >= deadline {
@@ -121,16 +163,22 @@ impl Member {
         if self.move_phase == MovePhase::Closing && !request.action.is_cancel() {
             return self.refuse(request, RefuseReason::Unavailable, Duration::ZERO);
         }
-        if let Some(Err(delay)) =
-            self.throttle.as_ref().map(|throttle| throttle.admit(&request.action, now))
+        let chain = self.renames.find_chain(request);
+        if let Some(throttle) = &self.throttle
+            && let Err(delay) = throttle.admit(request, chain.order_ids.len(), now)
         {
             return self.refuse(request, RefuseReason::Throttled, delay);
         }
-        let in_flight = &self.attachments[usize::from(partition.0)].in_flight;
+        let Attachment { in_flight, answered_count, .. } =
+            &self.attachments[usize::from(partition.0)];
         let get_oldest_send_time = || Some(in_flight.front()?.sent?.1);
-        let Some(permit) =
-            self.windows.try_acquire(partition, &request.action, get_oldest_send_time, now)
-        else {
+        // The windows do not count requests whose reports wait for the client to read.
+        let capacity = options.firm_window * (2 + CANCEL_CAPACITY_FACTOR);
+        let permit =
+            (in_flight.len() - usize::from(*answered_count) < capacity as usize).then(|| {
+                self.windows.try_acquire(partition, &request.action, get_oldest_send_time, now)
+            });
+        let Some(permit) = permit.flatten().or_else(|| self.try_exempt(partition, request)) else {
             return self.decline(request, DeclineReason::Refused(RefuseReason::Overloaded));
         };
         let route = self.get_route(partition);
@@ -141,7 +189,9 @@ impl Member {
             // The old queue owns nothing.
             std::mem::forget(std::mem::replace(&mut attachment.in_flight, queue));
         }
-        let stream = route.get_request_stream().filter(|&stream| attachment.is_ready(stream));
+        let stream = route
+            .get_request_stream()
+            .filter(|&stream| attachment.is_ready(stream) && !chain.is_ambiguous);
         let sent = stream.map(|stream| (stream.nonce, now));
         attachment.in_flight.push_back(InFlight {
             request: *request,
@@ -150,6 +200,7 @@ impl Member {
             sent,
             is_pending_sent: false,
             is_overtaken: false,
+            is_journaled: false,
             permit: Some(permit),
         });
         if let Some(stream) = stream {
@@ -159,10 +210,28 @@ impl Member {
         } else {
             (attachment.settled_nonce, attachment.has_requests) = (None, true);
             attachment.has_held_cancel |= removes_orders(&request.action);
+            if find_exemption_index(&request.action).is_some() {
+                self.last_mass_cancel_id = request_id;
+            }
             self.advance(partition);
             let is_held = self.get_attachment(partition).settled_nonce.is_none();
             self.request_timer(if is_held { pending_time.min(deadline) } else { pending_time });
         }
+    }
+
+    /// Admits one mass cancel and one kill switch engagement at a time beyond a full window.
+    #[cold]
+    fn try_exempt(&mut self, partition: PartitionId, request: &Request) -> Option<Permit> {
+        let key = (partition, find_exemption_index(&request.action)?);
+        let in_flight = &self.attachments[usize::from(partition.0)].in_flight;
+        let previous_id = self.exempt_ids.entry(key).or_default();
+        let previous =
+            in_flight.binary_search_by_key(previous_id, |entry| entry.request.request_id);
+        if previous.is_ok_and(|index| in_flight[index].permit.is_some()) {
+            return None;
+        }
+        *previous_id = request.request_id;
+        Some(Permit::default())
     }
 
     /// Overlaps the cache misses on the state that a request and its report need.
@@ -196,13 +265,14 @@ impl Member {
     #[inline(never)]
     fn append_request(&self, request: &Request, deadline: Time, output: &mut Vec<u8>) {
         let Request { request_id, symbol, ref action } = *request;
+        let label = self.adapter.as_ref().and_then(|adapter| adapter.get_label(request_id));
         let fields = RecordFields {
             session: self.session,
             login_token: self.login.token,
             request_id,
             action,
-            previous_order_ids: &self.renames.get_previous_order_ids(request),
-            label: self.adapter.as_ref().and_then(|adapter| adapter.get_label(request_id)),
+            previous_order_ids: &self.renames.get_previous_order_ids(request, label.is_some()),
+            label,
         };
         RequestEnvelope { firm: self.firm, symbol, deadline: deadline.0 }
             .append_request(fields, output);
@@ -216,21 +286,35 @@ impl Member {
             return;
         }
         let Attachment { highest_request_id, highest_cancel_id, .. } = *attachment;
+        let mut is_blocked = false;
         let is_complete = self.retain_requests(partition, 0, |member, entry| {
-            if entry.sent.is_some_and(|(nonce, _)| nonce == stream.nonce) {
+            if is_blocked || entry.sent.is_some_and(|(nonce, _)| nonce == stream.nonce) {
                 return None;
             }
             let Request { request_id, action, .. } = entry.request;
-            // The release of a kill switch must not follow the engagement that was sent after it.
-            let must_precede_cancels = !removes_orders(&action) && !action.is_status_request();
-            entry.is_overtaken |= request_id < highest_request_id
-                || (entry.sent.is_some() && must_precede_cancels && request_id < highest_cancel_id);
-            member.forward_entry(partition, stream, entry)
+            entry.is_overtaken |= (request_id < highest_request_id
+                && member.has_later_order(&entry.request))
+                || (entry.sent.is_some()
+                    && must_precede_cancels(&action)
+                    && request_id < highest_cancel_id);
+            // An ambiguous cancel waits for an outcome, unless a mass cancel would wait behind it.
+            is_blocked = !entry.is_overtaken
+                && member.last_mass_cancel_id < request_id
+                && member.renames.find_chain(&entry.request).is_ambiguous;
+            if is_blocked { None } else { member.forward_entry(partition, stream, entry) }
         });
-        if is_complete {
+        self.has_blocked_cancel |= is_blocked;
+        if is_complete && !is_blocked {
             let attachment = self.get_attachment(partition);
             (attachment.settled_nonce, attachment.has_held_cancel) = (Some(stream.nonce), false);
         }
+    }
+
+    /// Returns whether the journaled order that has overtaken `request` may be in its scope.
+    fn has_later_order(&self, &Request { request_id, symbol, action }: &Request) -> bool {
+        !action.is_cancel()
+            || spans_instruments(symbol, &action)
+            || self.overtaking_ids.get(&symbol).is_some_and(|&id| id > request_id)
     }
 
     /// Sends the cancels that were never sent, while the other requests wait for missing reports.
@@ -250,8 +334,7 @@ impl Member {
             *first_held_id = request_id;
             if removes_orders(&action) {
                 symbols.insert(symbol);
-                selects_all |= symbol.get_wildcard_partition().is_some()
-                    || matches!(action, Action::Protection(ProtectionAction::KillSwitch { .. }));
+                selects_all |= spans_instruments(symbol, &action);
             } else if !action.is_status_request() {
                 entry.is_overtaken |= selects_all || symbols.contains(&symbol);
             }
@@ -278,7 +361,10 @@ impl Member {
         let now = self.get_time();
         if now >= entry.deadline && entry.sent.is_none() {
             return Some(DeclineReason::Refused(RefuseReason::DeadlineExpired));
-        } else if now >= entry.deadline || entry.is_overtaken {
+        } else if now >= entry.deadline
+            || entry.is_overtaken
+            || self.renames.find_chain(&entry.request).is_ambiguous
+        {
             return Some(DeclineReason::Refused(RefuseReason::Unavailable));
         }
         charge_reductions(1);
@@ -390,22 +476,44 @@ impl Member {
         &mut self,
         partition: PartitionId,
         request_id: Option<RequestId>,
-        is_rejected: bool,
+        outcome: Outcome,
     ) {
         let Some(index) = request_id.and_then(|id| self.find_sent_request(partition, id)) else {
             return;
         };
         let (now, attachment) = (self.get_time(), &mut self.attachments[usize::from(partition.0)]);
-        let InFlight { request, arrival_time, .. } = &attachment.in_flight[index];
-        self.gateway.metrics.count_report(is_rejected);
-        self.gateway.metrics.response_latency.record_interval(*arrival_time, now);
+        let InFlight { request, arrival_time, .. } = attachment.in_flight[index];
+        self.gateway.metrics.count_report(outcome != Outcome::Succeeded);
+        self.gateway.metrics.response_latency.record_interval(arrival_time, now);
         let highest_id = match request.action.is_cancel() {
             true => &mut attachment.highest_cancel_id,
             false => &mut attachment.highest_request_id,
         };
         *highest_id = request.request_id.max(*highest_id);
-        self.renames.handle_outcome(request, is_rejected);
+        if index > 0 && !request.action.is_cancel() {
+            self.overtaking_ids.insert(request.symbol, request.request_id);
+        }
+        if let Some(adapter) = &mut self.adapter {
+            adapter.remove_label(request.request_id);
+        }
+        self.record_outcome(&request, outcome);
         self.remove_request(partition, index);
+    }
+
+    #[inline]
+    pub fn record_outcome(&mut self, request: &Request, outcome: Outcome) {
+        self.renames.handle_outcome(request, outcome);
+        if std::mem::take(&mut self.has_blocked_cancel) {
+            self.request_timer(self.get_time());
+        }
+    }
+
+    /// Frees the firm's window of the request, if any, whose report cannot be delivered yet.
+    pub fn release_permit(&mut self, partition: PartitionId, request_id: Option<RequestId>) {
+        if let Some(index) = request_id.and_then(|id| self.find_sent_request(partition, id)) {
+            let entry = &mut self.get_attachment(partition).in_flight[index];
+            (entry.permit, entry.is_journaled) = (Some(Permit::default()), true);
+        }
     }
 
     pub fn handle_decline(
@@ -469,12 +577,12 @@ impl Member {
         }
     }
 
-    fn decline(&mut self, request: &Request, reason: DeclineReason) {
+    pub fn decline(&mut self, request: &Request, reason: DeclineReason) {
         charge_reductions(1);
         match reason {
             DeclineReason::Invalid(reason) => {
                 self.gateway.metrics.invalid_count.increment();
-                self.renames.handle_outcome(request, true);
+                self.record_outcome(request, Outcome::Failed);
                 self.send(&ServerMessage::Invalid { request_id: request.request_id, reason });
             }
             DeclineReason::Throttled(delay) => self.refuse(request, RefuseReason::Throttled, delay),
@@ -487,7 +595,7 @@ impl Member {
 
     fn refuse(&mut self, request: &Request, reason: RefuseReason, retry_after: Duration) {
         self.gateway.metrics.count_refusal(reason);
-        self.renames.handle_outcome(request, true);
+        self.record_outcome(request, Outcome::Failed);
         let retry_after_us = retry_after.as_nanos().div_ceil(1000).try_into().unwrap_or(u32::MAX);
         self.send(&ServerMessage::Refused {
             request_id: request.request_id,
@@ -514,6 +622,7 @@ mod tests {
             sent: Some((id, Time::ZERO)),
             is_pending_sent: false,
             is_overtaken: false,
+            is_journaled: false,
             permit: windows.try_acquire(PartitionId(0), &action, || None, Time::ZERO),
         }));
 

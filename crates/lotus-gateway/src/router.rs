@@ -161,9 +161,8 @@ impl Router {
     }
 
     fn handle_attach_reply(&self, partition: PartitionId, reply: &AttachReply) {
-        let connections = (self.gateway.attacher).call(|attacher, context| {
-            attacher.handle_reply(partition, reply.serials.clone(), context)
-        });
+        let connections = (self.gateway.attacher)
+            .call(|attacher, context| attacher.handle_reply(partition, reply, context));
         for (session, token) in connections.unwrap_or_default() {
             let outcome = reply.get_outcome(token);
             self.gateway

@@ -5,7 +5,7 @@
 use lotus_access::Logout;
 use lotus_protocol::LogoutReason;
 use lotus_runtime::Time;
-use lotus_types::{Action, ProtectionAction, RateLimits, SessionId};
+use lotus_types::{Action, ProtectionAction, RateLimits, Request, SessionId};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -15,6 +15,10 @@ use std::time::Duration;
 const BURST: Duration = Duration::from_secs(1);
 /// Mass cancels of every instrument that a session may send at once, whatever its rate.
 const MIN_MASS_CANCEL_BURST: u32 = 2;
+/// Each earlier order id that a request journals beyond these counts as one more request.
+const FREE_ID_COUNT: usize = 8;
+/// How much of its future rate a session may borrow for the ids of its cancels.
+const MAX_DEBT: Duration = Duration::from_secs(1);
 /// Logins of one session at one gateway, per second and at once.
 const LOGIN_RATE: u32 = 10;
 const LOGIN_BURST: u32 = 100;
@@ -32,60 +36,131 @@ struct Rate {
 impl Rate {
     fn new(count_per_second: u32, min_burst_count: u32) -> Self {
         let interval = Duration::from_secs(1).checked_div(count_per_second).unwrap_or_default();
-        Self { interval, burst: BURST.max(interval * min_burst_count) }
+        Self { interval, burst: BURST }.extend_burst(min_burst_count)
     }
 
-    /// Returns the value of `bucket` after one more request, or the time until there is a token.
+    /// Returns the value of `bucket` after `count` more requests, or the time until they pass.
     #[inline]
-    fn reserve(self, bucket: &Bucket, now: Time) -> Result<Time, Duration> {
-        let full_time = bucket.get().max(now) + self.interval;
+    fn reserve(self, bucket: &Bucket, count: u32, now: Time) -> Result<Time, Duration> {
+        let full_time = bucket.get().max(now) + self.interval * count;
         let limit = now + self.burst;
         if full_time <= limit { Ok(full_time) } else { Err(full_time - limit) }
     }
+
+    /// Returns the rate with a burst of at least `count` requests.
+    fn extend_burst(self, count: u32) -> Self {
+        Self { burst: self.burst.max(self.interval * count), ..self }
+    }
+}
+
+/// The buckets of one session at one gateway, which outlive its connections.
+#[derive(Default)]
+pub(super) struct SessionBuckets {
+    requests: Bucket,
+    mass_cancels: Bucket,
 }
 
 pub(super) struct Throttle {
-    session: (Rate, Bucket),
-    firm: (Rate, Rc<Bucket>),
-    mass_cancel: (Rate, Bucket),
+    session_rate: Rate,
+    firm_rate: Rate,
+    mass_cancel_rate: Rate,
+    session_buckets: Rc<SessionBuckets>,
+    firm_bucket: Rc<Bucket>,
+    partition_count: u32,
 }
 
 impl Throttle {
     /// Returns `None` if `limits` limit nothing.
     pub fn new(
         limits: RateLimits,
-        firm_bucket: Rc<Bucket>,
+        (session_buckets, firm_bucket): (Rc<SessionBuckets>, Rc<Bucket>),
         partition_count: u16,
     ) -> Option<Box<Self>> {
-        let mass_cancel_burst = MIN_MASS_CANCEL_BURST * u32::from(partition_count);
+        let partition_count = u32::from(partition_count);
         (limits != RateLimits::default()).then(|| {
             Box::new(Self {
-                session: (Rate::new(limits.session_rate, 1), Bucket::default()),
-                firm: (Rate::new(limits.firm_rate, 1), firm_bucket),
-                mass_cancel: (
-                    Rate::new(limits.mass_cancel_rate, mass_cancel_burst),
-                    Bucket::default(),
+                session_rate: Rate::new(limits.session_rate, 1),
+                firm_rate: Rate::new(limits.firm_rate, 1),
+                mass_cancel_rate: Rate::new(
+                    limits.mass_cancel_rate,
+                    MIN_MASS_CANCEL_BURST * partition_count,
                 ),
+                session_buckets,
+                firm_bucket,
+                partition_count,
             })
         })
     }
 
-    /// Counts a request, or returns the time after which it would pass. A refusal costs nothing.
+    /// Counts a request that carries `id_count` earlier order ids, or returns the time after which it
+    /// would pass. A refusal costs nothing.
     #[inline]
-    pub fn admit(&self, action: &Action, now: Time) -> Result<(), Duration> {
-        let Self { session, firm, mass_cancel } = self;
-        match action {
+    pub fn admit(&self, request: &Request, id_count: usize, now: Time) -> Result<(), Duration> {
+        let is_wildcard = request.symbol.get_wildcard_partition().is_some();
+        let part_count = if is_wildcard { self.partition_count } else { 1 };
+        let mut limits = self.iterate_limits(&request.action, part_count);
+        if let Some(delay) = limits.find_map(|(rate, bucket)| rate.reserve(bucket, 1, now).err()) {
+            // A retry repeats the parts of all partitions, so one token would not complete it.
+            let wildcard_delay =
+                is_wildcard.then(|| self.find_wildcard_delay(&request.action, now));
+            return Err(wildcard_delay.flatten().unwrap_or(delay));
+        }
+        if id_count > FREE_ID_COUNT {
+            self.borrow_tokens((id_count - FREE_ID_COUNT) as u32, now)?;
+        }
+        for (rate, bucket) in self.iterate_limits(&request.action, part_count) {
+            bucket.set(bucket.get().max(now) + rate.interval);
+        }
+        Ok(())
+    }
+
+    /// Returns the time until `action` would pass once for each partition, unless it does now.
+    pub fn find_wildcard_delay(&self, action: &Action, now: Time) -> Option<Duration> {
+        let limits = self.iterate_limits(action, self.partition_count);
+        limits
+            .filter_map(|(rate, bucket)| rate.reserve(bucket, self.partition_count, now).err())
+            .max()
+    }
+
+    #[inline]
+    fn get_request_limits(&self) -> [(Rate, &Bucket); 2] {
+        [(self.session_rate, &self.session_buckets.requests), (self.firm_rate, &self.firm_bucket)]
+    }
+
+    /// Iterates over the limits that count `action`, each with a burst of at least `part_count`.
+    #[inline]
+    fn iterate_limits(
+        &self,
+        action: &Action,
+        part_count: u32,
+    ) -> impl Iterator<Item = (Rate, &Bucket)> {
+        let limits = match action {
             Action::Cancel { .. }
-            | Action::Protection(ProtectionAction::KillSwitch { is_engaged: true }) => {}
+            | Action::Protection(ProtectionAction::KillSwitch { is_engaged: true }) => [None; 2],
             // A release is counted because only it lets the next engagement scan the books again.
             Action::Protection(
                 ProtectionAction::MassCancel { .. } | ProtectionAction::KillSwitch { .. },
-            ) => mass_cancel.1.set(mass_cancel.0.reserve(&mass_cancel.1, now)?),
-            _ => {
-                let session_time = session.0.reserve(&session.1, now)?;
-                firm.1.set(firm.0.reserve(&firm.1, now)?);
-                session.1.set(session_time);
-            }
+            ) => [Some((self.mass_cancel_rate, &self.session_buckets.mass_cancels)), None],
+            _ => self.get_request_limits().map(Some),
+        };
+        limits
+            .into_iter()
+            .flatten()
+            .map(move |(rate, bucket)| (rate.extend_burst(part_count), bucket))
+    }
+
+    /// Takes `count` tokens, at most one burst, even from empty buckets. Only earlier debt of the
+    /// session fails it, so orders never get a cancel refused.
+    #[cold]
+    fn borrow_tokens(&self, count: u32, now: Time) -> Result<(), Duration> {
+        let credit = Rate {
+            burst: self.session_rate.extend_burst(self.partition_count).burst + MAX_DEBT,
+            ..self.session_rate
+        };
+        credit.reserve(&self.session_buckets.requests, 0, now)?;
+        for (rate, bucket) in self.get_request_limits() {
+            let full_time = bucket.get().max(now) + (rate.interval * count).min(BURST);
+            bucket.set(full_time.min(now + credit.burst + BURST).max(bucket.get()));
         }
         Ok(())
     }
@@ -100,7 +175,7 @@ impl LoginThrottle {
     pub fn admit_login(&self, session: SessionId, now: Time) -> Result<(), Logout> {
         let mut buckets = self.0.borrow_mut();
         let bucket = buckets.entry(session).or_default();
-        let full_time = Rate::new(LOGIN_RATE, LOGIN_BURST).reserve(bucket, now);
+        let full_time = Rate::new(LOGIN_RATE, LOGIN_BURST).reserve(bucket, 1, now);
         full_time.map(|time| bucket.set(time)).map_err(|_| {
             let text = format_args!("session {session} exceeds {LOGIN_RATE} logins per second");
             Logout::with_text(LogoutReason::Move, text)
@@ -111,21 +186,53 @@ impl LoginThrottle {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lotus_types::{CancelScope, OrderId, Side};
+    use lotus_types::{CancelScope, OrderId, PartitionId, Side, Symbol};
 
     const STATUS: Action =
         Action::Protection(ProtectionAction::OrderStatus { order_id: OrderId(1) });
     const LIMITS: RateLimits = RateLimits { session_rate: 10, firm_rate: 16, mass_cancel_rate: 1 };
 
     fn count_admitted(throttle: &Throttle, action: Action, now: Time) -> usize {
-        (0..1000).filter(|_| throttle.admit(&action, now).is_ok()).count()
+        (0..1000).filter(|_| throttle.admit(&create_request(action), 0, now).is_ok()).count()
+    }
+
+    fn create_request(action: Action) -> Request {
+        Request { request_id: Default::default(), symbol: "A".parse().unwrap(), action }
+    }
+
+    #[test]
+    fn admits_the_parts_of_all_partitions_after_the_delay_of_one_refused_part() {
+        let mass_cancel = ProtectionAction::MassCancel { scope: CancelScope::Session, side: None };
+        for action in [mass_cancel, ProtectionAction::MassStatus { side: None }] {
+            let throttle = Throttle::new(LIMITS, Default::default(), 20).unwrap();
+            let symbol = Symbol::create_wildcard(PartitionId(0));
+            let request = Request { symbol, ..create_request(Action::Protection(action)) };
+            let delay = (0..).find_map(|_| throttle.admit(&request, 0, Time(0)).err()).unwrap();
+
+            assert!((0..20).all(|_| throttle.admit(&request, 0, Time(0) + delay).is_ok()));
+        }
+    }
+
+    #[test]
+    fn charges_the_ids_of_a_long_chain_and_lets_only_cancels_borrow() {
+        let limits = RateLimits { session_rate: 10_000, firm_rate: 50_000, ..LIMITS };
+        let throttle = Throttle::new(limits, Default::default(), 4).unwrap();
+        let cancel = Action::Cancel { order_id: OrderId(1), side: Side::Buy };
+
+        let counts = [(STATUS, 1007), (cancel, 1008), (cancel, 8)].map(|(action, id_count)| {
+            (0..1000)
+                .filter(|_| throttle.admit(&create_request(action), id_count, Time(0)).is_ok())
+                .count()
+        });
+
+        assert_eq!(counts, [10, 11, 1000]);
     }
 
     #[test]
     fn admits_one_second_at_once_and_then_the_rate() {
-        let throttle = Throttle::new(LIMITS, Rc::default(), 4).unwrap();
+        let throttle = Throttle::new(LIMITS, Default::default(), 4).unwrap();
         assert_eq!(count_admitted(&throttle, STATUS, Time(5)), 10);
-        let retry_after = throttle.admit(&STATUS, Time(5)).unwrap_err();
+        let retry_after = throttle.admit(&create_request(STATUS), 0, Time(5)).unwrap_err();
 
         assert_eq!(retry_after, Duration::from_millis(100));
         assert_eq!(count_admitted(&throttle, STATUS, Time(4) + retry_after), 0);
@@ -146,14 +253,18 @@ mod tests {
     fn shares_the_firm_rate_between_sessions() {
         let firm_bucket = Rc::<Bucket>::default();
         let counts = [(); 3].map(|()| {
-            count_admitted(&Throttle::new(LIMITS, firm_bucket.clone(), 4).unwrap(), STATUS, Time(0))
+            count_admitted(
+                &Throttle::new(LIMITS, (Rc::default(), firm_bucket.clone()), 4).unwrap(),
+                STATUS,
+                Time(0),
+            )
         });
         assert_eq!(counts, [10, 6, 0]);
     }
 
     #[test]
     fn admits_cancels_when_orders_are_throttled() {
-        let throttle = Throttle::new(LIMITS, Rc::default(), 4).unwrap();
+        let throttle = Throttle::new(LIMITS, Default::default(), 4).unwrap();
         let counts = [
             STATUS,
             Action::Protection(ProtectionAction::MassCancel {

@@ -17,6 +17,7 @@ use std::rc::Rc;
 /// slow one removes a whole request, so a full window settles where one response in nine is slow.
 const SCALE: u32 = 8;
 const MIN_LIMIT: u32 = 4;
+const MIN_CANCEL_LIMIT: u32 = 128;
 /// Fewer requests in flight than this are never taken for a standing queue.
 const MIN_BACKLOG: u32 = 128;
 /// A flood offers more than one request in this time, which is 62,500 per second.
@@ -29,41 +30,63 @@ const RESET_DEADLINE_COUNT: u64 = 4;
 /// The percentages of the order deadline after which a response is slow.
 const SLOW_PERCENT: u64 = 60;
 const FLOOD_SLOW_PERCENT: u64 = 35;
+/// A response is not slow within this percentage of the latency that a minimal window still had. A
+/// request can wait for the sync before its own.
+const BASE_LATENCY_PERCENT: u64 = 225;
 
-/// A self-adjusting limit on unanswered orders. Cancels have a multiple of it, for themselves.
+/// A self-adjusting limit on the unanswered requests of one kind.
+#[derive(Clone)]
+struct Limit {
+    in_flight_count: Cell<u32>,
+    scaled_limit: Cell<u32>,
+    min_limit: u32,
+    max_limit: u32,
+    /// The lowest latency since a response was slow although the limit was minimal, or else 0.
+    base_latency_ns: Cell<u64>,
+}
+
+impl Limit {
+    fn new(min_limit: u32, max_limit: u32) -> Self {
+        Self {
+            in_flight_count: Cell::new(0),
+            scaled_limit: Cell::new(max_limit * SCALE),
+            min_limit: min_limit.min(max_limit),
+            max_limit,
+            base_latency_ns: Cell::new(0),
+        }
+    }
+}
+
+/// Orders and cancels have separate limits, so that slow orders never get a cancel refused.
 #[derive(Clone)]
 struct Window {
     /// Orders, then cancels.
-    in_flight_counts: [Cell<u32>; 2],
-    scaled_limit: Cell<u32>,
-    max_limit: u32,
+    limits: [Limit; 2],
     /// When the offered requests would end if each took [`FLOOD_INTERVAL_NS`].
     offer_end_ns: Cell<u64>,
     order_deadline_ns: u64,
 }
 
 impl Window {
-    /// Returns the requests of one kind in flight, in units of the order limit.
-    #[inline]
-    fn get_load(&self, is_cancel: bool) -> u32 {
-        let count = self.in_flight_counts[usize::from(is_cancel)].get();
-        if is_cancel { count / CANCEL_CAPACITY_FACTOR } else { count }
-    }
-
     #[inline]
     fn record_offer(&self, now: Time) {
         if now.0 > self.offer_end_ns.get() + self.order_deadline_ns * RESET_DEADLINE_COUNT {
-            self.scaled_limit.set(self.max_limit * SCALE);
+            self.limits.iter().for_each(|limit| limit.scaled_limit.set(limit.max_limit * SCALE));
         }
         let max_end_ns = now.0 + 2 * FLOOD_EXCESS_COUNT * FLOOD_INTERVAL_NS;
         self.offer_end_ns.update(|end_ns| (end_ns.max(now.0) + FLOOD_INTERVAL_NS).min(max_end_ns));
     }
 
     #[inline]
-    fn is_slow(&self, send_time: Time, now: Time) -> bool {
+    fn is_slow(&self, limit: &Limit, send_time: Time, now: Time) -> bool {
         let is_flood = self.offer_end_ns.get() > now.0 + FLOOD_EXCESS_COUNT * FLOOD_INTERVAL_NS;
-        let percent = if is_flood { FLOOD_SLOW_PERCENT } else { SLOW_PERCENT };
-        now.0 > send_time.0 + self.order_deadline_ns / 100 * percent
+        let deadline_ns = self.order_deadline_ns;
+        let threshold_ns = match is_flood {
+            true => deadline_ns / 100 * FLOOD_SLOW_PERCENT,
+            false => (limit.base_latency_ns.get() / 100 * BASE_LATENCY_PERCENT)
+                .clamp(deadline_ns / 100 * SLOW_PERCENT, deadline_ns),
+        };
+        now.0 > send_time.0 + threshold_ns
     }
 }
 
@@ -75,9 +98,10 @@ pub(super) struct FirmWindows(Rc<[Window]>);
 impl FirmWindows {
     pub fn new(partition_count: u16, options: &VenueOptions) -> Self {
         let window = Window {
-            in_flight_counts: Default::default(),
-            scaled_limit: Cell::new(options.firm_window * SCALE),
-            max_limit: options.firm_window,
+            limits: [
+                Limit::new(MIN_LIMIT, options.firm_window),
+                Limit::new(MIN_CANCEL_LIMIT, options.firm_window * CANCEL_CAPACITY_FACTOR),
+            ],
             offer_end_ns: Cell::new(0),
             order_deadline_ns: options.order_deadline.as_nanos() as u64,
         };
@@ -104,47 +128,64 @@ impl FirmWindows {
         let window_index = 2 * u32::from(partition.0) + u32::from(action.is_status_request());
         let window = &self.0[window_index as usize];
         window.record_offer(now);
-        let load = window.get_load(is_cancel);
+        let limit = &window.limits[usize::from(is_cancel)];
+        let load = limit.in_flight_count.get();
         if load >= MIN_BACKLOG
             && !is_cancel
-            && get_oldest_send_time().is_some_and(|time| window.is_slow(time, now))
+            && get_oldest_send_time().is_some_and(|time| window.is_slow(limit, time, now))
         {
-            window.scaled_limit.update(|limit| limit.min(load * SCALE));
+            limit.scaled_limit.update(|limit| limit.min(load * SCALE));
         }
-        (load < window.scaled_limit.get() / SCALE).then(|| {
-            window.in_flight_counts[usize::from(is_cancel)].update(|count| count + 1);
-            Permit { windows: self.clone(), window_index, is_cancel, is_slow: false }
+        (load < limit.scaled_limit.get() / SCALE).then(|| {
+            limit.in_flight_count.set(load + 1);
+            Permit { windows: Some(self.clone()), window_index, is_cancel, is_slow: false }
         })
     }
 }
 
-/// A slot in a window. Dropping it frees the slot, also when its session crashes.
+/// A slot in a window. Dropping it frees the slot, also when its session crashes. The default holds
+/// no slot.
+#[derive(Default)]
 pub(super) struct Permit {
-    windows: FirmWindows,
+    windows: Option<FirmWindows>,
     window_index: u32,
     is_cancel: bool,
     is_slow: bool,
 }
 
 impl Permit {
+    #[inline]
+    fn find_limit(&self) -> Option<(&Window, &Limit)> {
+        let window = &self.windows.as_ref()?.0[self.window_index as usize];
+        Some((window, &window.limits[usize::from(self.is_cancel)]))
+    }
+
     /// Records the arrival of the response, which adjusts the window when the slot is freed.
     #[inline]
     pub fn record_response(&mut self, send_time: Time, now: Time) {
-        self.is_slow = self.windows.0[self.window_index as usize].is_slow(send_time, now);
+        let Some((window, limit)) = self.find_limit() else { return };
+        let (is_slow, latency_ns) =
+            (window.is_slow(limit, send_time, now), now.0.saturating_sub(send_time.0));
+        // Shrinking has not reduced the latency, so this firm's queue is not its cause.
+        let is_unavoidable = is_slow && limit.scaled_limit.get() < 2 * limit.min_limit * SCALE;
+        limit
+            .base_latency_ns
+            .update(|base_ns| if is_unavoidable { latency_ns } else { base_ns.min(latency_ns) });
+        self.is_slow = is_slow;
     }
 }
 
 impl Drop for Permit {
     #[inline]
     fn drop(&mut self) {
-        let window = &self.windows.0[self.window_index as usize];
-        let (limit, max_limit) = (window.scaled_limit.get(), window.max_limit);
+        let Some((_, limit)) = self.find_limit() else { return };
+        let (scaled_limit, load) = (limit.scaled_limit.get(), limit.in_flight_count.get());
         if !self.is_slow {
-            window.scaled_limit.set((limit + 1).min(max_limit * SCALE));
-        } else if window.get_load(self.is_cancel) * SCALE * 2 > limit {
-            window.scaled_limit.set((limit - SCALE).max(MIN_LIMIT.min(max_limit) * SCALE));
+            limit.scaled_limit.set((scaled_limit + 1).min(limit.max_limit * SCALE));
+        } else if load * SCALE * 2 > scaled_limit {
+            limit.scaled_limit.set((scaled_limit - SCALE).max(limit.min_limit * SCALE));
         }
-        window.in_flight_counts[usize::from(self.is_cancel)].update(|count| count - 1);
+        limit.in_flight_count.set(load - 1);
     }
 }
 
@@ -228,7 +269,7 @@ mod tests {
 
         let limits = [10_000_000, 40_000_000].map(|delay_ns| {
             window.record_offer(Time(NOW.0 + delay_ns));
-            window.scaled_limit.get() / SCALE
+            window.limits[0].scaled_limit.get() / SCALE
         });
 
         assert_eq!(limits, [4, 4096]);
@@ -250,7 +291,7 @@ mod tests {
     fn keeps_the_capacity_of_orders_and_cancels_during_slow_status_polling() {
         let windows = FirmWindows::new(1, &VenueOptions::default());
         for mut permit in fill_window(&windows, STATUS, true) {
-            permit.record_response(SLOW_SEND_TIME, NOW);
+            permit.record_response(Time::ZERO, NOW);
         }
 
         let permits = [STATUS, REPLACE, CANCEL].map(|action| fill_window(&windows, action, false));
@@ -263,6 +304,28 @@ mod tests {
         let windows = FirmWindows::new(1, &VenueOptions::default());
         let orders = fill_window(&windows, REPLACE, true);
 
-        assert_eq!((orders.len(), fill_window(&windows, CANCEL, true).len()), (128, 512));
+        assert_eq!((orders.len(), fill_window(&windows, CANCEL, true).len()), (128, 16_384));
+    }
+
+    /// Each sync takes 35% of the deadline, and an order waits for the one before its own.
+    #[test]
+    fn reopens_after_a_burst_when_the_latency_is_that_of_the_disk() {
+        const SYNC_NS: u64 = 1_750_000;
+        let windows = FirmWindows::new(1, &VenueOptions::default());
+        let mut in_flight = std::collections::VecDeque::<(Time, Permit)>::new();
+        let (mut now, mut late_refusal_count) = (Time::ZERO, 0);
+        for index in 0..20_000 {
+            now.0 += if index < 1000 { 20_000 } else { 62_500 };
+            while let Some((send_time, mut permit)) =
+                in_flight.pop_front_if(|(time, _)| time.0 / SYNC_NS + 2 <= now.0 / SYNC_NS)
+            {
+                permit.record_response(send_time, now);
+            }
+            let oldest_send_time = in_flight.front().map(|(time, _)| *time);
+            let permit = windows.try_acquire(PartitionId(0), &REPLACE, || oldest_send_time, now);
+            late_refusal_count += usize::from(permit.is_none() && index >= 10_000);
+            in_flight.extend(permit.map(|permit| (now, permit)));
+        }
+        assert_eq!(late_refusal_count, 0);
     }
 }

@@ -1,7 +1,7 @@
 //! The bookkeeping behind a leader's admission decisions. It sends nothing and reads no clock.
 
 use foldhash::fast::FixedState;
-use lotus_ledger::{InstrumentIndex, RequestCommand};
+use lotus_ledger::{InstrumentIndex, RequestCommand, get_wildcard_symbol};
 use lotus_runtime::{Histogram, Time};
 use lotus_types::{FirmId, NodeId, OrderId, RequestId, SessionId};
 use rustc_hash::FxHashMap;
@@ -37,17 +37,27 @@ impl Submission {
     fn get_order_key(&self, order_id: OrderId) -> OrderKey {
         (self.command.session, self.command.gateway_epoch, self.command.instrument, order_id)
     }
+
+    fn get_cancel_key(&self) -> CancelKey {
+        let RequestCommand { session, gateway_epoch, instrument, request_id, .. } = self.command;
+        (session, gateway_epoch, instrument, request_id)
+    }
 }
 
 /// After a fence a gateway resends requests whose void copies may still be queued. Keys include the
 /// gateway epoch, so that a void copy does not release the cancels that wait for the new one.
 type OrderKey = (SessionId, u32, InstrumentIndex, OrderId);
+type CancelKey = (SessionId, u32, InstrumentIndex, RequestId);
 
 /// The orders and replaces in a partition's mailboxes, and the cancels that wait behind them.
 pub(super) struct QueuedOrders {
     /// The latest queued request that creates each order id.
     creators: HashMap<OrderKey, RequestId, FixedState>,
     waiting_cancels: BTreeMap<(SessionId, u32, RequestId), Vec<Submission>>,
+    /// The cancels and order status requests that are queued or wait, each with the mass status
+    /// requests that wait behind it.
+    waiting_lists: BTreeMap<CancelKey, Vec<Submission>>,
+    /// Includes the mass status requests.
     waiting_cancel_count: usize,
     counts_by_firm: FxHashMap<FirmId, usize>,
     order_count: usize,
@@ -58,6 +68,7 @@ impl QueuedOrders {
         Self {
             creators: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
             waiting_cancels: BTreeMap::new(),
+            waiting_lists: BTreeMap::new(),
             waiting_cancel_count: 0,
             counts_by_firm: FxHashMap::default(),
             order_count: 0,
@@ -124,6 +135,36 @@ impl QueuedOrders {
         let key = (cancel.command.session, cancel.command.gateway_epoch, target);
         self.waiting_cancels.entry(key).or_default().push(cancel);
         self.waiting_cancel_count += 1;
+    }
+
+    /// Makes the session's later mass status requests wait for `cancel`.
+    pub fn track_cancel(&mut self, cancel: &Submission) {
+        self.waiting_lists.entry(cancel.get_cancel_key()).or_default();
+    }
+
+    /// Forgets a tracked cancel, and returns the mass status requests that have waited for it.
+    pub fn remove_cancel(&mut self, cancel: &Submission) -> Vec<Submission> {
+        let lists = self.waiting_lists.remove(&cancel.get_cancel_key()).unwrap_or_default();
+        self.waiting_cancel_count -= lists.len();
+        lists
+    }
+
+    /// Makes `list` wait behind an earlier cancel in its scope. Otherwise returns it, and whether
+    /// that is because too many wait there.
+    pub fn try_hold_list(&mut self, list: Submission) -> Option<(Submission, bool)> {
+        let (session, epoch, instrument, request_id) = list.get_cancel_key();
+        let [first, last] = match get_wildcard_symbol(instrument) {
+            Some(_) => [0, InstrumentIndex::MAX],
+            None => [instrument; 2],
+        };
+        let scope = (session, epoch, first, RequestId(0))..(session, epoch, last, request_id);
+        let mut cancels = self.waiting_lists.range_mut(scope).rev();
+        match cancels.find(|(key, _)| key.3 < request_id) {
+            Some((_, lists)) if lists.len() < MAX_FOLLOWER_COUNT / 2 => lists.push(list),
+            cancel => return Some((list, cancel.is_some())),
+        }
+        self.waiting_cancel_count += 1;
+        None
     }
 }
 

@@ -9,8 +9,9 @@ use lotus_types::{Action, ProtectionAction, RequestId, SessionId, Side};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 
+/// Starts with the session and its login token, because a later login can have lower request ids.
 /// `None` stands for every instrument, or both sides.
-type Scope = (SessionId, Option<InstrumentIndex>, Option<Side>);
+type Scope = ((SessionId, u64), Option<InstrumentIndex>, Option<Side>);
 
 #[derive(Default)]
 pub(super) struct Barriers {
@@ -27,13 +28,12 @@ impl Barriers {
         self.remove_expired(now);
         let instrument =
             Some(command.instrument).filter(|&index| get_wildcard_symbol(index).is_none());
+        let connection = (command.session, command.login_token);
         let scope = match command.action {
             Action::Protection(ProtectionAction::MassCancel { side, .. }) => {
-                (command.session, instrument, side)
+                (connection, instrument, side)
             }
-            Action::Protection(ProtectionAction::KillSwitch { .. }) => {
-                (command.session, None, None)
-            }
+            Action::Protection(ProtectionAction::KillSwitch { .. }) => (connection, None, None),
             _ => return,
         };
         let barrier = self.barriers.entry(scope).or_insert_with(|| {
@@ -58,7 +58,8 @@ impl Barriers {
         [None, Some(command.instrument)]
             .into_iter()
             .flat_map(|instrument| {
-                [None, Some(side)].map(|side| (command.session, instrument, side))
+                [None, Some(side)]
+                    .map(|side| ((command.session, command.login_token), instrument, side))
             })
             .filter_map(|scope| self.barriers.get(&scope))
             .any(|&(request_id, expiry)| request_id > command.request_id && now < expiry)
@@ -93,6 +94,8 @@ mod tests {
         (0..1000).for_each(|time| barriers.insert(&kill_switch, Time(time), Time(time + 500)));
 
         assert_eq!(barriers.expiries.len(), 1);
+        let later_login = RequestCommand { login_token: 2, ..order.clone() };
+        assert!(!barriers.is_overtaken(&later_login, Time(1000)));
         let actual = [1498, 1499].map(|time| barriers.is_overtaken(&order, Time(time)));
         assert_eq!((actual, barriers.barriers.len()), ([true, false], 0));
     }

@@ -16,8 +16,9 @@ use lotus_ledger::packing::RequestRecord;
 use lotus_ledger::{Command, EntryHeader};
 use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_runtime::{Address, Context, Histogram, Lane, Outcome, Process, Time};
-use lotus_types::{Action, OrderId, ProtectionAction, RefuseReason, charge_reductions};
+use lotus_types::{Action, FirmId, OrderId, ProtectionAction, RefuseReason, charge_reductions};
 use rustc_hash::FxHashSet;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::rc::Rc;
 
@@ -26,6 +27,9 @@ const MAX_BATCH_BYTES: usize = 32 << 10;
 /// Once a batch has this fraction of `mailbox_capacity`, the rest of the burst goes through the
 /// mailboxes, where cancels come first and firms get equal shares.
 const DIRECT_CAPACITY_DIVISOR: usize = 8;
+/// Beyond the capacity for cancels there is a reserve of one `commit_window`, of which each firm
+/// gets this fraction. So one firm's flood does not get another's cancels refused.
+const RESERVE_SHARE_DIVISOR: u32 = 16;
 
 pub(super) struct Sequencer {
     partition: Rc<Partition>,
@@ -40,10 +44,14 @@ pub(super) struct Sequencer {
     batch: Vec<u8>,
     batch_command_count: u32,
     window: CommitWindow,
+    /// Each firm's cancels, and its mass cancels, since the capacity for cancels became full.
+    reserve_counts: BTreeMap<(FirmId, bool), u32>,
     queued: QueuedOrders,
     /// The requests in all of the partition's mailboxes.
     mailbox_request_count: usize,
     barriers: Barriers,
+    /// The latest deadline of any order that was queued. Gateways choose it, by their own settings.
+    latest_order_deadline: Time,
     /// The latest expiry of a barrier.
     barrier_end: Time,
     pub allowances: Allowances,
@@ -66,9 +74,11 @@ impl Sequencer {
             batch: Vec::new(),
             batch_command_count: 0,
             window: CommitWindow::default(),
+            reserve_counts: BTreeMap::new(),
             queued: QueuedOrders::new(partition.hash_seed),
             mailbox_request_count: 0,
             barriers: Barriers::default(),
+            latest_order_deadline: Time::ZERO,
             barrier_end: Time::ZERO,
             allowances: Allowances::default(),
             symbols: SymbolCache::new(),
@@ -103,6 +113,9 @@ impl Sequencer {
         self.is_low_on_space = self.partition.group.is_low_on_space();
         let max_latency = self.partition.options.order_deadline / 4;
         self.window.handle_commit(applied_index, now, max_latency, &self.commit_latency);
+        if self.get_uncommitted_count() < self.get_cancel_capacity() {
+            self.reserve_counts.clear();
+        }
         if !self.is_window_full(now) {
             self.unblock_owners();
         }
@@ -182,8 +195,12 @@ impl Sequencer {
             return self.refuse(&submission, RefuseReason::Overloaded);
         }
         let deadline = submission.deadline;
+        self.latest_order_deadline = self.latest_order_deadline.max(deadline);
         self.mailbox_request_count += 1;
         self.queued.insert_order(&submission, order_id);
+        if self.has_restrictions(now) {
+            self.allowances.record_queued_order(submission.firm);
+        }
         self.block_if_full(&owner, now);
         // This fails only if the owner is down, and then the sequencer restarts with it.
         let _ = owner.send_with_deadline(Lane::Normal, submission, deadline);
@@ -191,13 +208,8 @@ impl Sequencer {
 
     fn enqueue_cancel(&mut self, cancel: Submission, now: Time) {
         let options = &self.partition.options;
-        if let Action::Protection(
-            ProtectionAction::MassCancel { .. } | ProtectionAction::KillSwitch { .. },
-        ) = cancel.command.action
-        {
+        if is_mass_cancel(&cancel.command.action) {
             // It may span instruments, so it passes through no owner's mailbox.
-            self.barrier_end = now + options.order_deadline * 2;
-            self.barriers.insert(&cancel.command, now, self.barrier_end);
             return self.sequence_request(cancel, now);
         }
         if cancel.command.action.is_status_request() {
@@ -210,9 +222,10 @@ impl Sequencer {
                 cancel.command.action
             {
                 // It may span instruments, so it passes through no owner's mailbox.
-                return self.sequence_request(cancel, now);
+                return self.sequence_list(cancel, now);
             }
         }
+        self.queued.track_cancel(&cancel);
         let rejected = match self.queued.find_target(&cancel) {
             None => {
                 let owner = self.partition.owners.get(cancel.command.instrument);
@@ -232,7 +245,25 @@ impl Sequencer {
         };
         if let Some(cancel) = rejected {
             self.refuse(&cancel, RefuseReason::Overloaded);
+            let lists = self.queued.remove_cancel(&cancel);
+            lists.into_iter().for_each(|list| self.sequence_list(list, now));
         }
+    }
+
+    /// Sequences a mass status request once no earlier cancel in its scope is queued.
+    fn sequence_list(&mut self, list: Submission, now: Time) {
+        charge_reductions(1);
+        match self.queued.try_hold_list(list) {
+            None => {}
+            Some((list, true)) => self.refuse(&list, RefuseReason::Overloaded),
+            Some((list, false)) => self.sequence_request(list, now),
+        }
+    }
+
+    fn sequence_queued_cancel(&mut self, cancel: Submission, now: Time) {
+        let lists = self.queued.remove_cancel(&cancel);
+        self.sequence_request(cancel, now);
+        lists.into_iter().for_each(|list| self.sequence_list(list, now));
     }
 
     /// Sequences or refuses a request that `owner` has taken from its mailbox.
@@ -245,13 +276,13 @@ impl Sequencer {
     ) {
         self.mailbox_request_count -= 1;
         let Some(order_id) = submission.command.action.get_created_order_id() else {
-            return self.sequence_request(submission, now);
+            return self.sequence_queued_cancel(submission, now);
         };
         let cancels = self.queued.remove_order(&submission, order_id);
         self.sequence_request(submission, now);
         for cancel in cancels {
             charge_reductions(1);
-            self.sequence_request(cancel, now);
+            self.sequence_queued_cancel(cancel, now);
         }
         self.block_if_full(owner, now);
     }
@@ -265,7 +296,7 @@ impl Sequencer {
             self.refuse(&submission, RefuseReason::DeadlineExpired);
         } else if self.barriers.is_overtaken(&submission.command, now) {
             self.refuse(&submission, RefuseReason::Overtaken);
-        } else if self.is_commit_limit_reached(&submission.command.action) {
+        } else if !self.try_reserve_commit_slot(&submission) {
             self.refuse(&submission, RefuseReason::Overloaded);
         } else if self.has_restrictions(now)
             && let Err(delay) = self.allowances.check_request(
@@ -278,6 +309,11 @@ impl Sequencer {
         {
             self.decline(&submission, DeclineReason::Throttled(delay));
         } else {
+            if is_mass_cancel(&submission.command.action) {
+                let min_end = now + self.partition.options.order_deadline * 2;
+                self.barrier_end = self.latest_order_deadline.max(min_end);
+                self.barriers.insert(&submission.command, now, self.barrier_end);
+            }
             self.queue_latency.record_interval(submission.enqueue_time, now);
             self.append_command(&Command::Request(submission.command));
         }
@@ -344,10 +380,23 @@ impl Sequencer {
     }
 
     #[inline(always)]
-    fn is_commit_limit_reached(&self, action: &Action) -> bool {
+    fn get_cancel_capacity(&self) -> u32 {
+        self.partition.options.commit_window * (1 + CANCEL_CAPACITY_FACTOR)
+    }
+
+    #[inline(always)]
+    fn try_reserve_commit_slot(&mut self, Submission { command, firm, .. }: &Submission) -> bool {
         let (count, window) = (self.get_uncommitted_count(), self.partition.options.commit_window);
-        count >= window
-            && (action.is_status_request() || count >= window * (1 + CANCEL_CAPACITY_FACTOR))
+        if count < window || command.action.is_status_request() {
+            return count < window;
+        }
+        let Some(excess_count) = count.checked_sub(self.get_cancel_capacity()) else { return true };
+        let used_count =
+            self.reserve_counts.entry((*firm, is_mass_cancel(&command.action))).or_default();
+        *used_count = used_count.saturating_add(1);
+        command.action.is_cancel()
+            && excess_count < window
+            && *used_count <= window.div_ceil(RESERVE_SHARE_DIVISOR)
     }
 
     #[inline(always)]
@@ -372,6 +421,11 @@ impl Sequencer {
             owner.set_lane_open(Lane::Normal, true);
         }
     }
+}
+
+fn is_mass_cancel(action: &Action) -> bool {
+    use ProtectionAction::{KillSwitch, MassCancel};
+    matches!(action, Action::Protection(MassCancel { .. } | KillSwitch { .. }))
 }
 
 impl Process for Sequencer {

@@ -69,6 +69,8 @@ pub(crate) struct Plan {
     pub retention: RetentionOptions,
     /// Whether members use order options and an operator interrupts trading.
     pub has_market_features: bool,
+    /// Whether native members give orders and replaces the ids of their earlier orders.
+    pub reuses_order_ids: bool,
     /// If some members use FIX, the share of their reads and writes that lose a message.
     pub fix_garble_percent: Option<u32>,
     /// Whether MoldUDP64 lines are sent, and one host receives them and SoupBinTCP.
@@ -121,6 +123,7 @@ impl Plan {
             idle_login_count: 0,
             retention: RetentionOptions::default(),
             has_market_features: false,
+            reuses_order_ids: false,
             fix_garble_percent: None,
             market_data: None,
             heavy_member: None,

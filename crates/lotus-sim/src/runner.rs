@@ -72,6 +72,7 @@ fn simulate_overlapping_faults(seed: u64) -> SeedResult {
         if random.draw_chance(2) {
             plan.enable_heavy_member(random.choose(&HeavyCommand::ALL), &mut random);
         }
+        plan.reuses_order_ids = random.draw_chance(40) && plan.fix_garble_percent.is_none();
     };
     run_simulation(seed, adjust_plan, run_schedule)
 }

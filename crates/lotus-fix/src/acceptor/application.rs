@@ -1,7 +1,7 @@
 //! The state of a connection above its [`Link`](crate::Link), and the messages that it receives.
 
 use super::checkpoint::{Checkpoint, Confirmation};
-use super::in_doubt::InDoubt;
+use super::in_doubt::{InDoubt, ResentRequest};
 use super::member_clock::{MIN_ORDER_LIFETIME, MemberClock};
 use super::report_log::ReportLog;
 use super::requests::{DecodedRequest, decode_request};
@@ -14,11 +14,14 @@ use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, TEST_REQUEST,
 };
 use crate::{Disconnect, FieldError, Output, Received, SECOND, Writer, tag};
-use lotus_types::{PartitionId, RefuseReason, RequestId, Symbol, Timestamp};
+use lotus_types::{PartitionId, RefuseReason, Request, RequestId, Symbol, Timestamp};
 use std::ops::Range;
 
 /// Starts the `TestReqID` of a probe of the member's clock.
 const PROBE_ID_PREFIX: &str = "Clock-";
+/// Starts the `Logout` text that FIX recommends. An engine that has counted the `Logout` of each
+/// refused `Logon` gets ahead of the venue, and skipping numbers loses nothing.
+const LOW_NUMBER_PREFIX: &str = "MsgSeqNum too low, expecting ";
 /// The assumed bound on the member's clock error, for an order that was delayed with its `Logon`.
 const MAX_UNMEASURED_SKEW: u64 = SECOND;
 
@@ -66,6 +69,8 @@ pub(super) struct Application {
     /// Outbound numbers whose reports are sent again after them, so that a gap fill loses none.
     pub replayed_numbers: Range<u32>,
     pub logout_deadline: Option<u64>,
+    /// The outbound number that the member's `Logout` has asked for, or 0.
+    pub expected_outbound: u32,
 }
 
 impl Application {
@@ -94,6 +99,7 @@ impl Application {
             failure: None,
             replayed_numbers: confirmed.outbound_number..checkpoint.next_outbound,
             logout_deadline: None,
+            expected_outbound: 0,
             checkpoint,
         }
     }
@@ -143,7 +149,13 @@ impl Application {
                 id => sender.send_heartbeat(id),
             },
             RESEND_REQUEST => self.queue_resend(sender, sender.link.get_resend_range(message)?),
-            LOGOUT => _ = self.logout_deadline.get_or_insert(sender.output.now + LOGOUT_TIMEOUT),
+            LOGOUT => {
+                self.logout_deadline.get_or_insert(now + LOGOUT_TIMEOUT);
+                let text =
+                    message.get_field(tag::TEXT).unwrap_or("").strip_prefix(LOW_NUMBER_PREFIX);
+                let number = text.and_then(|rest| rest.split(' ').next()?.parse().ok());
+                self.expected_outbound = number.unwrap_or(0);
+            }
             LOGON | REJECT | BUSINESS_MESSAGE_REJECT => {}
             _ => self.handle_request(sender, received, sending_time)?,
         }
@@ -198,7 +210,7 @@ impl Application {
         received: Received,
         sending_time: Timestamp,
     ) -> Result<(), FieldError> {
-        let Received { message, number, arrival_time } = received;
+        let Received { message, number, arrival_time, is_withdrawn } = received;
         self.confirmation.count_message();
         let Some(DecodedRequest { symbol, action, label }) = decode_request(message, number)?
         else {
@@ -214,6 +226,10 @@ impl Application {
         let partition_count = self.partitions.len() as u16;
         let partition = symbol.map(|symbol| symbol.get_partition(partition_count));
         let partitions = partition.map_or(0..partition_count, |id| id.0..id.0 + 1).map(PartitionId);
+        let is_duplicate = message.get_flag(tag::POSS_DUP_FLAG)?;
+        let original_time =
+            if is_duplicate { message.get_field(tag::ORIG_SENDING_TIME)? } else { sending_time };
+        let refusal = symbol.map(|symbol| Effect::RecordRefusal(symbol, action));
         if message.get_flag(tag::POSS_RESEND)? && !action.is_cancel() {
             // Finished orders are not kept, so only the member can know whether this is a copy.
             self.reject_without_outcome(
@@ -221,25 +237,37 @@ impl Application {
                 &label,
                 "an order with PossResend is never entered",
             );
-        } else if number < self.logon.number && self.is_replayed(partition) {
-            self.resolve_in_doubt(sender, &label);
         } else if number < self.logon.number {
-            self.in_doubt.add_waiting(partition, label);
-            sender.effects.extend(partitions.map(Effect::Attach));
-        } else if arrival_time == 0 {
-            self.refuse_request(sender, &label, (RefuseReason::DeadlineExpired, 0), false);
-            sender.effects.extend(symbol.map(|symbol| Effect::RecordRefusal(symbol, action)));
-        } else {
-            let send_time = if action.is_cancel() {
-                arrival_time
-            } else if message.get_flag(tag::POSS_DUP_FLAG)? {
-                self.estimate_send_time(
-                    sender,
-                    message.get_field(tag::ORIG_SENDING_TIME)?,
-                    arrival_time,
-                )
+            let request_id = RequestId(number.into());
+            let recorded = symbol.filter(|_| !action.is_cancel()).map(|symbol| Request {
+                request_id,
+                symbol,
+                action,
+            });
+            sender.effects.extend(recorded.map(Effect::RecordResend));
+            let resent = ResentRequest { label, partition, recorded };
+            if self.is_replayed(partition) || self.in_doubt.is_full() {
+                self.resolve_in_doubt(sender, &resent);
             } else {
-                self.estimate_send_time(sender, sending_time, arrival_time)
+                self.in_doubt.add_waiting(resent, sender.output.now);
+                sender.effects.extend(partitions.map(Effect::Attach));
+            }
+        } else if is_duplicate && self.logon.may_follow(original_time) {
+            // Its original had another number, so the replay cannot tell whether it was journaled.
+            self.reject_without_outcome(
+                sender,
+                &label,
+                "this request was first sent before the Logon",
+            );
+            sender.effects.extend(refusal);
+        } else if is_withdrawn || (arrival_time == 0 && !action.is_cancel()) {
+            self.refuse_request(sender, &label, (RefuseReason::DeadlineExpired, 0), false);
+            sender.effects.extend(refusal);
+        } else {
+            let arrival_time = if arrival_time == 0 { sender.output.now } else { arrival_time };
+            let send_time = match action.is_cancel() {
+                true => arrival_time,
+                false => self.estimate_send_time(sender, original_time, arrival_time),
             };
             let min_request_id =
                 RequestId(self.logon.epoch + u64::from(number - self.logon.number));

@@ -3,7 +3,6 @@
 
 use super::Logon;
 use crate::{Disconnect, MILLISECOND, SECOND};
-use lotus_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
 const DAY: u64 = 24 * 60 * 60 * SECOND;
@@ -17,6 +16,15 @@ const CONFIRMATION_SPACING: u64 = 10 * MILLISECOND;
 const MAX_UNCONFIRMED_COUNT: u32 = 4096;
 /// An unanswered `TestRequest` is repeated after this long.
 const TEST_REQUEST_INTERVAL: u64 = 5 * SECOND;
+
+/// What a session's last connection has stored. The default precedes its first connection.
+#[derive(Clone, Copy, Default)]
+pub struct StoredState<'a> {
+    /// The encoded checkpoint.
+    pub checkpoint: &'a [u8],
+    /// [`Logon::epoch`] of that connection.
+    pub login_epoch: u64,
+}
 
 /// A point from which a session can resume.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,25 +50,33 @@ pub(super) struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// Returns the state from which `logon` resumes. `bytes` is empty before the first connection.
+    /// Returns the state from which `logon` resumes.
     pub fn decode(
-        bytes: &[u8],
+        StoredState { checkpoint: bytes, login_epoch }: StoredState,
         logon: &Logon,
         partition_count: u16,
-        wall_time: Timestamp,
     ) -> Result<Self, Disconnect> {
-        let today = wall_time.0 / DAY;
+        // An engine restarts its numbers by its own clock.
+        let today = logon.sending_time.0 / DAY;
         let checkpoint = match bytes {
             [] => Self::new(today, vec![0; partition_count.into()]),
             _ => postcard::from_bytes(bytes).map_err(|error| {
                 Disconnect::Violation(format!("unreadable checkpoint: {error}"))
             })?,
         };
-        // Engines start each day at 1 without saying so.
-        Ok(match logon.is_reset || (logon.number == 1 && checkpoint.start_day < today) {
-            true => Self::new(today, checkpoint.confirmed.report_numbers),
-            false => checkpoint,
-        })
+        // Engines start each day at 1 without saying so, and failed attempts use the first numbers.
+        // A standby with stale numbers looks the same, so nothing before the `Logon` is requested:
+        // it would be refused although it was executed.
+        let is_first_of_day = login_epoch / (DAY / 1000) < today;
+        let is_restart = logon.is_reset
+            || (logon.number == 1 && checkpoint.start_day < today)
+            || (logon.number < checkpoint.confirmed.inbound_number && is_first_of_day);
+        if !is_restart {
+            return Ok(checkpoint);
+        }
+        let mut restarted = Self::new(today, checkpoint.confirmed.report_numbers);
+        restarted.confirmed.inbound_number = logon.number;
+        Ok(restarted)
     }
 
     /// Withdraws every confirmation of messages and reports. The requests stay answered.

@@ -1,6 +1,6 @@
 //! The first message of a connection.
 
-use super::checkpoint::Checkpoint;
+use super::checkpoint::{Checkpoint, StoredState};
 use crate::{
     CompId, Disconnect, FieldError, FieldProblem, Link, Message, Output, ParseValue, SECOND,
     message_type, tag,
@@ -102,11 +102,10 @@ impl Logon {
         })
     }
 
-    /// Checks the sequence numbers against the session's latest `checkpoint`. Call it before
+    /// Checks the sequence numbers against the session's latest `stored` state. Call it before
     /// anything displaces the session's connection: [`Acceptor`](crate::Acceptor) refuses no `Logon`.
-    pub fn check(&self, checkpoint: &[u8], wall_time: Timestamp) -> Result<(), Disconnect> {
-        let Checkpoint { confirmed, next_outbound, .. } =
-            Checkpoint::decode(checkpoint, self, 0, wall_time)?;
+    pub fn check(&self, stored: StoredState) -> Result<(), Disconnect> {
+        let Checkpoint { confirmed, next_outbound, .. } = Checkpoint::decode(stored, self, 0)?;
         if let Some(expected) = self.next_expected.filter(|&expected| expected > next_outbound) {
             let text =
                 format!("NextExpectedMsgSeqNum {expected} is above the next one, {next_outbound}");
@@ -114,6 +113,13 @@ impl Logon {
         }
         Link::new(get_comp_ids(self.comp_id), confirmed.inbound_number, 1, 0, 0)
             .handle_logon(self.number, self.arrival_time)
+    }
+
+    /// Returns whether a message whose `SendingTime` was `time` may precede this one.
+    pub(super) fn may_follow(&self, time: Timestamp) -> bool {
+        let has_whole_seconds = self.sending_time.0.is_multiple_of(SECOND);
+        time < self.sending_time
+            || (time == self.sending_time && self.is_reset && has_whole_seconds)
     }
 
     /// Returns whether `message` is a `Logon` that restarts the sequence numbers.

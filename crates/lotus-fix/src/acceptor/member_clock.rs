@@ -14,6 +14,8 @@ pub const MIN_ORDER_LIFETIME: u64 = 100 * MILLISECOND;
 const DRIFT_DIVISOR: u64 = 5000;
 /// A probe without a reply is replaced after this long.
 const PROBE_TIMEOUT: u64 = SECOND;
+/// A smaller contradiction of the bound may come from a clock that advances in coarse steps.
+const MIN_CLOCK_STEP: u64 = 50 * MILLISECOND;
 
 #[derive(Debug)]
 pub(super) struct MemberClock {
@@ -65,12 +67,17 @@ impl MemberClock {
         is_due
     }
 
-    /// Replaces the bound if it puts the reply before its probe.
+    /// Corrects the bound if it puts the reply before its probe.
     pub fn handle_probe_reply(&mut self, probe_time: u64, sending_time: Timestamp, now: u64) {
         if self.probe_time.take_if(|time| *time == probe_time).is_some()
             && self.convert_time(sending_time, now) < probe_time
         {
-            *self = Self { has_fractions: self.has_fractions, ..Self::new(sending_time, now) };
+            // The reply's own offset includes its delay, which only a real step justifies.
+            self.offset = match probe_time - self.convert_time(sending_time, now) {
+                step @ ..MIN_CLOCK_STEP => self.get_offset(now) + i128::from(step),
+                _ => Self::new(sending_time, now).offset,
+            };
+            self.sample_time = now;
         }
     }
 }

@@ -14,6 +14,7 @@ mod restatements;
 mod store;
 mod summaries;
 
+pub use checkpoint::StoredState;
 pub use logon::{Logon, VENUE_COMP_ID};
 pub use member_clock::MIN_ORDER_LIFETIME;
 pub use outcomes::Decline;
@@ -24,7 +25,7 @@ use crate::{
 use application::Application;
 use checkpoint::{Checkpoint, RESERVED_NUMBER_COUNT};
 use in_doubt::InDoubt;
-use lotus_types::{Action, PartitionId, RequestId, RequestLabel, Symbol};
+use lotus_types::{Action, PartitionId, Request, RequestId, RequestLabel, Symbol};
 
 use std::collections::VecDeque;
 use store::{MessageStore, StoredMessage};
@@ -71,6 +72,10 @@ pub enum Effect {
     Submit(LabeledRequest),
     /// Record a request that the acceptor has refused, so that a cancel can follow a failed replace.
     RecordRefusal(Symbol, Action),
+    /// Record a request from before the `Logon`, whose id is its message number, for the same purpose.
+    RecordResend(Request),
+    /// Record whether the original of such a request is known to have succeeded.
+    ResolveResend(Request, bool),
     /// Replay this partition at once, because a response depends on it.
     Attach(PartitionId),
     /// Deliver the reports after these numbers, which are indexed by partition, again.
@@ -87,16 +92,15 @@ pub struct Acceptor {
 }
 
 impl Acceptor {
-    /// Resumes from the session's latest checkpoint, which is empty before its first connection.
+    /// Resumes from the session's latest `stored` state.
     /// `logon` must have passed [`Logon::check`].
     pub fn new(
         logon: Logon,
-        checkpoint: &[u8],
+        stored: StoredState,
         partition_count: u16,
         output: &Output,
     ) -> Result<Self, Disconnect> {
-        let mut checkpoint =
-            Checkpoint::decode(checkpoint, &logon, partition_count, output.wall_time)?;
+        let mut checkpoint = Checkpoint::decode(stored, &logon, partition_count)?;
         // The previous connection can store a checkpoint between the check and its displacement.
         checkpoint.confirmed.inbound_number = checkpoint.confirmed.inbound_number.min(logon.number);
         checkpoint.next_outbound = checkpoint.next_outbound.max(logon.next_expected.unwrap_or(1));
@@ -132,7 +136,9 @@ impl Acceptor {
     /// Returns whether another message may be handled.
     pub fn can_read(&self) -> bool {
         let in_doubt = &self.application.in_doubt;
-        self.is_logged_on && !in_doubt.is_full() && in_doubt.resume_time.is_none()
+        self.is_logged_on
+            && in_doubt.get_overflow_time().is_none()
+            && in_doubt.resume_time.is_none()
     }
 
     /// Returns a checkpoint to store, if one is due and the previous one is stored.
@@ -215,6 +221,7 @@ impl Acceptor {
         if self.application.in_doubt.resume_time.is_some_and(|time| time <= context.output.now) {
             self.application.resolve_waiting_requests(&mut context.create_sender(&mut self.link));
         }
+        self.application.in_doubt.check_overflow(context.output.now);
         let mut resend_time = if self.application.resend_queue.is_empty() {
             u64::MAX
         } else if context.should_yield {
@@ -245,6 +252,7 @@ impl Acceptor {
         let deadline = logout_deadline
             .iter()
             .chain(&in_doubt.resume_time)
+            .chain(&in_doubt.get_overflow_time())
             .copied()
             .fold(deadline.min(resend_time), u64::min);
         Ok(deadline.min(self.link.check_timers(&mut context.output)?))
@@ -306,8 +314,9 @@ impl Acceptor {
         if let Some(explanation) = explanation {
             self.link.send_logout(output, explanation);
         }
-        let Application { mut checkpoint, confirmation, .. } = self.application;
-        checkpoint.next_outbound = self.link.get_next_outbound();
+        let Application { mut checkpoint, confirmation, expected_outbound, .. } = self.application;
+        checkpoint.next_outbound =
+            self.link.get_next_outbound().max(expected_outbound.min(checkpoint.next_outbound));
         if confirmation.is_complete() && !self.link.has_ready_message() {
             checkpoint.confirmed.inbound_number = self.link.get_next_inbound();
         }
@@ -342,6 +351,7 @@ impl Handler for Receiver<'_> {
     }
 
     fn store_reject(&mut self, number: u32, frame: &[u8]) {
+        self.application.confirmation.count_message();
         self.store.insert(&mut self.application.stored_responses, StoredMessage { number, frame });
     }
 }

@@ -1,16 +1,17 @@
 //! Passes the venue's reports and refusals to the member.
 
 use super::application::{Application, Delivery, PartitionProgress, is_replayed};
+use super::in_doubt::ResentRequest;
 use super::responses::{Response, ResponseId, write_business_reject};
 use super::summaries::has_summary;
-use super::{Acceptor, AcceptorContext, Sender};
+use super::{Acceptor, AcceptorContext, Effect, Sender};
 use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, EXECUTION_REPORT, NEWS, ORDER_MASS_CANCEL_REPORT,
 };
 use crate::{ReportId, tag};
 use lotus_types::{
     Fork, LabeledReport, PartitionId, RefuseReason, RejectReason, ReportKind, ReportLabels,
-    RequestKind, RequestLabel, Symbol,
+    RequestKind, RequestLabel, Symbol, TargetState,
 };
 
 /// Why a request was not journaled.
@@ -65,7 +66,6 @@ impl Acceptor {
         headline: &str,
         text: std::fmt::Arguments,
     ) {
-        self.application.in_doubt.is_incomplete = true;
         let sender = &mut context.create_sender(&mut self.link);
         self.application.send_response(sender, (NEWS, Delivery::default()), |writer| {
             writer.put_text(tag::HEADLINE, headline);
@@ -92,7 +92,11 @@ impl Acceptor {
                 (RefuseReason::Unavailable, 0)
             }
             Decline::Invalid(reason) => {
-                let labels = &ReportLabels { request: Some(*label), ..Default::default() };
+                // A replace is also declined in a delisted instrument, where its order has existed.
+                let is_replace = matches!(label.kind, RequestKind::Replace(_));
+                let target =
+                    if is_replace { TargetState::Unknown } else { TargetState::NeverEntered };
+                let labels = &ReportLabels { request: Some(*label), target, ..Default::default() };
                 let id = ResponseId::Request(
                     application.logon.epoch,
                     label.message_number,
@@ -136,8 +140,8 @@ impl Application {
     /// Answers one batch of the requests in doubt whose partitions are replayed.
     pub fn resolve_waiting_requests(&mut self, sender: &mut Sender) {
         let is_resolvable = |partition| is_replayed(&self.partitions, partition);
-        for label in self.in_doubt.take_waiting(sender.output.now, is_resolvable) {
-            self.resolve_in_doubt(sender, &label);
+        for request in self.in_doubt.take_waiting(sender.output.now, is_resolvable) {
+            self.resolve_in_doubt(sender, &request);
         }
     }
 
@@ -145,6 +149,7 @@ impl Application {
     fn skip_reports(&mut self, partition: PartitionId, number: u64) {
         self.report_numbers[usize::from(partition.0)] = number;
         self.confirmation.count_message();
+        self.in_doubt.incomplete_partitions.insert(partition);
         self.detect_replay_end(partition);
     }
 
@@ -218,7 +223,8 @@ impl Application {
             return;
         }
         if let Some(request) = labels.request.as_ref().filter(|label| !has_summary(label.kind)) {
-            self.in_doubt.record_outcome(request);
+            self.in_doubt
+                .record_outcome(request, !matches!(report.kind, ReportKind::Rejected { .. }));
         }
         let request_kind = labels.request.map(|label| label.kind);
         if self.restatements.record_report(partition, report, request_kind) {
@@ -261,9 +267,14 @@ impl Application {
         });
     }
 
-    /// Answers a resent request from before the `Logon`, once its partitions are replayed.
-    pub fn resolve_in_doubt(&mut self, sender: &mut Sender, request: &RequestLabel) {
-        match (self.in_doubt.has_outcome(request), self.in_doubt.is_incomplete) {
+    /// Answers a resent request from before the `Logon`. A refusal needs a complete replay.
+    pub fn resolve_in_doubt(&mut self, sender: &mut Sender, resent: &ResentRequest) {
+        let (request, outcome) = (&resent.label, self.in_doubt.find_outcome(&resent.label));
+        let create_effect = |recorded| Effect::ResolveResend(recorded, outcome == Some(true));
+        sender.effects.extend(resent.recorded.map(create_effect));
+        let is_unknown =
+            !self.is_replayed(resent.partition) || self.in_doubt.is_incomplete(resent.partition);
+        match (outcome.is_some(), is_unknown) {
             (true, _) => {}
             (false, false) if has_summary(request.kind) => self.send_summary(sender, request, true),
             (false, false) => {

@@ -20,6 +20,8 @@ pub struct Received<'a, 'b> {
     pub number: u32,
     /// The earliest time at which its first transmission can have arrived, or 0 if that is unknown.
     pub arrival_time: u64,
+    /// Whether the peer has skipped its number with a `SequenceReset` while it was queued.
+    pub is_withdrawn: bool,
 }
 
 /// The layer above a [`Link`].
@@ -54,7 +56,9 @@ pub(super) struct Gap {
     pub attempt_count: u32,
     /// The start of the last `ResendRequest`.
     pub requested_number: u32,
-    highest_number: u32,
+    /// Its `EndSeqNo`, which is 0 if it asks for everything.
+    pub requested_end: u32,
+    pub highest_number: u32,
     /// Frames with their arrival times. A frame is empty if its message was handled at once.
     queue: BTreeMap<u32, (Box<[u8]>, u64)>,
     queued_bytes: usize,
@@ -167,7 +171,7 @@ impl Link {
             SEQUENCE_RESET if message.get_flag(tag::GAP_FILL_FLAG) == Ok(false) => {
                 self.dispatch_message(
                     output,
-                    Received { message, number, arrival_time },
+                    Received { message, number, arrival_time, is_withdrawn: false },
                     &mut handler,
                 );
                 self.drain_queue(output, &mut handler);
@@ -183,7 +187,7 @@ impl Link {
             LOGOUT | RESEND_REQUEST if number != expected => {
                 self.dispatch_message(
                     output,
-                    Received { message, number, arrival_time },
+                    Received { message, number, arrival_time, is_withdrawn: false },
                     &mut handler,
                 );
                 true
@@ -209,7 +213,7 @@ impl Link {
             if !is_handled {
                 self.dispatch_message(
                     output,
-                    Received { message, number, arrival_time },
+                    Received { message, number, arrival_time, is_withdrawn: false },
                     &mut handler,
                 );
             }
@@ -230,7 +234,9 @@ impl Link {
         let mut drained_count = 0;
         while let Inbound { gap: Some(gap), next_number, last_arrival_time } = &mut self.inbound {
             if gap.attempt_count > 0 {
-                (gap.request_time, gap.attempt_count) = (output.now + RESEND_INTERVAL, 1);
+                let is_range_complete = (1..*next_number).contains(&gap.requested_end);
+                let delay = if is_range_complete { 0 } else { RESEND_INTERVAL };
+                (gap.request_time, gap.attempt_count) = (output.now + delay, 1);
             }
             let Some(entry) = gap.queue.first_entry().filter(|entry| entry.key() <= next_number)
             else {
@@ -246,12 +252,17 @@ impl Link {
             let (number, (frame, arrival_time)) = entry.remove_entry();
             charge_frame(&frame);
             gap.queued_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
-            if number < *next_number && self.discards_skipped_messages {
+            let is_withdrawn = number < *next_number;
+            if is_withdrawn && self.discards_skipped_messages {
                 continue;
             }
             (*next_number, *last_arrival_time) = ((number + 1).max(*next_number), arrival_time);
             if let Frame::Message(message) = &split_frame(&frame) {
-                self.dispatch_message(output, Received { message, number, arrival_time }, handler);
+                self.dispatch_message(
+                    output,
+                    Received { message, number, arrival_time, is_withdrawn },
+                    handler,
+                );
             }
         }
     }

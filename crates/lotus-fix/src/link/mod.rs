@@ -16,6 +16,9 @@ use std::ops::Range;
 /// together with the other messages that a gap fill covered.
 const RESEND_INTERVAL: u64 = SECOND;
 const MAX_RESEND_ATTEMPT_COUNT: u32 = 10;
+/// The most messages that one `ResendRequest` asks for. An engine may read nothing while it resends,
+/// so the responses to them must fit into the connection's buffers.
+const MAX_RESEND_LENGTH: u32 = 4096;
 /// A `Reject` omits a longer `MsgType`, which could make it too long itself.
 const MAX_ECHOED_TYPE_LENGTH: usize = 32;
 
@@ -295,10 +298,12 @@ impl Link {
             return Err(Disconnect::Timeout("no reply to a ResendRequest"));
         }
         gap.attempt_count += 1;
-        gap.requested_number = first_missing;
+        let last_number = first_missing.saturating_add(MAX_RESEND_LENGTH - 1);
+        let end = if last_number < gap.highest_number { last_number } else { 0 };
+        (gap.requested_number, gap.requested_end) = (first_missing, end);
         gap.request_time = output.now + RESEND_INTERVAL;
         self.send_message(output, message_type::RESEND_REQUEST, |writer| {
-            writer.put_value(tag::BEGIN_SEQ_NO, first_missing).put_value(tag::END_SEQ_NO, 0_u32);
+            writer.put_value(tag::BEGIN_SEQ_NO, first_missing).put_value(tag::END_SEQ_NO, end);
         });
         Ok(output.now + RESEND_INTERVAL)
     }

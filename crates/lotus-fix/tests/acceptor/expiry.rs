@@ -111,3 +111,15 @@ fn uses_the_gateway_clock_for_an_order_that_arrives_with_its_logon() {
 
     assert_eq!(member.measure_age(110_000), 109_000);
 }
+
+#[test]
+fn takes_no_delay_for_an_offset_when_the_member_clock_is_coarse() {
+    let mut member = Member::log_on(0, true);
+    member.advance_time(5000);
+    member.skew_ms += 15;
+    assert_eq!(member.measure_age(800), 813);
+
+    member.answer_probe(800);
+
+    assert_eq!(member.measure_age(800), 800);
+}

@@ -29,6 +29,7 @@ pub struct Gateway {
     pub context: AcceptorContext,
     pub acceptor: Option<Acceptor>,
     checkpoint: Vec<u8>,
+    login_epoch: u64,
     /// What a `Logon` is checked against, if not `checkpoint`.
     pub previewed_checkpoint: Option<Vec<u8>>,
     partition_count: u16,
@@ -73,12 +74,14 @@ impl Gateway {
         let output = &mut self.context.output;
         output.bytes.clear();
         let logon = Logon::decode(&message, output.now, output.wall_time).unwrap();
+        let login_epoch = self.login_epoch;
         let checkpoint = self.previewed_checkpoint.as_ref().unwrap_or(&self.checkpoint);
-        if let Err(reason) = logon.check(checkpoint, output.wall_time) {
+        if let Err(reason) = logon.check(StoredState { checkpoint, login_epoch }) {
             return logon.write_refusal(output, format_args!("{reason:?}"));
         }
-        self.acceptor =
-            Some(Acceptor::new(logon, &self.checkpoint, self.partition_count, output).unwrap());
+        let stored = StoredState { checkpoint: &self.checkpoint, login_epoch };
+        self.login_epoch = logon.epoch;
+        self.acceptor = Some(Acceptor::new(logon, stored, self.partition_count, output).unwrap());
         self.run(|_, _| Ok(()));
     }
 

@@ -285,3 +285,143 @@ fn names_the_session_in_each_exec_id_except_one_from_before_the_upgrade() {
 
     gateway.expect_messages(&["17=0-1", "17=0-18446744073709551615-7", "17=R1800000000000000-3-7"]);
 }
+
+#[test]
+fn neither_executes_nor_refuses_a_copy_that_was_first_sent_before_a_reset() {
+    for has_gap in [false, true] {
+        let mut gateway = Gateway::start();
+        gateway.log_on("34=1|141=Y|52=20270115-08:00:00.001");
+        if has_gap {
+            gateway.send("35=0|34=3");
+        }
+        gateway.take_messages();
+
+        gateway.resend(&create_order(2, "a"));
+
+        gateway.expect_messages(&["35=j|379=a|380=0"]);
+        assert_eq!(gateway.take_requests(), []);
+    }
+}
+
+#[test]
+fn states_no_order_status_when_it_rejects_a_replace_without_the_journal() {
+    let mut gateway = Gateway::start();
+    gateway.send("35=G|34=2|11=b|41=a|55=AAPL|54=1|38=100|40=2|44=1.25");
+    let request = gateway.take_requests()[0];
+    gateway.run(|acceptor, context| {
+        let decline = Decline::Invalid(RejectReason::UnknownSymbol);
+        acceptor.handle_decline(context, (request.symbol, &request.label), decline);
+        Ok(())
+    });
+
+    gateway.expect_messages(&["35=j|379=b|380=1"]);
+}
+
+#[test]
+fn restarts_at_a_low_number_only_for_the_first_logon_of_a_day() {
+    let mut gateway = Gateway::start();
+    gateway.send("35=4|34=2|36=50");
+    gateway.send("35=5|34=50");
+    // The member's clock is past midnight, and the gateway's is not.
+    gateway.context.output.wall_time.0 += (16 * 3600 - 30) * 1000 * MILLISECOND;
+
+    gateway.log_on("34=2|52=20270116-00:00:00.001");
+    gateway.send("35=5|34=3|52=20270116-00:00:00.001");
+    gateway.expect_messages(&["35=A|34=1", "35=5"]);
+
+    gateway.log_on("34=2|52=20270116-00:00:00.002");
+    assert!(gateway.take_messages()[0].contains("MsgSeqNum too low, expecting 4"));
+}
+
+#[test]
+fn continues_at_the_number_that_a_members_logout_expects() {
+    let mut gateway = Gateway::start();
+    gateway.send("35=5|34=2|58=MsgSeqNum too low, expecting 41 but received 1");
+
+    gateway.log_on("34=3");
+
+    gateway.expect_messages(&["35=A|34=41"]);
+}
+
+#[test]
+fn requests_a_long_resend_in_bounded_ranges() {
+    let mut gateway = Gateway::start();
+    gateway.log_on("34=10000");
+    gateway.expect_messages(&["35=A", "35=2|7=1|16=4096"]);
+    for (fields, expected) in [
+        ("34=1|36=4096", &[][..]),
+        ("34=4096|36=4097", &["35=2|7=4097|16=8192"]),
+        ("34=4097|36=8193", &["35=2|7=8193|16=0"]),
+    ] {
+        gateway.resend(&format!("35=4|123=Y|{fields}"));
+        gateway.expect_messages(expected);
+    }
+}
+
+#[test]
+fn reads_again_when_too_many_resent_requests_wait_for_a_stopped_partition() {
+    let mut gateway = Gateway::start();
+    gateway.log_on("34=8194");
+    (1..=8192).for_each(|number| gateway.resend(&create_order(number, "a")));
+    assert!(!gateway.acceptor.as_ref().unwrap().can_read());
+
+    gateway.advance_time(1000);
+
+    assert!(gateway.acceptor.as_ref().unwrap().can_read());
+    gateway.take_messages();
+    gateway.resend(&create_order(8193, "b"));
+    gateway.expect_messages(&["379=b|380=0"]);
+}
+
+#[test]
+fn asks_again_for_a_request_whose_header_reject_is_unconfirmed() {
+    let mut gateway = Gateway::start();
+    gateway.send(&format!("{}|1=", create_order(2, "a")));
+    gateway.send("35=0|34=1");
+
+    gateway.log_on("34=3");
+
+    gateway.expect_messages(&["35=A", "35=2|7=1"]);
+}
+
+#[test]
+fn doubts_only_the_requests_without_a_report_in_a_partition_whose_reports_have_expired() {
+    let mut gateway = Gateway::start_with(2);
+    let journaled = gateway.enter_order(2, "a", 1);
+    let partition = journaled.symbol.get_partition(2);
+    let other_symbol = Symbol::list_probes(2)[1 - usize::from(partition.0)].to_string();
+    gateway.log_on("34=5");
+    gateway.run(|acceptor, context| {
+        acceptor.handle_expiry(context, partition, 1);
+        Ok(())
+    });
+    gateway.accept_order(&journaled, 2);
+    gateway.run(|acceptor, context| {
+        (0..2).for_each(|id| acceptor.handle_replay_complete(context, PartitionId(id), 2));
+        Ok(())
+    });
+    gateway.take_messages();
+
+    gateway.resend("35=4|34=1|123=Y|36=2");
+    gateway.resend(&create_order(2, "a"));
+    gateway.resend(&create_order(3, "b"));
+    gateway.resend(&create_order(4, "c").replace("AAPL", &other_symbol));
+
+    gateway.expect_messages(&["379=b|380=0", "379=c|380=4"]);
+}
+
+#[test]
+fn distinguishes_a_resent_status_request_from_its_order_with_the_same_number() {
+    let mut gateway = Gateway::start();
+    let order = gateway.enter_order(2, "a", 1);
+    gateway.log_on("34=1|141=Y");
+    gateway.log_on("34=3");
+    gateway.accept_order(&order, 1);
+    gateway.complete_replay(1);
+    gateway.take_messages();
+
+    gateway.resend("35=4|34=1|123=Y|36=2");
+    gateway.resend("35=H|34=2|11=a|55=AAPL");
+
+    gateway.expect_messages(&["372=H|380=4"]);
+}

@@ -12,12 +12,14 @@ fn take_names(gateway: &mut Gateway) -> Vec<String> {
 }
 
 #[test]
-fn waits_for_the_rest_of_a_frame_and_refuses_a_long_one_at_once() {
+fn waits_for_the_rest_of_a_frame_and_refuses_a_long_one_without_a_number_in_its_header() {
     let frame = create_frame(&create_order(2, "a"));
     for length in 0..frame.len() {
         assert!(matches!(split_frame(&frame[..length]), Frame::Incomplete), "length {length}");
     }
-    assert!(matches!(split_frame(b"8=FIX.4.4\x019=8193\x01"), Frame::TooLong));
+    let prefix = b"8=FIX.4.4\x019=8193\x01";
+    assert!(matches!(split_frame(prefix), Frame::Incomplete));
+    assert!(matches!(split_frame(&[&prefix[..], &[b'a'; 512]].concat()), Frame::TooLong));
 }
 
 #[test]
@@ -191,12 +193,23 @@ fn answers_once_when_a_resend_overtakes_its_original() {
 }
 
 #[test]
-fn answers_a_queued_order_that_a_gap_fill_skips() {
+fn refuses_a_queued_request_that_a_gap_fill_withdraws() {
     let mut gateway = Gateway::start();
     gateway.send(&create_order(3, "a"));
+    gateway.send("35=F|34=4|11=b|41=a|55=AAPL|54=1");
+    gateway.send("35=1|34=5|112=ping");
     gateway.resend("35=4|34=2|123=Y|36=9");
 
-    assert_eq!(take_names(&mut gateway), ["a"]);
+    gateway.expect_messages(&["35=2", "379=a|380=4", "379=b|380=4", "112=ping"]);
+    assert_eq!(take_names(&mut gateway), [""; 0]);
+}
+
+#[test]
+fn submits_a_resent_cancel_whose_first_transmission_is_of_unknown_age() {
+    let mut gateway = Gateway::start();
+    gateway.resend("35=F|34=2|11=b|41=a|55=AAPL|54=1");
+
+    assert_eq!(take_names(&mut gateway), ["b"]);
 }
 
 #[test]

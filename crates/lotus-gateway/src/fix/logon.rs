@@ -9,7 +9,7 @@ use crate::Gateway;
 use crate::register::{Completion, Register};
 use crate::session::Session;
 use lotus_access::{Logout, check_credentials};
-use lotus_fix::{Logon, Message, Output};
+use lotus_fix::{Logon, Message, Output, StoredState};
 use lotus_ledger::{CheckpointReply, Login, RegisterKind};
 use lotus_protocol::LogoutReason;
 use lotus_runtime::{Context, ExitReason};
@@ -76,10 +76,18 @@ impl Session {
         else {
             return;
         };
-        let (logon, wall_time) = (pending.logon, Timestamp(self.gateway.system.get_wall_time()));
-        let result = match pending.register.get_writer_epoch() >= Some(logon.epoch) {
-            true => Err(LogoutReason::Move.into()),
-            false => logon.check(&checkpoint, wall_time).map_err(convert_disconnect),
+        let (logon, login_epoch) = (pending.logon, pending.register.get_writer_epoch());
+        let result = match login_epoch.checked_sub(logon.epoch) {
+            Some(lead_us) => Err(Logout::with_text(
+                LogoutReason::InvalidEpoch,
+                format_args!(
+                    "SendingTime (52) is {} ms before that of the previous Logon",
+                    lead_us / 1000
+                ),
+            )),
+            None => logon
+                .check(StoredState { checkpoint: &checkpoint, login_epoch })
+                .map_err(convert_disconnect),
         };
         match result.and_then(|()| self.log_on(logon, context)) {
             Ok(()) => self.run_as_member(context, |_| Ok(())),

@@ -6,12 +6,13 @@ mod logon;
 use super::adapter::MemberEvent;
 use super::member::Member;
 use super::register::{Completion, Register};
+use super::renames::Outcome;
 use super::session::Session;
 use logon::PendingLogon;
 use lotus_access::Logout;
 use lotus_fix::{
     Acceptor, AcceptorContext, Decline, Disconnect, Effect, Frame, Logon, MAX_BODY_LENGTH,
-    MIN_ORDER_LIFETIME, Message, Output, split_frame,
+    MIN_ORDER_LIFETIME, Message, Output, StoredState, split_frame,
 };
 use lotus_frames::DeclineReason;
 use lotus_protocol::{LogoutReason, PartitionPosition};
@@ -64,6 +65,16 @@ impl FixState {
         member: &mut Member,
         shared: &mut AcceptorContext,
     ) -> Result<(), Logout> {
+        loop {
+            self.execute_effects(member, shared);
+            self.handle_events(member, shared)?;
+            if shared.effects.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn execute_effects(&mut self, member: &mut Member, shared: &mut AcceptorContext) {
         while let Some(effect) = shared.effects.pop_front() {
             match effect {
                 Effect::Submit(request) => member.handle_labeled_request(
@@ -73,10 +84,24 @@ impl FixState {
                     Time(request.send_time) + get_order_lifetime(member),
                 ),
                 Effect::RecordRefusal(symbol, action) => member.record_refusal(symbol, action),
+                Effect::RecordResend(request) => member.renames.handle_request(&request),
+                Effect::ResolveResend(request, true) => {
+                    member.record_outcome(&request, Outcome::Succeeded)
+                }
+                Effect::ResolveResend(request, false) => {
+                    member.record_outcome(&request, Outcome::Failed)
+                }
                 Effect::Attach(partition) => member.require_attachment(partition),
                 Effect::Rewind(report_numbers) => member.rewind_reports(&report_numbers),
             }
         }
+    }
+
+    fn handle_events(
+        &mut self,
+        member: &mut Member,
+        shared: &mut AcceptorContext,
+    ) -> Result<(), Logout> {
         while let Some(event) = member.take_event() {
             match (&mut *self, event) {
                 (Self::Open(open), event) => {
@@ -103,9 +128,9 @@ impl FixState {
             unreachable!("the caller has matched the state");
         };
         let (register, logon) = *reading;
-        let acceptor =
-            Acceptor::new(logon, checkpoint, member.gateway.get_partition_count(), output)
-                .map_err(convert_disconnect)?;
+        let stored = StoredState { checkpoint, login_epoch: register.get_writer_epoch() };
+        let acceptor = Acceptor::new(logon, stored, member.gateway.get_partition_count(), output)
+            .map_err(convert_disconnect)?;
         *self = Self::Open(Box::new((register, acceptor)));
         Ok(())
     }
@@ -281,7 +306,7 @@ impl Session {
                 let text = "a reset needs the same SenderCompID and no unanswered request";
                 return Err(convert_disconnect(Disconnect::Violation(text.to_owned())));
             }
-            logon.check(&[], wall_time).map_err(convert_disconnect)?;
+            logon.check(StoredState::default()).map_err(convert_disconnect)?;
             // The session starts over as it would on a new connection.
             self.connection.restart_login(context.get_time());
             return self.log_on(logon, context);

@@ -12,7 +12,7 @@ const SHARD_COUNT: usize = 1021;
 /// The leases of one session. An expired one stays, as the evidence of when the session left.
 #[derive(Default)]
 pub(super) struct SessionLeases {
-    /// Of the two connections that were logged in most recently, the later one first.
+    /// That of the highest epoch, which has superseded the others, and the most recent of those.
     leases: [Option<Lease>; 2],
     /// Includes refused logins.
     highest_epoch: Option<u64>,
@@ -23,13 +23,14 @@ pub(super) struct SessionLeases {
 impl SessionLeases {
     /// Returns the lease that decides when the session's orders are canceled.
     pub fn get_effective_lease(&self) -> Option<Lease> {
-        match self.leases {
-            // A connection that outlives its successor's login cannot shorten that one's lease.
-            [Some(latest), Some(other)] if other.login.epoch >= latest.login.epoch => {
-                Some(std::cmp::max_by_key(other, latest, Lease::get_expiry))
-            }
-            [latest, _] => latest,
-        }
+        self.leases[0]
+    }
+
+    /// Returns the effective lease, or that of a partition's `holder` if it expires later. A lower
+    /// epoch can hold a session where a recovery has lost the higher one.
+    pub fn find_latest_lease(&self, holder: Login) -> Option<Lease> {
+        let leases = [self.leases[0], self.leases[1].filter(|lease| lease.login == holder)];
+        leases.into_iter().flatten().max_by_key(Lease::get_expiry)
     }
 
     /// Returns whether neither `login` nor a later one has been announced.
@@ -54,7 +55,8 @@ impl SessionLeases {
         }
         let added = Some(lease).filter(|lease| lease.state != LeaseState::Refused);
         let mut all = [self.leases[0], self.leases[1], added];
-        all.sort_by_key(|slot| slot.map(|lease| (lease.start_time, lease.login.epoch)));
+        all.sort_by_key(|slot| slot.map(|lease| (lease.login.epoch, lease.start_time)));
+        all[..2].sort_by_key(|slot| slot.map(|lease| lease.start_time));
         self.leases = [all[2], all[1]];
     }
 
@@ -170,12 +172,16 @@ mod tests {
     }
 
     /// Also asserts that a copy has the same state.
-    fn compute_expiry(rows: &[Row]) -> Milliseconds {
+    fn merge_rows(rows: &[Row]) -> SessionLeases {
         let (mut original, mut copy) = (SessionLeases::default(), SessionLeases::default());
         rows.iter().for_each(|&row| original.merge_lease(create_lease(row)));
         original.iterate_leases().for_each(|lease| copy.merge_lease(lease));
         assert_eq!((copy.leases, copy.highest_epoch), (original.leases, original.highest_epoch));
-        original.get_effective_lease().unwrap().get_expiry()
+        original
+    }
+
+    fn compute_expiry(rows: &[Row]) -> Milliseconds {
+        merge_rows(rows).get_effective_lease().unwrap().get_expiry()
     }
 
     #[test]
@@ -197,7 +203,20 @@ mod tests {
     #[test]
     fn counts_a_live_connection_whose_epoch_is_below_that_of_a_closed_one() {
         let rows = [(9, Closed, 0, 10), (1, Connected, 5, 20), (9, Closed, 0, 10)];
-        assert_eq!(compute_expiry(&rows), 1025);
+        let holder = create_lease(rows[1]).login;
+        assert_eq!(merge_rows(&rows).find_latest_lease(holder).unwrap().get_expiry(), 1025);
+    }
+
+    #[test]
+    fn ignores_the_late_close_of_a_superseded_connection() {
+        let rows = [(1, Connected, 0, 20), (2, Closed, 5, 10), (1, Closed, 13, 20)];
+        assert_eq!(compute_expiry(&rows), 15);
+    }
+
+    #[test]
+    fn keeps_the_lease_of_a_login_whose_two_predecessors_close_later() {
+        let rows = [(3, Connected, 0, 99), (1, Closed, 5, 10), (2, Closed, 6, 10)];
+        assert_eq!(compute_expiry(&rows), 1099);
     }
 
     #[test]

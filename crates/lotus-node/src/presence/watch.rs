@@ -6,7 +6,8 @@ use lotus_gateway::compute_native_timeouts;
 use lotus_ledger::{Command, Ledger, ProtectionCommand, SessionRecord};
 use lotus_transport::GroupId;
 use lotus_types::SessionId;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+use std::rc::Rc;
 
 /// A command takes no further session once it has this many orders, because the partition's other
 /// commands wait for it.
@@ -18,6 +19,8 @@ const COMMAND_INTERVAL_MS: Milliseconds = 20;
 const RETRY_INTERVAL_MS: Milliseconds = 500;
 /// Scans find the orders of a connection whose lease had already expired.
 const SCAN_INTERVAL_MS: Milliseconds = 20_000;
+/// Limits [`Watch::unapplied`]. Overflow leaves sessions to the next scan.
+const MAX_UNAPPLIED_COUNT: usize = 1024;
 
 /// The progress in one term of one partition. It starts with a scan of all sessions.
 #[derive(Default)]
@@ -25,6 +28,9 @@ pub(super) struct Watch {
     term: u64,
     /// Protected sessions whose leases may have expired.
     candidates: BTreeSet<SessionId>,
+    /// Sessions whose leases have expired, each with the last log index then. An entry up to that
+    /// index can still give them an order.
+    unapplied: VecDeque<(u64, Rc<[SessionId]>)>,
     next_command_time: Milliseconds,
     /// The next session record of the current scan.
     scan_index: usize,
@@ -36,7 +42,7 @@ impl Presence {
     /// `cutoff_time` count as expired.
     pub(super) fn advance_watches(&mut self, cutoff_time: Milliseconds) -> bool {
         let max_count = (4 * SLICE_LENGTH).div_ceil(self.watches.len().max(4));
-        let expired = self.leases.take_expired(cutoff_time, max_count);
+        let expired = Rc::<[_]>::from(self.leases.take_expired(cutoff_time, max_count));
         let (mut previous, mut has_worked) = (std::mem::take(&mut self.watches), false);
         for partition in self.options.partitions.list_partitions() {
             let (id, mut granted) = (partition.id, Vec::new());
@@ -46,7 +52,16 @@ impl Presence {
                     self.watches.insert(id, Watch { term, ..Watch::default() });
                     return None;
                 };
-                watch.candidates.extend(expired.iter().filter(|&&session| {
+                let applied =
+                    watch.unapplied.pop_front_if(|(index, _)| *index <= ledger.applied_index);
+                let last_index = partition.group.get_last_index();
+                if !expired.is_empty() && last_index > ledger.applied_index {
+                    watch.unapplied.truncate(MAX_UNAPPLIED_COUNT - 1);
+                    watch.unapplied.push_back((last_index, expired.clone()));
+                }
+                let sessions =
+                    expired.iter().chain(applied.iter().flat_map(|(_, sessions)| &**sessions));
+                watch.candidates.extend(sessions.filter(|&&session| {
                     ledger.sessions.get(session).is_some_and(SessionRecord::is_protected)
                 }));
                 let mut command = None;
@@ -58,6 +73,10 @@ impl Presence {
                     self.scan_sessions(&mut watch, ledger, cutoff_time);
                     has_worked = true;
                 }
+                has_worked |= watch
+                    .unapplied
+                    .front()
+                    .is_some_and(|(index, _)| *index <= ledger.applied_index);
                 self.watches.insert(id, watch);
                 command
             });
@@ -137,7 +156,7 @@ impl Presence {
         let known = (self.leases.get(record.session))
             .filter(|known| record.is_auxiliary() || !known.is_new_login(record.get_login()))?;
         let (lease, complete_since) =
-            (known.get_effective_lease()?, self.availability.complete_since);
+            (known.find_latest_lease(record.get_login())?, self.availability.complete_since);
         Some(match lease.start_time < complete_since {
             // The session may have been logged in, or unable to log in, until the outage ended.
             true => {

@@ -24,7 +24,7 @@ type OrderKey = (SessionId, Connection, InstrumentIndex, OrderId);
 #[derive(Default)]
 pub(super) struct FirmState {
     /// Increases whenever a repeated mass cancel or kill switch request may have an effect again.
-    version: u64,
+    pub version: u64,
     /// The `version` at which the filter last started.
     start_version: u64,
 }

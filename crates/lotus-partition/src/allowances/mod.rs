@@ -85,6 +85,13 @@ impl Allowances {
         now < self.restriction_end
     }
 
+    /// Lets the firm repeat a mass cancel, which would overtake the order.
+    pub fn record_queued_order(&mut self, firm: FirmId) {
+        if let Some(account) = self.accounts.get_mut(&firm) {
+            account.filter_state.version += 1;
+        }
+    }
+
     /// Returns the retry hint if `command` must be refused. Otherwise the caller must sequence it.
     /// `live_target` is the order that a cancel would remove from the applied state.
     #[inline(never)]

@@ -33,6 +33,8 @@ pub(crate) struct Workload {
     protection_percent: u32,
     partition_count: u16,
     has_order_options: bool,
+    /// The latest ids of orders and replaces, newest last. `None` unless they are reused.
+    recent_ids: Option<Vec<(Symbol, OrderId)>>,
 }
 
 impl Workload {
@@ -52,6 +54,7 @@ impl Workload {
             protection_percent,
             partition_count,
             has_order_options: plan.has_market_features,
+            recent_ids: plan.reuses_order_ids.then(Vec::new),
         }
     }
 
@@ -74,7 +77,9 @@ impl Workload {
             let keeps_price = self.random.draw_chance(40);
             let price = if keeps_price { price } else { self.draw_price(instrument, side) };
             let (new_order_id, quantity) =
-                (self.generate_order_id(), self.draw_quantity(instrument));
+                (self.generate_order_id(instrument.symbol), self.draw_quantity(instrument));
+            let is_invalid = self.recent_ids.is_some() && self.random.draw_chance(30);
+            let quantity = if is_invalid { Quantity(0) } else { quantity };
             self.targets[index] = Target { instrument, order_id: new_order_id, side, price };
             (instrument.symbol, Action::Replace { order_id, new_order_id, side, price, quantity })
         } else {
@@ -103,7 +108,8 @@ impl Workload {
             instrument.symbol = Symbol(*b"UNLISTED");
         }
         let side = self.random.choose(&[Side::Buy, Side::Sell]);
-        let (order_id, price) = (self.generate_order_id(), self.draw_price(instrument, side));
+        let (order_id, price) =
+            (self.generate_order_id(instrument.symbol), self.draw_price(instrument, side));
         let time_in_force = if self.random.draw_chance(85) {
             if self.targets.len() == MAX_TARGET_COUNT {
                 self.targets.remove(0);
@@ -141,8 +147,17 @@ impl Workload {
         }
     }
 
-    fn generate_order_id(&mut self) -> OrderId {
+    fn generate_order_id(&mut self, symbol: Symbol) -> OrderId {
         self.last_order_id += 1;
+        if let Some(recent_ids) = &mut self.recent_ids {
+            let same_symbol = recent_ids.iter().rev().filter(|(other, _)| *other == symbol);
+            let candidates = Vec::from_iter(same_symbol.take(3).map(|&(_, order_id)| order_id));
+            if !candidates.is_empty() && self.random.draw_chance(30) {
+                return self.random.choose(&candidates);
+            }
+            recent_ids.drain(..recent_ids.len().saturating_sub(MAX_TARGET_COUNT));
+            recent_ids.push((symbol, OrderId(self.last_order_id)));
+        }
         OrderId(self.last_order_id)
     }
 

@@ -222,3 +222,30 @@ fn replays_a_missed_fill_while_a_long_replay_waits_for_its_job() {
         Ok(())
     });
 }
+
+#[test]
+fn admits_a_repeated_kill_switch_behind_a_queued_order() {
+    run_with_default_limits(|simulation, _| {
+        let kill_switch = Action::Protection(ProtectionAction::KillSwitch { is_engaged: true });
+        send_paced_actions(simulation, &vec![kill_switch; 12_000])?;
+        let status = Action::Protection(ProtectionAction::OrderStatus { order_id: OrderId(1) });
+        let member = simulation.plan.member_count;
+        send_actions(simulation, member, [kill_switch; 100]);
+        simulation.run_for(5 * MILLISECOND)?;
+
+        // The order queues behind the status request.
+        send_actions(simulation, member, [status, create_order(1, Side::Sell, 10), kill_switch]);
+        wait_for_outcomes(simulation, member)?;
+
+        let request_id = simulation.members[member].get_last_request_id();
+        assert!(
+            list_reports(simulation)
+                .contains(&ReportKind::MassCanceled { request_id, canceled_count: 0 })
+        );
+        simulation.run_for(SECOND)?;
+        send_action(
+            simulation,
+            Action::Protection(ProtectionAction::KillSwitch { is_engaged: false }),
+        )
+    });
+}

@@ -30,16 +30,18 @@ const ONE_SECOND: Option<Duration> = Some(Duration::from_secs(1));
 const SERVICES: [Service; 2] = [Service::Order, Service::Fix];
 
 fn run_seeds(seeds: Range<u64>, script: impl Fn(&mut Simulation, u64) -> Verdict) {
-    run_with_grace_period(GRACE_PERIOD, seeds, script);
+    run_with_plan(GRACE_PERIOD, |_| {}, seeds, script);
 }
 
 /// Runs `script` with `SESSION` disconnected, and then checks the journal.
-fn run_with_grace_period(
+fn run_with_plan(
     grace_period: Duration,
+    adjust_topology: fn(&mut Plan),
     seeds: Range<u64>,
     script: impl Fn(&mut Simulation, u64) -> Verdict,
 ) {
     let adjust_plan = |plan: &mut Plan| {
+        adjust_topology(plan);
         (plan.member_count, plan.subscriber_count, plan.fix_garble_percent) = (2, 1, None);
         plan.protection = ProtectionOptions {
             cancel_on_disconnect: true,
@@ -231,6 +233,16 @@ fn encode_refused_login(kind: u64, now: u64) -> (Service, Vec<u8>) {
     (Service::Order, output.bytes)
 }
 
+fn send_refused_login(
+    Simulation { network, plan, now, .. }: &mut Simulation,
+    gateway: usize,
+    kind: u64,
+) {
+    let (service, bytes) = encode_refused_login(kind, *now);
+    let endpoint = network.connect(plan.get_member_host(0), get_address(gateway, service), *now);
+    assert_eq!(network.send(endpoint, &bytes, *now), bytes.len());
+}
+
 #[test]
 fn cancels_in_time_while_logins_are_refused() {
     run_seeds(0..3, |simulation, kind| {
@@ -239,12 +251,27 @@ fn cancels_in_time_while_logins_are_refused() {
         let stop_time = stop_client(simulation);
         for _ in 0..4 {
             simulation.run_for(3 * SECOND)?;
-            let Simulation { network, plan, now, .. } = simulation;
-            let (service, bytes) = encode_refused_login(kind, *now);
-            let address = get_address(GATEWAY, service);
-            let endpoint = network.connect(plan.get_member_host(0), address, *now);
-            assert_eq!(network.send(endpoint, &bytes, *now), bytes.len());
+            send_refused_login(simulation, GATEWAY, kind);
         }
+        assert_canceled(simulation, &[1], stop_time, 10_000..10_200)
+    });
+}
+
+#[test]
+fn cancels_in_time_while_concurrent_logins_at_two_gateways_are_refused() {
+    let add_gateway = |plan: &mut Plan| plan.nodes.push(plan.nodes[GATEWAY]);
+    run_with_plan(GRACE_PERIOD, add_gateway, 0..1, |simulation, _| {
+        start_client(simulation, Service::Order, 1, |_| {})?;
+        let stop_time = stop_client(simulation);
+        simulation.run_for(3 * SECOND)?;
+        // Both logins stay open for longer than one announcement.
+        let faults = REPLICAS.map(|node| Fault::SlowDisk { node, delay: 50 * MILLISECOND });
+        faults.iter().for_each(|fault| simulation.start_fault(fault));
+        for gateway in [GATEWAY, GATEWAY + 1] {
+            send_refused_login(simulation, gateway, 1);
+        }
+        simulation.run_for(SECOND)?;
+        faults.iter().for_each(|fault| simulation.end_fault(fault));
         assert_canceled(simulation, &[1], stop_time, 10_000..10_200)
     });
 }
@@ -309,15 +336,20 @@ fn keeps_the_orders_of_a_connected_client_with_the_shortest_grace_period_through
 
 #[test]
 fn keeps_the_orders_of_a_connected_client_whose_timeouts_are_shorter_than_a_round() {
-    run_with_grace_period(Duration::from_millis(100), 0..8, |simulation, seed| {
-        simulation.run_for(seed * 125 * MILLISECOND)?;
-        start_client(simulation, Service::Order, 1, |_| {})?;
-        // The failover delays the attach until after the login's announcement.
-        let pause = Fault::Pause { nodes: Vec::from_iter(simulation.find_leader(PARTITION)) };
-        simulation.access_member(0, |member, context| member.reconnect(false, context));
-        run_fault(simulation, &pause, SECOND)?;
-        assert_canceled(simulation, &[], simulation.now, 0..1000)
-    });
+    run_with_plan(
+        Duration::from_millis(100),
+        |_| {},
+        0..8,
+        |simulation, seed| {
+            simulation.run_for(seed * 125 * MILLISECOND)?;
+            start_client(simulation, Service::Order, 1, |_| {})?;
+            // The failover delays the attach until after the login's announcement.
+            let pause = Fault::Pause { nodes: Vec::from_iter(simulation.find_leader(PARTITION)) };
+            simulation.access_member(0, |member, context| member.reconnect(false, context));
+            run_fault(simulation, &pause, SECOND)?;
+            assert_canceled(simulation, &[], simulation.now, 0..1000)
+        },
+    );
 }
 
 #[test]
@@ -373,5 +405,25 @@ fn applies_a_changed_default_grace_period_to_later_logins_without_a_restart() {
         start_client(simulation, SERVICES[seed as usize], 1, |_| {})?;
         let stop_time = stop_client(simulation);
         assert_canceled(simulation, &[1], stop_time, 2000..2200)
+    });
+}
+
+#[test]
+fn cancels_an_order_that_commits_long_after_its_sessions_lease_has_expired() {
+    run_seeds(0..1, |simulation, _| {
+        start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
+        let symbol = simulation.plan.instruments[0].symbol;
+        let cancel = Action::Cancel { order_id: OrderId(1), side: Side::Buy };
+        simulation.access_member(0, |member, context| member.send_request(symbol, cancel, context));
+        simulation.run_for(ROUND_TRIP)?;
+        let faults = REPLICAS.map(|node| Fault::HangDisk { node });
+        faults.iter().for_each(|fault| simulation.start_fault(fault));
+        let order = create_order(2, Side::Buy, 10);
+        simulation.access_member(0, |member, context| member.send_request(symbol, order, context));
+        simulation.run_for(ROUND_TRIP)?;
+        stop_client(simulation);
+        simulation.run_for(8 * SECOND)?;
+        faults.iter().for_each(|fault| simulation.end_fault(fault));
+        assert_canceled(simulation, &[2], simulation.now, 0..4000)
     });
 }

@@ -19,10 +19,10 @@ use lotus_types::{
 };
 use std::time::Duration;
 
-const PARTITION_COUNT: u16 = 9;
-const GATEWAYS: [HostIndex; 2] = [9, 10];
+pub(super) const PARTITION_COUNT: u16 = 9;
+pub(super) const GATEWAYS: [HostIndex; 2] = [9, 10];
 const SESSION: SessionId = SessionId(0);
-const TARGET: u16 = 7;
+pub(super) const TARGET: u16 = 7;
 
 /// One connection of `SESSION`.
 pub(super) struct Connection {
@@ -51,7 +51,7 @@ impl Connection {
     }
 
     /// `serial` orders the logins of one script.
-    fn log_in(simulation: &mut Simulation, gateway: HostIndex, serial: u64) -> Self {
+    pub(super) fn log_in(simulation: &mut Simulation, gateway: HostIndex, serial: u64) -> Self {
         Self::log_in_with_positions(simulation, gateway, serial, Vec::new())
     }
 
@@ -61,13 +61,15 @@ impl Connection {
         serial: u64,
         partitions: Vec<PartitionPosition>,
     ) -> Self {
-        Self::log_in_as(simulation, (gateway, SESSION), serial, partitions)
+        let login_epoch = (crate::clock::WALL_TIME_ORIGIN + 3600 * SECOND) / 1000 + serial;
+        Self::log_in_as(simulation, SESSION, gateway, login_epoch, partitions)
     }
 
-    fn log_in_as(
+    pub fn log_in_as(
         simulation: &mut Simulation,
-        (gateway, session): (HostIndex, SessionId),
-        serial: u64,
+        session: SessionId,
+        gateway: HostIndex,
+        login_epoch: u64,
         partitions: Vec<PartitionPosition>,
     ) -> Self {
         let (host, address) =
@@ -78,7 +80,7 @@ impl Connection {
             protocol_version: PROTOCOL_VERSION,
             session,
             secret: SECRET,
-            login_epoch: (crate::clock::WALL_TIME_ORIGIN + 3600 * SECOND) / 1000 + serial,
+            login_epoch,
             cancel_on_disconnect: false,
             is_auxiliary: false,
             disconnect_grace_period_ms: 0,
@@ -94,13 +96,33 @@ impl Connection {
         assert_eq!(simulation.network.send(self.endpoint, &bytes, simulation.now), bytes.len());
     }
 
-    fn send_action(&self, simulation: &mut Simulation, partition: u16, id: u64, action: Action) {
+    pub(super) fn send_action(
+        &self,
+        simulation: &mut Simulation,
+        partition: u16,
+        id: u64,
+        action: Action,
+    ) {
         let symbol = simulation.plan.probe_symbols[usize::from(partition)];
-        let request = Request { request_id: RequestId(id), symbol, action };
-        self.send_message(simulation, &ClientMessage::Request { request, expiry: 0 });
+        self.send_requests(simulation, id, [(symbol, action)]);
     }
 
-    fn send_order(&self, simulation: &mut Simulation, partition: u16, id: u64) {
+    /// Sends `requests` in one write, with consecutive ids from `first_id`.
+    pub fn send_requests(
+        &self,
+        simulation: &mut Simulation,
+        first_id: u64,
+        requests: impl IntoIterator<Item = (Symbol, Action)>,
+    ) {
+        let mut bytes = Vec::new();
+        for ((symbol, action), id) in requests.into_iter().zip(first_id..=u64::MAX) {
+            let request = Request { request_id: RequestId(id), symbol, action };
+            ClientMessage::Request { request, expiry: 0 }.encode(&mut bytes);
+        }
+        assert_eq!(simulation.network.send(self.endpoint, &bytes, simulation.now), bytes.len());
+    }
+
+    pub(super) fn send_order(&self, simulation: &mut Simulation, partition: u16, id: u64) {
         self.send_action(simulation, partition, id, create_order(id, Side::Sell, 10));
     }
 
@@ -125,16 +147,23 @@ impl Connection {
         Ok(messages)
     }
 
-    fn close(self, simulation: &mut Simulation) {
+    pub(super) fn close(self, simulation: &mut Simulation) {
         simulation.network.close(self.endpoint, simulation.now);
     }
 }
 
 /// Runs `script` on nine matching nodes, each of which leads one partition, and two gateways.
-fn run_script_with_options(
+pub(super) fn run_script_with_options(
     seed: u64,
-
     adjust_options: fn(&mut VenueOptions),
+    script: impl FnOnce(&mut Simulation) -> Verdict,
+) -> Vec<String> {
+    run_script_with_plan(seed, |plan| adjust_options(&mut plan.venue), script)
+}
+
+pub(super) fn run_script_with_plan(
+    seed: u64,
+    adjust_options: impl FnOnce(&mut Plan),
     script: impl FnOnce(&mut Simulation) -> Verdict,
 ) -> Vec<String> {
     let adjust_plan = |plan: &mut Plan| {
@@ -143,12 +172,12 @@ fn run_script_with_options(
             NodePlan { zone: index % 3, is_matching, is_gateway: !is_matching, drift_ppm: 0 }
         };
         plan.nodes = (0..PARTITION_COUNT + 2).map(create_node).collect();
-        plan.partition_count = PARTITION_COUNT;
+        (plan.partition_count, plan.idle_login_count) = (PARTITION_COUNT, 2);
         plan.probe_symbols = Symbol::list_probes(PARTITION_COUNT);
         plan.replica.leader_return_delay = Duration::from_millis(100);
         plan.venue.order_deadline = Duration::from_millis(100);
         plan.venue.session_heartbeat_interval = Duration::from_secs(10);
-        adjust_options(&mut plan.venue);
+        adjust_options(plan);
     };
     run_script(seed, adjust_plan, |simulation, _| {
         simulation.wait_until(5 * SECOND, |simulation| {
@@ -163,7 +192,7 @@ fn run_script_with_options(
     })
 }
 
-fn run_login_scenario(script: impl Fn(&mut Simulation) -> Verdict) {
+pub(super) fn run_login_scenario(script: impl Fn(&mut Simulation) -> Verdict) {
     for seed in 0..4 {
         assert_eq!(
             run_script_with_options(seed, |_| {}, &script),
@@ -173,7 +202,7 @@ fn run_login_scenario(script: impl Fn(&mut Simulation) -> Verdict) {
     }
 }
 
-fn find_leader(simulation: &Simulation, partition: u16) -> HostIndex {
+pub(super) fn find_leader(simulation: &Simulation, partition: u16) -> HostIndex {
     simulation.find_leader(PartitionId(partition)).expect("the partition has a leader")
 }
 
@@ -289,7 +318,7 @@ fn repeats_a_first_order_with_its_attach_directly_after_a_fence() {
 }
 
 /// Names the messages that concern `TARGET` or a request.
-fn describe_messages(messages: &[ServerMessage]) -> Vec<String> {
+pub(super) fn describe_messages(messages: &[ServerMessage]) -> Vec<String> {
     let describe = |message: &ServerMessage| match *message {
         ServerMessage::Report(report) => Some(format!("Report {}", report.kind.get_request_id()?)),
         ServerMessage::Invalid { request_id, .. } => Some(format!("Invalid {request_id}")),
@@ -305,7 +334,7 @@ fn describe_messages(messages: &[ServerMessage]) -> Vec<String> {
     messages.iter().filter_map(describe).collect()
 }
 
-fn check_messages(actual: &[String], expected: &[&str]) -> Verdict {
+pub(super) fn check_messages(actual: &[String], expected: &[&str]) -> Verdict {
     let violation = format!("the client received {actual:?}, expected {expected:?}");
     (actual == expected).then_some(()).ok_or(vec![violation])
 }
@@ -425,6 +454,55 @@ fn applies_a_kill_switch_during_a_replay_and_reports_it_afterwards() {
 }
 
 #[test]
+fn repeats_a_kill_switch_that_a_failover_loses_during_a_replay() {
+    for is_journaled in [false, true] {
+        let extend_deadline =
+            |venue: &mut VenueOptions| venue.cancel_deadline = Duration::from_secs(1);
+        let violations = run_script_with_options(0, extend_deadline, |simulation| {
+            create_history(simulation, 2000)?;
+            let links = list_links(&Vec::from_iter(0..GATEWAYS[0]), &GATEWAYS);
+            simulation.start_fault(&Fault::Delay { links, delay: 20 * MILLISECOND });
+            let mut connection = Connection::log_in(simulation, GATEWAYS[1], 2);
+            let mut messages = connection.receive_messages(simulation, 60 * MILLISECOND)?;
+            let action = Action::Protection(ProtectionAction::KillSwitch { is_engaged: true });
+            let is_kill_switch = |record: &&JournalRecord| matches!(record, JournalRecord::Request(applied) if applied.request.action == action);
+
+            connection.send_action(simulation, TARGET, 2001, action);
+            simulation.run_for(if is_journaled { 10 * MILLISECOND } else { 0 })?;
+            simulation.start_fault(&create_kill(&[find_leader(simulation, TARGET)]));
+
+            messages.extend(connection.receive_messages(simulation, 150 * MILLISECOND)?);
+            assert_eq!(list_replay_ends(&messages)[usize::from(TARGET)], None);
+            assert_eq!(count_records(simulation, is_kill_switch)[usize::from(TARGET)], 1);
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new());
+    }
+}
+
+#[test]
+fn takes_no_attach_reply_from_before_a_restart_of_the_attacher() {
+    run_login_scenario(|simulation| {
+        create_history(simulation, 1)?;
+        let links = list_links(&Vec::from_iter(0..GATEWAYS[0]), &GATEWAYS);
+        simulation.start_fault(&Fault::Delay { links, delay: 20 * MILLISECOND });
+        let crash = Fault::CrashProcess { node: GATEWAYS[1], name: "attacher".to_owned() };
+        simulation.start_fault(&crash);
+        simulation.run_for(SECOND)?;
+        let other = SessionId(simulation.plan.member_count as u32 + 1);
+        Connection::log_in_as(simulation, other, GATEWAYS[1], 1, Vec::new());
+        simulation.run_for(3 * MILLISECOND)?;
+        simulation.start_fault(&crash);
+        simulation.run_for(12 * MILLISECOND)?;
+
+        let mut connection = Connection::log_in(simulation, GATEWAYS[1], 2);
+
+        let messages = describe_messages(&connection.receive_messages(simulation, SECOND)?);
+        check_messages(&messages, &["Report 1", "ReplayComplete 1 1"])
+    });
+}
+
+#[test]
 fn cancels_after_the_last_request_id_and_keeps_the_highest_id_for_the_next_login() {
     run_login_scenario(|simulation| {
         create_history(simulation, 2)?;
@@ -433,7 +511,7 @@ fn cancels_after_the_last_request_id_and_keeps_the_highest_id_for_the_next_login
         first.receive_messages(simulation, 2 * ROUND_TRIP)?;
         let order = create_order(3, Side::Sell, 10);
         for (action, outcome) in
-            [(order, "Report"), (order, "Invalid"), (create_cancel(1), "Report")]
+            [(create_cancel(3), "Report"), (order, "Invalid"), (create_cancel(1), "Report")]
         {
             first.send_action(simulation, TARGET, u64::MAX, action);
             let messages = describe_messages(&first.receive_messages(simulation, ROUND_TRIP)?);
@@ -471,6 +549,46 @@ fn keeps_the_live_connection_when_a_login_claims_an_unknown_report() {
             let messages = live.receive_messages(simulation, ROUND_TRIP)?;
             check_messages(&describe_messages(&messages), &[&format!("Report {id}")])?;
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn keeps_the_live_connection_when_a_slow_leader_refuses_a_claim() {
+    run_login_scenario(|simulation| {
+        let mut live = Connection::log_in(simulation, GATEWAYS[0], 1);
+        for delay in [20, 40, 60].map(|delay_ms| delay_ms * MILLISECOND) {
+            let links = list_links(&GATEWAYS, &Vec::from_iter(0..GATEWAYS[0]));
+            simulation.start_fault(&Fault::Delay { links, delay });
+            live.receive_messages(simulation, 10 * ROUND_TRIP)?;
+        }
+
+        let position = PartitionPosition {
+            partition: PartitionId(TARGET),
+            last_report_number: 1,
+            is_urgent: true,
+        };
+        let mut refused =
+            Connection::log_in_with_positions(simulation, GATEWAYS[0], 2, vec![position]);
+
+        let messages = refused.receive_messages(simulation, SECOND)?;
+        check_messages(&describe_messages(&messages), &["InvalidReportNumber"])?;
+        check_messages(&describe_messages(&live.receive_messages(simulation, 0)?), &[])
+    });
+}
+
+#[test]
+fn attaches_a_login_everywhere_although_it_ends_at_once() {
+    run_login_scenario(|simulation| {
+        // The second login waits for the batch interval.
+        for serial in [1, 2] {
+            let mut connection = Connection::log_in(simulation, GATEWAYS[0], serial);
+            connection.receive_messages(simulation, 3 * MILLISECOND)?;
+            connection.close(simulation);
+        }
+        simulation.run_for(SECOND)?;
+
+        assert_eq!(count_attaches(simulation), [3; 9]);
         Ok(())
     });
 }
@@ -604,7 +722,7 @@ fn add_session(simulation: &mut Simulation) -> Verdict {
 }
 
 fn log_in_added_session(simulation: &mut Simulation) -> Connection {
-    Connection::log_in_as(simulation, (GATEWAYS[0], ADDED_SESSION), 1, Vec::new())
+    Connection::log_in_as(simulation, ADDED_SESSION, GATEWAYS[0], 1, Vec::new())
 }
 
 #[test]

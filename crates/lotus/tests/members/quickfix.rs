@@ -35,13 +35,26 @@ impl QuickFix {
     }
 
     fn start_at(venue: &Venue, addresses: &[SocketAddr], heartbeat_seconds: u32) -> Self {
+        Self::start_with(
+            venue,
+            addresses,
+            ["HeartBtInt=1", &format!("HeartBtInt={heartbeat_seconds}")],
+        )
+    }
+
+    /// Replaces `old_text` in the example settings.
+    fn start_with(
+        venue: &Venue,
+        addresses: &[SocketAddr],
+        [old_text, new_text]: [&str; 2],
+    ) -> Self {
         static BUILD: Once = Once::new();
         let script = get_repository_path("scripts/build-quickfix-client");
         BUILD.call_once(|| _ = run_tool(&mut Command::new(script)));
         let [store, path] = ["store", "client.cfg"].map(|name| venue.directory.path().join(name));
         let example = std::fs::read_to_string(get_repository_path("examples/quickfix/client.cfg"));
         let mut settings = (example.unwrap().replace("SenderCompID=1", "SenderCompID=0"))
-            .replace("HeartBtInt=1", &format!("HeartBtInt={heartbeat_seconds}"))
+            .replace(old_text, new_text)
             .replace("target/quickfix/store", store.to_str().unwrap());
         let config = venue.cluster.get_config();
         if config.settings.force_tls {
@@ -101,6 +114,7 @@ impl Venue {
         // A restart empties the memory of recent reports.
         self.cluster.stop().unwrap();
         self.cluster.start().unwrap();
+        self.wait_until_replicated();
         self.run_command("admin phase continuous", 0);
     }
 }
@@ -230,6 +244,20 @@ fn trades_and_changes_gateway_over_tls() {
     let mut account = Account::default();
     account.receive_until(&mut fix, 1);
     assert!(account.filled_ids.contains("a"));
+}
+
+#[test]
+fn refuses_a_certificate_that_does_not_name_the_configured_host() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.force_tls = true);
+    let addresses = venue.cluster.get_config().list_fix_addresses();
+
+    let mut fix = QuickFix::start_with(&venue, &addresses, ["127.0.0.1", "localhost"]);
+
+    let mut lines = std::iter::repeat_with(|| fix.0.read_line());
+    assert_eq!(
+        lines.find(|line| line == "logon" || line.starts_with("invalid")).unwrap(),
+        "invalid certificate: hostname mismatch"
+    );
 }
 
 #[test]

@@ -188,7 +188,10 @@ impl Behavior {
             HeavyMemberKind::MaxRequestId => {
                 let stages = vec![
                     Stage::RestartBystander(Some(RequestId(u64::MAX - 1))),
-                    create_stage(BYSTANDER_SESSION, 1, |_| bystander::create_bid(2)),
+                    create_stage(BYSTANDER_SESSION, 1, |_| Action::Cancel {
+                        order_id: OrderId(2),
+                        side: Side::Buy,
+                    }),
                     Stage::RestartBystander(None),
                 ];
                 Self { request_limit: 0, ..repeat_action(PROBE_ORDER, 1.0, stages) }

@@ -1,0 +1,209 @@
+//! FIX requests that the simulated member never sends. Messages are text, with `|` as the delimiter.
+
+use super::logins::{Connection, GATEWAYS, TARGET, run_script_with_plan};
+use super::scenarios::ROUND_TRIP;
+use crate::clock::WALL_TIME_ORIGIN;
+use crate::fault::{Fault, list_links};
+use crate::network::{EndpointId, Segment, Service, get_address};
+use crate::plan::SECRET;
+use crate::random::MILLISECOND;
+use crate::simulation::{Simulation, Verdict};
+use lotus_fix::{CompId, Link, Output, VENUE_COMP_ID};
+use lotus_types::{SessionId, Timestamp};
+
+const TERMS: &str = "54=2|40=2|44=0.005";
+
+struct FixConnection {
+    endpoint: EndpointId,
+    input: String,
+    /// How far its clock is ahead.
+    clock_offset: u64,
+}
+
+impl FixConnection {
+    /// Sends a `Logon` of session 0 as the message `number`.
+    fn log_on(simulation: &mut Simulation, number: u32) -> Self {
+        Self::log_on_with_offset(simulation, number, 0)
+    }
+
+    fn log_on_with_offset(simulation: &mut Simulation, number: u32, clock_offset: u64) -> Self {
+        let (host, address) =
+            (simulation.plan.get_member_host(0), get_address(GATEWAYS[0], Service::Fix));
+        let endpoint = simulation.network.connect(host, address, simulation.now);
+        let connection = Self { endpoint, input: String::new(), clock_offset };
+        connection.send_message(
+            simulation,
+            "A",
+            number,
+            &format!("98=0|108=30|554={}", SECRET.expose_hex()),
+        );
+        connection
+    }
+
+    fn send_message(
+        &self,
+        simulation: &mut Simulation,
+        message_type: &str,
+        number: u32,
+        fields: &str,
+    ) {
+        let (mut output, ids) =
+            (Output::default(), ["0", VENUE_COMP_ID].map(|id| CompId::from(id).unwrap()));
+        output.wall_time = Timestamp(WALL_TIME_ORIGIN + simulation.now + self.clock_offset);
+        Link::new(ids, 1, number, 30, 0).send_message(&mut output, message_type, |writer| {
+            for (tag, value) in fields.split('|').filter_map(|field| field.split_once('=')) {
+                writer.put_text(tag.parse().unwrap(), value);
+            }
+        });
+        assert_eq!(
+            simulation.network.send(self.endpoint, &output.bytes, simulation.now),
+            output.bytes.len()
+        );
+    }
+
+    /// Sends a request for an instrument of the partition `TARGET`.
+    fn send_request(
+        &self,
+        simulation: &mut Simulation,
+        message_type: &str,
+        number: u32,
+        fields: &str,
+    ) {
+        let symbol = simulation.plan.probe_symbols[usize::from(TARGET)];
+        self.send_message(
+            simulation,
+            message_type,
+            number,
+            &format!("55={symbol}|{TERMS}|{fields}"),
+        );
+    }
+
+    /// Waits for a message that has all of `fields`.
+    fn expect_message(&mut self, simulation: &mut Simulation, fields: &str) -> Verdict {
+        simulation.poll_until(
+            10 * ROUND_TRIP,
+            MILLISECOND,
+            |Simulation { network, now, .. }| {
+                while let Some((_, segment)) = network.receive(self.endpoint, *now, || usize::MAX) {
+                    if let Segment::Data(bytes) = segment {
+                        self.input += &String::from_utf8_lossy(&bytes).replace('\x01', "|");
+                    }
+                }
+                let has_fields = |text: &str| {
+                    fields.split('|').all(|field| text.contains(&format!("|{field}|")))
+                };
+                let is_found = self.input.split("8=FIX.4.4").any(has_fields);
+                is_found.then_some(()).ok_or(format!("expected {fields}, got {}", self.input))
+            },
+        )
+    }
+}
+
+fn run_scenario(script: impl FnOnce(&mut Simulation) -> Verdict) {
+    let adjust_plan = |plan: &mut crate::plan::Plan| {
+        super::requests::set_default_limits(&mut plan.venue);
+        plan.protection.rate_limits.mass_cancel_rate = 1;
+    };
+    assert_eq!(run_script_with_plan(0, adjust_plan, script), Vec::<String>::new());
+}
+
+#[test]
+fn throttles_all_parts_of_a_mass_cancel_or_none() {
+    run_scenario(|simulation| {
+        let (mut connection, symbol) =
+            (FixConnection::log_on(simulation, 1), simulation.plan.probe_symbols[0]);
+        connection.send_message(simulation, "q", 2, "11=a|530=7");
+        connection.send_message(simulation, "q", 3, &format!("11=b|530=1|55={symbol}"));
+        connection.send_message(simulation, "D", 4, &format!("11=c|55={symbol}|38=1|{TERMS}"));
+        connection.expect_message(simulation, "150=0")?;
+
+        connection.send_message(simulation, "q", 5, "11=d|530=7");
+        connection.expect_message(simulation, "379=d|380=4")?;
+        let delay = connection.input.rsplit("retry_after_us=").next().unwrap().split('|').next();
+        simulation.run_for(delay.unwrap().parse::<u64>().unwrap() * 1000)?;
+        connection.send_message(simulation, "q", 6, "11=e|530=7");
+
+        connection.expect_message(simulation, "35=r|11=e|531=7|533=1")
+    });
+}
+
+#[test]
+fn explains_a_logon_whose_sending_time_is_not_after_the_previous_one() {
+    run_scenario(|simulation| {
+        let mut first = FixConnection::log_on_with_offset(simulation, 1, 30_000 * MILLISECOND);
+        first.expect_message(simulation, "35=A")?;
+        simulation.network.close(first.endpoint, simulation.now);
+        simulation.run_for(ROUND_TRIP)?;
+
+        FixConnection::log_on(simulation, 2).expect_message(simulation, "35=5|34=1")
+    });
+}
+
+#[test]
+fn executes_a_cancel_that_fills_a_gap_after_an_idle_period() {
+    run_scenario(|simulation| {
+        let mut connection = FixConnection::log_on(simulation, 1);
+        connection.send_request(simulation, "D", 2, "11=a|38=9");
+        simulation.run_for(2000 * MILLISECOND)?;
+        connection.send_message(simulation, "0", 4, "");
+        connection.send_request(simulation, "F", 3, "11=b|41=a");
+
+        connection.expect_message(simulation, "150=4|11=b")
+    });
+}
+
+#[test]
+fn keeps_the_label_of_a_held_order_whose_request_id_another_partition_replays() {
+    run_scenario(|simulation| {
+        let epoch = (WALL_TIME_ORIGIN + simulation.now) / 1000;
+        let mut native =
+            Connection::log_in_as(simulation, SessionId(0), GATEWAYS[0], epoch, Vec::new());
+        // The last id of partition 0 follows that of `TARGET`, whose replay takes longer.
+        for offset in 0..=1300 {
+            let partition = if (300..1300).contains(&offset) { TARGET } else { 0 };
+            native.send_order(simulation, partition, (1 << 62) + offset);
+            native.receive_messages(simulation, MILLISECOND)?;
+        }
+        native.close(simulation);
+        simulation.run_for(ROUND_TRIP)?;
+        let links = list_links(&GATEWAYS, &Vec::from_iter(0..GATEWAYS[0]));
+        simulation.start_fault(&Fault::Delay { links, delay: 5 * MILLISECOND });
+
+        let mut connection = FixConnection::log_on(simulation, 1);
+        connection.expect_message(simulation, &format!("17={TARGET}-1-0"))?;
+        connection.send_request(simulation, "D", 2, "11=new|38=1");
+
+        connection.expect_message(simulation, "150=0|11=new")
+    });
+}
+
+#[test]
+fn cancels_an_order_by_a_replace_that_was_refused_after_a_logon() {
+    run_scenario(|simulation| {
+        let mut first = FixConnection::log_on(simulation, 1);
+        first.send_request(simulation, "D", 2, "11=a|38=9");
+        first.expect_message(simulation, "150=0")?;
+        simulation.network.close(first.endpoint, simulation.now);
+        simulation.run_for(ROUND_TRIP)?;
+
+        let mut second = FixConnection::log_on(simulation, 4);
+        second.send_message(simulation, "4", 1, "123=Y|36=3");
+        second.send_request(simulation, "G", 3, "11=b|41=a|38=8");
+        second.expect_message(simulation, "379=b|380=4")?;
+        second.send_request(simulation, "F", 5, "11=c|41=b");
+
+        second.expect_message(simulation, "150=4|11=c|41=a")
+    });
+}
+
+#[test]
+fn reports_the_live_order_when_it_rejects_a_replace_of_a_failed_replace() {
+    run_scenario(|simulation| {
+        let mut connection = FixConnection::log_on(simulation, 1);
+        connection.send_request(simulation, "D", 2, "11=a|38=9");
+        connection.send_request(simulation, "G", 3, "11=b|41=a|38=0");
+        connection.send_request(simulation, "G", 4, "11=c|41=b|38=8");
+
+        connection.expect_message(simulation, "35=9|11=c|39=0")
+    });
+}

@@ -1,0 +1,316 @@
+//! The order of one session's requests, the ids that a cancel may name, and the gateway's limits.
+
+use super::logins::{
+    Connection, GATEWAYS, TARGET, check_messages, describe_messages, find_leader,
+    run_script_with_options, run_script_with_plan,
+};
+use super::scenarios::{ROUND_TRIP, create_kill, create_order, run_fault};
+use crate::fault::Fault;
+use crate::random::{MILLISECOND, SECOND};
+use crate::simulation::{Simulation, Verdict};
+use lotus_options::VenueOptions;
+use lotus_protocol::ServerMessage;
+use lotus_types::{
+    Action, OrderId, Price, ProtectionAction, Quantity, RefuseReason, ReportKind, Side,
+};
+use std::time::Duration;
+
+const SIDE: Side = Side::Sell;
+const KILL_SWITCH: Action = Action::Protection(ProtectionAction::KillSwitch { is_engaged: true });
+
+fn create_cancel(order_id: u64) -> Action {
+    Action::Cancel { order_id: OrderId(order_id), side: SIDE }
+}
+
+/// A `quantity` of 0 gets it rejected.
+fn create_replace(order_id: u64, new_order_id: u64, quantity: u64) -> Action {
+    let (order_id, new_order_id) = (OrderId(order_id), OrderId(new_order_id));
+    Action::Replace {
+        order_id,
+        new_order_id,
+        side: SIDE,
+        price: Price(50),
+        quantity: Quantity(quantity),
+    }
+}
+
+pub(super) fn set_default_limits(venue: &mut VenueOptions) {
+    *venue = VenueOptions { order_deadline: Duration::from_millis(100), ..VenueOptions::default() };
+}
+
+/// Runs `script` with a connection that has attached everywhere.
+fn run_connected(
+    adjust_options: fn(&mut VenueOptions),
+    script: impl FnOnce(&mut Simulation, Connection) -> Verdict,
+) {
+    let violations = run_script_with_options(0, adjust_options, |simulation| {
+        let mut connection = Connection::log_in(simulation, GATEWAYS[0], 1);
+        connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        script(simulation, connection)
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+/// Asserts which orders `actions` cancel, both one at a time and in one write.
+#[track_caller]
+fn assert_canceled_ids(actions: &[Action], expected_ids: &[u64]) {
+    for batch_length in [1, actions.len()] {
+        run_connected(set_default_limits, |simulation, mut connection| {
+            let (symbol, mut ids) = (simulation.plan.probe_symbols[0], Vec::new());
+            for (first_id, batch) in (1..).zip(actions.chunks(batch_length)) {
+                connection.send_requests(
+                    simulation,
+                    first_id,
+                    batch.iter().map(|&action| (symbol, action)),
+                );
+                for message in connection.receive_messages(simulation, 2 * ROUND_TRIP)? {
+                    if let ServerMessage::Report(report) = message
+                        && let ReportKind::Canceled { order_id, .. } = report.kind
+                    {
+                        ids.push(order_id.0);
+                    }
+                }
+            }
+            assert_eq!(ids, expected_ids, "with batch_length {batch_length}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn cancels_the_order_of_a_failed_replace_whose_id_an_earlier_replace_duplicated() {
+    let [first, second] = [1, 2].map(|id| create_order(id, SIDE, 10));
+    let actions =
+        [first, second, create_replace(1, 2, 10), create_replace(2, 3, 0), create_cancel(3)];
+    assert_canceled_ids(&actions, &[2]);
+}
+
+#[test]
+fn ends_the_alias_of_a_failed_replace_only_when_its_order_id_is_used_again_successfully() {
+    let (order, replace) = (create_order(1, SIDE, 10), create_replace(1, 2, 0));
+    assert_canceled_ids(&[order, replace, order, create_cancel(2)], &[1]);
+    assert_canceled_ids(&[order, replace, create_replace(1, 3, 9), order, create_cancel(2)], &[]);
+}
+
+#[test]
+fn declines_an_order_whose_request_id_is_reserved_for_cancels() {
+    run_connected(set_default_limits, |simulation, mut connection| {
+        let first_id = u64::MAX << 32;
+        connection.send_order(simulation, TARGET, first_id);
+        connection.send_order(simulation, TARGET, first_id - 1);
+
+        let messages = describe_messages(&connection.receive_messages(simulation, ROUND_TRIP)?);
+        check_messages(
+            &messages,
+            &[&format!("Invalid {first_id}"), &format!("Report {}", first_id - 1)],
+        )
+    });
+}
+
+#[test]
+fn lists_orders_only_after_the_sessions_earlier_cancels() {
+    run_connected(set_default_limits, |simulation, mut connection| {
+        let symbol = simulation.plan.probe_symbols[0];
+        let status = Action::Protection(ProtectionAction::OrderStatus { order_id: OrderId(1) });
+        let list = Action::Protection(ProtectionAction::MassStatus { side: None });
+        let wildcard = lotus_types::Symbol::create_wildcard(lotus_types::PartitionId(0));
+        let requests = [status, status, create_cancel(1), list].map(|action| (symbol, action));
+
+        connection.send_requests(simulation, 1, requests.into_iter().chain([(wildcard, list)]));
+
+        let messages = describe_messages(&connection.receive_messages(simulation, ROUND_TRIP)?);
+        check_messages(&messages, &["Report 1", "Report 2", "Report 3", "Report 4", "Report 5"])
+    });
+}
+
+fn slow_down_disks(simulation: &mut Simulation) {
+    for node in 0..GATEWAYS[0] {
+        simulation.start_fault(&Fault::SlowDisk { node, delay: 15 * MILLISECOND });
+    }
+}
+
+fn list_refusals(messages: &[ServerMessage]) -> Vec<(u64, RefuseReason)> {
+    let find_refusal = |message: &ServerMessage| match *message {
+        ServerMessage::Refused { request_id, reason, .. } => Some((request_id.0, reason)),
+        _ => None,
+    };
+    messages.iter().filter_map(find_refusal).collect()
+}
+
+#[test]
+fn resends_the_cancels_that_an_order_in_another_instrument_has_overtaken() {
+    let narrow_window = |venue: &mut VenueOptions| {
+        set_default_limits(venue);
+        (venue.commit_window, venue.order_deadline) = (4, Duration::from_secs(1));
+    };
+    run_connected(narrow_window, |simulation, mut connection| {
+        let symbol = simulation.plan.instruments[0].symbol;
+        let partition = symbol.get_partition(simulation.plan.partition_count).0;
+        let pairs = (1..=20).flat_map(|id| [create_order(id, SIDE, 10), create_cancel(id)]);
+        connection.send_requests(simulation, 1, pairs.map(|action| (symbol, action)));
+        connection.send_order(simulation, partition, 41);
+        let mut messages = Vec::new();
+        simulation.poll_until(SECOND, MILLISECOND / 10, |simulation| {
+            messages.extend(connection.receive_messages(simulation, 0).unwrap());
+            let is_accepted = describe_messages(&messages).contains(&"Report 41".to_owned());
+            is_accepted.then_some(()).ok_or(format!("{messages:?}"))
+        })?;
+        assert!(messages.len() < 30, "{messages:?}");
+
+        simulation.start_fault(&create_kill(&[find_leader(simulation, partition)]));
+
+        messages.extend(connection.receive_messages(simulation, SECOND)?);
+        // The orders, which have the odd ids, must not follow the later one.
+        let refusals = list_refusals(&messages);
+        assert!(!refusals.is_empty() && refusals.iter().all(|(id, _)| id % 2 == 1), "{refusals:?}");
+        assert_eq!(describe_messages(&messages).len(), 41);
+        Ok(())
+    });
+}
+
+#[test]
+fn refuses_overtaken_orders_whose_gateway_has_a_longer_deadline_than_their_leader() {
+    let narrow_window = |venue: &mut VenueOptions| {
+        *venue = VenueOptions { commit_window: 1, ..VenueOptions::default() }
+    };
+    run_connected(narrow_window, |simulation, _| {
+        simulation.plan.venue.order_deadline = Duration::from_secs(1);
+        run_fault(simulation, &create_kill(&GATEWAYS[..1]), ROUND_TRIP)?;
+        simulation.run_for(SECOND)?;
+        let mut connection = Connection::log_in(simulation, GATEWAYS[0], 2);
+        connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        let symbol = simulation.plan.probe_symbols[0];
+        slow_down_disks(simulation);
+        let actions = (1..=3).map(|id| create_order(id, SIDE, 10)).chain([KILL_SWITCH]);
+
+        connection.send_requests(simulation, 1, actions.map(|action| (symbol, action)));
+
+        let refusals = list_refusals(&connection.receive_messages(simulation, SECOND)?);
+        assert_eq!(refusals.last(), Some(&(3, RefuseReason::Overtaken)));
+        Ok(())
+    });
+}
+
+#[test]
+fn admits_one_kill_switch_beyond_a_full_window() {
+    let narrow_window = |venue: &mut VenueOptions| {
+        set_default_limits(venue);
+        venue.firm_window = 1;
+    };
+    run_connected(narrow_window, |simulation, mut connection| {
+        let symbol = simulation.plan.probe_symbols[0];
+        for first_id in [1, 11] {
+            let actions = (0..5).map(create_cancel).chain([KILL_SWITCH; 2]);
+            connection.send_requests(simulation, first_id, actions.map(|action| (symbol, action)));
+
+            let refusals = list_refusals(&connection.receive_messages(simulation, ROUND_TRIP)?);
+            assert_eq!(
+                refusals,
+                [4, 6].map(|offset| (first_id + offset, RefuseReason::Overloaded))
+            );
+        }
+        Ok(())
+    });
+}
+
+/// All these sessions belong to one firm.
+fn log_in_idle_session(simulation: &mut Simulation, offset: usize) -> Connection {
+    let session = lotus_types::SessionId((simulation.plan.member_count + offset) as u32);
+    Connection::log_in_as(simulation, session, GATEWAYS[0], 1, Vec::new())
+}
+
+#[test]
+fn frees_the_window_of_executed_cancels_whose_reports_are_unread() {
+    let narrow_window = |venue: &mut VenueOptions| {
+        set_default_limits(venue);
+        venue.firm_window = 64;
+    };
+    run_connected(narrow_window, |simulation, _| {
+        let mut connection = log_in_idle_session(simulation, 1);
+        connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        let symbol = simulation.plan.probe_symbols[0];
+        let mut iceberg = create_order(1, SIDE, 100);
+        if let Action::New { options, .. } = &mut iceberg {
+            options.display_quantity = 1;
+        }
+        // Each round has 200 fills, which leaves over 1 MiB of output unread.
+        for round in 0..300 {
+            let orders = [iceberg, create_order(2, Side::Buy, 100)];
+            let actions = orders.into_iter().chain((3..11).map(create_cancel));
+            connection.send_requests(
+                simulation,
+                1 + 10 * round,
+                actions.map(|action| (symbol, action)),
+            );
+            simulation.run_for(5 * MILLISECOND)?;
+        }
+
+        let mut other = log_in_idle_session(simulation, 2);
+        other.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        other.send_requests(simulation, 1, [(symbol, create_cancel(1))]);
+
+        let messages = describe_messages(&other.receive_messages(simulation, ROUND_TRIP)?);
+        check_messages(&messages, &["Report 1"])
+    });
+}
+
+#[test]
+fn keeps_a_sessions_rate_across_its_logins() {
+    let limit_rate = |plan: &mut crate::plan::Plan| plan.protection.rate_limits.session_rate = 1;
+    let violations = run_script_with_plan(0, limit_rate, |simulation| {
+        for (id, expected) in [(1, "Report 1"), (2, "Refused 2")] {
+            let mut connection = Connection::log_in(simulation, GATEWAYS[0], id);
+            connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+            connection.send_order(simulation, TARGET, id);
+            let messages = connection.receive_messages(simulation, ROUND_TRIP)?;
+            check_messages(&describe_messages(&messages), &[expected])?;
+        }
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn counts_the_deadline_of_a_cancel_from_when_a_paused_gateway_reads_it() {
+    let shorten_deadline =
+        |venue: &mut VenueOptions| venue.cancel_deadline = Duration::from_millis(10);
+    run_connected(shorten_deadline, |simulation, mut connection| {
+        let pause = Fault::Pause { nodes: vec![GATEWAYS[0]] };
+        simulation.start_fault(&pause);
+        simulation.run_for(ROUND_TRIP)?;
+        connection.send_action(simulation, TARGET, 1, create_cancel(1));
+        simulation.run_for(MILLISECOND)?;
+        simulation.end_fault(&pause);
+
+        check_messages(
+            &describe_messages(&connection.receive_messages(simulation, ROUND_TRIP)?),
+            &["Report 1"],
+        )
+    });
+}
+
+#[test]
+fn sequences_a_cancel_and_a_kill_switch_while_another_firm_fills_the_commit_window() {
+    let narrow_window = |venue: &mut VenueOptions| {
+        set_default_limits(venue);
+        venue.commit_window = 8;
+    };
+    run_connected(narrow_window, |simulation, mut connection| {
+        let (mut flooder, symbol) =
+            (log_in_idle_session(simulation, 1), simulation.plan.probe_symbols[0]);
+        flooder.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        slow_down_disks(simulation);
+        flooder.send_requests(simulation, 1, [(symbol, create_cancel(1)); 80]);
+        simulation.run_for(3 * MILLISECOND)?;
+
+        connection.send_requests(
+            simulation,
+            1,
+            [(symbol, KILL_SWITCH), (symbol, create_cancel(1))],
+        );
+
+        let messages = connection.receive_messages(simulation, 5 * ROUND_TRIP)?;
+        assert_ne!(list_refusals(&flooder.receive_messages(simulation, 0)?), []);
+        check_messages(&describe_messages(&messages), &["Report 1", "Report 2"])
+    });
+}
