@@ -54,16 +54,24 @@ pub fn execute_market_request(
         None => (0..config.partition_count).collect(),
     };
     let (start, mut completed) = (Instant::now(), Vec::new());
-    let mut responses = call_nodes(config, Some(request))?;
+    let command = Some((request, getrandom::u64()?));
+    let mut responses = call_nodes(config, command)?;
     loop {
+        let mut is_reversed = false;
         for status in merge_responses(responses)? {
-            if pending.contains(&status.partition.0) && request.is_complete(&status) {
+            is_reversed |= request.is_reversed(&status);
+            if pending.contains(&status.partition.0) && request.is_confirmed(&status) {
                 pending.retain(|&partition| partition != status.partition.0);
-                completed.push(status);
+                completed.push(MarketStatus { has_applied_request: false, ..status });
             }
         }
         if pending.is_empty() {
             return Ok(completed);
+        } else if is_reversed {
+            bail!(
+                "a later command or the schedule has reversed the request, so it is no longer sent \
+                 to partitions {pending:?}; `lotus admin market` shows their state"
+            );
         } else if start.elapsed() >= timeout {
             bail!(
                 "partitions {pending:?} have not completed the request after {timeout:?}; \
@@ -72,17 +80,17 @@ pub fn execute_market_request(
         }
         std::thread::sleep(POLL_INTERVAL);
         // The request may be partly applied, so a restart of all nodes must not abort it.
-        responses = call_nodes(config, Some(request)).unwrap_or_default();
+        responses = call_nodes(config, command).unwrap_or_default();
     }
 }
 
 /// Calls all nodes concurrently. Fails only if none answers.
 fn call_nodes(
     config: &ClusterConfig,
-    request: Option<MarketRequest>,
+    command: Option<(MarketRequest, u64)>,
 ) -> Result<Vec<MarketResponse>> {
-    let call_node = |client: &AdminClient| match request {
-        Some(request) => client.post_json("/market", &request),
+    let call_node = |client: &AdminClient| match command {
+        Some((request, id)) => client.post_json(&format!("/market/{id}"), &request),
         None => client.get_json("/market"),
     };
     Ok(call_all_nodes(config, NODE_TIMEOUT, call_node)?.into_values().collect())

@@ -172,6 +172,14 @@ impl Schedule {
 }
 
 impl TradingCalendar for Schedule {
+    fn is_same_date(&self, first: Timestamp, second: Timestamp) -> bool {
+        let get_date = |time: Timestamp| {
+            let instant = jiff::Timestamp::from_nanosecond(time.0.into()).ok()?;
+            Some(self.time_zone.to_datetime(instant).date())
+        };
+        get_date(first) == get_date(second)
+    }
+
     fn find_next_transition(&self, after: Timestamp) -> Option<(Timestamp, Transition)> {
         let instant = jiff::Timestamp::from_nanosecond(after.0.into()).ok()?;
         let first_date = self.time_zone.to_datetime(instant).date();

@@ -1,16 +1,17 @@
 //! The ledger in a format 2 snapshot: its frozen layout, and the conversion to the current type.
 //!
-//! The rules of [`crate::format1`] apply. The fields have current types, because format 3 only adds
-//! fields to the ledger itself. Copy a type to this module before you change its encoding.
+//! The rules of [`crate::format1`] apply. Fields have current types unless format 3 has changed
+//! those. Copy a type to this module before you change its encoding.
 
+use crate::CommandPosition;
 use crate::checkpoints::CheckpointTable;
 use crate::event_allowance::EventAccounts;
 use crate::generation::Generations;
 use crate::itch::ItchState;
 use crate::protection::ProtectionState;
 use crate::sessions::SessionTable;
-use crate::{CommandPosition, TradingDay};
-use lotus_types::{Instrument, Timestamp};
+use crate::trading_day::{DayEnding, InstrumentDay};
+use lotus_types::{DayBoundary, Instrument, Timestamp, TradingPhase, TradingRules};
 use serde::Deserialize;
 
 #[derive(Deserialize)]
@@ -44,10 +45,38 @@ impl From<Ledger> for crate::Ledger {
             sessions: old.sessions,
             checkpoints: old.checkpoints,
             protection: old.protection,
-            trading_day: old.trading_day,
+            trading_day: old.trading_day.into(),
             event_accounts: old.event_accounts,
             instruments: old.instruments,
             skipped: old.skipped,
+            ..Self::default()
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct TradingDay {
+    rules: TradingRules,
+    requested_phase: TradingPhase,
+    is_awaiting_open: bool,
+    last_scheduled_time: Option<Timestamp>,
+    ending: Option<DayEnding>,
+    boundaries: Vec<DayBoundary>,
+    journal_cuts: Vec<(u32, u64)>,
+    instruments: Vec<InstrumentDay>,
+}
+
+impl From<TradingDay> for crate::TradingDay {
+    fn from(old: TradingDay) -> Self {
+        Self {
+            rules: old.rules,
+            requested_phase: old.requested_phase,
+            is_awaiting_open: old.is_awaiting_open,
+            last_scheduled_time: old.last_scheduled_time,
+            ending: old.ending,
+            boundaries: old.boundaries,
+            journal_cuts: old.journal_cuts,
+            instruments: old.instruments,
             ..Self::default()
         }
     }

@@ -298,6 +298,13 @@ impl Ledger {
         let Some((firm, open_order_count)) = self.sessions.admit_request(command) else {
             return Ok(());
         };
+        let (resolved_command, mut command) = (&mut None, command);
+        if command.label.is_some()
+            && let Some(instrument) = self.instruments.get(command.instrument as usize)
+            && let Some(action) = self.sessions.labels.resolve_native_id(command, instrument.symbol)
+        {
+            command = resolved_command.insert(RequestCommand { action, ..command.clone() });
+        }
         if let Action::Protection(action) = command.action {
             return self.apply_protection_request(command, firm, action, step);
         }

@@ -1,7 +1,7 @@
 //! The commands that change the [`TradingDay`](super::TradingDay). Repeating one is harmless.
 
 use super::day_end::DayEnd;
-use super::trading_day::{DayEnding, InstrumentStep, TradingDay};
+use super::trading_day::{DayEnding, InstrumentStep, SettingsChange, TradingDay};
 use super::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_book::{BookCommand, BookReply, ExpiryCursor, Preparation, format1};
 use lotus_types::{
@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 
 /// The most day orders that one command expires. It is part of the journal format.
 pub const EXPIRIES_PER_COMMAND: usize = 128;
+
+/// An auction is abandoned this long after the scheduled end of its day, which exceeds a failover.
+/// It is part of the journal format.
+const MAX_UNCROSS_DELAY_MS: u32 = 5000;
 
 /// The order of fields and variants is part of the journal format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +71,33 @@ pub enum MarketCommand {
     },
     /// Lets retention treat the log so far like a closed day, if exactly this many cuts precede it.
     CutJournal(u32),
+    /// Completes a change of the settings, unless another has followed it.
+    StartSchedule {
+        /// The time of that change.
+        change_time: Timestamp,
+        /// The new calendar's transitions apply after this time.
+        start_time: Timestamp,
+        /// The phase of the scheduled day that is in progress then, if one is.
+        phase: Option<TradingPhase>,
+    },
+    /// Counts the scheduled day that ended at this time and that no partition is known to have had.
+    /// It gets no boundary, which retention would count in place of a real day.
+    SkipDay(Timestamp),
+}
+
+impl MarketCommand {
+    /// Returns the calendar's time for the command, if it is a transition of the schedule.
+    pub fn get_scheduled_time(&self) -> Option<Timestamp> {
+        match *self {
+            Self::SetPhase { scheduled_time, .. } | Self::EndDay { scheduled_time, .. } => {
+                scheduled_time
+            }
+            Self::ContinueDay { scheduled_time, .. } | Self::SkipDay(scheduled_time) => {
+                Some(scheduled_time)
+            }
+            _ => None,
+        }
+    }
 }
 
 pub(super) fn add_milliseconds(timestamp: Timestamp, milliseconds: u32) -> Timestamp {
@@ -100,7 +131,21 @@ impl Ledger {
         let previous_phase = self.trading_day.get_market_phase();
         // A day on which this partition is held closed counts, as it does in the other partitions.
         let opens_day = matches!(command, MarketCommand::SetPhase { phase, .. } if phase != TradingPhase::Closed);
+        self.record_scheduled_phase(command);
         match self.generations.restrict_command(command) {
+            MarketCommand::StartSchedule { change_time, start_time, phase } => {
+                let schedule = &mut self.trading_day.schedule;
+                if schedule.change.take_if(|change| change.time == change_time).is_some() {
+                    (schedule.start_time, schedule.phase) = (start_time, phase);
+                }
+            }
+            MarketCommand::SkipDay(time) => {
+                let (is_new, day) = (self.advance_schedule(Some(time)), &mut self.trading_day);
+                if is_new && day.is_awaiting_open && !day.is_ending() {
+                    day.schedule.skipped_day_number = day.get_day_number();
+                    step.sink.handle_day_skip(day.schedule.skipped_day_number);
+                }
+            }
             MarketCommand::SetFormat1Rules(rules) => self.set_rules(rules.into()),
             MarketCommand::SetRules(rules) => self.set_rules(rules),
             MarketCommand::ContinueDay { phase, scheduled_time } => {
@@ -367,6 +412,33 @@ impl Ledger {
         Ok(is_skipped)
     }
 
+    /// Stores `settings`, which the operator changed at `time`.
+    pub(super) fn change_settings(&mut self, settings: Box<str>, time: Timestamp) {
+        if self.get_settings() != Some(&settings) {
+            let (replaced, day) =
+                (self.protection.settings.replace(settings), &mut self.trading_day);
+            let previous_settings =
+                day.schedule.change.take().map_or(replaced, |change| change.previous_settings);
+            day.schedule.change = Some(SettingsChange { previous_settings, time });
+            day.revision += 1;
+        }
+    }
+
+    fn record_scheduled_phase(&mut self, command: MarketCommand) {
+        let day = &mut self.trading_day;
+        if self.has_format_3_rules && command.get_scheduled_time() > day.last_scheduled_time {
+            day.schedule.phase = match command {
+                // A close starts no day.
+                MarketCommand::SetPhase { phase: phase @ TradingPhase::Closed, .. } => {
+                    day.schedule.phase.and(Some(phase))
+                }
+                MarketCommand::SetPhase { phase, .. }
+                | MarketCommand::ContinueDay { phase, .. } => Some(phase),
+                _ => None,
+            };
+        }
+    }
+
     /// Returns false for a transition of the schedule that is not later than the last one.
     fn advance_schedule(&mut self, scheduled_time: Option<Timestamp>) -> bool {
         let last_time = self.trading_day.last_scheduled_time;
@@ -382,7 +454,8 @@ impl Ledger {
             day.is_awaiting_open = true;
             day.ending = Some(DayEnding {
                 day_number,
-                abandons_auctions: scheduled_time.is_some() && phase != TradingPhase::Closed,
+                abandons_auctions: scheduled_time.is_some()
+                    && (self.has_format_3_rules || phase != TradingPhase::Closed),
                 next_instrument: 0,
                 cursor: ExpiryCursor::default(),
             });
@@ -397,7 +470,10 @@ impl Ledger {
         let day = &self.trading_day;
         match day.find_step(instrument, step.timestamp) {
             Some(InstrumentStep::EnterPhase(phase)) => {
+                let end_time = day.last_scheduled_time.unwrap_or_default();
+                let is_late = step.timestamp > add_milliseconds(end_time, MAX_UNCROSS_DELAY_MS);
                 if day.ending.is_some_and(|ending| ending.abandons_auctions)
+                    && (is_late || !self.has_format_3_rules)
                     && day.instruments[instrument as usize].phase.get_auction().is_some()
                 {
                     self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;

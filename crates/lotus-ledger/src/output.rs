@@ -31,6 +31,8 @@ pub trait OutputSink {
     fn handle_market_phase(&mut self, _timestamp: Timestamp, _phase: TradingPhase) {}
     /// A trading day ended.
     fn handle_day_end(&mut self, _boundary: &DayBoundary) {}
+    /// A trading day passed without opening, so it has no boundary.
+    fn handle_day_skip(&mut self, _day_number: u32) {}
     /// A command for this instrument was skipped.
     fn handle_skip(&mut self, _symbol: Symbol) {}
     /// A protection command took effect.

@@ -28,6 +28,8 @@ pub struct TradingDay {
     pub journal_cuts: Vec<(u32, u64)>,
     /// By [`InstrumentIndex`].
     pub instruments: Vec<InstrumentDay>,
+    /// The schedule's progress, apart from `last_scheduled_time`.
+    pub schedule: ScheduleState,
     /// Counts market commands, so that the leader knows when those that it proposed are applied.
     #[serde(skip)]
     pub command_count: u64,
@@ -48,18 +50,41 @@ impl Default for TradingDay {
             boundaries: Vec::new(),
             journal_cuts: Vec::new(),
             instruments: Vec::new(),
+            schedule: ScheduleState::default(),
             command_count: 0,
             revision: 0,
         }
     }
 }
 
+/// What format 3 records about the schedule.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ScheduleState {
+    /// The calendar of the current settings has no transitions up to this time.
+    pub start_time: Timestamp,
+    /// The schedule's last phase, from the start of a scheduled day until its scheduled end.
+    pub phase: Option<TradingPhase>,
+    /// Set from a change of the settings until the schedule follows the new ones.
+    pub change: Option<SettingsChange>,
+    /// The last day that passed without opening or ending, or 0.
+    pub(super) skipped_day_number: u32,
+}
+
+/// A change of the settings, which may include the schedule.
+#[derive(Serialize, Deserialize)]
+pub struct SettingsChange {
+    /// The settings whose schedule applies before `time`.
+    pub previous_settings: Option<Box<str>>,
+    /// When the operator made the change.
+    pub time: Timestamp,
+}
+
 /// An end of day that has begun.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct DayEnding {
     pub day_number: u32,
-    /// The partition was down from the close until the end of the day. An uncross would now trade
-    /// orders long after their owners expect it.
+    /// An uncross would trade orders long after their owners expect it. Since format 3 every
+    /// scheduled end of day sets it, and it applies only to an uncross that is late.
     pub abandons_auctions: bool,
     /// The day has ended for the instruments before this one.
     pub next_instrument: InstrumentIndex,
@@ -116,7 +141,12 @@ impl TradingDay {
     /// Returns the number of the current trading day, starting at 1.
     #[inline]
     pub fn get_day_number(&self) -> u32 {
-        self.get_last_boundary().map_or(1, |boundary| boundary.day_number.saturating_add(1))
+        self.get_ended_day_number().max(self.schedule.skipped_day_number).saturating_add(1)
+    }
+
+    /// Returns the number of the last closed day, or 0.
+    pub fn get_ended_day_number(&self) -> u32 {
+        self.get_last_boundary().map_or(0, |boundary| boundary.day_number)
     }
 
     /// Returns the end of the last closed day.

@@ -41,7 +41,15 @@ pub struct MarketPass {
     pub statuses: Vec<MarketStatus>,
     /// Why the request can never take effect.
     pub rejection: Option<MarketError>,
+    command_id: Option<u64>,
     next_id: u16,
+}
+
+impl MarketPass {
+    /// Starts a pass. See [`Partition::submit_market_request`] for `command_id`.
+    pub fn new(command_id: Option<u64>) -> Self {
+        Self { command_id, ..Self::default() }
+    }
 }
 
 impl Node {
@@ -106,7 +114,11 @@ impl Node {
             feed_waker,
             (peers.clone(), control.clone(), logins, partitions.clone()),
         );
+        let shared_reference = reference.clone();
         let options = PartitionOptions {
+            is_reference_current: Rc::new(move |ledger| {
+                crate::reference::is_reflected(&shared_reference, ledger)
+            }),
             peers: peers.clone(),
             venue,
             rules_parser,
@@ -244,14 +256,19 @@ impl Node {
                 pass.next_id = partition.id.0;
                 return false;
             }
+            let mut has_applied_request = false;
             if let Some(request) = request
                 && (request.get_symbol())
                     .is_none_or(|symbol| symbol.get_partition(partition_count) == partition.id)
-                && let Err(error) = partition.submit_market_request(request)
             {
-                pass.rejection = Some(error);
+                match partition.submit_market_request(request, pass.command_id) {
+                    Ok(is_applied) => has_applied_request = is_applied,
+                    Err(error) => pass.rejection = Some(error),
+                }
             }
-            pass.statuses.extend(partition.get_market_status());
+            let status = partition.get_market_status();
+            pass.statuses
+                .extend(status.map(|status| MarketStatus { has_applied_request, ..status }));
         }
         true
     }

@@ -91,6 +91,8 @@ pub struct PartitionOptions {
     pub venue: VenueOptions,
     /// Derives the trading rules and the schedule from the logged settings.
     pub rules_parser: Rc<RulesParser>,
+    /// Returns whether a ledger reflects all reference data that the node and its peers have.
+    pub is_reference_current: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
     /// What happens to the journal of closed days.
     pub retention: RetentionOptions,
     /// Where market data and drop copies leave the scheduler thread.
@@ -116,6 +118,7 @@ pub struct Partition {
     /// Deadlines and limits of trading.
     pub options: VenueOptions,
     rules_parser: Rc<RulesParser>,
+    is_reference_current: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
     retention: Address<Retention>,
     retention_options: RetentionOptions,
     hash_seed: u64,
@@ -159,6 +162,7 @@ impl Partition {
             peers: options.peers,
             options: options.venue,
             rules_parser: options.rules_parser,
+            is_reference_current: options.is_reference_current,
             retention: system.create_address(
                 format!("retention-{id}"),
                 ProcessOptions::with_class(Class::Background),

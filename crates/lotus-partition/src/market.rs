@@ -4,17 +4,22 @@
 //! It has one small batch in flight at a time, so member requests are sequenced between the
 //! uncrosses of an open. It keeps nothing that a successor needs (`journal/trading-day.md`).
 
+mod requests;
+mod schedule;
+
 use super::Partition;
 use super::state::PartitionState;
-use crate::{Interruption, MarketError, MarketRequest, MarketStatus};
+use crate::{Interruption, MarketStatus};
 use lotus_book::BookRef;
 use lotus_ledger::{
     Command, EXPIRIES_PER_COMMAND, InstrumentIndex, InstrumentStep, Ledger, MarketCommand,
     TradingDay,
 };
-use lotus_options::VenueRules;
+use lotus_options::{MarketOptions, VenueRules};
 use lotus_runtime::{ExitReason, Time};
-use lotus_types::{Timestamp, TradingCalendar, TradingPhase, Transition, charge_reductions};
+use lotus_types::{Timestamp, TradingPhase, charge_reductions};
+use requests::iterate_unhalted_instruments;
+use schedule::{SchedulePlanner, add_duration};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -23,16 +28,16 @@ const BATCH_COST: usize = 128;
 /// The cost of a command apart from its orders.
 const COMMAND_COST: usize = 8;
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
-/// One repetition of a request for all instruments covers this many.
-const MAX_INSTRUMENTS_PER_REQUEST: usize = 2048;
 /// Nothing waits for the expiry, and each expired order is a report that a gateway must deliver.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
 /// Timers are monotonic, so this bounds how late a step of the wall clock is noticed.
 const MAX_TIMER: Duration = Duration::from_secs(1);
-/// Transitions that are older than this are not looked for.
-const SCHEDULE_LOOKBACK: Duration = Duration::from_hours(31 * 24);
-/// The longest local day, including a change of the clocks.
-const MAX_DAY_LENGTH: Duration = Duration::from_hours(26);
+/// How long a new leader waits for reference data that its log lacks.
+const REFERENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// After an outage, the node may need this long to learn the settings and the other partitions' day.
+const GOSSIP_DELAY: Duration = Duration::from_millis(500);
+/// A transition that is overdue by this much shows such an outage.
+const OUTAGE_LATENESS: Duration = Duration::from_secs(2);
 
 /// Planning makes a few passes over the array of the instruments' phases.
 const INSTRUMENTS_PER_REDUCTION: usize = 10;
@@ -54,6 +59,11 @@ pub(super) struct MarketController {
     /// The instrument at which the current round of imbalance messages continues.
     imbalance_cursor: Option<InstrumentIndex>,
     has_logged_range: bool,
+    /// When the term first had settings.
+    start_time: Option<Time>,
+    /// Whether no command waits for reference data any more.
+    has_reference: bool,
+    has_proposed_phase: bool,
     /// The logged settings at the last poll, and the rules that they define.
     rules: Option<(Box<str>, Rc<VenueRules>)>,
 }
@@ -73,80 +83,13 @@ impl Partition {
     pub fn get_market_status(&self) -> Option<MarketStatus> {
         self.read_serving_ledger(|ledger| create_status(ledger, self))
     }
-
-    /// Does nothing unless this replica serves.
-    pub fn submit_market_request(&self, request: MarketRequest) -> Result<(), MarketError> {
-        let mut result = Ok(());
-        self.propose_commands(|_, ledger| {
-            let commands = convert_request(request, ledger).map_err(|error| result = Err(error));
-            let commands = commands.unwrap_or_default();
-            charge_reductions(commands.len() / 2);
-            commands.into_iter().map(Command::Market)
-        });
-        result
-    }
-}
-
-fn convert_request(
-    request: MarketRequest,
-    ledger: &Ledger,
-) -> Result<Vec<MarketCommand>, MarketError> {
-    let find = |symbol| {
-        let index = ledger.find_instrument(symbol).filter(|&index| !ledger.is_delisted(index));
-        index.ok_or(MarketError::UnknownSymbol(symbol))
-    };
-    let command = match request {
-        MarketRequest::SetPhase { phase } if !phase.is_market_phase() => {
-            return Err(MarketError::InvalidPhase(phase));
-        }
-        MarketRequest::SetPhase { phase } => {
-            MarketCommand::SetPhase { phase, scheduled_time: None }
-        }
-        MarketRequest::EndDay { day_number }
-            if day_number != ledger.trading_day.get_day_number() =>
-        {
-            return Ok(Vec::new());
-        }
-        MarketRequest::EndDay { day_number } => {
-            MarketCommand::EndDay { day_number, scheduled_time: None }
-        }
-        MarketRequest::Halt { symbol } => MarketCommand::Halt(find(symbol)?),
-        MarketRequest::Resume { symbol, auction_ms } => {
-            MarketCommand::Resume { instrument: find(symbol)?, auction_ms }
-        }
-        MarketRequest::HaltAll => {
-            let indexes = iterate_unhalted_instruments(ledger).take(MAX_INSTRUMENTS_PER_REQUEST);
-            return Ok(indexes.map(MarketCommand::HaltWithAll).collect());
-        }
-        MarketRequest::ResumeAll { auction_ms } => {
-            let halted = (0..)
-                .zip(&ledger.trading_day.instruments)
-                .filter(|(_, state)| state.is_halted_with_all);
-            let commands = halted
-                .map(|(instrument, _)| MarketCommand::ResumeWithAll { instrument, auction_ms });
-            return Ok(commands.take(MAX_INSTRUMENTS_PER_REQUEST).collect());
-        }
-        MarketRequest::CutJournal { cut_count } => {
-            MarketCommand::CutJournal(cut_count.min(ledger.trading_day.journal_cuts.len() as u32))
-        }
-    };
-    Ok(vec![command])
-}
-
-/// Omits the probes, which measure availability also during a halt.
-fn iterate_unhalted_instruments(ledger: &Ledger) -> impl Iterator<Item = InstrumentIndex> {
-    let instruments =
-        (0..).zip(ledger.get_instruments().iter().zip(&ledger.trading_day.instruments));
-    instruments.filter_map(|(index, (instrument, state))| {
-        (state.phase != TradingPhase::Halted && !instrument.symbol.is_reserved()).then_some(index)
-    })
 }
 
 impl MarketController {
     /// Returns whether the log has settings, and the rules and phase that they define are proposed.
     #[inline]
     pub fn has_rules(&self) -> bool {
-        self.rules.is_some()
+        self.has_proposed_phase
     }
 
     fn follow_settings(
@@ -158,6 +101,8 @@ impl MarketController {
         if self.rules.as_ref().is_none_or(|(previous, _)| **previous != *settings) {
             let stop_node = |cause| partition.system.stop_node(ExitReason::Error(cause));
             let rules = partition.rules_parser.parse_rules(settings).map_err(stop_node).ok()?;
+            let latest_time = partition.system.get_time() + rules.market.imbalance_interval;
+            self.next_imbalance_time = self.next_imbalance_time.min(latest_time);
             (self.rules, self.next_transition_time) =
                 (Some((settings.into(), rules)), Timestamp(0));
         }
@@ -189,6 +134,7 @@ impl MarketController {
         now: Time,
     ) -> Time {
         let day = &ledger.trading_day;
+        partition.peers.record_ended_day(day.get_ended_day_number());
         if day.command_count < self.expected_command_count {
             return Time::MAX;
         } else if now < self.next_batch_time {
@@ -204,18 +150,17 @@ impl MarketController {
         }
         let mut batch =
             Vec::from_iter((day.rules != rules).then_some(MarketCommand::SetRules(rules)));
-        if let Some(calendar) = &options.calendar
-            && wall_time >= self.next_transition_time.0
-        {
-            self.next_transition_time =
-                plan_transitions(&**calendar, day, Timestamp(wall_time), &mut batch);
-        }
+        batch.extend(self.plan_schedule(day, options, partition));
         charge_reductions(day.instruments.len() / INSTRUMENTS_PER_REDUCTION);
         let count_orders =
             |index, count: OrderCounter| partition.owners.read_book(pool, index, count);
         if batch.is_empty() {
             batch = plan_steps(day, count_orders, log_time);
         }
+        if !self.check_reference(&batch, ledger, partition, now) {
+            return now + EXPIRY_INTERVAL;
+        }
+        self.has_proposed_phase |= day.schedule.change.is_none() || day.is_ending();
         if batch.is_empty() {
             batch = self.plan_imbalances(day, count_orders, now, options.imbalance_interval);
         }
@@ -235,6 +180,57 @@ impl MarketController {
             .chain(has_auction.then_some(self.next_imbalance_time))
             .min()
             .unwrap_or(Time::MAX)
+    }
+
+    fn plan_schedule(
+        &mut self,
+        day: &TradingDay,
+        options: &MarketOptions,
+        partition: &Partition,
+    ) -> Vec<MarketCommand> {
+        let (now, venue_ended_day_number) =
+            (partition.get_wall_time(), partition.peers.get_ended_day_number());
+        let (calendar, change) = (options.calendar.as_deref(), day.schedule.change.as_ref());
+        if now < self.next_transition_time
+            && change.is_none()
+            && venue_ended_day_number < day.get_day_number()
+        {
+            return Vec::new();
+        }
+        let previous_rules = (change.and_then(|change| change.previous_settings.as_deref()))
+            .and_then(|settings| partition.rules_parser.parse_rules(settings).ok());
+        let previous_calendar = match &previous_rules {
+            Some(rules) => rules.market.calendar.as_deref(),
+            // A log of format 1 has transitions, but not the settings behind them.
+            None => calendar.filter(|_| day.last_scheduled_time.is_some()),
+        };
+        let planner =
+            SchedulePlanner { day, calendar, previous_calendar, venue_ended_day_number, now };
+        let commands;
+        (commands, self.next_transition_time) = planner.plan_commands();
+        commands
+    }
+
+    /// Returns whether `batch` may be proposed, and orders accepted. Both must follow the changes
+    /// that were made while the partition had no leader, such as a longer day or a revocation.
+    fn check_reference(
+        &mut self,
+        batch: &[MarketCommand],
+        ledger: &Ledger,
+        partition: &Partition,
+        now: Time,
+    ) -> bool {
+        if self.has_reference {
+            return true;
+        }
+        let (start_time, wall_time) =
+            (*self.start_time.get_or_insert(now), partition.get_wall_time());
+        let follows_outage = (batch.iter().filter_map(MarketCommand::get_scheduled_time))
+            .any(|time| add_duration(time, OUTAGE_LATENESS) < wall_time);
+        self.has_reference = now >= start_time + REFERENCE_TIMEOUT
+            || (partition.is_reference_current)(ledger)
+                && (!follows_outage || now >= start_time + GOSSIP_DELAY);
+        self.has_reference
     }
 
     fn plan_imbalances(
@@ -272,63 +268,6 @@ impl MarketController {
                 .for_each(|&command| sequencer.append_command(&Command::Market(command)));
         });
     }
-}
-
-/// Adds the net effect of the transitions that are due at `now`, and returns the time of the next.
-/// After an outage that is one end of day, numbered as if none had been missed, and the last phase.
-fn plan_transitions(
-    calendar: &dyn TradingCalendar,
-    day: &TradingDay,
-    now: Timestamp,
-    batch: &mut Vec<MarketCommand>,
-) -> Timestamp {
-    let earliest_time = Timestamp(now.0.saturating_sub(SCHEDULE_LOOKBACK.as_nanos() as u64));
-    let start = day.last_scheduled_time.unwrap_or_default().max(earliest_time);
-    let (mut end_day, mut set_phase, mut day_number) = (None, None, day.get_day_number());
-    let mut next = calendar.find_next_transition(start);
-    let mut is_same_day = day.last_scheduled_time == Some(start) && is_within_day(calendar, start);
-    let mut has_opened = !day.is_awaiting_open;
-    if day.last_scheduled_time.is_none() {
-        let phase = TradingPhase::Closed;
-        set_phase = Some(MarketCommand::SetPhase { phase, scheduled_time: Some(start) });
-    }
-    while let Some((time, transition)) = next.filter(|(time, _)| *time <= now) {
-        let scheduled_time = Some(time);
-        set_phase = match transition {
-            Transition::EnterPhase(phase) if is_same_day => {
-                Some(MarketCommand::ContinueDay { phase, scheduled_time: time })
-            }
-            Transition::EnterPhase(phase) => {
-                has_opened |= phase != TradingPhase::Closed;
-                Some(MarketCommand::SetPhase { phase, scheduled_time })
-            }
-            // Days that ended before the partition had a schedule were not its days.
-            Transition::EndDay if day.last_scheduled_time.is_none() => {
-                Some(MarketCommand::SetPhase { phase: TradingPhase::Closed, scheduled_time })
-            }
-            Transition::EndDay => {
-                // After an operator's end of day this names that day again, which has no effect.
-                day_number += u32::from(has_opened);
-                end_day =
-                    Some(MarketCommand::EndDay { day_number: day_number - 1, scheduled_time });
-                (is_same_day, has_opened) = (false, false);
-                None
-            }
-        };
-        next = calendar.find_next_transition(time);
-    }
-    batch.extend(end_day.into_iter().chain(set_phase));
-    next.map_or(Timestamp(u64::MAX), |(time, _)| time)
-}
-
-/// Returns whether `calendar` has started a day, and not ended it, at `time`.
-fn is_within_day(calendar: &dyn TradingCalendar, time: Timestamp) -> bool {
-    let start = Timestamp(time.0.saturating_sub(MAX_DAY_LENGTH.as_nanos() as u64));
-    let transitions = std::iter::successors(calendar.find_next_transition(start), |&(after, _)| {
-        calendar.find_next_transition(after)
-    });
-    let latest = transitions.take_while(|&(transition_time, _)| transition_time <= time).last();
-    matches!(latest, Some((_, Transition::EnterPhase(_))))
 }
 
 /// Returns the next batch of instrument steps. Every instrument closes before any order expires.
@@ -395,6 +334,8 @@ fn create_status(ledger: &Ledger, partition: &Partition) -> MarketStatus {
         applied_index: ledger.applied_index,
         phase: day.get_market_phase(),
         day_number: day.get_day_number(),
+        ended_day_number: day.get_ended_day_number(),
+        has_applied_request: false,
         is_ending_day: day.is_ending(),
         has_day_opened: day.is_ending() || !day.is_awaiting_open,
         listed_instrument_count: tradable.count(),

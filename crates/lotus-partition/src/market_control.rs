@@ -3,7 +3,8 @@
 use lotus_types::{PartitionId, Price, Symbol, TradingPhase};
 use serde::{Deserialize, Serialize};
 
-/// An operator's request, the JSON body of `POST /market`. Repeating one is harmless.
+/// An operator's request, the JSON body of `POST /market`. At `/market/{command_id}`,
+/// its repetitions have no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 pub enum MarketRequest {
@@ -14,7 +15,8 @@ pub enum MarketRequest {
     },
     /// Closes the market and ends the trading day.
     EndDay {
-        /// Only a partition whose current day has this number ends it.
+        /// A partition ends its current day if that has this number, or is an earlier one that
+        /// another partition has ended.
         day_number: u32,
     },
     /// Makes an instrument accept only cancels.
@@ -56,7 +58,13 @@ pub struct MarketStatus {
     pub phase: TradingPhase,
     /// Number of the current trading day, starting at 1.
     pub day_number: u32,
-    /// Whether that day's orders are expiring.
+    /// Number of the last day that has ended, or 0. Later ones may have passed during an outage.
+    #[serde(default)]
+    pub ended_day_number: u32,
+    /// Whether the partition has applied the request with the `command_id` that this answers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_applied_request: bool,
+    /// Whether the current day's orders are expiring.
     pub is_ending_day: bool,
     /// Whether the market has had a phase other than closed on that day.
     pub has_day_opened: bool,
@@ -102,6 +110,32 @@ impl MarketRequest {
             Self::Halt { symbol } | Self::Resume { symbol, .. } => Some(symbol),
             _ => None,
         }
+    }
+
+    /// Like [`is_complete`](Self::is_complete), for a request with a `command_id`. The state cannot
+    /// tell, because other requests and members' orders change it too.
+    pub fn is_confirmed(&self, status: &MarketStatus) -> bool {
+        let is_settled = status.pending_instrument_count == 0 && !status.is_ending_day;
+        match self {
+            Self::EndDay { .. } | Self::CutJournal { .. } => self.is_complete(status),
+            Self::SetPhase { .. } | Self::Resume { .. } => status.has_applied_request && is_settled,
+            Self::Halt { .. } | Self::HaltAll | Self::ResumeAll { .. } => {
+                status.has_applied_request
+            }
+        }
+    }
+
+    /// Returns whether a later request or transition has reversed this one for the whole market.
+    pub fn is_reversed(&self, status: &MarketStatus) -> bool {
+        status.has_applied_request
+            && match *self {
+                Self::SetPhase { phase } => status.phase != phase && !status.is_ending_day,
+                Self::HaltAll => {
+                    status.count_halted_with_all() == 0 && status.unhalted_instrument_count > 0
+                }
+                Self::ResumeAll { .. } => status.count_halted_with_all() > 0,
+                _ => false,
+            }
     }
 
     /// Returns whether a partition that the request applies to shows its complete effect.

@@ -114,11 +114,24 @@ impl Tracer {
         }
     }
 
+    /// Returns whether the searched `OrderID` can be that of an order which rests in `replay` but no
+    /// longer shows it: one without a label that has since moved in its queue.
+    pub(crate) fn needs_earlier_start(&self, Replay { ledger, books, .. }: &Replay) -> bool {
+        let Some((symbol, sequence)) = self.entry else { return false };
+        ledger.find_instrument(symbol).is_some_and(|index| {
+            books.get_book(index).iterate_orders().any(|order| {
+                order.reference > sequence
+                    && self.is_in_scope(symbol, order.session)
+                    && ledger.find_order_label(order.session, order.order_id, symbol).is_none()
+            })
+        })
+    }
+
     /// Numbers the orders that rest in the state from which a pass starts.
     pub fn start_pass(&mut self, Replay { ledger, books, .. }: &Replay) {
         for book in books.iterate_books() {
             let symbol = book.get_instrument().symbol;
-            for RestingOrder { session, order_id, .. } in book.iterate_orders() {
+            for RestingOrder { session, order_id, reference, .. } in book.iterate_orders() {
                 if !self.is_in_scope(symbol, session) {
                     continue;
                 }
@@ -126,7 +139,8 @@ impl Tracer {
                 self.live_numbers.insert((symbol, session, order_id), number);
                 let label = ledger.find_order_label(session, order_id, symbol);
                 if self.order_ids.contains(&order_id)
-                    || label.is_some_and(|label| self.entry == Some((symbol, label.entry_sequence)))
+                    || self.entry
+                        == Some((symbol, label.map_or(reference, |label| label.entry_sequence)))
                 {
                     self.traces.insert(
                         number,

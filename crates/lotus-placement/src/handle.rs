@@ -189,6 +189,11 @@ impl Control {
         self.0.peers.is_isolated()
     }
 
+    /// See [`Peers::get_bounded_wall_time`].
+    pub fn get_wall_time(&self) -> u64 {
+        self.0.peers.get_bounded_wall_time()
+    }
+
     /// Returns the nodes and the target placement.
     pub fn get_layout(&self) -> Arc<Layout> {
         self.0.layout.borrow().clone()

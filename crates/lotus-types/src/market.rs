@@ -178,4 +178,10 @@ pub enum Transition {
 pub trait TradingCalendar: fmt::Debug + Send + Sync {
     /// Returns the first transition whose time is later than `after`.
     fn find_next_transition(&self, after: Timestamp) -> Option<(Timestamp, Transition)>;
+
+    /// Returns whether both times have the same local date. The default time zone is UTC.
+    fn is_same_date(&self, first: Timestamp, second: Timestamp) -> bool {
+        const DAY_NANOSECONDS: u64 = 86_400_000_000_000;
+        first.0 / DAY_NANOSECONDS == second.0 / DAY_NANOSECONDS
+    }
 }

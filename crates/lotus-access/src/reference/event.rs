@@ -10,6 +10,8 @@ use lotus_types::{FirmId, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
 
 pub(super) const EVENT_KEY_PREFIX: &str = "reference/event/";
+/// The wall time of the last change of the settings, from which on their schedule applies.
+const SETTINGS_TIME_KEY: &str = "settings-time";
 /// The secrets that one event record remembers.
 const RETIRED_SECRET_COUNT: usize = 4;
 
@@ -69,6 +71,11 @@ fn get_fingerprint(record: &ReferenceRecord) -> Option<[u8; 8]> {
 }
 
 impl Reference {
+    /// Returns when the settings last changed, unless an earlier release changed them.
+    pub fn get_settings_time(&self) -> Option<lotus_types::Timestamp> {
+        Some(lotus_types::Timestamp(decode_value(&self.control.get_record(SETTINGS_TIME_KEY)?)))
+    }
+
     fn list_retired_secrets(&self, event: ReferenceEvent) -> Vec<[u8; 8]> {
         let record = self.control.get_record(&event.format_stored_key());
         record.map_or_else(Vec::new, |record| decode_value::<EventRecord>(&record).retired_secrets)
@@ -81,6 +88,11 @@ impl Reference {
         current: Option<&ReferenceRecord>,
         new: &ReferenceRecord,
     ) -> Result<Option<RecordWrite>, String> {
+        if matches!(new, ReferenceRecord::Settings(_)) && current != Some(new) {
+            return Ok(Some(
+                self.create_write(SETTINGS_TIME_KEY.to_owned(), &self.control.get_wall_time()),
+            ));
+        }
         let Some(event) = ReferenceEvent::from_records(current, new) else { return Ok(None) };
         let mut retired_secrets = Vec::from_iter(current.and_then(get_fingerprint));
         retired_secrets.extend(self.list_retired_secrets(event));

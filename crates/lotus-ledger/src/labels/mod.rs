@@ -4,8 +4,8 @@ mod recent_orders;
 
 use crate::{RequestCommand, RoutedReport};
 use lotus_types::{
-    Account, OrderId, OrderLabel, Report, ReportKind, ReportLabels, RequestId, RequestKind,
-    RequestLabel, SessionId, Symbol, TargetState,
+    Account, Action, OrderId, OrderLabel, ProtectionAction, Report, ReportKind, ReportLabels,
+    RequestId, RequestKind, RequestLabel, SessionId, Symbol, TargetState,
 };
 use recent_orders::{RecentOrderTable, Resolution};
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,32 @@ impl LabelTable {
         });
     }
 
+    /// Returns the action of a labeled request that names an order by a decimal id of 2^63 or more,
+    /// as reports name a native order. The gateway has hashed that text like a `ClOrdID`.
+    #[cold]
+    pub fn resolve_native_id(&self, command: &RequestCommand, symbol: Symbol) -> Option<Action> {
+        let (label, mut action) =
+            (command.label.as_ref().filter(|_| self.has_format_3_rules)?, command.action);
+        let (order_id, name) = match &mut action {
+            Action::Cancel { order_id, .. } | Action::Replace { order_id, .. } => {
+                (order_id, &label.original_client_order_id)
+            }
+            Action::Protection(ProtectionAction::OrderStatus { order_id }) => {
+                (order_id, &label.client_order_id)
+            }
+            _ => return None,
+        };
+        let native_id =
+            OrderId(name.parse().ok().filter(|&number| i64::try_from(number).is_err())?);
+        let recent_orders = self.recent_orders.find_session(command.session);
+        let is_client_order_id = *order_id != OrderId::from_client_order_id(name)
+            || native_id != OrderId::from_operator_text(name)
+            || self.orders.contains_key(&(command.session, *order_id, symbol))
+            || recent_orders.is_some_and(|orders| orders.resolve_id(*order_id, symbol).is_some());
+        *order_id = native_id;
+        (!is_client_order_id).then_some(action)
+    }
+
     /// Follows a report's change to its order, and sets its labels.
     #[inline(always)]
     pub fn handle_report(&mut self, routed: &mut RoutedReport) {
@@ -108,7 +134,9 @@ impl LabelTable {
         };
         let has_recent_orders = match request {
             Some(_) if self.has_format_2_rules => {
-                self.recent_orders.insert_session(session, report);
+                let is_first =
+                    report.number == 1 || self.has_format_3_rules && routed.previous_position == 0;
+                self.recent_orders.insert_session(session, is_first);
                 true
             }
             _ => self.recent_orders.find_session(session).is_some(),

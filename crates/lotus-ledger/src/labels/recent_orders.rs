@@ -38,9 +38,8 @@ pub(crate) struct RecentOrderTable {
 }
 
 impl RecentOrderTable {
-    /// Starts following `session` before `report`, unless it is followed already.
-    pub(super) fn insert_session(&mut self, session: SessionId, report: &Report) {
-        let is_complete = report.number == 1;
+    /// Starts following `session` unless it is followed already. `is_complete` says that it has had no report.
+    pub(super) fn insert_session(&mut self, session: SessionId, is_complete: bool) {
         self.sessions
             .entry(session)
             .or_insert(RecentOrders { entries: VecDeque::new(), is_complete });
@@ -201,7 +200,7 @@ mod tests {
                     options: OrderOptions::NONE,
                 };
                 let report = Report { number, timestamp: Timestamp(0), symbol, kind };
-                table.insert_session(session, &report);
+                table.insert_session(session, number == 1);
                 table.handle_report(session, &report, (None, None), CAPACITY);
             }
         }

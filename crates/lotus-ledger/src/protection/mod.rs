@@ -70,8 +70,7 @@ pub enum ProtectionCommand {
     Delist(Symbol),
     /// Like `Revoke`, for these indexes into the firm's sessions in order of first attach.
     RevokeFirm(FirmId, Range<u32>),
-    /// Stores the text of the venue settings, from which every leader derives the same rules and
-    /// schedule.
+    /// What format 2 logs in place of `ChangeSettings`.
     SetSettings(Box<str>),
     /// Sets the reference price of an instrument that has never traded. A repetition has no effect.
     SetInitialPrice(Symbol, Price),
@@ -83,6 +82,18 @@ pub enum ProtectionCommand {
     FenceSessions(Box<[SessionId]>),
     /// Breaks a trade of the current day, or else lets a later attempt do so.
     AttemptBreak(Box<BreakAttempt>),
+    /// Stores the text of the venue settings, from which every leader derives the same rules and
+    /// schedule. That schedule applies from this time, or else from now.
+    ChangeSettings(Box<str>, Option<lotus_types::Timestamp>),
+    /// A part of an operator's market request. It has no effect after the request's last part.
+    OperatorMarket {
+        /// Identifies the request.
+        command_id: u64,
+        /// `None` if the request changes nothing.
+        command: Option<crate::MarketCommand>,
+        /// Whether it completes the request.
+        is_last: bool,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -177,6 +188,18 @@ impl Ledger {
                 let sessions = self.sessions.firms.get_sessions(firm).iter().copied();
                 let sessions = sessions.skip(indexes.start as usize).take(indexes.len());
                 self.apply_protection_command(ProtectionCommand::Revoke(sessions.collect()), step)?;
+            }
+            ProtectionCommand::ChangeSettings(settings, time) => {
+                self.change_settings(settings, time.unwrap_or(step.timestamp))
+            }
+            ProtectionCommand::OperatorMarket { command_id, command, is_last } => {
+                charge_reductions(1);
+                if self.protection.find_operator_result(command_id).is_none() {
+                    if is_last {
+                        self.protection.record_operator_result(command_id, 0);
+                    }
+                    command.map_or(Ok(()), |command| self.apply_market_command(command, step))?;
+                }
             }
             ProtectionCommand::SetSettings(settings) => {
                 self.protection.settings = Some(settings);

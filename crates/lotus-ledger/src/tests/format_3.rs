@@ -320,3 +320,43 @@ fn charges_a_fill_or_kill_order_for_the_queue_that_it_may_scan_whatever_is_cache
     });
     assert_eq!(actual, [[0; 3], [968, 2 * 968, 3 * 968]]);
 }
+
+fn request_status(venue: &mut Venue, name: &str) -> ReportLabels {
+    let order_id = OrderId::from_client_order_id(name);
+    let status = Action::Protection(ProtectionAction::OrderStatus { order_id });
+    venue.send_request(1, status, create_label(RequestKind::Status, name, ""))
+}
+
+#[test]
+fn knows_that_a_session_without_reports_in_any_generation_has_had_no_order() {
+    let actual = run_in_both_formats(|venue| {
+        let start = GenerationStart { fork_count: 1, wall_time_us: 5000, first_index: None };
+        venue.apply_commands([Command::StartGeneration(start)]);
+        request_status(venue, "A").target
+    });
+    assert_eq!(actual, [TargetState::Unknown, TargetState::NeverEntered]);
+}
+
+#[test]
+fn finds_a_native_order_by_a_high_decimal_id_unless_a_fix_order_has_that_name() {
+    let name = u64::MAX.to_string();
+    let hashed_id = OrderId::from_client_order_id(&name);
+    for (has_fix_order, expected) in [(false, [(false, 1), (true, 0)]), (true, [(true, 1); 2])] {
+        let actual = run_in_both_formats(|venue| {
+            venue.send_request(1, create_day_order(u64::MAX, (Buy, 5, 1)), None);
+            if has_fix_order {
+                let label = create_label(RequestKind::New(Quantity(2)), &name, "");
+                venue.send_request(1, create_day_order(hashed_id.0, (Buy, 5, 2)), label);
+            }
+            request_status(venue, &name);
+            let status = venue.output.reports.last().unwrap().report.kind;
+            let mut label = create_label(RequestKind::Cancel, "C", "").unwrap();
+            label.original_client_order_id = name.parse().unwrap();
+            venue.send_request(1, Action::Cancel { order_id: hashed_id, side: Buy }, Some(label));
+            let book = venue.replay.books.get_book(0);
+            let open_quantity: u64 = book.iterate_orders().map(|order| order.open_quantity.0).sum();
+            (matches!(status, ReportKind::OrderStatus { .. }), open_quantity)
+        });
+        assert_eq!(actual, expected);
+    }
+}

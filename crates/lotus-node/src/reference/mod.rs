@@ -94,6 +94,14 @@ pub(crate) fn load_reference(
     if reference.is_imported() { Ok(None) } else { Ok(load_records()?.map(Importer::new)) }
 }
 
+/// Returns whether `ledger` reflects the node's records, and those include its peers' at its start.
+pub(crate) fn is_reflected(reference: &Reference, ledger: &lotus_ledger::Ledger) -> bool {
+    let version = reference.get_version();
+    reference.control.get_status().has_synchronized_layout
+        && ledger.protection.get_reference_version(reference.cluster_id) >= version
+        && reference.control.list_changes(version, 1).is_empty()
+}
+
 impl Process for Follower {
     type Message = Infallible;
 

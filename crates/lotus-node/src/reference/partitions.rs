@@ -200,7 +200,10 @@ impl PartitionUpdater {
                 ReferenceRecord::Settings(text) => {
                     let limits = reference.get_protection().risk_limits;
                     add_command(ProtectionCommand::SetDefaultLimits(limits));
-                    add_command(ProtectionCommand::SetSettings(text.into()));
+                    add_command(ProtectionCommand::ChangeSettings(
+                        text.into(),
+                        reference.get_settings_time(),
+                    ));
                 }
                 ReferenceRecord::Instrument(_) | ReferenceRecord::Login(..) => {}
             }

@@ -107,6 +107,10 @@ impl History {
             fn handle_day_end(&mut self, boundary: &DayBoundary) {
                 self.day_number = boundary.day_number + 1;
             }
+
+            fn handle_day_skip(&mut self, day_number: u32) {
+                self.day_number = day_number + 1;
+            }
         }
         let is_early_enough = |Ledger { trading_day, sessions, .. }: &Ledger| {
             let day_start = trading_day.get_last_boundary().map_or(0, |last| last.report_count);

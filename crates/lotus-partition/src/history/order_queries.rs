@@ -107,7 +107,14 @@ impl TraceSearch {
         let Self { history, tracer, .. } = self;
         let Some(replay) = &mut self.replay else {
             let replay = history.start_replay_of_day(self.first_day_number)?;
-            tracer.start_pass(self.replay.insert(replay));
+            let day_number = replay.ledger.trading_day.get_day_number();
+            if (2..=self.first_day_number).contains(&day_number)
+                && tracer.needs_earlier_start(&replay)
+            {
+                self.first_day_number = day_number - 1;
+            } else {
+                tracer.start_pass(self.replay.insert(replay));
+            }
             return Ok(None);
         };
         let end_bytes = replay.ledger.applied_bytes + STEP_LOG_BYTES;
@@ -118,5 +125,48 @@ impl TraceSearch {
             self.replay.take_if(|replay| replay.ledger.applied_index >= history.get_last_index());
         let is_complete = ended.is_some() && !tracer.finish_pass();
         Ok(is_complete.then(|| std::mem::take(&mut tracer.traces).into_values().collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{TestLog, create_order};
+    use lotus_ledger::{Command, MarketCommand};
+    use lotus_types::{Action, OrderId, Price, Quantity, Side, TimeInForce};
+
+    #[test]
+    fn traces_a_carried_native_order_by_its_venue_id() {
+        for is_replaced in [false, true] {
+            let (mut log, mut order) = (TestLog::new(), create_order(7, Side::Buy, 5));
+            if let Action::New { time_in_force, .. } = &mut order {
+                *time_in_force = TimeInForce::GoodTillCancel;
+            }
+            let (order_id, new_order_id, side) = (OrderId(7), OrderId(8), Side::Buy);
+            let replace = Action::Replace {
+                order_id,
+                new_order_id,
+                side,
+                price: Price(49),
+                quantity: Quantity(5),
+            };
+            log.append_actions(1, [order].into_iter().chain(is_replaced.then_some(replace)));
+            let end_day = MarketCommand::EndDay { day_number: 1, scheduled_time: None };
+            let advance = MarketCommand::Advance(0);
+            log.append_commands(
+                [end_day, advance, advance, MarketCommand::FinishDay].map(Command::Market),
+            );
+            log.write_snapshots(u64::MAX / 2);
+            let history = log.get_history();
+            if !is_replaced {
+                history.log.archive.set_first_index(history.get_last_index()).unwrap();
+            }
+            let filter = TraceFilter { id: "A-1".to_owned(), symbol: None, session: None };
+            let mut search = TraceSearch::new(history, TraceQuery { filter, first_day_number: 2 });
+
+            let traces = std::iter::repeat_with(|| search.run_step().unwrap()).flatten().next();
+
+            assert_eq!(traces.unwrap().len(), 1, "is_replaced {is_replaced}");
+        }
     }
 }

@@ -9,7 +9,10 @@ use crate::random::SECOND;
 use crate::reference::{EDITED_SETTINGS, EDITED_SYMBOL};
 use crate::simulation::{Simulation, Verdict};
 use lotus_access::{RecordKey, ReferenceChange};
-use lotus_types::{CancelReason, RejectReason, ReportKind, Side, TradingPhase, Transition};
+use lotus_types::{
+    CancelReason, FeedEvent, FeedMessage, JournalRecord, PartitionId, ProtectionEvent,
+    RejectReason, ReportKind, Side, TradingPhase, Transition,
+};
 use std::time::Duration;
 
 /// The edited rules close the market then.
@@ -75,15 +78,81 @@ fn ignores_edited_files_after_a_restart_and_on_a_successor_that_has_lost_its_dis
     });
 }
 
+fn apply_edited_settings(simulation: &mut Simulation, node: usize) -> Verdict {
+    let (previous, settings) = (String::new(), EDITED_SETTINGS.to_owned());
+    assert!(
+        simulation.change_reference(node, ReferenceChange::ReplaceSettings { previous, settings })
+    );
+    simulation.run_for(SECOND)
+}
+
+#[test]
+fn applies_the_changes_of_an_outage_before_any_transition_or_request() {
+    let adjust_plan = |plan: &mut Plan| {
+        plan.market.calendar = Some(create_calendar([(6 * SECOND, Transition::EndDay)]));
+        plan.edited_rules.market.calendar = Some(create_calendar([]));
+        plan.edited_rules.protection.risk_limits.max_order_quantity = 5;
+    };
+    super::administration::run_cluster((6, 8), adjust_plan, |simulation| {
+        let placement = simulation.refresh_layout().placement.clone();
+        let (partition, voters) =
+            (PartitionId(0), placement.get_voters(lotus_transport::GroupId(0)));
+        let nodes = [voters[1], voters[2]].map(|voter| voter.get_index());
+        let stop = create_stop(nodes, None);
+        simulation.start_fault(&stop);
+        apply_edited_settings(simulation, voters[0].get_index())?;
+        simulation.run_for(6 * SECOND - simulation.now)?;
+        simulation.end_fault(&stop);
+        simulation.wait_until_healthy()?;
+        simulation.run_for(SECOND)?;
+
+        let status = simulation.get_market_status(partition).unwrap();
+        assert_eq!((status.day_number, status.phase), (1, TradingPhase::Continuous));
+        let restart_time = crate::clock::WALL_TIME_ORIGIN + 6 * SECOND;
+        let journal = simulation.read_journals().unwrap().remove(partition.0.into());
+        let first = journal.iter().find(|record| match record {
+            JournalRecord::Protection(time, _) => time.0 >= restart_time,
+            JournalRecord::Request(request) => request.timestamp.0 >= restart_time,
+            _ => false,
+        });
+        assert!(
+            matches!(first, Some(JournalRecord::Protection(_, ProtectionEvent::DefaultLimits(_)))),
+            "{first:?}"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn publishes_indicative_prices_at_a_shortened_interval_at_once() {
+    let adjust_plan = |plan: &mut Plan| {
+        plan.market.imbalance_interval = Duration::from_secs(60);
+        plan.edited_rules.market.imbalance_interval = Duration::from_millis(100);
+    };
+    let violations = find_violations(0, adjust_plan, |simulation, _| {
+        apply_edited_settings(simulation, 3)?;
+        let phase = TradingPhase::ClosingAuction;
+        simulation.submit_market_request(lotus_partition::MarketRequest::SetPhase { phase });
+        simulation.run_for(SECOND)?;
+
+        let is_imbalance = |record: &&JournalRecord| {
+            matches!(
+                record,
+                JournalRecord::Feed(FeedMessage { event: FeedEvent::Imbalance { .. }, .. })
+            )
+        };
+        let count = simulation.read_journals().unwrap()[0].iter().filter(is_imbalance).count();
+        assert!(count >= 9 * simulation.plan.instruments.len(), "{count} indicative prices");
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
 #[test]
 fn applies_changed_settings_at_once_and_follows_their_schedule_after_a_failover() {
     run_script(|simulation, roles| {
         assert_eq!(find_rejection(simulation, 1)?, None);
-        let (previous, settings) = (String::new(), EDITED_SETTINGS.to_owned());
-        assert!(
-            simulation.change_reference(3, ReferenceChange::ReplaceSettings { previous, settings })
-        );
-        simulation.run_for(SECOND)?;
+        apply_edited_settings(simulation, 3)?;
         assert_eq!(find_rejection(simulation, 2)?, Some(RejectReason::QuantityLimit));
 
         let kill = create_stop([roles.leader], None);

@@ -2,6 +2,7 @@
 
 mod early_close;
 mod limits;
+mod operator;
 
 use super::scenarios::*;
 use crate::clock::WALL_TIME_ORIGIN;

@@ -38,9 +38,11 @@ pub fn run(Arguments { path, firm, day_number, target }: Arguments) -> Result<()
     let (config, firm) = (target.load_config()?, firm.map(FirmId));
     let directory = Directory::fetch(&config)?;
     firm.map(|firm| directory.find_firm(firm)).transpose()?;
-    let current_day = fetch_market_status(&config)?.iter().map(|status| status.day_number).max();
+    let statuses = fetch_market_status(&config)?;
+    let ended_day = statuses.iter().map(|status| status.ended_day_number).fold(1, u32::max);
+    let current_day = statuses.iter().map(|status| status.day_number).max();
     let current_day = current_day.context("no partition has a leader")?;
-    let day_number = day_number.unwrap_or(current_day.max(2) - 1);
+    let day_number = day_number.unwrap_or(ended_day);
     ensure!(day_number <= current_day, "--day {day_number} is after the current day {current_day}");
 
     let describe_failure = || format!("cannot write {}", path.display());

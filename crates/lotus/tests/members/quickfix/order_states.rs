@@ -33,7 +33,7 @@ fn reports_the_final_state_of_recent_orders_and_no_state_of_older_ones() {
     for name in ["a", "b", "c"] {
         fix.exchange_messages(&create_cancel(name), "35=9|39=2|102=0|37=AAPL-1");
     }
-    for index in 0..128 {
+    for index in 0..256 {
         let expected = "150=I|39=2|37=AAPL-1|38=9|14=9|151=0|6=100";
         fix.exchange_messages(&create_status_request("b"), expected);
         fix.exchange_messages(&format!("35=D|11={index}|{BUY}|59=3"), "150=0");

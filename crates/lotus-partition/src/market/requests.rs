@@ -1,0 +1,121 @@
+//! Converts an operator's requests to commands.
+
+use crate::{MarketError, MarketRequest, Partition};
+use lotus_ledger::{Command, InstrumentIndex, Ledger, MarketCommand, ProtectionCommand};
+use lotus_types::{TradingPhase, charge_reductions};
+
+/// One repetition of a request for all instruments covers this many.
+const MAX_INSTRUMENTS_PER_REQUEST: usize = 2048;
+
+impl Partition {
+    /// Does nothing unless this replica serves. A request with a `command_id` takes effect once,
+    /// however often it is submitted. Returns whether that has happened.
+    pub fn submit_market_request(
+        &self,
+        request: MarketRequest,
+        command_id: Option<u64>,
+    ) -> Result<bool, MarketError> {
+        let mut result = Ok(false);
+        self.propose_commands(|_, ledger| {
+            if command_id.is_some_and(|id| ledger.protection.find_operator_result(id).is_some()) {
+                result = Ok(true);
+                return Vec::new();
+            }
+            let conversion = convert_request(request, ledger, self.peers.get_ended_day_number());
+            let (commands, is_final) =
+                conversion.map_err(|error| result = Err(error)).unwrap_or_default();
+            charge_reductions(commands.len() / 2);
+            let Some(command_id) = command_id else {
+                return commands.into_iter().map(Command::Market).collect();
+            };
+            let count = commands.len().max(is_final.into());
+            let create_command = |index| {
+                let (command, is_last) =
+                    (commands.get(index).copied(), is_final && index + 1 == count);
+                Command::Protection(ProtectionCommand::OperatorMarket {
+                    command_id,
+                    command,
+                    is_last,
+                })
+            };
+            (0..count).map(create_command).collect()
+        });
+        result
+    }
+}
+
+/// Returns the next commands for `request`, and whether a repetition must have no effect after them.
+/// An end of day and a cut need no such record, because their numbers identify them.
+fn convert_request(
+    request: MarketRequest,
+    ledger: &Ledger,
+    venue_ended_day_number: u32,
+) -> Result<(Vec<MarketCommand>, bool), MarketError> {
+    let (day, current_number) = (&ledger.trading_day, ledger.trading_day.get_day_number());
+    let find = |symbol| {
+        let index = ledger.find_instrument(symbol).filter(|&index| !ledger.is_delisted(index));
+        index.ok_or(MarketError::UnknownSymbol(symbol))
+    };
+    let end_day = MarketCommand::EndDay { day_number: current_number, scheduled_time: None };
+    let command = match request {
+        MarketRequest::SetPhase { phase } if !phase.is_market_phase() => {
+            return Err(MarketError::InvalidPhase(phase));
+        }
+        // A day that has ended elsewhere, perhaps in a history that this partition has lost, stays over.
+        MarketRequest::SetPhase { phase }
+            if phase != TradingPhase::Closed
+                && current_number <= venue_ended_day_number
+                && (day.is_awaiting_open || ledger.generations.is_market_held()) =>
+        {
+            return Ok((vec![end_day], false));
+        }
+        MarketRequest::SetPhase { phase } => {
+            MarketCommand::SetPhase { phase, scheduled_time: None }
+        }
+        MarketRequest::EndDay { day_number } => {
+            let is_behind = current_number < day_number && current_number <= venue_ended_day_number;
+            return Ok((
+                Vec::from_iter((is_behind || current_number == day_number).then_some(end_day)),
+                false,
+            ));
+        }
+        MarketRequest::Halt { symbol } => MarketCommand::Halt(find(symbol)?),
+        MarketRequest::Resume { symbol, auction_ms } => {
+            MarketCommand::Resume { instrument: find(symbol)?, auction_ms }
+        }
+        MarketRequest::HaltAll => {
+            return Ok(take_batch(
+                iterate_unhalted_instruments(ledger).map(MarketCommand::HaltWithAll),
+            ));
+        }
+        MarketRequest::ResumeAll { auction_ms } => {
+            let halted = (0..).zip(&day.instruments).filter(|(_, state)| state.is_halted_with_all);
+            return Ok(take_batch(
+                halted
+                    .map(|(instrument, _)| MarketCommand::ResumeWithAll { instrument, auction_ms }),
+            ));
+        }
+        MarketRequest::CutJournal { cut_count } => {
+            return Ok((
+                vec![MarketCommand::CutJournal(cut_count.min(day.journal_cuts.len() as u32))],
+                false,
+            ));
+        }
+    };
+    Ok((vec![command], true))
+}
+
+fn take_batch(mut commands: impl Iterator<Item = MarketCommand>) -> (Vec<MarketCommand>, bool) {
+    (commands.by_ref().take(MAX_INSTRUMENTS_PER_REQUEST).collect(), commands.next().is_none())
+}
+
+/// Omits the probes, which measure availability also during a halt.
+pub(super) fn iterate_unhalted_instruments(
+    ledger: &Ledger,
+) -> impl Iterator<Item = InstrumentIndex> {
+    let instruments =
+        (0..).zip(ledger.get_instruments().iter().zip(&ledger.trading_day.instruments));
+    instruments.filter_map(|(index, (instrument, state))| {
+        (state.phase != TradingPhase::Halted && !instrument.symbol.is_reserved()).then_some(index)
+    })
+}

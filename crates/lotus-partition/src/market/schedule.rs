@@ -1,0 +1,204 @@
+//! Derives the commands that bring a partition's trading day up to its schedule.
+//!
+//! A calendar governs only the time from its settings' change to the next change, and missed days
+//! end one at a time. A partition that was down therefore reaches the state of those that were not.
+
+#[cfg(test)]
+mod tests;
+
+use lotus_ledger::{MarketCommand, TradingDay};
+use lotus_types::{Timestamp, TradingCalendar, TradingPhase, Transition};
+use std::time::Duration;
+
+/// Transitions that are older than this are not looked for.
+const SCHEDULE_LOOKBACK: Duration = Duration::from_hours(31 * 24);
+/// The longest local day, including a change of the clocks.
+const MAX_DAY_LENGTH: Duration = Duration::from_hours(26);
+
+/// What the next commands depend on.
+pub(super) struct SchedulePlanner<'a> {
+    pub day: &'a TradingDay,
+    pub calendar: Option<&'a dyn TradingCalendar>,
+    /// The calendar before the day's pending change of the settings, if it has both.
+    pub previous_calendar: Option<&'a dyn TradingCalendar>,
+    /// The highest day that any partition is known to have ended.
+    pub venue_ended_day_number: u32,
+    pub now: Timestamp,
+}
+
+impl SchedulePlanner<'_> {
+    /// Returns the next commands, after which more can be due. If there are none, it also returns
+    /// the time of the next transition.
+    pub fn plan_commands(&self) -> (Vec<MarketCommand>, Timestamp) {
+        let (day, calendar) = (self.day, self.calendar);
+        let is_first_schedule = calendar.is_some() && day.last_scheduled_time.is_none();
+        let change_time = day.schedule.change.as_ref().map(|change| change.time);
+        if day.is_ending() {
+            return (Vec::new(), Timestamp(0));
+        } else if let Some(time) = change_time.or(is_first_schedule.then_some(self.now)) {
+            return (self.plan_change(time), Timestamp(0));
+        }
+        let (mut commands, next) = self.plan_transitions(calendar, self.now);
+        // Another partition's clock may have reached an end of day that this one is about to count.
+        let is_end_near = next.is_some_and(|(time, transition)| {
+            transition == Transition::EndDay
+                && time < add_duration(self.now, Duration::from_secs(5))
+        });
+        if day.is_awaiting_open && self.has_venue_ended_day() && !is_end_near {
+            commands = vec![MarketCommand::EndDay {
+                day_number: day.get_day_number(),
+                scheduled_time: None,
+            }];
+        }
+        let next_time = next.map_or(Timestamp(u64::MAX), |(time, _)| time);
+        let next_time = if commands.is_empty() { next_time } else { Timestamp(0) };
+        (commands, next_time)
+    }
+
+    fn has_venue_ended_day(&self) -> bool {
+        self.venue_ended_day_number >= self.day.get_day_number()
+    }
+
+    /// Returns the first end of day that is due at `end_time`, or else the last phase. It also
+    /// returns the transition at which it has stopped.
+    fn plan_transitions(
+        &self,
+        calendar: Option<&dyn TradingCalendar>,
+        end_time: Timestamp,
+    ) -> (Vec<MarketCommand>, Option<(Timestamp, Transition)>) {
+        let (Some(calendar), day) = (calendar, self.day) else { return (Vec::new(), None) };
+        let start = (day.last_scheduled_time.unwrap_or_default().max(day.schedule.start_time))
+            .max(subtract_duration(self.now, SCHEDULE_LOOKBACK));
+        let (mut opening, mut last_command, mut next) = (None, None, None);
+        for (time, transition) in iterate_transitions(calendar, start) {
+            let (Transition::EnterPhase(phase), true) = (transition, time <= end_time) else {
+                next = Some((time, transition));
+                break;
+            };
+            let set_phase = MarketCommand::SetPhase { phase, scheduled_time: Some(time) };
+            match self.find_scheduled_phase(calendar, time) {
+                // Later opening hours do not return a day that has opened to its start.
+                Some(current)
+                    if get_rank(phase)
+                        < get_rank(current).min(get_rank(TradingPhase::ClosingAuction)) => {}
+                Some(_) => {
+                    last_command = Some(MarketCommand::ContinueDay { phase, scheduled_time: time })
+                }
+                None if phase == TradingPhase::Closed => last_command = Some(set_phase),
+                // It is logged even before a close, because only a day that has opened counts.
+                None => (opening, last_command) = (Some(set_phase), None),
+            }
+        }
+        match next {
+            Some((time, _)) if time <= end_time => {
+                (vec![self.plan_day_end(time, opening.is_some())], next)
+            }
+            _ => (opening.into_iter().chain(last_command).collect(), next),
+        }
+    }
+
+    fn plan_day_end(&self, time: Timestamp, has_missed_open: bool) -> MarketCommand {
+        let day_number = match (self.day.is_awaiting_open, has_missed_open) {
+            (true, true) if !self.has_venue_ended_day() => return MarketCommand::SkipDay(time),
+            // After an operator's end of day this names that day again, which has no effect.
+            (true, false) => self.day.get_day_number() - 1,
+            _ => self.day.get_day_number(),
+        };
+        MarketCommand::EndDay { day_number, scheduled_time: Some(time) }
+    }
+
+    /// Completes the previous calendar up to `change_time`, and then moves on to the new one.
+    fn plan_change(&self, change_time: Timestamp) -> Vec<MarketCommand> {
+        let (commands, _) =
+            self.plan_transitions(self.previous_calendar, change_time.min(self.now));
+        if !commands.is_empty() {
+            return commands;
+        }
+        let last_time = self.day.last_scheduled_time.unwrap_or_default();
+        let time = change_time.min(self.now).max(Timestamp(last_time.0.saturating_add(1)));
+        let find_phase = |calendar: Option<_>| self.find_scheduled_phase(calendar?, time);
+        let previous_phase = find_phase(self.previous_calendar);
+        let latest = self.calendar.and_then(|calendar| find_todays_transition(calendar, time));
+        let phase = self.calendar.and(previous_phase.or_else(|| find_phase(self.calendar)));
+        let set_phase = |phase| MarketCommand::SetPhase { phase, scheduled_time: Some(time) };
+        let difference = match (latest, phase) {
+            (Some(Transition::EnterPhase(new)), None) => Some(set_phase(new)),
+            (Some(Transition::EnterPhase(new)), Some(current)) => (get_rank(new)
+                > get_rank(current))
+            .then_some(MarketCommand::ContinueDay { phase: new, scheduled_time: time }),
+            (Some(Transition::EndDay), Some(_)) => Some(self.plan_day_end(time, false)),
+            _ => (self.calendar.is_some() && self.previous_calendar.is_none())
+                .then(|| set_phase(TradingPhase::Closed)),
+        };
+        // The change stays pending until the last command, in case a failover loses that.
+        let is_over = latest == Some(Transition::EndDay);
+        let phase = match difference {
+            Some(
+                MarketCommand::SetPhase { phase, .. } | MarketCommand::ContinueDay { phase, .. },
+            ) => latest.and(Some(phase)),
+            _ => phase,
+        };
+        let start = MarketCommand::StartSchedule {
+            change_time,
+            start_time: time,
+            phase: phase.filter(|_| !is_over),
+        };
+        difference.into_iter().chain([start]).collect()
+    }
+
+    /// Returns the phase of the last applied transition, if its scheduled day lasts until `time`.
+    fn find_scheduled_phase(
+        &self,
+        calendar: &dyn TradingCalendar,
+        time: Timestamp,
+    ) -> Option<TradingPhase> {
+        let last_time =
+            self.day.last_scheduled_time.filter(|&last| calendar.is_same_date(last, time))?;
+        // Format 2 logs no phase, and longer hours can cover the time at which the day has ended.
+        self.day.schedule.phase.or_else(|| {
+            let mut later =
+                iterate_transitions(calendar, last_time).take_while(|next| next.0 < time);
+            match find_todays_transition(calendar, last_time)? {
+                Transition::EnterPhase(phase) if later.all(|next| next.1 != Transition::EndDay) => {
+                    Some(phase)
+                }
+                _ => None,
+            }
+        })
+    }
+}
+
+/// Orders the phases of a day.
+fn get_rank(phase: TradingPhase) -> u8 {
+    match phase {
+        TradingPhase::PreOpen => 0,
+        TradingPhase::OpeningAuction => 1,
+        TradingPhase::Continuous => 2,
+        TradingPhase::ClosingAuction => 3,
+        _ => 4,
+    }
+}
+
+pub(super) fn add_duration(time: Timestamp, duration: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_add(duration.as_nanos() as u64))
+}
+
+fn subtract_duration(time: Timestamp, duration: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_sub(duration.as_nanos() as u64))
+}
+
+fn iterate_transitions(
+    calendar: &dyn TradingCalendar,
+    after: Timestamp,
+) -> impl Iterator<Item = (Timestamp, Transition)> {
+    std::iter::successors(calendar.find_next_transition(after), |&(time, _)| {
+        calendar.find_next_transition(time)
+    })
+}
+
+/// Returns the last transition up to `time` on its local date.
+fn find_todays_transition(calendar: &dyn TradingCalendar, time: Timestamp) -> Option<Transition> {
+    let transitions = iterate_transitions(calendar, subtract_duration(time, MAX_DAY_LENGTH));
+    let (latest_time, transition) = transitions.take_while(|next| next.0 <= time).last()?;
+    calendar.is_same_date(latest_time, time).then_some(transition)
+}

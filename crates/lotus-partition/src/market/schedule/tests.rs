@@ -1,0 +1,273 @@
+//! A ledger that a leader drives at chosen times, so that the time between them is an outage.
+
+use super::*;
+use crate::testing::{TestLog, create_order, create_request};
+use TradingPhase::*;
+use lotus_ledger::encoding::{Item, append_encoded};
+use lotus_ledger::{Command, EntryHeader, ProtectionCommand, Replay};
+use lotus_types::{Price, Side, TradingRules};
+
+const HOUR: u64 = 3_600_000_000_000;
+const REGULAR: DailyCalendar = create_calendar([6, 8, 10, 16, 17, 18]);
+
+#[derive(Clone, Copy, Debug)]
+struct DailyCalendar {
+    /// From the pre-open to the end of the day.
+    hours: [u64; 6],
+    holiday: Option<u64>,
+}
+
+const fn create_calendar(hours: [u64; 6]) -> DailyCalendar {
+    DailyCalendar { hours, holiday: None }
+}
+
+impl TradingCalendar for DailyCalendar {
+    fn find_next_transition(&self, after: Timestamp) -> Option<(Timestamp, Transition)> {
+        let phases = [PreOpen, OpeningAuction, Continuous, ClosingAuction, Closed];
+        let list_transitions = |date| {
+            let transitions =
+                phases.map(Transition::EnterPhase).into_iter().chain([Transition::EndDay]);
+            self.hours.map(|hour| Timestamp((date * 24 + hour) * HOUR)).into_iter().zip(transitions)
+        };
+        let dates = (0..).filter(|&date| Some(date) != self.holiday);
+        dates.flat_map(list_transitions).find(|&(time, _)| time > after)
+    }
+}
+
+struct Market {
+    replay: Replay,
+    calendar: Option<DailyCalendar>,
+    previous_calendar: Option<DailyCalendar>,
+    venue_ended_day_number: u32,
+    now: Timestamp,
+}
+
+impl Market {
+    /// Returns a market whose schedule is set at hour 1.
+    fn new(calendar: DailyCalendar) -> Self {
+        let (replay, now) = (TestLog::new().apply_entries(&mut ()), Timestamp(0));
+        let mut market = Self {
+            replay,
+            calendar: None,
+            previous_calendar: None,
+            venue_ended_day_number: 0,
+            now,
+        };
+        market.set_calendar(1, Some(calendar));
+        market
+    }
+
+    /// Returns a market in continuous trading at hour 11.
+    fn open() -> Self {
+        let mut market = Self::new(REGULAR);
+        assert_eq!(market.run_at(11), (1, Continuous));
+        market
+    }
+
+    fn apply_command(&mut self, command: Command) {
+        let (Replay { ledger, books, .. }, mut data) = (&mut self.replay, Vec::new());
+        append_encoded(&mut data, &EntryHeader::Commands { timestamp: self.now });
+        command.append_to(&mut data);
+        ledger.apply_entry(ledger.applied_index + 1, &data, books, &mut ()).unwrap();
+    }
+
+    fn set_calendar(&mut self, hour: u64, calendar: Option<DailyCalendar>) {
+        self.previous_calendar = std::mem::replace(&mut self.calendar, calendar);
+        let command = ProtectionCommand::ChangeSettings(
+            hour.to_string().into(),
+            Some(Timestamp(hour * HOUR)),
+        );
+        self.apply_command(Command::Protection(command));
+    }
+
+    fn set_phase(&mut self, phase: TradingPhase) {
+        self.apply_command(Command::Market(MarketCommand::SetPhase {
+            phase,
+            scheduled_time: None,
+        }));
+    }
+
+    fn enter_crossing_orders(&mut self) {
+        for (session, side) in [(1, Side::Buy), (2, Side::Sell)] {
+            self.apply_command(Command::Request(create_request(session, create_order(1, side, 1))));
+        }
+    }
+
+    /// Returns whether a command was due.
+    fn apply_batch(&mut self, hour: u64) -> bool {
+        self.now = Timestamp(hour * HOUR);
+        let day = &self.replay.ledger.trading_day;
+        let planner = SchedulePlanner {
+            day,
+            calendar: self.calendar.as_ref().map(|calendar| calendar as _),
+            previous_calendar: self.previous_calendar.as_ref().map(|calendar| calendar as _),
+            venue_ended_day_number: self.venue_ended_day_number,
+            now: self.now,
+        };
+        let (mut batch, _) = planner.plan_commands();
+        if batch.is_empty() {
+            batch = crate::market::plan_steps(day, |_, _| None, self.now);
+        }
+        batch.iter().for_each(|&command| self.apply_command(Command::Market(command)));
+        !batch.is_empty()
+    }
+
+    /// Returns the day number and the phase, once nothing is due.
+    fn run_at(&mut self, hour: u64) -> (u32, TradingPhase) {
+        assert!((0..100).any(|_| !self.apply_batch(hour)), "commands are due without end");
+        let day = &self.replay.ledger.trading_day;
+        (day.get_day_number(), day.get_market_phase())
+    }
+
+    fn list_ended_days(&self) -> Vec<u32> {
+        self.replay.ledger.trading_day.boundaries.iter().map(|end| end.day_number).collect()
+    }
+
+    fn has_traded(&self) -> bool {
+        self.replay.books.get_book(0).get_last_price().is_some()
+    }
+}
+
+#[test]
+fn reaches_the_state_of_a_running_partition_after_any_outage_or_late_start() {
+    let mut running = Market::new(REGULAR);
+    let expected = Vec::from_iter((1..96).map(|hour| running.run_at(hour)));
+    for stop_hour in [0, 5, 11, 17, 19, 30] {
+        for restart_hour in stop_hour + 1..72 {
+            let mut market = Market::new(REGULAR);
+            for hour in (1..=stop_hour).chain(restart_hour..96) {
+                assert_eq!(
+                    market.run_at(hour),
+                    expected[hour as usize - 1],
+                    "hour {hour} after the outage {stop_hour}..{restart_hour}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn counts_the_days_of_an_outage_that_interrupts_an_end_of_day() {
+    let mut market = Market::open();
+    market.apply_batch(18);
+
+    assert_eq!(market.run_at(48 + 11), (3, Continuous));
+}
+
+#[test]
+fn ends_the_open_day_under_its_own_number_and_a_missed_one_only_if_others_have() {
+    for (venue_ended_day_number, expected) in [(0, &[1][..]), (2, &[1, 2])] {
+        let mut market = Market { venue_ended_day_number, ..Market::open() };
+
+        assert_eq!(market.run_at(48 + 11), (3, Continuous));
+        assert_eq!(market.list_ended_days(), expected);
+    }
+}
+
+#[test]
+fn adopts_the_day_number_of_the_other_partitions_before_it_opens() {
+    let mut market = Market { venue_ended_day_number: 3, ..Market::open() };
+
+    assert_eq!([12, 24 + 11].map(|hour| market.run_at(hour)), [(1, Continuous), (4, Continuous)]);
+}
+
+#[test]
+fn keeps_the_phase_of_a_started_day_under_later_opening_hours() {
+    for (phase, change_hour) in [(Closed, 11), (Closed, 15), (Continuous, 11), (Continuous, 12)] {
+        let mut market = Market::open();
+        market.set_phase(phase);
+
+        market.set_calendar(change_hour, Some(create_calendar([12, 13, 14, 16, 17, 18])));
+
+        (change_hour..16).for_each(|hour| assert_eq!(market.run_at(hour), (1, phase)));
+        assert_eq!([24 + 11, 24 + 12].map(|hour| market.run_at(hour)), [(2, Closed), (2, PreOpen)]);
+    }
+}
+
+#[test]
+fn stays_closed_when_longer_hours_are_set_after_the_end_of_the_day() {
+    let mut market = Market::open();
+
+    market.set_calendar(19, Some(create_calendar([6, 8, 10, 20, 21, 22])));
+
+    (19..30).for_each(|hour| assert_eq!(market.run_at(hour), (2, Closed)));
+    assert_eq!(market.run_at(30), (2, PreOpen));
+}
+
+#[test]
+fn applies_transitions_that_a_change_moves_before_the_last_applied_one() {
+    for (hours, expected) in
+        [([2, 3, 4, 16, 17, 18], (1, Continuous)), ([2, 3, 4, 5, 6, 7], (2, Closed))]
+    {
+        let mut market = Market::new(REGULAR);
+        assert_eq!(market.run_at(8), (1, OpeningAuction));
+
+        market.set_calendar(9, Some(create_calendar(hours)));
+
+        assert_eq!([9, 24 + 4].map(|hour| market.run_at(hour)), [expected, (2, Continuous)]);
+    }
+}
+
+#[test]
+fn counts_no_day_for_a_removed_holiday_and_keeps_trading_on_a_new_one() {
+    let mut market = Market::new(DailyCalendar { holiday: Some(1), ..REGULAR });
+    market.run_at(19);
+
+    market.set_calendar(48 + 2, Some(REGULAR));
+    assert_eq!([48 + 2, 48 + 11].map(|hour| market.run_at(hour)), [(2, Closed), (2, Continuous)]);
+
+    market.set_calendar(48 + 12, Some(DailyCalendar { holiday: Some(2), ..REGULAR }));
+    assert_eq!(market.run_at(48 + 19), (2, Continuous));
+    market.set_phase(Closed);
+    assert_eq!(market.run_at(72 + 6), (2, PreOpen));
+}
+
+#[test]
+fn ends_no_day_for_the_time_without_a_schedule() {
+    let mut market = Market::open();
+    market.set_calendar(12, None);
+    market.run_at(12);
+
+    market.set_calendar(24 + 12, Some(REGULAR));
+
+    assert_eq!([24 + 12, 24 + 18].map(|hour| market.run_at(hour)), [(1, Continuous), (2, Closed)]);
+}
+
+#[test]
+fn follows_each_calendar_for_its_own_part_of_an_outage() {
+    for (change_hour, expected) in [(15, (1, Continuous)), (19, (2, Closed))] {
+        let mut market = Market::open();
+
+        market.set_calendar(change_hour, Some(create_calendar([6, 8, 10, 21, 22, 23])));
+
+        assert_eq!(market.run_at(20), expected);
+    }
+}
+
+#[test]
+fn uncrosses_at_the_end_of_the_day_only_if_that_is_on_time() {
+    for (is_extended, end_hour) in [(false, 18), (false, 19), (true, 18), (true, 19)] {
+        let mut market = Market::open();
+        let rules = TradingRules {
+            auction_collar_bps: 1000,
+            auction_extension_ms: 1000,
+            ..Default::default()
+        };
+        let price = Price(if is_extended { 44 } else { 50 });
+        market.apply_command(Command::Market(MarketCommand::SetRules(rules)));
+        market.apply_command(Command::Protection(ProtectionCommand::SetInitialPrice(
+            "A".parse().unwrap(),
+            price,
+        )));
+        // Without the extension, an operator starts the auction after the scheduled close.
+        market.run_at(if is_extended { 16 } else { 17 });
+        market.set_phase(ClosingAuction);
+        market.enter_crossing_orders();
+        market.run_at(17);
+        assert!(!market.has_traded());
+
+        assert_eq!(market.run_at(end_hour), (2, Closed));
+
+        assert_eq!(market.has_traded(), end_hour == 18, "is_extended {is_extended}");
+    }
+}

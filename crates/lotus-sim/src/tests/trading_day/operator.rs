@@ -1,0 +1,92 @@
+//! Repeated requests, and partitions that are in different days.
+
+use super::*;
+use crate::tests::administration::run_cluster;
+
+/// Sends `request` to every node, waits for its effect, and returns the statuses from before it.
+fn poll_request(
+    simulation: &mut Simulation,
+    request: MarketRequest,
+    command_id: u64,
+) -> Result<Vec<lotus_partition::MarketStatus>, Vec<String>> {
+    let mut statuses = Vec::new();
+    for (host, node) in simulation.nodes.iter_mut().enumerate() {
+        let mut pass = lotus_node::MarketPass::new(Some(command_id));
+        node.access_venue(simulation.now, |node| {
+            while !node.continue_market_pass(&mut pass, Some(request)) {}
+        });
+        simulation.network.wake_host(host, simulation.now);
+        statuses.extend(pass.statuses);
+    }
+    simulation.run_for(100 * MILLISECOND).map(|()| statuses)
+}
+
+#[test]
+fn ignores_a_repetition_after_a_later_request_and_a_failover() {
+    assert_correct(
+        0,
+        |_| {},
+        |simulation, Roles { leader, .. }| {
+            let (symbol, auction_ms) = (simulation.plan.instruments[0].symbol, Some(0));
+            let resumes = [
+                MarketRequest::Resume { symbol, auction_ms },
+                MarketRequest::ResumeAll { auction_ms },
+            ];
+            for (command_id, resume) in (1..).zip(resumes) {
+                execute_request(simulation, MarketRequest::HaltAll)?;
+                poll_request(simulation, resume, command_id)?;
+            }
+            execute_request(simulation, MarketRequest::HaltAll)?;
+            run_fault(simulation, &create_kill(&[leader]), SECOND)?;
+
+            for (command_id, resume) in (1..).zip(resumes) {
+                let statuses = poll_request(simulation, resume, command_id)?;
+                assert!(
+                    !statuses.is_empty()
+                        && statuses.iter().all(|status| resume.is_confirmed(status))
+                );
+            }
+
+            let expected = "halted reopening-auction continuous ".repeat(2) + "halted";
+            assert_eq!(describe_days(simulation), expected);
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn opens_and_ends_the_same_day_in_a_partition_that_has_missed_requests() {
+    run_cluster(
+        (3, 2),
+        |_| {},
+        |simulation| {
+            let partitions = [0, 1].map(PartitionId);
+            let list_states = |simulation: &Simulation| {
+                partitions.map(|id| {
+                    simulation.get_market_status(id).map(|status| (status.day_number, status.phase))
+                })
+            };
+            let [leader, other_leader] = partitions.map(|id| simulation.find_leader(id).unwrap());
+            assert_ne!(leader, other_leader);
+            let open = MarketRequest::SetPhase { phase: Continuous };
+            let end_day = |day_number| MarketRequest::EndDay { day_number };
+            for (missed_requests, request, expected) in [
+                ([end_day(1), open], end_day(2), (3, Closed)),
+                ([open, end_day(3)], open, (4, Continuous)),
+            ] {
+                for missed_request in missed_requests {
+                    simulation.nodes[leader].submit_market_request(missed_request, simulation.now);
+                    simulation.network.wake_host(leader, simulation.now);
+                    simulation.run_for(300 * MILLISECOND)?;
+                }
+
+                (0..5).try_for_each(|_| {
+                    poll_request(simulation, request, expected.0.into()).map(drop)
+                })?;
+
+                assert_eq!(list_states(simulation), [Some(expected); 2]);
+            }
+            Ok(())
+        },
+    );
+}
