@@ -10,6 +10,7 @@ use std::time::Duration;
 use crate::waker::Wake;
 use crate::{Clock, Runtime, RuntimeOptions, Supervisor, System, Time, Waker};
 use network::MemoryNetwork;
+pub use network::PathFaults;
 
 /// The Unix time, in nanoseconds, of `Time::ZERO` on a [`ManualClock`].
 const WALL_TIME_ORIGIN: u64 = 1_700_000_000_000_000_000;
@@ -161,6 +162,17 @@ impl Harness {
     /// Sets the one-way delay of traffic sent from now on. It is zero at first.
     pub fn set_latency(&mut self, latency: Duration) {
         self.network.latency = latency;
+    }
+
+    /// Sets the faults of the traffic between nodes `first` and `second` from now on.
+    pub fn set_path_faults(&mut self, first: usize, second: usize, faults: PathFaults) {
+        self.network.path_faults.extend([([first, second], faults), ([second, first], faults)]);
+    }
+
+    /// Silently drops all further traffic of the connections that have been idle for `duration`, as
+    /// a firewall does that has lost their state.
+    pub fn stall_idle_connections(&mut self, duration: Duration) {
+        self.network.stall_idle_connections(self.clock.get_time() - duration);
     }
 
     /// Resets every connection between nodes `first` and `second`, losing the bytes in flight.

@@ -36,6 +36,18 @@ struct Connection {
     address: SocketAddr,
     /// The connecting end, then the accepting end.
     ends: [Endpoint; 2],
+    last_send_time: Time,
+    /// Whether nothing arrives any more, in either direction.
+    is_stalled: bool,
+}
+
+/// The faults of the path between two nodes, in both directions.
+#[derive(Clone, Copy, Default)]
+pub struct PathFaults {
+    /// Added to the one-way delay of data.
+    pub delay: Duration,
+    /// A longer segment stalls its connection, as on a path with a smaller MTU and no ICMP.
+    pub max_segment_length: Option<usize>,
 }
 
 impl Connection {
@@ -50,6 +62,9 @@ impl Connection {
             count
         });
         remote.inbound_byte_count += sent_count;
+        if sent_count > 0 {
+            self.last_send_time = arrival_time;
+        }
         sent_count > 0
     }
 
@@ -65,9 +80,16 @@ pub(super) struct MemoryNetwork {
     listeners: BTreeMap<SocketAddr, (usize, ListenerPort)>,
     connections: Vec<Connection>,
     blocked_links: BTreeSet<(usize, usize)>,
+    pub path_faults: BTreeMap<[usize; 2], PathFaults>,
 }
 
 impl MemoryNetwork {
+    pub fn stall_idle_connections(&mut self, idle_since: Time) {
+        for connection in &mut self.connections {
+            connection.is_stalled |= connection.last_send_time <= idle_since;
+        }
+    }
+
     pub fn set_blocked(&mut self, from: usize, to: usize, is_blocked: bool, now: Time) {
         if is_blocked {
             self.blocked_links.insert((from, to));
@@ -128,10 +150,14 @@ impl MemoryNetwork {
         }
         while network.pop_dirty_socket().is_some() {}
         for connection in &mut self.connections {
-            for side in 0..2 {
-                if connection.ends[side].node == node {
-                    has_progressed |= connection.send_output(side, WINDOW_SIZE, now + self.latency);
-                }
+            let nodes = connection.ends.each_ref().map(|end| end.node);
+            let faults = self.path_faults.get(&nodes).copied().unwrap_or_default();
+            for side in (0..2).filter(|&side| nodes[side] == node) {
+                let previous_count = connection.ends[1 - side].inbound_byte_count;
+                let arrival_time = now + self.latency + faults.delay;
+                has_progressed |= connection.send_output(side, WINDOW_SIZE, arrival_time);
+                let length = connection.ends[1 - side].inbound_byte_count - previous_count;
+                connection.is_stalled |= faults.max_segment_length.is_some_and(|max| length > max);
             }
         }
         has_progressed
@@ -158,7 +184,12 @@ impl MemoryNetwork {
                 let mut remote = Endpoint::new(remote_node, None);
                 remote.inbound.push_back((now + self.latency, Segment::Connect));
                 let ends = [Endpoint::new(node, Some(port)), remote];
-                self.connections.push(Connection { address, ends });
+                self.connections.push(Connection {
+                    address,
+                    ends,
+                    last_send_time: now,
+                    is_stalled: false,
+                });
             }
             NetworkCommand::ResumeInput(_) => {}
             NetworkCommand::BindDatagramSocket(_) => panic!("the test network has no UDP"),
@@ -173,9 +204,9 @@ impl MemoryNetwork {
         let mut has_progressed = false;
         for index in 0..self.connections.len() {
             for side in 0..2 {
-                let ends = &self.connections[index].ends;
+                let Connection { ends, is_stalled, .. } = &self.connections[index];
                 let link = (ends[1 - side].node, ends[side].node);
-                if link.1 == node && !self.blocked_links.contains(&link) {
+                if link.1 == node && !is_stalled && !self.blocked_links.contains(&link) {
                     while self.deliver_segment(index, side, now, clock_offset) {
                         has_progressed = true;
                     }

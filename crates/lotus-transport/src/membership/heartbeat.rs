@@ -58,6 +58,11 @@ impl Peers {
             is_receiver_erratic: false,
             direct_peers: self.state.view.borrow().direct_peers,
             claims: self.get_peer(self.get_local_node()).borrow().claims.clone(),
+            published_groups: self
+                .get_peer(self.get_local_node())
+                .borrow()
+                .published_groups
+                .clone(),
             link_speed: self.get_link_speed(self.get_local_node()),
             is_gateway: self.get_peer(self.get_local_node()).borrow().is_gateway,
             ended_day_number: self.get_ended_day_number(),
@@ -98,7 +103,9 @@ impl Peers {
             !self.is_suspected(node) && !self.is_late(node) && self.has_listened_to(node);
         let mut peer = self.get_peer(node).borrow_mut();
         let round_trip = peer.clock.record_heartbeat(&heartbeat, self.get_time());
+        let send_time = peer.clock.convert_time(Time(heartbeat.send_time), self.get_time());
         if let Some(link) = &mut peer.link {
+            link.input_delay = self.get_time() - send_time;
             link.is_local_node_silent = heartbeat.is_receiver_silent;
             link.silence.is_local_node_erratic = heartbeat.is_receiver_erratic;
             link.activity.record_heartbeat(heartbeat.idle_after, self.get_time());
@@ -111,6 +118,7 @@ impl Peers {
             }
         }
         peer.direct_peers = heartbeat.direct_peers;
+        peer.published_groups = heartbeat.published_groups;
         peer.is_gateway = heartbeat.is_gateway;
         let has_new_claims = peer.claims != heartbeat.claims;
         peer.claims = heartbeat.claims;
@@ -197,6 +205,7 @@ impl MembershipProcess {
         for node in peers.iterate_remote_nodes() {
             peers.update_suspicion(node);
             peers.reset_link_if_overdue(node);
+            peers.send_due_keepalive(node);
         }
         peers.report_overdue_peers();
         self.tick_number = (self.tick_number + 1) % IDLE_TICK_COUNT;

@@ -4,6 +4,8 @@
 //! round trip, or enough slow ones, it sends `Ready` on one connection and closes its others. So a
 //! link starts with a clock offset that does not depend on the handshake's duration, and with the
 //! peer's leadership claims.
+//!
+//! Padding precedes each end's first heartbeat, so a path that drops large packets carries no link.
 
 use super::connection::{AuthenticatedConnection, HANDSHAKE_TIMEOUT, read_frames};
 use super::link::LinkError;
@@ -20,26 +22,36 @@ const FAST_ROUND_TRIP: Duration = Duration::from_micros(200);
 /// Calibration ends after this many round trips in any case.
 const MAX_SAMPLE_COUNT: usize = 5;
 
+/// Above the payload of a jumbo frame, and below TCP's initial congestion window.
+const PADDING_LENGTH: usize = 10_000;
+
 /// An authenticated main connection that may become the link.
 pub(super) struct Attempt {
     pub connection: AuthenticatedConnection,
     pub clock: RemoteClock,
     pub best_round_trip: Duration,
+    pub latest_round_trip: Duration,
+    /// When a round trip was last short enough to replace a relayed link.
+    pub last_fast_time: Time,
     pub last_heartbeat: Heartbeat,
     pub last_progress: Time,
     /// Since when no heartbeat has been later than the failure timeout.
     pub stable_since: Time,
     /// Whether the latest heartbeat is the remote end's.
     pub is_reply_due: bool,
-    sample_count: usize,
+    pub sample_count: usize,
 }
 
 impl Attempt {
     pub fn new(connection: AuthenticatedConnection, now: Time) -> Self {
+        // A closed socket fails the next poll.
+        let _ = connection.socket.write_with(|output| wire::encode_padding(output, PADDING_LENGTH));
         Self {
             connection,
             clock: RemoteClock::default(),
             best_round_trip: Duration::MAX,
+            latest_round_trip: Duration::MAX,
+            last_fast_time: now,
             last_heartbeat: Heartbeat::default(),
             last_progress: now,
             stable_since: now,
@@ -65,10 +77,12 @@ impl Attempt {
                 FrameKind::Ready if is_acceptor && self.clock.is_calibrated() => {
                     return Ok(ControlFlow::Break(()));
                 }
+                FrameKind::Padding => return Ok(ControlFlow::Continue(())),
                 kind => return Err(WireError::UnexpectedKind(kind).into()),
             }
             if let Some(round_trip) = self.clock.record_heartbeat(&self.last_heartbeat, now) {
                 self.best_round_trip = self.best_round_trip.min(round_trip);
+                self.latest_round_trip = round_trip;
                 self.sample_count += 1;
             }
             self.last_progress = now;

@@ -7,6 +7,9 @@
 //!   also dials through that node.
 //! - A direct connection replaces a working relayed link only after it has carried heartbeats for
 //!   [`DIRECT_RETURN_DELAY`], so an intermittent direct path causes no flapping.
+//! - If a direct link stays too slow for orders, it measures a new direct and a new relayed
+//!   connection side by side, and switches if the relay is twice as fast. The load of either end and
+//!   the link's own backlog therefore cause no switch.
 
 use super::attempt::Attempt;
 use super::connection::{AuthenticatedConnection, Dial, HANDSHAKE_TIMEOUT};
@@ -28,6 +31,34 @@ const DIRECT_RETURN_DELAY: Duration = Duration::from_secs(5);
 /// How many heartbeat intervals a direct attempt gets before a relay is tried. The third node's
 /// report is also revoked within this time if the peer has in fact failed.
 const RELAY_DELAY_INTERVALS: u32 = 2;
+
+/// A path is slow once all of its round trips have been slow for this long.
+const SLOW_DURATION: Duration = Duration::from_millis(400);
+
+/// The round trips by which each route is judged in a comparison.
+const COMPARISON_SAMPLE_COUNT: usize = 8;
+
+/// The time between two comparisons of routes.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
+
+/// When a calibrated attempt becomes the link.
+#[derive(Clone, Copy)]
+enum Promotion {
+    Immediate,
+    /// After [`DIRECT_RETURN_DELAY`] in which it was neither silent nor slower than this round trip.
+    AfterProbation(Duration),
+    /// It is only measured.
+    Never,
+}
+
+/// The search for a faster route than a working direct link.
+#[derive(Clone, Copy)]
+enum Comparison {
+    /// It starts at this time, unless the link has a fast round trip first.
+    Waiting(Time),
+    Measuring,
+    Switching,
+}
 
 enum Stage {
     Authenticating(Box<Dial>),
@@ -57,6 +88,12 @@ impl Route {
         times.all(|time| now >= time + interval)
     }
 
+    /// Returns the best round trip, once there are enough for a comparison.
+    fn find_best_round_trip(&self) -> Option<Duration> {
+        let Stage::Calibrating(attempt) = self.attempts.first()? else { return None };
+        (attempt.sample_count >= COMPARISON_SAMPLE_COUNT).then_some(attempt.best_round_trip)
+    }
+
     fn dial(&mut self, peers: &Peers, acceptor: NodeId, relay: Option<NodeId>) {
         let token = peers.state.authenticator.borrow_mut().generate_token();
         let request = DialRequest { acceptor, relay, purpose: Purpose::Link(token) };
@@ -78,6 +115,7 @@ pub(super) struct Dialer {
     relay_available_since: Option<Time>,
     /// Rotates through the possible relays.
     relay_dial_count: usize,
+    comparison: Comparison,
     bulk_dial: Option<(LinkId, Dial)>,
     /// A replaced link and when to close it. If the peer saw it close before `Ready` arrived on its
     /// successor, it would suspect this node.
@@ -93,6 +131,7 @@ impl Dialer {
             relayed: Route::default(),
             relay_available_since: None,
             relay_dial_count: node.get_index(),
+            comparison: Comparison::Waiting(Time::ZERO),
             bulk_dial: None,
             retired_link: None,
         }
@@ -105,18 +144,26 @@ impl Dialer {
         self.poll_bulk_dial();
         let working_link = self.peers.read_link(self.node, |link| link.request.relay);
         let working_link = working_link.filter(|_| !self.peers.is_suspected(self.node));
-        if working_link.is_some() {
-            self.relayed.attempts.clear();
-            self.relay_available_since = None;
-        }
+        let round_trip = self.peers.read_link(self.node, |link| link.round_trip.latest_sample);
+        let round_trip = round_trip.unwrap_or_default();
+        self.relay_available_since.take_if(|_| working_link.is_some());
         if working_link == Some(None) {
-            self.direct.attempts.clear();
-            return self.bulk_dial.is_some() || self.retired_link.is_some();
+            let is_comparing = self.compare_routes(round_trip, now);
+            return is_comparing || self.bulk_dial.is_some() || self.retired_link.is_some();
         }
 
+        self.comparison = Comparison::Waiting(now + SLOW_DURATION);
         let is_relayed = working_link.is_some();
-        let ready_attempt = poll_route(&self.peers, self.node, &mut self.direct, is_relayed)
-            .or_else(|| poll_route(&self.peers, self.node, &mut self.relayed, false));
+        let mut promotion = Promotion::Immediate;
+        if is_relayed {
+            self.relayed.attempts.clear();
+            // Both limits are stricter than those of a comparison, so the link does not flap.
+            let deadline = self.peers.state.detector.order_deadline;
+            promotion = Promotion::AfterProbation((deadline / 4).max(round_trip * 3 / 2));
+        }
+        let Self { peers, node, direct, relayed, .. } = self;
+        let ready_attempt = poll_route(peers, *node, direct, promotion)
+            .or_else(|| poll_route(peers, *node, relayed, Promotion::Immediate));
         if let Some(attempt) = ready_attempt {
             self.install_link(attempt, now);
             return true;
@@ -131,9 +178,82 @@ impl Dialer {
         true
     }
 
-    fn dial_relay_if_due(&mut self, now: Time) {
+    /// `round_trip` is the latest of the direct link. Returns whether a comparison is under way.
+    fn compare_routes(&mut self, round_trip: Duration, now: Time) -> bool {
+        let limit = self.peers.state.detector.order_deadline / 2;
+        let next_comparison = Comparison::Waiting(now + COMPARISON_INTERVAL);
+        self.comparison = match self.comparison {
+            Comparison::Waiting(time) if round_trip <= limit => {
+                Comparison::Waiting(time.max(now + SLOW_DURATION))
+            }
+            Comparison::Waiting(time) if now < time => self.comparison,
+            Comparison::Waiting(_) => self.start_comparison(round_trip, now),
+            _ if self.relayed.attempts.is_empty() || self.direct.attempts.is_empty() => {
+                next_comparison
+            }
+            Comparison::Measuring => {
+                let round_trips = [&mut self.direct, &mut self.relayed].map(|route| {
+                    poll_route(&self.peers, self.node, route, Promotion::Never);
+                    route.find_best_round_trip()
+                });
+                match round_trips {
+                    [Some(direct), Some(relayed)] if direct > limit.max(relayed * 2) => {
+                        tracing::warn!(
+                            peer = self.node.0,
+                            ?direct,
+                            ?relayed,
+                            "the direct path is slow"
+                        );
+                        Comparison::Switching
+                    }
+                    [Some(_), Some(_)] => next_comparison,
+                    _ => Comparison::Measuring,
+                }
+            }
+            Comparison::Switching => {
+                match poll_route(&self.peers, self.node, &mut self.relayed, Promotion::Immediate) {
+                    Some(attempt) => {
+                        self.install_link(attempt, now);
+                        next_comparison
+                    }
+                    None => Comparison::Switching,
+                }
+            }
+        };
+        let is_waiting = matches!(self.comparison, Comparison::Waiting(_));
+        if is_waiting {
+            self.direct.attempts.clear();
+            self.relayed.attempts.clear();
+        }
+        !is_waiting
+    }
+
+    /// Dials by both routes, unless no relay is near enough to halve `round_trip`.
+    fn start_comparison(&mut self, round_trip: Duration, now: Time) -> Comparison {
+        let mut relays = self.list_relays();
+        relays.retain(|&relay| self.peers.get_round_trip(relay) < Some(round_trip / 2));
+        if relays.is_empty() {
+            return Comparison::Waiting(now + SLOW_DURATION);
+        }
+        self.direct.dial(&self.peers, self.node, None);
+        self.dial_next_relay(&relays);
+        Comparison::Measuring
+    }
+
+    fn list_relays(&self) -> Vec<NodeId> {
         let mut relays = self.peers.find_relays(self.node);
         relays.retain(|&relay| self.peers.has_address(relay));
+        relays
+    }
+
+    fn dial_next_relay(&mut self, relays: &[NodeId]) {
+        self.relay_dial_count += 1;
+        let relay = relays[self.relay_dial_count % relays.len()];
+        self.relayed.dial(&self.peers, self.node, Some(relay));
+    }
+
+    fn dial_relay_if_due(&mut self, now: Time) {
+        let relays = self.list_relays();
         if relays.is_empty() {
             self.relay_available_since = None;
             return;
@@ -145,9 +265,7 @@ impl Dialer {
         };
         let delay = self.peers.state.detector.heartbeat_interval * RELAY_DELAY_INTERVALS;
         if now >= available_since + delay && self.relayed.is_dial_due(now, REDIAL_INTERVAL) {
-            self.relay_dial_count += 1;
-            let relay = relays[self.relay_dial_count % relays.len()];
-            self.relayed.dial(&self.peers, self.node, Some(relay));
+            self.dial_next_relay(&relays);
         }
     }
 
@@ -175,9 +293,14 @@ impl Dialer {
 }
 
 /// Advances the attempts of `route`, and returns the first on which `Ready` was sent.
-fn poll_route(peers: &Peers, node: NodeId, route: &mut Route, is_relayed: bool) -> Option<Attempt> {
+fn poll_route(
+    peers: &Peers,
+    node: NodeId,
+    route: &mut Route,
+    promotion: Promotion,
+) -> Option<Attempt> {
     for stage in std::mem::take(&mut route.attempts) {
-        match poll_stage(peers, stage, is_relayed) {
+        match poll_stage(peers, stage, promotion) {
             Ok((Stage::Calibrating(attempt), true)) => return Some(*attempt),
             Ok((stage, _)) => route.attempts.push(stage),
             Err(error) => report_failure(peers, node, error),
@@ -186,8 +309,12 @@ fn poll_route(peers: &Peers, node: NodeId, route: &mut Route, is_relayed: bool) 
     None
 }
 
-/// Returns the next stage and whether `Ready` was sent. `is_relayed` says that a relayed link works.
-fn poll_stage(peers: &Peers, stage: Stage, is_relayed: bool) -> Result<(Stage, bool), LinkError> {
+/// Returns the next stage and whether `Ready` was sent.
+fn poll_stage(
+    peers: &Peers,
+    stage: Stage,
+    promotion: Promotion,
+) -> Result<(Stage, bool), LinkError> {
     let now = peers.get_time();
     let mut attempt = match stage {
         Stage::Authenticating(mut dial) => {
@@ -203,7 +330,18 @@ fn poll_stage(peers: &Peers, stage: Stage, is_relayed: bool) -> Result<(Stage, b
         Stage::Calibrating(attempt) => attempt,
     };
     attempt.poll(peers)?;
-    let is_on_probation = is_relayed && now < attempt.stable_since + DIRECT_RETURN_DELAY;
+    let is_on_probation = match promotion {
+        Promotion::Immediate => false,
+        Promotion::AfterProbation(max_round_trip) => {
+            if attempt.latest_round_trip <= max_round_trip {
+                attempt.last_fast_time = now;
+            } else if now >= attempt.last_fast_time + SLOW_DURATION {
+                attempt.stable_since = now;
+            }
+            now < attempt.stable_since + DIRECT_RETURN_DELAY
+        }
+        Promotion::Never => true,
+    };
     let reply_delay = peers.state.detector.heartbeat_interval / 2;
     if !attempt.is_reply_due || (is_on_probation && now < attempt.last_progress + reply_delay) {
         return Ok((Stage::Calibrating(attempt), false));

@@ -1,6 +1,7 @@
 //! An established link: how it starts, carries frames and ends.
 
 use super::attempt::Attempt;
+use super::bulk::Keepalive;
 use super::connection::{HANDSHAKE_TIMEOUT, read_frames};
 use super::handshake::{DialRequest, HandshakeError, Purpose};
 use super::wire::{FrameKind, Heartbeat, MAX_FRAME_LENGTH, WireError};
@@ -30,6 +31,8 @@ pub(crate) enum LinkError {
     Suspected(Duration),
     #[error("the local node was paused for {0:?}")]
     Paused(Duration),
+    #[error("the bulk connection was silent for {0:?}")]
+    BulkTimeout(Duration),
     #[error("a transport process exited")]
     ProcessExited,
     #[error(transparent)]
@@ -76,7 +79,10 @@ pub(crate) struct Link {
     /// Whether a heartbeat waits to share a write with the next frame.
     pub is_heartbeat_deferred: bool,
     pub activity: LinkActivity,
+    /// An upper bound on the time that the latest heartbeat took to arrive.
+    pub input_delay: Duration,
     pub(super) bulk: BulkConnection,
+    pub(super) keepalive: Keepalive,
     last_input: Time,
     /// The input length at `last_input`. More than this is new input.
     known_input_length: usize,
@@ -137,11 +143,14 @@ impl Peers {
             is_heartbeat_deferred: false,
             activity: LinkActivity::default(),
             bulk: BulkConnection::Connecting(Vec::new()),
+            keepalive: Keepalive::new(self.get_time()),
+            input_delay: attempt.best_round_trip,
             last_input: self.get_time(),
             known_input_length: 0,
         });
         peer.clock = attempt.clock;
         peer.claims = attempt.last_heartbeat.claims;
+        peer.published_groups = attempt.last_heartbeat.published_groups;
         peer.direct_peers = attempt.last_heartbeat.direct_peers;
         peer.link_count += 1;
         drop(peer);
@@ -264,6 +273,7 @@ impl Peers {
                 FrameKind::Heartbeat if !is_bulk => {
                     self.handle_heartbeat(node, Heartbeat::decode(frame.payload)?);
                 }
+                FrameKind::Padding if is_bulk => {}
                 kind => return Err(WireError::UnexpectedKind(kind).into()),
             }
             // A handler's send can end the link, but nothing that it calls can start another.

@@ -7,9 +7,9 @@ use super::directory::Directory;
 use super::handshake::Authenticator;
 use super::link::{CONGESTION_BYTES, Link, LinkError};
 use super::loopback::Loopback;
-use super::wire::{self, Claims, FrameKind};
+use super::wire::{self, Claims, FrameKind, GroupIds};
 use crate::membership::{LinkSpeed, RemoteClock, View};
-use crate::{ClusterOptions, DetectorOptions, MAX_NODE_COUNT, NodeId, NodeSet};
+use crate::{ClusterOptions, DetectorOptions, GroupId, MAX_NODE_COUNT, NodeId, NodeSet};
 use lotus_runtime::{Supervisor, System, Time, Waker};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
@@ -63,6 +63,8 @@ pub(crate) struct Peer {
     pub suspected_since: Option<Time>,
     /// From the latest heartbeat.
     pub claims: Claims,
+    /// From the latest heartbeat.
+    pub published_groups: GroupIds,
     /// From the latest heartbeat.
     pub direct_peers: NodeSet,
     /// From the latest heartbeat.
@@ -125,6 +127,7 @@ impl Peers {
             clock: RemoteClock::default(),
             suspected_since: (other != node).then_some(now),
             claims: Claims::new(),
+            published_groups: GroupIds::new(),
             direct_peers: NodeSet::default(),
             link_speed: LinkSpeed::Fast,
             is_gateway: false,
@@ -253,6 +256,26 @@ impl Peers {
             return Some(Duration::ZERO);
         }
         self.read_link(node, |link| link.round_trip.get_mean())
+    }
+
+    /// Returns an upper bound on the age of the frames that now arrive from `node`, unless it is
+    /// suspected.
+    pub fn get_input_delay(&self, node: NodeId) -> Option<Duration> {
+        if node == self.state.local_node {
+            return Some(Duration::ZERO);
+        }
+        self.read_link(node, |link| link.input_delay).filter(|_| !self.is_suspected(node))
+    }
+
+    /// States in the following heartbeats that the local node can publish the output of `groups`.
+    pub fn set_published_groups(&self, groups: impl Iterator<Item = GroupId>) {
+        let ids = groups.map(|group| group.0).collect();
+        self.get_peer(self.state.local_node).borrow_mut().published_groups = ids;
+    }
+
+    /// Returns whether `node` is unsuspected, and has stated that it can publish the output of `group`.
+    pub fn can_publish(&self, node: NodeId, group: GroupId) -> bool {
+        !self.is_suspected(node) && self.get_peer(node).borrow().published_groups.contains(&group.0)
     }
 
     /// Returns the time of the runtime.

@@ -26,10 +26,12 @@ pub enum FrameKind {
     Ready,
     /// Bytes for the handler of a service.
     Data(Service),
+    /// Bytes that the receiver ignores. They test the path.
+    Padding,
 }
 
 /// The kinds, indexed by their byte on the wire.
-const FRAME_KINDS: [FrameKind; 8] = [
+const FRAME_KINDS: [FrameKind; 9] = [
     FrameKind::Hello,
     FrameKind::Proof,
     FrameKind::Heartbeat,
@@ -38,6 +40,7 @@ const FRAME_KINDS: [FrameKind; 8] = [
     FrameKind::Data(Service::Bulk),
     FrameKind::Data(Service::Application),
     FrameKind::Data(Service::Control),
+    FrameKind::Padding,
 ];
 
 /// One frame, borrowed from a receive buffer.
@@ -90,6 +93,11 @@ pub fn encode_frame(
     output[start..start + 4].copy_from_slice(&(length as u32).to_le_bytes());
 }
 
+/// Appends a padding frame with a payload of `length` bytes.
+pub(super) fn encode_padding(output: &mut Vec<u8>, length: usize) {
+    encode_frame(output, FrameKind::Padding, |output| output.resize(output.len() + length, 0));
+}
+
 /// Decodes the header at the start of `bytes` into the kind and the payload length, or returns
 /// `None` if it is incomplete.
 pub fn decode_header(bytes: &[u8], limit: usize) -> Result<Option<(FrameKind, usize)>, WireError> {
@@ -131,6 +139,9 @@ pub struct Echo {
 /// Pairs of a group id and the term in which a node leads that group, in ascending group order.
 pub type Claims = SmallVec<[(u16, u64); 16]>;
 
+/// The ids of some groups.
+pub type GroupIds = SmallVec<[u16; 32]>;
+
 /// A request for an immediate heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Probe {
@@ -157,6 +168,8 @@ pub struct Heartbeat {
     pub direct_peers: NodeSet,
     /// The groups that the sender leads.
     pub claims: Claims,
+    /// The groups whose output the sender can publish.
+    pub published_groups: GroupIds,
     /// How the sender judges its own links.
     pub link_speed: crate::LinkSpeed,
     /// Whether members can log in at the sender.

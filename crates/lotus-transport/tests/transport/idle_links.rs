@@ -148,3 +148,26 @@ fn converts_the_time_of_a_first_frame_at_most_125_us_early() {
         assert!((local - Duration::from_micros(125)..=local).contains(&converted));
     }
 }
+
+#[test]
+fn keeps_bulk_connections_from_expiring_in_a_firewall() {
+    let mut fixture = Fixture::start_connected(3);
+    fixture.advance(milliseconds(12_000));
+
+    fixture.harness.stall_idle_connections(milliseconds(3000));
+
+    fixture.assert_delivery(0, 1);
+    assert_eq!(fixture.get_link_status(0, 1).link_count, 1);
+}
+
+#[test]
+fn replaces_a_link_whose_bulk_connection_is_silently_dropped() {
+    let mut fixture = Fixture::start_connected(3);
+    fixture.advance(milliseconds(500));
+
+    fixture.harness.stall_idle_connections(milliseconds(200));
+    fixture.advance(milliseconds(8000));
+
+    fixture.assert_delivery(0, 1);
+    assert_eq!(fixture.get_link_status(0, 1).link_count, 2);
+}

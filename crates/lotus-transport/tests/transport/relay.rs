@@ -1,6 +1,7 @@
 //! Links that run through a third node.
 
 use crate::fixture::{Fixture, milliseconds};
+use lotus_runtime::testing::PathFaults;
 use lotus_transport::Service;
 use lotus_types::NodeId;
 use std::time::Duration;
@@ -159,5 +160,65 @@ fn never_lets_a_connection_that_a_cut_held_replace_a_newer_link() {
         fixture.advance(milliseconds(200));
 
         assert_eq!((fixture.get_link(0, 1), fixture.get_link(1, 0)), links, "at {elapsed_us} us");
+    }
+}
+
+#[test]
+fn relays_while_the_direct_path_drops_large_packets() {
+    for max_length in [1400, 8900] {
+        let mut fixture = Fixture::start_connected(3);
+        let faults = PathFaults { max_segment_length: Some(max_length), ..PathFaults::default() };
+        fixture.harness.set_path_faults(0, 1, faults);
+        fixture.send(0, 1, Service::Application, &[0; 9000]);
+
+        for duration in [milliseconds(150), Duration::from_secs(12)] {
+            fixture.advance(duration);
+            assert_eq!(get_relay(&fixture, 0, 1), Some(2));
+            assert_eq!(fixture.get_link_status(0, 1).link_count, 2);
+        }
+
+        fixture.harness.set_path_faults(0, 1, PathFaults::default());
+        fixture.advance(Duration::from_secs(8));
+        assert_eq!(get_relay(&fixture, 0, 1), None);
+    }
+}
+
+fn set_delay(fixture: &mut Fixture, first: usize, second: usize, delay: Duration) {
+    fixture.harness.set_path_faults(first, second, PathFaults { delay, ..PathFaults::default() });
+}
+
+#[test]
+fn relays_while_the_direct_path_is_too_slow_for_orders() {
+    for delay in [3, 25].map(milliseconds) {
+        let mut fixture = Fixture::start_connected(3);
+        set_delay(&mut fixture, 0, 1, delay);
+        fixture.advance(milliseconds(1500));
+        assert_eq!(get_relay(&fixture, 0, 1), Some(2), "{delay:?}");
+        fixture.assert_delivery(0, 1);
+
+        // A path that is fast for less than 5 s at a time does not take the link back.
+        for delay in [delay, Duration::ZERO].repeat(3) {
+            set_delay(&mut fixture, 0, 1, delay);
+            fixture.advance(Duration::from_secs(3));
+        }
+        assert_eq!(fixture.get_link_status(0, 1).link_count, 2);
+
+        fixture.advance(Duration::from_secs(3));
+        assert_eq!(get_relay(&fixture, 0, 1), None);
+        assert_eq!(fixture.get_suspicion_counts(), [0; 3]);
+    }
+}
+
+#[test]
+fn keeps_slow_links_direct_if_no_relay_is_faster() {
+    for slow_node in 0..3 {
+        let mut fixture = Fixture::start_connected(3);
+        (0..3).for_each(|node| set_delay(&mut fixture, slow_node, node, milliseconds(10)));
+
+        fixture.advance(Duration::from_secs(12));
+
+        for (first, second) in [(0, 1), (0, 2), (1, 2)] {
+            assert_eq!(fixture.get_link_status(first, second).link_count, 1);
+        }
     }
 }
