@@ -152,6 +152,8 @@ fn check_orders_across_an_election(cut: fn(usize) -> Option<(usize, usize)>, max
         ];
         faults.iter().for_each(|fault| simulation.start_fault(fault));
         let end_time = simulation.now + SYNC_DELAY * max_sync_count + SYNC_DELAY / 2;
+        // An order that reached the gateway before the end of its link would be in doubt.
+        simulation.run_for(100 * MICROSECOND)?;
         (2..=11).try_for_each(|order_id| send_order(simulation, order_id))?;
         simulation.run_for(end_time - simulation.now)?;
 
