@@ -7,19 +7,31 @@
 //! another fence comes first, that epoch is too low: they have no effect, and the stream closes.
 //! So it is if the gateway has received more than is applied: the log may have lost entries, whose
 //! numbers the requests would use again.
+//!
+//! A stream also closes when its reports back up on the link, and replays bring the rest. The gateway
+//! learns that after the backlog, so it cannot request another stream before that has drained.
 
 use crate::Partition;
 use crate::history::Ring;
 use lotus_frames::{
-    Downstream, FrameBuffers, FrameHeader, StreamId, StreamPosition, append_report, send_downstream,
+    Downstream, FrameBuffers, FrameHeader, REPLAY_CHUNK_LENGTH, StreamId, StreamPosition,
+    append_report, send_downstream,
 };
 use lotus_ledger::encoding::Item;
 use lotus_ledger::{Command, GatewayState, Ledger, RoutedReport};
 use lotus_transport::Peers;
-use lotus_types::{NodeId, PartitionId, charge_reductions};
+use lotus_types::{LabeledReport, NodeId, PartitionId, SessionId, charge_reductions};
+use rustc_hash::FxHashMap;
 
 /// A gateway that has missed more reports attaches its sessions again, whose replays are paced.
 const MAX_RESENT_COUNT: usize = 4096;
+/// The link's backlog is checked after this many reports of a stream.
+const BACKLOG_CHECK_INTERVAL: u64 = 256;
+/// A stream closes when it has added [`MAX_BACKLOG_COUNT`] reports to a backlog above this.
+const BACKLOG_BYTES: usize = 1 << 20;
+const MAX_BACKLOG_COUNT: u64 = 8192;
+/// Above this backlog, half of what resets the link, it closes at the next check.
+const MAX_BACKLOG_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, Default)]
 enum StreamState {
@@ -41,10 +53,15 @@ struct Stream {
     nonce: u64,
     state: StreamState,
     frame_index: usize,
+    /// The reports since the link last had no backlog.
+    backlog_count: u64,
+    /// The reports of each session since a backlog closed the stream, until the next one opens.
+    unsent_counts: Option<FxHashMap<SessionId, usize>>,
 }
 
 pub(super) struct Streams {
     partition: PartitionId,
+    peers: Peers,
     output: FrameBuffers,
     /// Indexed by the gateway's node id, up to the highest that has requested a stream.
     streams: Vec<Stream>,
@@ -52,6 +69,9 @@ pub(super) struct Streams {
     pub generation: u64,
     /// Describes a gateway's position that is beyond the log, until the applier takes it.
     pub loss_evidence: Option<String>,
+    /// The first reports that each session misses because of a backlog, until the applier takes
+    /// them. They are kept in memory, so that a short replay needs no job.
+    pub unsent_reports: Vec<(SessionId, LabeledReport)>,
 }
 
 impl Partition {
@@ -66,10 +86,12 @@ impl Streams {
     pub fn new(partition: PartitionId, peers: Peers) -> Self {
         Self {
             partition,
+            peers: peers.clone(),
             output: FrameBuffers::new(peers, FrameHeader::Downstream),
             streams: Vec::new(),
             generation: 0,
             loss_evidence: None,
+            unsent_reports: Vec::new(),
         }
     }
 
@@ -82,7 +104,8 @@ impl Streams {
     ) {
         let state = StreamState::Requested { received, expected_epoch: None, has_requests: false };
         self.streams.resize_with(self.streams.len().max(gateway.get_index() + 1), Stream::default);
-        self.streams[gateway.get_index()] = Stream { nonce, state, frame_index: 0 };
+        let stream = &mut self.streams[gateway.get_index()];
+        (stream.nonce, stream.state, stream.backlog_count) = (nonce, state, 0);
     }
 
     pub fn handle_link_change(&mut self, gateway: NodeId) {
@@ -135,6 +158,11 @@ impl Streams {
         }
     }
 
+    pub fn is_closed_by_backlog(&self, gateway: NodeId, nonce: u64) -> bool {
+        let stream = self.streams.get(gateway.get_index());
+        stream.is_some_and(|stream| stream.nonce == nonce && stream.unsent_counts.is_some())
+    }
+
     /// Opens the stream that requested this fence, after resending from `reports` what it missed.
     pub fn handle_fence(
         &mut self,
@@ -165,7 +193,7 @@ impl Streams {
         } else if has_void_requests {
             return self.close(gateway);
         }
-        stream.state = StreamState::Open { gateway_epoch: epoch };
+        (stream.state, stream.unsent_counts) = (StreamState::Open { gateway_epoch: epoch }, None);
         let received = received.unwrap_or(position);
         let mut resend_missed_reports = || {
             let missed_count = (stream_number - received.stream_number) as usize;
@@ -191,6 +219,21 @@ impl Streams {
     pub fn send_report(&mut self, routed: &RoutedReport) {
         if self.is_open(routed.gateway) {
             self.append_report(routed);
+        } else {
+            self.record_unsent_report(routed);
+        }
+    }
+
+    #[inline]
+    fn record_unsent_report(&mut self, routed: &RoutedReport) {
+        let stream = self.streams.get_mut(routed.gateway.get_index());
+        let Some(Stream { unsent_counts: Some(counts), .. }) = stream else { return };
+        let count = counts.entry(routed.session).or_default();
+        *count += 1;
+        if *count <= REPLAY_CHUNK_LENGTH {
+            charge_reductions(1);
+            let report = LabeledReport { report: routed.report, labels: routed.labels.clone() };
+            self.unsent_reports.push((routed.session, report));
         }
     }
 
@@ -198,6 +241,20 @@ impl Streams {
     fn append_report(&mut self, routed: &RoutedReport) {
         let RoutedReport { gateway, stream_number, session, ref report, ref labels, .. } = *routed;
         append_report(self.get_buffer(gateway), stream_number, session, report, labels.as_deref());
+        if stream_number.is_multiple_of(BACKLOG_CHECK_INTERVAL) {
+            self.check_backlog(gateway);
+        }
+    }
+
+    #[cold]
+    fn check_backlog(&mut self, gateway: NodeId) {
+        let length = self.peers.get_output_length(gateway);
+        let count = &mut self.streams[gateway.get_index()].backlog_count;
+        *count = if length > BACKLOG_BYTES { *count + BACKLOG_CHECK_INTERVAL } else { 0 };
+        if *count >= MAX_BACKLOG_COUNT || length > MAX_BACKLOG_BYTES {
+            self.close(gateway);
+            self.streams[gateway.get_index()].unsent_counts = Some(FxHashMap::default());
+        }
     }
 
     #[inline(always)]
@@ -240,7 +297,8 @@ impl Streams {
     pub fn close_all(&mut self) {
         for gateway in (0..self.streams.len() as u16).map(NodeId) {
             self.close(gateway);
-            let state = &mut self.streams[gateway.get_index()].state;
+            let Stream { state, unsent_counts, .. } = &mut self.streams[gateway.get_index()];
+            *unsent_counts = None;
             if let StreamState::Requested { expected_epoch, .. } = state {
                 *expected_epoch = None;
             }

@@ -111,7 +111,14 @@ impl Applier {
                 self.streams.handle_request(gateway, nonce, received);
                 self.propose_fences();
             }
-            (_, None) => self.partition.send_unbuffered((gateway, nonce), &Downstream::Closed),
+            (Upstream::Undelivered(session, report), epoch)
+                if epoch.is_some() || self.streams.is_closed_by_backlog(gateway, nonce) =>
+            {
+                self.replays.keep_report(session, *report, &self.partition);
+            }
+            (_, None) | (Upstream::Undelivered(..), _) => {
+                self.partition.send_unbuffered((gateway, nonce), &Downstream::Closed)
+            }
             (Upstream::Attach(batch, versions), Some(_)) => {
                 self.submit_attaches(gateway, batch, &versions, logins)
             }
@@ -134,9 +141,6 @@ impl Applier {
                 {
                     self.propose_command(&Command::Checkpoint(gateway, request));
                 }
-            }
-            (Upstream::Undelivered(session, report), Some(_)) => {
-                self.replays.keep_report(session, *report, &self.partition);
             }
             (Upstream::Replay { session, after_number }, Some(_)) => {
                 self.queue_replay(ReplayQuery { gateway, nonce, session, after_number });

@@ -359,6 +359,9 @@ impl Applier {
         let Phase::Running(state) = &mut self.phase else { return Ok(()) };
         let partition = &self.partition;
         let result = state.apply_slice(partition, &mut self.streams);
+        for (session, report) in self.streams.unsent_reports.drain(..) {
+            self.replays.keep_report(session, report, partition);
+        }
         if let Some(evidence) = self.streams.loss_evidence.take() {
             partition.group.report_loss(&evidence);
         }

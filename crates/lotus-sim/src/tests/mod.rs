@@ -13,6 +13,7 @@ mod fix_requests;
 mod gateway_moves;
 mod generations;
 mod handover;
+mod link_backlog;
 mod live_market;
 mod logins;
 mod market_data;
