@@ -21,6 +21,18 @@ impl Partitions {
         self.0.borrow().get(&id).cloned()
     }
 
+    /// Returns whether the node's disk hangs. A caller that waits for a read repeats this at least
+    /// once per election timeout, because an idle disk is tested only on demand.
+    pub fn poll_disk_hang(&self) -> bool {
+        let partitions = self.0.borrow();
+        // All replicas share one write-ahead log.
+        if let Some(partition) = partitions.values().max_by_key(|partition| partition.is_current())
+        {
+            partition.group.probe_disk();
+        }
+        partitions.values().any(|partition| partition.group.is_disk_hung())
+    }
+
     /// Lists the replicas in id order.
     pub fn list_partitions(&self) -> Vec<Rc<Partition>> {
         self.0.borrow().values().cloned().collect()

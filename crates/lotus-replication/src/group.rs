@@ -142,6 +142,18 @@ impl Group {
         self.get_consensus().is_current(now)
     }
 
+    /// Makes an idle replica write to its disk, so that it notices a hang. A caller that waits for a
+    /// read repeats this at least once per election timeout.
+    pub fn probe_disk(&self) {
+        self.get_consensus().probe_disk();
+    }
+
+    /// Returns whether the disk has completed no write for two election timeouts, in which the
+    /// group did not wait for it.
+    pub fn is_disk_hung(&self) -> bool {
+        self.get_consensus().is_disk_hung()
+    }
+
     /// Appends an entry and returns its index. It is sent and written in the current turn.
     ///
     /// The proposal has committed if the committed entry at that index has the serving term.

@@ -178,7 +178,7 @@ impl Replays {
         }
         let deadline = deadlines.into_iter().flatten().min();
         self.is_active = deadline.is_some();
-        Ok(deadline.filter(|&time| time < Time::MAX))
+        Ok(deadline)
     }
 
     fn select_lane(&mut self, request: ReplayRequest) -> usize {

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// An unused scanner keeps its copies of the partition's state for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often the disk is probed during a job, so that a leader whose disk hangs hands over.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct ScanJobs {
@@ -55,8 +57,11 @@ impl ScanJobs {
         partition: &Partition,
         now: Time,
     ) -> Option<Time> {
-        if self.job.is_some() || !self.results.is_empty() {
-            return Some(if self.job.is_some() { Time::MAX } else { now });
+        if self.job.is_some() {
+            partition.group.probe_disk();
+            return Some(now + PROBE_INTERVAL);
+        } else if !self.results.is_empty() {
+            return Some(now);
         }
         if self.requests.is_empty() && !self.scanner.as_ref()?.has_requests() {
             if now < self.next_step_time + IDLE_TIMEOUT {
@@ -79,6 +84,6 @@ impl ScanJobs {
                 let result = scanner.run_step(&history, requests);
                 (scanner, result)
             }));
-        Some(Time::MAX)
+        Some(now + PROBE_INTERVAL)
     }
 }

@@ -471,6 +471,14 @@ impl Consensus {
         reporting::is_low_on_space(&self.core)
     }
 
+    pub fn is_disk_hung(&self) -> bool {
+        self.core.persistence.is_disk_hung()
+    }
+
+    pub fn probe_disk(&self) {
+        self.core.persistence.request_probe();
+    }
+
     pub fn is_current(&self, now: Time) -> bool {
         self.core.is_current(now)
     }

@@ -4,6 +4,7 @@
 //! made before them is durable. Only committed entries are archived, and only archived entries
 //! leave memory.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use lotus_journal::{ArchiveEnd, DiskLevel, HardState, StoredGroup};
@@ -64,7 +65,10 @@ pub(super) struct Persistence {
     /// `issued_number` and the commit index at the previous tick.
     tick_issued_number: u64,
     tick_commit: u64,
-    /// The ticks since the last completed write in which the group committed without this disk.
+    is_probe_requested: Cell<bool>,
+    /// The write that answers the last probe.
+    probe_number: u64,
+    /// The ticks since the last completed write in which the group did not wait for this disk.
     stalled_ticks: u32,
 }
 
@@ -215,6 +219,16 @@ impl Persistence {
         self.stalled_ticks >= TICKS_PER_TIMEOUT || self.is_backlogged(env, raft)
     }
 
+    /// Returns whether the disk has been stalled for twice the time that moves a leader.
+    pub fn is_disk_hung(&self) -> bool {
+        self.stalled_ticks >= 2 * TICKS_PER_TIMEOUT
+    }
+
+    /// Makes the next tick write to an idle disk. It ends no steady period.
+    pub fn request_probe(&self) {
+        self.is_probe_requested.set(true);
+    }
+
     /// Sends a message once the current state is durable.
     pub fn hold_message(&mut self, raft: &RaftAdapter, to: NodeId, term: u64, body: RaftBody) {
         let write_number = self.get_covering_write(raft);
@@ -251,14 +265,20 @@ impl Persistence {
 
     pub fn tick_persistence(&mut self, raft: &RaftAdapter) {
         let commit = raft.get_commit_index();
-        // A stall of every disk at once commits nothing, and so moves no leader.
-        if commit > self.tick_commit && !self.is_durable(self.tick_issued_number) {
+        // A stall of every disk at once leaves entries uncommitted, and so moves no leader.
+        let is_quiet = commit == raft.get_log().get_last_index()
+            && (commit > raft.get_durable_index() || !self.is_durable(self.probe_number));
+        if (commit > self.tick_commit || is_quiet) && !self.is_durable(self.tick_issued_number) {
             self.stalled_ticks = self.stalled_ticks.saturating_add(1);
         }
         // The commit index otherwise reaches the disk only together with later entries.
         let is_idle =
             self.durable_number == self.tick_issued_number && self.pending_writes.is_empty();
         self.is_write_forced |= is_idle && self.written_state.commit < commit;
+        if self.is_probe_requested.take() {
+            self.is_write_forced |= is_idle;
+            self.probe_number = self.get_covering_write(raft);
+        }
         self.tick_issued_number = self.issued_number;
         self.tick_commit = commit;
     }

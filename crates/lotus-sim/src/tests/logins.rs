@@ -55,7 +55,7 @@ impl Connection {
         Self::log_in_with_positions(simulation, gateway, serial, Vec::new())
     }
 
-    fn log_in_with_positions(
+    pub fn log_in_with_positions(
         simulation: &mut Simulation,
         gateway: HostIndex,
         serial: u64,

@@ -13,6 +13,7 @@ mod fix_requests;
 mod gateway_moves;
 mod generations;
 mod handover;
+mod hung_disks;
 mod link_backlog;
 mod live_market;
 mod logins;
