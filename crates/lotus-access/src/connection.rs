@@ -8,7 +8,7 @@ use lotus_protocol::{
 use lotus_runtime::{
     Context, ExitReason, Listener, Outcome, Process, SLICE_REDUCTIONS, Socket, Time,
 };
-use lotus_types::{FirmId, Report, ReportKind, Secret, SessionId, get_reduction_count};
+use lotus_types::{FirmId, Secret, SessionId, get_reduction_count};
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -236,21 +236,6 @@ impl Connection {
         self.socket.set_output_limit(usize::MAX);
         self.send(&ServerMessage::Logout { reason, value, text });
         ExitReason::Normal
-    }
-
-    /// Warns the operator that this connection gets a placeholder instead of `report`. Without a
-    /// `session`, it is a drop copy.
-    #[cold]
-    pub fn log_unreported_break(&self, firm: FirmId, session: Option<SessionId>, report: &Report) {
-        let ReportKind::TradeBroken(execution) = report.kind else { return };
-        tracing::warn!(
-            trade = %format_args!("{}#{}", report.symbol, execution.trade_sequence),
-            firm = firm.0,
-            session = session.map(|id| id.0),
-            is_drop_copy = session.is_none(),
-            address = %self.socket.get_remote_address(),
-            "version 1 cannot report a broken trade; contact the member"
-        );
     }
 }
 

@@ -31,6 +31,8 @@ const NODE_KEYS: &[&str] = &[
     "multicast_ttl",
     "native_line_a",
     "native_line_b",
+    "native_v2_line_a",
+    "native_v2_line_b",
     "order_deadline",
     "peer_heartbeat_interval",
     "private_network",

@@ -92,12 +92,18 @@ pub struct Settings {
     /// The same for line B, which another replica sends.
     #[serde(deserialize_with = "deserialize_line")]
     pub itch_line_b: Vec<SocketAddr>,
-    /// Line A of the native encoding.
+    /// Line A of version 1 of the native encoding, which cannot report a broken trade.
     #[serde(deserialize_with = "deserialize_line")]
     pub native_line_a: Vec<SocketAddr>,
-    /// Line B of the native encoding.
+    /// Line B of that version.
     #[serde(deserialize_with = "deserialize_line")]
     pub native_line_b: Vec<SocketAddr>,
+    /// Line A of version 2 of the native encoding.
+    #[serde(deserialize_with = "deserialize_line")]
+    pub native_v2_line_a: Vec<SocketAddr>,
+    /// Line B of that version.
+    #[serde(deserialize_with = "deserialize_line")]
+    pub native_v2_line_b: Vec<SocketAddr>,
     /// Hop limit of multicast packets.
     pub multicast_ttl: u8,
     /// The networks whose MoldUDP64 re-requests are answered.
@@ -187,6 +193,8 @@ impl Default for Settings {
             itch_line_b: Vec::new(),
             native_line_a: Vec::new(),
             native_line_b: Vec::new(),
+            native_v2_line_a: Vec::new(),
+            native_v2_line_b: Vec::new(),
             multicast_ttl: 1,
             rerequest_sources: vec![
                 IpAddr::from(Ipv4Addr::LOCALHOST).into(),

@@ -29,7 +29,7 @@ pub use recent_trades::{RecentTrade, RecentTrades};
 use channel::Channel;
 use history::{HistoryProcess, HistoryService};
 use link::NodeReport;
-use lotus_access::{Acceptor, Grant, LoginTable};
+use lotus_access::{Acceptor, BreakLog, Grant, LoginTable};
 use lotus_partition::FeedSignal;
 use lotus_runtime::{
     Class, Process, ProcessOptions, Restart, Socket, Supervisor, SupervisorOptions, System, Time,
@@ -58,12 +58,22 @@ pub struct FeedServer {
     /// Indexed by partition, whether this node hosts it or not.
     channels: Vec<Rc<Channel>>,
     history: HistoryService,
+    break_log: BreakLog,
 }
 
 impl FeedServer {
     /// Starts the feed port, and the ITCH servers if they have an address, under `parent`.
     pub fn start(parent: &Supervisor, link: FeedLink) -> Rc<Self> {
-        let FeedLink { options, signal, items, reports, interests, requests, sources } = link;
+        let FeedLink {
+            options,
+            signal,
+            has_slow_job,
+            items,
+            reports,
+            interests,
+            requests,
+            sources,
+        } = link;
         let supervisor = parent.start_supervisor("feed", SupervisorOptions::default());
         let (system, with_class) = (parent.get_system(), ProcessOptions::with_class);
         let receiver = system.create_address("feed-receiver", with_class(Class::Control));
@@ -78,7 +88,8 @@ impl FeedServer {
             inbox: Inbox::new(items, reports, interests).into(),
             report: RefCell::new(None),
             channels: (0..options.partition_count).map(create_channel).collect(),
-            history: HistoryService::new(history.get_waker(), requests, sources),
+            history: HistoryService::new(history.get_waker(), requests, sources, has_slow_job),
+            break_log: BreakLog::default(),
             options,
         });
         let shared = server.clone();

@@ -14,14 +14,16 @@ use lotus_placement::{Control, Layout};
 use lotus_runtime::{
     Class, Context, Outcome, Process, ProcessOptions, Restart, Supervisor, System, Time,
 };
-use lotus_transport::Peers;
+use lotus_transport::{GroupId, Peers};
 use lotus_types::{DropCopy, NodeId, PartitionId};
 use rtrb::{Consumer, Producer, RingBuffer};
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 pub(crate) const REPORT_INTERVAL: Duration = Duration::from_millis(5);
@@ -32,6 +34,8 @@ const REQUEST_INTERVAL: Duration = Duration::from_micros(500);
 const CONTROL_CAPACITY: usize = 64;
 /// The queue of items holds this many times `ring_capacity`.
 const QUEUE_CAPACITY_FACTOR: usize = 2;
+/// Another replica takes over the MoldUDP64 lines of one that has not been current for this long.
+const LINE_TAKEOVER_DELAY: Duration = Duration::from_millis(500);
 
 /// The addresses and settings of a node's feed thread.
 #[derive(Clone)]
@@ -70,6 +74,8 @@ pub(crate) struct NodeReport {
     pub leaders: Vec<Option<NodeId>>,
     /// `None` until the node may decide logins.
     pub logins: Option<Arc<LoginTable>>,
+    /// Whether the disk hangs while the feed thread awaits a job.
+    pub is_disk_hung: bool,
 }
 
 pub(crate) struct CaptureRequest {
@@ -77,6 +83,8 @@ pub(crate) struct CaptureRequest {
     pub partition: PartitionId,
     /// Tried before the log is captured.
     pub search: Option<CopySearch>,
+    /// Whether the replica must be current, because the request concerns the present.
+    pub needs_current_state: bool,
 }
 
 /// What a job computes old messages or a snapshot from.
@@ -91,6 +99,8 @@ pub(crate) enum Source {
 pub struct FeedLink {
     pub(crate) options: FeedOptions,
     pub(crate) signal: Arc<FeedSignal>,
+    /// Whether a job is overdue, so that the scheduler must test the disk.
+    pub(crate) has_slow_job: Arc<AtomicBool>,
     pub(crate) items: Consumer<(PartitionId, FeedItem)>,
     pub(crate) reports: Consumer<NodeReport>,
     pub(crate) interests: Producer<Arc<Interests>>,
@@ -106,6 +116,9 @@ struct Queues {
     current_interests: Arc<Interests>,
     current_request: Option<CaptureRequest>,
     reported_replicas: Vec<ReplicaReport>,
+    has_slow_job: Arc<AtomicBool>,
+    /// Until when this node keeps each channel's MoldUDP64 lines, or `None` if it has no lines.
+    line_deadlines: Option<BTreeMap<PartitionId, Time>>,
 }
 
 /// The scheduler's side of the link to the feed thread. It outlives the restarts of its process.
@@ -138,6 +151,7 @@ impl FeedPublisher {
         let (requests, sources) =
             (RingBuffer::new(CONTROL_CAPACITY), RingBuffer::new(CONTROL_CAPACITY));
         let link = FeedLink {
+            has_slow_job: Arc::default(),
             options,
             signal: queue.signal.clone(),
             items,
@@ -154,6 +168,8 @@ impl FeedPublisher {
             current_interests: Arc::default(),
             current_request: None,
             reported_replicas: Vec::new(),
+            has_slow_job: link.has_slow_job.clone(),
+            line_deadlines: link.options.mold.is_enabled().then(BTreeMap::new),
         });
         let (queue, system) = (Rc::new(queue), parent.get_system().clone());
         let address = system.create_address("publisher", ProcessOptions::with_class(Class::Flush));
@@ -171,8 +187,9 @@ impl FeedPublisher {
         }
         let replicas = Vec::from_iter(self.partitions.list_partitions().iter().map(|partition| {
             // Not the target voters: a replica that is still being built has nothing to send.
-            let senders =
-                select_senders(&partition.group.get_voters(), |node| peers.is_suspected(node));
+            let senders = select_senders(&partition.group.get_voters(), |node| {
+                node != peers.get_local_node() && !peers.can_publish(node, GroupId(partition.id.0))
+            });
             ReplicaReport {
                 partition: partition.id,
                 is_current: partition.update_publication(&queues.current_interests)
@@ -186,7 +203,17 @@ impl FeedPublisher {
         let groups = layout.placement.iterate_groups();
         let leaders = groups.map(|group| Some(peers.get_leader(group)?.0)).collect();
         let (time, logins) = (self.system.get_time(), self.logins.get_current_table());
-        let _ = queues.reports.push(NodeReport { time, replicas, layout, leaders, logins });
+        if let Some(deadlines) = &mut queues.line_deadlines {
+            for replica in replicas.iter().filter(|replica| replica.is_current) {
+                deadlines.insert(replica.partition, time + LINE_TAKEOVER_DELAY);
+            }
+            deadlines.retain(|_, deadline| time < *deadline);
+            peers.set_published_groups(deadlines.keys().map(|partition| GroupId(partition.0)));
+        }
+        let is_disk_hung =
+            queues.has_slow_job.load(Ordering::Relaxed) && self.partitions.poll_disk_hang();
+        let report = NodeReport { time, replicas, layout, leaders, logins, is_disk_hung };
+        let _ = queues.reports.push(report);
         if has_changed {
             self.queue.signal.raise();
         }
@@ -198,6 +225,8 @@ impl FeedPublisher {
         let request = queues.current_request.take().or_else(|| queues.requests.pop().ok());
         let Some(mut request) = request else { return false };
         let partition = self.partitions.find_partition(request.partition);
+        let partition =
+            partition.filter(|partition| !request.needs_current_state || partition.is_current());
         let search = request.search.as_mut().zip(partition.as_ref());
         let source = match search.map(|(search, partition)| search.run_step(partition)) {
             Some(SearchResult::Incomplete) => {

@@ -2,11 +2,11 @@
 
 use super::FeedServer;
 use super::backpressure::Backpressure;
-use super::cursor::{Cursor, Wait};
+use super::cursor::{Cursor, Session, Wait};
 use super::history::{SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest};
 use lotus_access::{Grant, IdleTimer};
 use lotus_itch::soup::{ClientPacket, Login, RejectReason, ServerPacket, append_sequenced};
-use lotus_itch::{ADDRESSES_TEXT, Content, HISTORY_CHANGED_TEXT, SessionName};
+use lotus_itch::{ADDRESSES_TEXT, Content, EXPIRED_TEXT, HISTORY_CHANGED_TEXT, SessionName};
 use lotus_runtime::{Context, ExitReason, Outcome, Process, Socket, Time};
 use lotus_types::{FirmId, PartitionId};
 use std::convert::Infallible;
@@ -29,6 +29,9 @@ enum Phase {
         name: SessionName,
         sequence: u64,
     },
+    /// A login with sequence number 0 is answered once it is known whether this replica can serve
+    /// the most recent message.
+    Locating(SessionName),
     Streaming {
         day: u32,
     },
@@ -68,6 +71,34 @@ fn reject_login(socket: &Socket, reason: RejectReason) -> ExitReason {
     ExitReason::Normal
 }
 
+/// Appends the packet of `message`, and a debug packet if it only stands for a broken trade.
+fn append_packets(session: &Session, message: &[u8], output: &mut Vec<u8>) {
+    let mut broken_trade = None;
+    append_sequenced(output, |output| broken_trade = session.append_message(message, output));
+    if let Some(trade) = broken_trade {
+        ServerPacket::Debug(trade.format_notice().as_bytes()).encode(output);
+    }
+}
+
+/// Moves `cursor` past the most recent message unless that can be served, and then returns its
+/// sequence number. Newer messages do not wait for the recomputation.
+fn poll_start_sequence(cursor: &mut Cursor, day: u32, firm: FirmId) -> Option<u64> {
+    let session = cursor.find_session(day)?;
+    if cursor.position < session.live_position {
+        let is_most_recent = cursor.position + 1 == session.live_position;
+        match cursor.read_messages(u64::MAX, |_| false) {
+            Wait::Nothing | Wait::Forked(_) => {}
+            Wait::History if is_most_recent => {
+                cursor.request_history(Some(firm));
+                return None;
+            }
+            Wait::Wakeup if is_most_recent => return None,
+            _ => cursor.position += 1,
+        }
+    }
+    Some(session.convert_to_sequence(cursor.position))
+}
+
 impl SoupConnection {
     pub fn new(server: Rc<FeedServer>, socket: Socket, now: Time) -> Self {
         Self {
@@ -90,7 +121,7 @@ impl SoupConnection {
         for _ in 0..PACKETS_PER_ACTIVATION {
             if let Some((cursor, Phase::Starting { name, sequence })) =
                 self.subscription.take_if(|(cursor, phase)| {
-                    matches!(phase, Phase::Starting { .. }) && !cursor.is_starting()
+                    matches!(phase, Phase::Starting { name, .. } if !cursor.is_starting(name.day == 0))
                 })
             {
                 let subscription = self.start_subscription(cursor, name, sequence, context);
@@ -151,7 +182,7 @@ impl SoupConnection {
         };
         let channel =
             self.server.find_channel(name.partition).ok_or(RejectReason::SessionUnavailable)?;
-        let cursor = Cursor::new(&self.server, channel, name.content.into(), context.get_waker());
+        let cursor = Cursor::for_content(&self.server, channel, name.content, context.get_waker());
         self.subscription = Some((cursor, Phase::Starting { name, sequence: login.sequence }));
         Ok(())
     }
@@ -177,7 +208,7 @@ impl SoupConnection {
             return None;
         } else if cursor.channel.is_current()
             && cursor.is_discarded(name.day, sequence.max(1))
-            && (sequence > 0 || name.content != Content::Native)
+            && (sequence > 0 || !name.content.is_native())
         {
             send_packet(&self.socket, ServerPacket::Debug(HISTORY_CHANGED_TEXT.as_bytes()));
             return None;
@@ -204,7 +235,10 @@ impl SoupConnection {
             if cursor.is_discarded(day, session.convert_to_sequence(cursor.position)) {
                 cursor.position = session.live_position;
             }
-            (session.convert_to_sequence(cursor.position), Phase::Streaming { day })
+            if sequence == 0 {
+                return Some((cursor, Phase::Locating(session.name)));
+            }
+            (session.convert_to_sequence(cursor.position).max(sequence), Phase::Streaming { day })
         };
         let session = SessionName { day, ..name };
         send_packet(&self.socket, ServerPacket::LoginAccepted { session, sequence });
@@ -218,12 +252,19 @@ impl SoupConnection {
         };
         let refuse = || close_connection(socket, "this replica lacks the requested messages");
         let is_complete = match phase {
+            Phase::Locating(name) => {
+                let Some(sequence) = poll_start_sequence(cursor, name.day, self.firm) else {
+                    return Ok(false);
+                };
+                send_packet(socket, ServerPacket::LoginAccepted { session: *name, sequence });
+                *phase = Phase::Streaming { day: name.day };
+                false
+            }
             Phase::Streaming { day } => {
                 let Some(session) = cursor.find_session(*day) else { return Ok(false) };
                 let end_position = session.positions.end;
                 let wait = cursor.read_messages(end_position, |message| {
-                    let encode = |output: &mut Vec<u8>| session.append_message(message, output);
-                    socket.write_with(|output| append_sequenced(output, encode)).is_ok()
+                    socket.write_with(|output| append_packets(&session, message, output)).is_ok()
                 });
                 match wait {
                     Wait::Nothing if !session.is_truncated || cursor.position < end_position => {}
@@ -232,7 +273,8 @@ impl SoupConnection {
                     }
                     Wait::Wakeup => {}
                     Wait::History => cursor.request_history(Some(self.firm)),
-                    Wait::Unavailable | Wait::Expired => return Err(refuse()),
+                    Wait::Unavailable => return Err(refuse()),
+                    Wait::Expired => return Err(close_connection(socket, EXPIRED_TEXT)),
                 }
                 if wait != Wait::Nothing {
                     return Ok(false);
@@ -259,6 +301,10 @@ impl SoupConnection {
         let cursor = match &self.subscription {
             None | Some((_, Phase::Ended)) => return Ok(Time::MAX),
             Some((_, Phase::Starting { .. })) => return Ok(now + HEARTBEAT_INTERVAL),
+            // Only a client that knows the venue's extensions expects a heartbeat before the answer.
+            Some((_, Phase::Locating(_))) if !self.has_requested_addresses => {
+                return Ok(now + HEARTBEAT_INTERVAL);
+            }
             Some((cursor, _)) => cursor,
         };
         if now >= self.next_heartbeat_time {

@@ -24,6 +24,8 @@ use std::time::Duration;
 
 /// How often an idle channel gets a heartbeat.
 const CHANNEL_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
+/// How often a connection without a subscription checks its login and the placement.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MESSAGES_PER_ACTIVATION: usize = 64;
 /// Further snapshot requests are rejected.
 const MAX_QUEUED_SNAPSHOTS: usize = 4096;
@@ -81,7 +83,9 @@ impl Subscriber {
         let connection = self.connection.clone();
         for _ in 0..MESSAGES_PER_ACTIVATION {
             let pending = &mut self.pending_subscription;
-            if let Some(pending) = pending.take_if(|pending| !pending.cursor.is_starting()) {
+            if let Some(pending) = pending.take_if(|pending| {
+                !pending.cursor.is_starting(pending.from_number == DAY_START_NUMBER)
+            }) {
                 self.start_subscription(pending);
             }
             if self.pending_subscription.is_some()
@@ -186,36 +190,49 @@ impl Subscriber {
     fn start_subscription(&mut self, pending: PendingSubscription) {
         let PendingSubscription { mut cursor, from_number, count } = pending;
         let partition = cursor.channel.id;
-        let next_number = cursor.stream.get_live().map(|live| match from_number {
-            0 => live.log.get_positions().end,
-            DAY_START_NUMBER => live.day_start_number,
-            _ => from_number,
-        });
-        let Some(next_number) = next_number else {
+        let numbers = cursor
+            .stream
+            .get_live()
+            .map(|live| (live.day_start_number, live.log.get_positions().end));
+        let numbers = numbers.filter(|_| cursor.channel.accepts_requests());
+        let Some((day_start_number, first_live_number)) = numbers else {
             return self.reject_request(partition, SubscribeRejectReason::Unavailable);
+        };
+        let next_number = match from_number {
+            0 => first_live_number,
+            DAY_START_NUMBER => day_start_number,
+            _ => from_number,
         };
         let end_number = if count == 0 { u64::MAX } else { next_number.saturating_add(count) };
         self.connection.send(&ServerMessage::Subscribed { partition, next_number });
         cursor.position = next_number;
         let knows_generations = self.protocol_version >= 2;
-        let subscription = Subscription { cursor, end_number, has_sent: false, knows_generations };
+        let subscription = Subscription {
+            cursor,
+            end_number,
+            first_live_number,
+            has_sent: false,
+            knows_generations,
+        };
         self.subscriptions.insert(partition, subscription);
     }
 
     /// Sends the messages that are ready, and returns whether more are.
-    fn send_messages(&mut self) -> bool {
+    fn send_messages(&mut self) -> Result<bool, Logout> {
         let mut has_more = false;
         let mut is_awaiting_task =
             self.subscriptions.values().any(|subscription| subscription.cursor.is_awaiting_task());
-        self.subscriptions.retain(|_, subscription| {
-            let wait = subscription.send_messages(&self.connection, self.firm);
+        for subscription in self.subscriptions.values_mut() {
+            let wait =
+                subscription.send_messages(&self.connection, self.firm, &self.server.break_log)?;
             has_more |= wait == Wait::Nothing;
             if wait == Wait::History && !std::mem::replace(&mut is_awaiting_task, true) {
                 subscription.cursor.request_history(Some(self.firm));
             }
-            subscription.cursor.position < subscription.end_number
-        });
-        has_more
+        }
+        self.subscriptions
+            .retain(|_, subscription| subscription.cursor.position < subscription.end_number);
+        Ok(has_more)
     }
 
     /// Sends a part of a snapshot, and returns whether more is ready.
@@ -245,8 +262,8 @@ impl Subscriber {
         }
         self.next_heartbeat_time = now + CHANNEL_HEARTBEAT_INTERVAL;
         for (&partition, Subscription { cursor, has_sent, .. }) in &mut self.subscriptions {
-            if !std::mem::take(has_sent) {
-                let (next_number, is_current) = (cursor.position, cursor.channel.is_current());
+            let (next_number, is_current) = (cursor.position, cursor.channel.is_current());
+            if !std::mem::take(has_sent) || !is_current {
                 self.connection.send(&ServerMessage::ChannelHeartbeat {
                     partition,
                     next_number,
@@ -288,7 +305,7 @@ impl Process for Subscriber {
             return Err(ExitReason::Normal);
         }
         if self.backpressure.poll_capacity(&connection.socket, now) {
-            has_more |= self.send_messages();
+            has_more |= self.send_messages().map_err(|logout| connection.log_out(logout))?;
             has_more |= self
                 .send_snapshot(context.get_waker())
                 .map_err(|logout| connection.log_out(logout))?;
@@ -299,14 +316,14 @@ impl Process for Subscriber {
             context.set_timer(now);
         } else if !self.subscriptions.is_empty() || self.pending_subscription.is_some() {
             context.set_timer(self.next_heartbeat_time.max(now + CHANNEL_HEARTBEAT_INTERVAL / 4));
+        } else if self.grant.is_some() {
+            context.set_timer(now + IDLE_CHECK_INTERVAL);
         }
         Ok(())
     }
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
-        if context.get_time() >= self.next_heartbeat_time
-            && self.subscriptions.values().any(|subscription| !subscription.has_sent)
-        {
+        if context.get_time() >= self.next_heartbeat_time && !self.subscriptions.is_empty() {
             self.server.receive_report();
         }
         self.handle_wakeup(context)?;

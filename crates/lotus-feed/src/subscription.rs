@@ -1,7 +1,7 @@
 //! One subscription on the feed port.
 
-use super::cursor::{Cursor, Wait};
-use lotus_access::Connection;
+use super::cursor::{Cursor, Encoding, Wait};
+use lotus_access::{BreakLog, Connection, Logout};
 use lotus_protocol::{ServerMessage, SubscribeRejectReason};
 use lotus_types::FirmId;
 
@@ -9,6 +9,8 @@ pub(super) struct Subscription {
     pub cursor: Cursor,
     /// The number after the last one requested.
     pub end_number: u64,
+    /// The first number that was published after the subscription started.
+    pub first_live_number: u64,
     /// Whether a message was sent since the last heartbeat tick.
     pub has_sent: bool,
     /// Whether the client has version 2, with `GenerationStarted`, `HistoryLost` and broken trades.
@@ -17,22 +19,40 @@ pub(super) struct Subscription {
 
 impl Subscription {
     /// Sends the next messages to a subscriber of `firm`.
-    pub fn send_messages(&mut self, connection: &Connection, firm: FirmId) -> Wait {
+    pub fn send_messages(
+        &mut self,
+        connection: &Connection,
+        firm: FirmId,
+        break_log: &BreakLog,
+    ) -> Result<Wait, Logout> {
+        let mut broken_trade = None;
         let wait = self.cursor.read_messages(self.end_number, |message| {
+            if broken_trade.is_some() {
+                return false;
+            }
             self.has_sent = true;
             let append = |output: &mut Vec<u8>| match self.knows_generations {
                 true => output.extend_from_slice(message),
-                false => {
-                    for report in ServerMessage::append_as_version_1(message, output) {
-                        connection.log_unreported_break(firm, None, &report);
-                    }
-                }
+                false => broken_trade = ServerMessage::append_as_version_1(message, output),
             };
             connection.socket.write_with(append).is_ok()
         });
+        if let Some(trade) = broken_trade {
+            if self.cursor.encoding != Encoding::Native {
+                break_log.log_unreported_break(connection, trade, firm, None);
+            }
+            // A logout in a replay would be repeated for a client that always starts at one number.
+            if self.cursor.position > self.first_live_number {
+                return Err(trade.into());
+            }
+        }
         let partition = self.cursor.channel.id;
         let reason = match wait {
-            Wait::Nothing | Wait::Wakeup | Wait::History => return wait,
+            // The replica has left this node. `NotHosted` only ever answers a request.
+            Wait::Wakeup if self.cursor.channel.report.get().is_none() => {
+                SubscribeRejectReason::Unavailable
+            }
+            Wait::Nothing | Wait::Wakeup | Wait::History => return Ok(wait),
             Wait::Expired => SubscribeRejectReason::Expired,
             Wait::Unavailable => SubscribeRejectReason::Unavailable,
             Wait::Forked(_) if !self.knows_generations => SubscribeRejectReason::Expired,
@@ -44,11 +64,11 @@ impl Subscription {
                 self.cursor.position = fork.generation + 1;
                 self.end_number =
                     self.end_number.saturating_add(fork.generation - fork.last_number);
-                return Wait::Nothing;
+                return Ok(Wait::Nothing);
             }
         };
         connection.send(&ServerMessage::SubscribeRejected { partition, reason });
         self.end_number = self.cursor.position;
-        wait
+        Ok(wait)
     }
 }

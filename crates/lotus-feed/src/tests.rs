@@ -42,6 +42,7 @@ impl Fixture {
                 mold: Default::default(),
             },
             signal: queue.signal,
+            has_slow_job: Default::default(),
             items,
             reports: RingBuffer::new(1).1,
             interests: RingBuffer::new(1).0,

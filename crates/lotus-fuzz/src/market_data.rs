@@ -57,6 +57,7 @@ fn check_events(events: &[StreamEvent]) -> bool {
             StreamEvent::Snapshot { .. }
             | StreamEvent::Warning(..)
             | StreamEvent::HistoryChanged(_)
+            | StreamEvent::Expired(_)
             | StreamEvent::NotAuthorized => {}
         }
     }

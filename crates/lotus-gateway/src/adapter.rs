@@ -4,7 +4,7 @@ use super::member::Member;
 use super::renames::Outcome;
 use lotus_frames::DeclineReason;
 use lotus_ledger::CheckpointReply;
-use lotus_protocol::ServerMessage;
+use lotus_protocol::{BrokenTrade, ServerMessage};
 use lotus_runtime::Time;
 use lotus_types::{
     Action, Fork, LabeledReport, PartitionId, Report, ReportLabels, Request, RequestId,
@@ -84,20 +84,29 @@ impl Adapter {
 }
 
 impl Member {
+    /// Returns the trade that `report` breaks, if the client's version cannot tell it.
     #[inline]
-    pub fn send_report(&mut self, report: Report, labels: Option<Box<ReportLabels>>) {
+    pub fn send_report(
+        &mut self,
+        report: Report,
+        labels: Option<Box<ReportLabels>>,
+    ) -> Option<BrokenTrade> {
         match &mut self.adapter {
-            None if !self.knows_generations
-                && matches!(report.kind, lotus_types::ReportKind::TradeBroken(_)) =>
-            {
-                self.connection.log_unreported_break(self.firm, Some(self.session), &report);
-                self.send(&ServerMessage::Report(report).into_version_1())
+            None if !self.knows_generations => {
+                let message = ServerMessage::Report(report);
+                let broken_trade = message.get_broken_trade();
+                self.send(&message.into_version_1());
+                return broken_trade.inspect(|&trade| {
+                    let (log, session) = (&self.gateway.break_log, Some(self.session));
+                    log.log_unreported_break(&self.connection, trade, self.firm, session);
+                });
             }
             None => self.send(&ServerMessage::Report(report)),
             Some(adapter) => {
                 adapter.events.push_back(MemberEvent::Report(LabeledReport { report, labels }))
             }
         }
+        None
     }
 
     pub fn handle_checkpoint(&mut self, partition: PartitionId, reply: CheckpointReply) {

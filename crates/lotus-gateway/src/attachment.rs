@@ -387,11 +387,11 @@ impl Member {
         partition: PartitionId,
         reports: impl IntoIterator<Item = LabeledReport>,
         is_replay: bool,
-    ) {
+    ) -> Result<(), Logout> {
         let Some(initial_number) = self.get_attachment(partition).initial_number else {
             // Only the reply to the attach shows whether they answer this connection's requests.
             self.get_attachment(partition).require_again();
-            return;
+            return Ok(());
         };
         let has_capacity = self.connection.socket.get_output_length() <= REPORT_OUTPUT_LIMIT;
         let had_gap = self.get_attachment(partition).has_gap();
@@ -404,7 +404,11 @@ impl Member {
             attachment.known = attachment.known.max(report.number);
             if has_capacity && report.number == attachment.delivered + 1 {
                 attachment.delivered = report.number;
-                self.send_report(report, labels);
+                if let Some(trade) = self.send_report(report, labels)
+                    && report.number > initial_number
+                {
+                    return Err(trade.into());
+                }
                 match report.number > initial_number {
                     true => self.complete_request(
                         partition,
@@ -424,5 +428,6 @@ impl Member {
         if is_replay || had_gap || attachment.has_gap() {
             self.advance(partition);
         }
+        Ok(())
     }
 }

@@ -96,7 +96,7 @@ impl Router {
                 }
                 cell.set(Route { received: Some(stream_number), ..route });
                 if self.gateway.find_session(session).is_some() {
-                    self.gateway.visit_member(session, |member| {
+                    self.gateway.call_member(session, |member| {
                         member.handle_reports(partition, [report], false)
                     });
                 } else {
@@ -108,9 +108,8 @@ impl Router {
                 }
             }
             Downstream::Replayed { session, reports } => {
-                self.gateway.visit_member(session, |member| {
-                    member.handle_reports(partition, reports, true)
-                });
+                self.gateway
+                    .call_member(session, |member| member.handle_reports(partition, reports, true));
             }
             Downstream::ReportsExpired { session, last_report_number } => {
                 self.gateway.call_member(session, |member| {

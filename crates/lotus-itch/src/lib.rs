@@ -13,7 +13,7 @@ mod tests;
 
 pub use field::append_block;
 pub use message::{Body, Message, SnapshotEnd};
-pub use session::{ADDRESSES_TEXT, Content, HISTORY_CHANGED_TEXT, SessionName};
+pub use session::{ADDRESSES_TEXT, Content, EXPIRED_TEXT, HISTORY_CHANGED_TEXT, SessionName};
 
 /// Why bytes cannot be decoded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

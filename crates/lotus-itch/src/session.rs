@@ -12,9 +12,18 @@ pub enum Content {
     /// ITCH 5.0. Each trading day is one session.
     Itch = b'I',
     /// Frames of the native feed. Its only session has `day` 1 and never ends.
-    Native = b'N',
+    Native = b'F',
+    /// The same in version 1 of the protocol, which has no message for a broken trade.
+    NativeVersion1 = b'N',
     /// A GLIMPSE snapshot of the ITCH session with the same partition and day.
     Glimpse = b'G',
+}
+
+impl Content {
+    /// Returns whether the messages are native frames of either version.
+    pub fn is_native(self) -> bool {
+        matches!(self, Self::Native | Self::NativeVersion1)
+    }
 }
 
 /// The content's letter, four digits of the partition and five of the day, such as `I001200003`.
@@ -37,7 +46,7 @@ impl SessionName {
     /// Parses a name in either letter case, with padding on either side.
     pub fn parse(text: &[u8]) -> Option<Self> {
         let (letter, digits) = text.trim_ascii().split_first()?;
-        let content = [Content::Itch, Content::Native, Content::Glimpse]
+        let content = [Content::Itch, Content::Native, Content::NativeVersion1, Content::Glimpse]
             .into_iter()
             .find(|&content| content as u8 == letter.to_ascii_uppercase())?;
         let (partition, day) =
@@ -81,3 +90,6 @@ pub const ADDRESSES_TEXT: &str = "addresses";
 /// The text of the SoupBinTCP debug packet that precedes the refusal of a position at or after a fork.
 pub const HISTORY_CHANGED_TEXT: &str =
     "history changed: a restore or a forced recovery has truncated this session";
+
+/// The text of the SoupBinTCP debug packet that ends a connection whose next message was removed.
+pub const EXPIRED_TEXT: &str = "expired: this replica no longer retains the requested messages";

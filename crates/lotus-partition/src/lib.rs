@@ -215,8 +215,22 @@ impl Partition {
     /// Returns whether this replica publishes what a live leader has recently committed.
     pub fn is_current(&self) -> bool {
         matches!(self.get_phase(), PartitionPhase::Standby | PartitionPhase::Trading)
-            && self.group.is_current(self.system.get_time())
-            && self.group.get_leader().is_some_and(|leader| !self.peers.is_suspected(leader))
+            && (self.get_evidence_delay())
+                .is_some_and(|delay| self.group.is_current(self.system.get_time() + delay))
+    }
+
+    /// Returns how old the messages are when they arrive from the leader, or on the leader from a
+    /// quorum. Returns `None` if those nodes are suspected.
+    fn get_evidence_delay(&self) -> Option<std::time::Duration> {
+        let leader = self.group.get_leader()?;
+        if leader != self.peers.get_local_node() {
+            return self.peers.get_input_delay(leader);
+        }
+        let voters = self.group.get_voters();
+        let mut delays =
+            Vec::from_iter(voters.iter().filter_map(|&node| self.peers.get_input_delay(node)));
+        delays.sort_unstable();
+        delays.get(voters.len() / 2).copied()
     }
 
     /// If this replica serves, sequences the commands that `decide` derives from its term and state.

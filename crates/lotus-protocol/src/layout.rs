@@ -7,6 +7,8 @@
 
 mod version_1;
 
+pub use version_1::BrokenTrade;
+
 use crate::{
     ClientMessage, LogoutReason, PartitionPosition, ProtocolError, ServerMessage,
     SubscribeRejectReason,

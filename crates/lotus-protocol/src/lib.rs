@@ -25,7 +25,7 @@ mod schema_tests;
 mod tail;
 
 pub use error::ProtocolError;
-pub use layout::Message;
+pub use layout::{BrokenTrade, Message};
 pub use lotus_types::MAX_PARTITION_COUNT;
 pub use message::{
     ClientMessage, LogoutReason, PartitionPosition, ServerMessage, SubscribeRejectReason,

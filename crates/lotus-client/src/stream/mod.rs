@@ -49,11 +49,14 @@ pub enum StreamEvent {
     Message(StreamPosition, Vec<u8>),
     /// The session has no more messages. The next day's follows.
     SessionEnded(SessionName),
-    /// A node's reason for closing a connection. The stream continues at another node.
+    /// A node's reason for closing a connection, or a limit of its session. The stream continues.
     Warning(SocketAddr, String),
     /// The venue rejected the credentials, and the receiver has stopped.
     NotAuthorized,
     /// A restore or a forced recovery has truncated the session, and the receiver has stopped. Its
     /// last messages may be void. Start again in the current session, with empty books.
     HistoryChanged(SessionName),
+    /// A replica no longer retains this message, no other node has served it, and the receiver has
+    /// stopped. Start from a snapshot or a later position.
+    Expired(StreamPosition),
 }

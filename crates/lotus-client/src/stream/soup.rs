@@ -6,7 +6,7 @@ use crate::retry::{Backoff, Timeout};
 use crate::{Command, ConnectionId, Credentials, StateMachine, TlsOptions};
 use lotus_itch::soup::{ClientPacket, Login, Password, RejectReason, ServerPacket, Username};
 use lotus_itch::{
-    ADDRESSES_TEXT, Content, HISTORY_CHANGED_TEXT, Message, SessionName, SnapshotEnd,
+    ADDRESSES_TEXT, Content, EXPIRED_TEXT, HISTORY_CHANGED_TEXT, Message, SessionName, SnapshotEnd,
 };
 use rand::SeedableRng;
 use std::io;
@@ -85,6 +85,8 @@ pub struct SoupReceiver {
     options: SoupOptions,
     next_position: StreamPosition,
     has_started: bool,
+    /// The nodes at which `next_position` has expired, and that position.
+    expiries: Vec<(SocketAddr, StreamPosition)>,
     phase: Phase,
     address_index: usize,
     backoff: Backoff,
@@ -103,6 +105,7 @@ impl SoupReceiver {
             options,
             next_position: start,
             has_started: false,
+            expiries: Vec::new(),
             phase: Phase::WaitingUntil(0),
             backoff: Backoff::default(),
             random: SeedableRng::seed_from_u64(seed),
@@ -179,6 +182,7 @@ impl SoupReceiver {
             phase: Phase::Connected(link),
             next_position,
             has_started,
+            expiries,
             options,
             address_index,
             ..
@@ -194,6 +198,16 @@ impl SoupReceiver {
                 (_, ServerPacket::Debug(text)) if text == HISTORY_CHANGED_TEXT.as_bytes() => {
                     events.push(StreamEvent::HistoryChanged(next_position.session));
                     return Err(LinkEnd::Refused);
+                }
+                (_, ServerPacket::Debug(text)) if text == EXPIRED_TEXT.as_bytes() => {
+                    // Another replica may retain more. By a node's second answer, all were tried.
+                    expiries.retain(|(_, position)| position == next_position);
+                    if expiries.contains(&(address, *next_position)) {
+                        events.push(StreamEvent::Expired(*next_position));
+                        return Err(LinkEnd::Refused);
+                    }
+                    expiries.push((address, *next_position));
+                    return Err(LinkEnd::Failed);
                 }
                 (_, ServerPacket::Debug(text)) => match parse_addresses(text) {
                     Some(listed) => adopt_addresses(&mut options.addresses, address_index, listed),

@@ -24,6 +24,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tasks::{MESSAGES_PER_TASK, Task, Tasks};
 
@@ -39,6 +41,8 @@ const RECENT_MESSAGE_COUNT: u64 = 4 * MESSAGES_PER_TASK;
 const STATE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often results expire, and a firm that was over its limit is considered again.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Once a job has taken this long, the scheduler tests whether the disk hangs.
+const SLOW_JOB_DURATION: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct MessageQuery {
@@ -87,7 +91,7 @@ pub(crate) enum Failure {
     Unavailable,
     /// No replica retains it.
     Expired,
-    /// The result was dropped to make room for newer ones.
+    /// The result was dropped to stay within the memory limit.
     Evicted,
 }
 
@@ -149,6 +153,7 @@ pub(crate) struct HistoryService {
     tasks: RefCell<Tasks>,
     requests: RefCell<Producer<CaptureRequest>>,
     sources: RefCell<Consumer<(u64, Source)>>,
+    has_slow_job: Arc<AtomicBool>,
 }
 
 impl HistoryService {
@@ -156,12 +161,14 @@ impl HistoryService {
         process: Waker,
         requests: Producer<CaptureRequest>,
         sources: Consumer<(u64, Source)>,
+        has_slow_job: Arc<AtomicBool>,
     ) -> Self {
         Self {
             process,
             tasks: RefCell::default(),
             requests: requests.into(),
             sources: sources.into(),
+            has_slow_job,
         }
     }
 
@@ -252,7 +259,8 @@ impl HistoryProcess {
             _ => None,
         };
         let (id, partition) = (self.server.system.generate_random(), task.partition);
-        let _ = requests.push(CaptureRequest { id, partition, search });
+        let needs_current_state = matches!(task.query, Query::Snapshot { .. });
+        let _ = requests.push(CaptureRequest { id, partition, search, needs_current_state });
         let reset_count = self.get_reset_count(partition);
         Some(RunningTask { task, stage: Stage::Capturing(id), reset_count })
     }
@@ -281,6 +289,17 @@ impl HistoryProcess {
         running.stage =
             Stage::Computing(context.get_system().spawn_job(queue, context.get_waker(), compute));
         Some(())
+    }
+
+    /// A job cannot be interrupted, so while the disk hangs its readers are sent to other replicas.
+    fn check_disk(&self, now: Time) {
+        let FeedServer { history, report, .. } = &*self.server;
+        let has_slow_job = (self.lanes.iter().flatten())
+            .any(|running| now >= running.task.start_time.get() + SLOW_JOB_DURATION);
+        history.has_slow_job.store(has_slow_job, Ordering::Relaxed);
+        if has_slow_job && report.borrow().as_ref().is_some_and(|report| report.is_disk_hung) {
+            history.tasks.borrow().fail_unfinished();
+        }
     }
 
     fn finish_job(&mut self, lane_index: usize, now: Time) -> Option<()> {
@@ -322,6 +341,7 @@ impl Process for HistoryProcess {
                 self.lanes[lane_index] = self.start_capture(lane_index, now);
             }
         }
+        self.check_disk(now);
         for expired in self.states.extract_if(.., |_, cached| now >= cached.expiry_time) {
             context.get_system().spawn_job(JobQueue::Bulk, Waker::noop(), move || drop(expired));
         }

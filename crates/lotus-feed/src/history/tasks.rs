@@ -10,10 +10,12 @@ use std::time::Duration;
 
 /// The most messages that one task recomputes.
 pub(super) const MESSAGES_PER_TASK: u64 = 1 << 16;
-/// Beyond this size of all results, the oldest are dropped even if they have readers.
+/// Beyond this size of all results, some are dropped even if they have readers.
 const MAX_RESULT_BYTES: usize = 256 << 20;
 /// A firm whose readers hold results of this size starts no task. It can still share others.
 const MAX_FIRM_BYTES: usize = MAX_RESULT_BYTES / 4;
+/// The oldest result with readers is not dropped before they could have read it at this rate.
+const MIN_BYTES_PER_SECOND: usize = 1 << 20;
 /// A result is kept for this long after its last reader.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -37,7 +39,7 @@ pub(super) struct Task {
     pub query: Query,
     state: RefCell<State>,
     /// A time before its source was captured, or `Time::MAX` while it is queued.
-    start_time: Cell<Time>,
+    pub start_time: Cell<Time>,
     expiry_time: Cell<Time>,
     byte_count: Cell<usize>,
     readers: RefCell<Vec<Weak<Reader>>>,
@@ -188,7 +190,9 @@ impl Tasks {
         Some(task.clone())
     }
 
-    /// Stores the result of `task`, and drops others, those without readers first, until all fit.
+    /// Stores the result of `task`, and drops results until all fit: first those without readers,
+    /// and then the newest. If the oldest were dropped, the retries of their readers would drop the
+    /// next, and none would finish.
     pub fn finish_task(
         &mut self,
         task: &Rc<Task>,
@@ -196,10 +200,22 @@ impl Tasks {
         byte_count: usize,
         now: Time,
     ) {
+        if matches!(*task.state.borrow(), State::Finished(_)) {
+            return;
+        }
         let mut others = Vec::from_iter(self.tasks.iter().filter(|task| task.byte_count.get() > 0));
         let mut total_count: usize = others.iter().map(|task| task.byte_count.get()).sum();
-        others.sort_by_cached_key(|task| (task.has_readers(), task.start_time.get()));
-        for other in others {
+        others.sort_by_key(|task| task.start_time.get());
+        let (used, unused): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|task| task.has_readers());
+        if let Some(oldest) = used.first()
+            && oldest.byte_count.get() + byte_count > MAX_RESULT_BYTES
+            && (now - oldest.start_time.get()).as_secs() as usize
+                <= oldest.byte_count.get() / MIN_BYTES_PER_SECOND
+        {
+            return task.set_result(Err(Failure::Unavailable), 0);
+        }
+        for other in unused.into_iter().chain(used.into_iter().rev()) {
             if total_count + byte_count > MAX_RESULT_BYTES {
                 total_count -= other.byte_count.get();
                 other.set_result(Err(Failure::Evicted), 0);
@@ -207,6 +223,15 @@ impl Tasks {
         }
         task.expiry_time.set(now + RESULT_TIMEOUT);
         task.set_result(result, byte_count);
+    }
+
+    /// Fails the queued and the running tasks.
+    pub fn fail_unfinished(&self) {
+        for task in &self.tasks {
+            if !matches!(*task.state.borrow(), State::Finished(_)) {
+                task.set_result(Err(Failure::Unavailable), 0);
+            }
+        }
     }
 
     /// Queues the running tasks again, after the process that ran them has exited.
@@ -273,7 +298,7 @@ mod tests {
     }
 
     #[test]
-    fn evicts_unread_results_and_then_the_oldest_above_the_memory_limit() {
+    fn evicts_unread_results_and_then_the_newest_above_the_memory_limit() {
         let (mut tasks, mut tickets) = (Tasks::default(), Vec::new());
         for firm in 0..6 {
             let ticket = request_snapshot(&mut tasks, 0, firm, firm.into());
@@ -282,6 +307,28 @@ mod tests {
         }
 
         let failures = Vec::from_iter(tickets.iter().map(|ticket| ticket.get_output().err()));
-        assert_eq!(failures, [Some(Failure::Evicted), None, None, None, None]);
+        assert_eq!(failures, [None, None, None, Some(Failure::Evicted), None]);
+    }
+
+    #[test]
+    fn lets_every_retrying_reader_finish_when_their_results_exceed_the_memory_limit() {
+        const READ_STEP_COUNT: u64 = 30;
+        for byte_count in [MAX_RESULT_BYTES / 5, MAX_RESULT_BYTES * 2 / 3] {
+            let (mut tasks, mut readers) = (Tasks::default(), Vec::new());
+            let mut waiting_firms = std::collections::VecDeque::from_iter(0..12);
+            for time in 0..13 * (READ_STEP_COUNT + 2) {
+                if let Some(firm) = waiting_firms.pop_front() {
+                    readers.push((firm, time, request_snapshot(&mut tasks, 0, firm, time)));
+                    run_task(&mut tasks, time, byte_count);
+                }
+                readers.retain(|(firm, start_time, ticket)| {
+                    let has_failed = ticket.get_output().is_err();
+                    waiting_firms.extend(has_failed.then_some(*firm));
+                    !has_failed && time < start_time + READ_STEP_COUNT
+                });
+            }
+
+            assert_eq!(waiting_firms.len() + readers.len(), 0, "results of {byte_count} bytes");
+        }
     }
 }

@@ -26,13 +26,13 @@ const MAX_INTERRUPTION: Duration = Duration::from_secs(1);
 const DATAGRAMS_PER_TURN: usize = 16;
 
 /// Returns the nodes that send line A and line B. The first of `voters` is the preferred leader,
-/// so it sends only in place of a suspected node.
+/// so it sends only in place of a node that cannot.
 pub(crate) fn select_senders(
     voters: &[NodeId],
-    is_suspected: impl Fn(NodeId) -> bool,
+    is_unable: impl Fn(NodeId) -> bool,
 ) -> [Option<NodeId>; 2] {
     [1, 2].map(|index| {
-        voters.get(index).into_iter().chain(voters).copied().find(|&node| !is_suspected(node))
+        voters.get(index).into_iter().chain(voters).copied().find(|&node| !is_unable(node))
     })
 }
 
@@ -46,7 +46,7 @@ pub(super) fn build_packet(
     let sequence = session.convert_to_sequence(cursor.position);
     let mut writer = PacketWriter::new(buffer, session.name, sequence);
     cursor.read_messages(end_position.min(session.positions.end), |message| {
-        writer.push_message(|output| session.append_message(message, output))
+        writer.push_message(|output| _ = session.append_message(message, output))
     })
 }
 

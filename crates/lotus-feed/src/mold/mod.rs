@@ -9,9 +9,10 @@ mod rerequest;
 pub(crate) use line::select_senders;
 
 use super::FeedServer;
-use super::cursor::{Cursor, Encoding};
+use super::cursor::Cursor;
 use ipnet::IpNet;
 use line::LineSender;
+use lotus_itch::Content;
 use lotus_runtime::{Context, DatagramSocket, Outcome, Process, Time, Waker};
 use lotus_types::PartitionId;
 use rerequest::RerequestServer;
@@ -32,6 +33,8 @@ pub struct MoldOptions {
     pub itch_lines: [Vec<SocketAddr>; 2],
     /// The same for the native encoding.
     pub native_lines: [Vec<SocketAddr>; 2],
+    /// The same for version 1 of the native encoding.
+    pub native_version_1_lines: [Vec<SocketAddr>; 2],
     /// The hop limit of multicast packets.
     pub multicast_ttl: u8,
     /// Re-requests from other addresses are ignored.
@@ -42,9 +45,12 @@ pub struct MoldOptions {
 
 impl MoldOptions {
     /// Returns the encodings that have a destination, with their lines.
-    fn iterate_encodings(&self) -> impl Iterator<Item = (Encoding, &[Vec<SocketAddr>; 2])> {
-        let encodings =
-            [(Encoding::Itch, &self.itch_lines), (Encoding::Native, &self.native_lines)];
+    fn iterate_encodings(&self) -> impl Iterator<Item = (Content, &[Vec<SocketAddr>; 2])> {
+        let encodings = [
+            (Content::Itch, &self.itch_lines),
+            (Content::Native, &self.native_lines),
+            (Content::NativeVersion1, &self.native_version_1_lines),
+        ];
         encodings.into_iter().filter(|(_, lines)| lines.iter().any(|line| !line.is_empty()))
     }
 
@@ -67,7 +73,7 @@ pub(super) struct MoldServer {
     /// `None` until the process has started.
     endpoint: Option<Endpoint>,
     /// One for each hosted channel, with or without a line, which keeps its messages in memory.
-    senders: BTreeMap<(PartitionId, Encoding), LineSender>,
+    senders: BTreeMap<(PartitionId, Content), LineSender>,
     rerequests: RerequestServer,
     next_assignment_time: Time,
 }
@@ -93,7 +99,12 @@ impl MoldServer {
             for (encoding, lines) in server.options.mold.iterate_encodings() {
                 let mut sender =
                     previous_senders.remove(&(channel.id, encoding)).unwrap_or_else(|| {
-                        LineSender::new(Cursor::new(server, channel, encoding, waker.clone()))
+                        LineSender::new(Cursor::for_content(
+                            server,
+                            channel,
+                            encoding,
+                            waker.clone(),
+                        ))
                     });
                 sender.destinations.clear();
                 let own_lines = lines.iter().zip(report.own_lines).filter(|&(_, is_own)| is_own);
@@ -138,7 +149,7 @@ impl Process for MoldServer {
         for count in 1..=REREQUESTS_PER_ACTIVATION {
             let Some((source, datagram)) = endpoint.socket.receive_datagram() else { break };
             if let Some(request) = self.rerequests.admit_request(source, &datagram, now)
-                && let key = (request.session.partition, request.session.content.into())
+                && let key = (request.session.partition, request.session.content)
                 && self.senders.contains_key(&key)
             {
                 self.rerequests.handle_request(source, request, &self.server, endpoint, now);

@@ -106,8 +106,9 @@ impl RerequestServer {
         let key = (source, request.session);
         let Some(channel) = server.find_channel(request.session.partition) else { return };
         let previous = self.recoveries.remove(&key).map(|recovery| recovery.cursor);
-        let encoding = request.session.content.into();
-        let create_cursor = || Cursor::new(server, channel, encoding, endpoint.waker.clone());
+        let content = request.session.content;
+        let create_cursor =
+            || Cursor::for_content(server, channel, content, endpoint.waker.clone());
         let cursor = previous.unwrap_or_else(create_cursor);
         let mut recovery = Recovery { cursor, request: Some(request), expiry_time: now };
         let may_request_history = self.recoveries.len() < MAX_RECOVERY_COUNT;

@@ -1,11 +1,13 @@
 //! The scheduler and the feed thread each continue while the other is stalled, and readers share jobs.
 
 use super::scenarios::*;
+use super::trading_day::execute_request;
+use crate::fault::Fault;
 use crate::network::{EndpointId, HostIndex, Segment, Service, get_address};
 use crate::plan::{Plan, SECRET};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_protocol::{ClientMessage, PROTOCOL_VERSION, ServerMessage};
+use lotus_protocol::{ClientMessage, PROTOCOL_VERSION, ServerMessage, SubscribeRejectReason};
 use lotus_types::{SessionId, Side};
 use std::time::Duration;
 
@@ -269,4 +271,62 @@ fn wakes_the_feed_thread_for_output_only_while_its_channel_has_a_reader() {
         Ok(())
     });
     assert_eq!(violations, [""; 0]);
+}
+
+/// Requests a snapshot and old messages, and returns whether each was rejected within `duration`.
+/// Panics unless each was either rejected or served.
+fn request_history(simulation: &mut Simulation, node: HostIndex, duration: u64) -> [bool; 2] {
+    let snapshot = ClientMessage::SnapshotRequest { partition: PARTITION, symbol: None };
+    let mut readers = [snapshot, create_subscription(1)]
+        .map(|request| Reader::open(simulation, node, false, request));
+    receive_input(simulation, &mut readers, duration).unwrap();
+    let find_outcome = |message| match message {
+        ServerMessage::Feed(_) | ServerMessage::SnapshotComplete { .. } => Some(false),
+        ServerMessage::SubscribeRejected { reason: SubscribeRejectReason::Unavailable, .. } => {
+            Some(true)
+        }
+        _ => None,
+    };
+    readers.map(|mut reader| {
+        reader.take_messages().into_iter().find_map(find_outcome).expect("a request has no answer")
+    })
+}
+
+#[test]
+fn rejects_requests_for_history_while_the_disk_of_a_quiet_replica_hangs() {
+    run_feed_script(|simulation, node| {
+        send_orders(simulation)?;
+        simulation.run_for(SECOND)?;
+        simulation.start_fault(&Fault::HangDisk { node });
+        assert_eq!(request_history(simulation, node, 2 * SECOND), [true; 2]);
+        assert_eq!(request_history(simulation, node, 100 * MILLISECOND), [true; 2]);
+
+        // A job that only takes long is not failed.
+        simulation.end_fault(&Fault::HangDisk { node });
+        simulation.run_for(SECOND)?;
+        simulation.start_fault(&Fault::SlowJobs { node, delay: 3 * SECOND });
+        assert_eq!(request_history(simulation, node, 4 * SECOND), [false; 2]);
+        Ok(())
+    });
+}
+
+#[test]
+fn serves_neither_the_previous_day_nor_its_books_after_a_stall() {
+    run_feed_script(|simulation, node| {
+        send_action(simulation, create_order(1, Side::Buy, 10))?;
+        simulation.nodes[node].stall_scheduler(simulation.now + SECOND);
+        execute_request(simulation, lotus_partition::MarketRequest::EndDay { day_number: 1 })?;
+        simulation.run_for(300 * MILLISECOND)?;
+
+        let snapshot = ClientMessage::SnapshotRequest { partition: PARTITION, symbol: None };
+        let mut readers = [create_subscription(lotus_protocol::DAY_START_NUMBER), snapshot]
+            .map(|request| Reader::open(simulation, node, false, request));
+        receive_input(simulation, &mut readers, SECOND)?;
+
+        let is_rejected = readers.map(|mut reader| {
+            matches!(reader.take_messages().last(), Some(ServerMessage::SubscribeRejected { .. }))
+        });
+        assert_eq!(is_rejected, [true; 2]);
+        Ok(())
+    });
 }

@@ -2,7 +2,29 @@
 
 use crate::venue::*;
 use lotus_client::*;
+use lotus_protocol::{ClientMessage, LogoutReason, Message, PROTOCOL_VERSION, ServerMessage};
 use lotus_types::*;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+/// Sends `requests`, and returns the first message for which `is_expected` holds.
+pub fn exchange_until(
+    mut stream: &TcpStream,
+    requests: &[ClientMessage],
+    is_expected: impl Fn(&ServerMessage) -> bool,
+) -> ServerMessage {
+    let (mut input, start_time) = (Vec::new(), std::time::Instant::now());
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    requests.iter().for_each(|request| stream.write_all(&request.encode_frame()).unwrap());
+    while start_time.elapsed() < TIMEOUT {
+        match ServerMessage::decode(&input).unwrap() {
+            Some((message, _)) if is_expected(&message) => return message,
+            Some(_) => input.clear(),
+            None => assert_eq!(stream.take(1).read_to_end(&mut input).unwrap(), 1),
+        }
+    }
+    panic!("the expected message did not arrive within {TIMEOUT:?}");
+}
 
 fn receive_messages(subscriber: &mut Subscriber, count: usize) -> Vec<FeedMessage> {
     let mut messages = Vec::new();
@@ -79,4 +101,22 @@ fn continues_without_a_gap_when_the_replica_is_paused() {
 
     let messages = receive_messages(&mut subscriber, 2);
     assert_eq!(messages.iter().map(|message| message.sequence.0).collect::<Vec<_>>(), [1, 2]);
+}
+
+#[test]
+fn logs_out_a_revoked_connection_that_has_no_subscription() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        settings.session_heartbeat_interval = std::time::Duration::from_secs(60)
+    });
+    let Credentials { session, secret } = venue.get_credentials(1);
+    let stream = TcpStream::connect(venue.cluster.get_config().nodes[0].feed_address).unwrap();
+    let login = ClientMessage::FeedLogin { protocol_version: PROTOCOL_VERSION, session, secret };
+    let is_accepted = |message: &_| matches!(message, ServerMessage::FeedLoginAccepted { .. });
+    exchange_until(&stream, &[login], is_accepted);
+
+    venue.run_operator_command("admin revoke-login 1", 0);
+
+    exchange_until(&stream, &[], |message| {
+        matches!(message, ServerMessage::Logout { reason: LogoutReason::Revoked, .. })
+    });
 }

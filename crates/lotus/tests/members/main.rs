@@ -28,6 +28,7 @@ mod reference_data;
 mod reference_files;
 mod sbe;
 mod security;
+mod soup;
 mod storage;
 mod tls_failover;
 mod trading_day;

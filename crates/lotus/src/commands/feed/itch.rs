@@ -104,7 +104,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             subscriber.find_stalled_position(arguments.connection.timeout)
         {
             bail!(
-                "no node answered the re-requests for message {sequence} of {session}; --interface must be in the venue's rerequest_sources"
+                "no node answered the re-requests for message {sequence} of {session}; it has expired, or --interface is not in the venue's rerequest_sources"
             );
         }
         if monitor.has_timed_out() {
@@ -160,7 +160,7 @@ fn create_transport(arguments: &Arguments, config: Option<&ClusterConfig>) -> Re
         lines = config.settings.list_first_destinations(itch.is_itch);
     }
     if lines.is_empty() {
-        let key = if itch.is_itch { "itch_line_a" } else { "native_line_a" };
+        let key = if itch.is_itch { "itch_line_a" } else { "native_v2_line_a" };
         return Err(
             UsageError(format!("pass --line, or --dir of a cluster that sets {key}")).into()
         );
@@ -275,6 +275,9 @@ impl<'a> MessageWriter<'a> {
             StreamEvent::NotAuthorized => bail!("the venue rejected the username or password"),
             StreamEvent::HistoryChanged(session) => {
                 bail!("{session}: {}", lotus_itch::HISTORY_CHANGED_TEXT)
+            }
+            StreamEvent::Expired(StreamPosition { session, sequence }) => {
+                bail!("no replica retains message {sequence} of {session}: it has expired")
             }
             StreamEvent::Started(..) | StreamEvent::SessionEnded(_) => {}
         }

@@ -74,7 +74,11 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
         fix_address: node.fix_address,
         mold: MoldOptions {
             itch_lines: [settings.itch_line_a.clone(), settings.itch_line_b.clone()],
-            native_lines: [settings.native_line_a.clone(), settings.native_line_b.clone()],
+            native_lines: [settings.native_v2_line_a.clone(), settings.native_v2_line_b.clone()],
+            native_version_1_lines: [
+                settings.native_line_a.clone(),
+                settings.native_line_b.clone(),
+            ],
             multicast_ttl: settings.multicast_ttl,
             rerequest_sources: settings.rerequest_sources.clone(),
             rerequest_rate: settings.rerequest_rate,

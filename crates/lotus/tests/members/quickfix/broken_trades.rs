@@ -1,35 +1,51 @@
 //! What every interface shows after `lotus admin break-trade`.
 
 use super::QuickFix;
+use crate::feed::exchange_until;
 use crate::inspection::run_json;
 use crate::venue::*;
 use lotus_protocol::{ClientMessage, Message, ServerMessage};
 use lotus_types::*;
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::TcpStream;
 
 /// Sends `requests`, and returns the name of the report or feed message with `number`.
-fn read_message_name(
-    mut stream: &TcpStream,
-    requests: &[ClientMessage],
-    number: u64,
-) -> &'static str {
-    let mut input = Vec::new();
-    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-    requests.iter().for_each(|request| stream.write_all(&request.encode_frame()).unwrap());
-    loop {
-        let Some((message, _)) = ServerMessage::decode(&input).unwrap() else {
-            assert_eq!(stream.take(1).read_to_end(&mut input).unwrap(), 1);
-            continue;
-        };
-        input.clear();
-        if let ServerMessage::Report(Report { number: actual, .. })
-        | ServerMessage::Feed(FeedMessage { number: actual, .. }) = message
-            && actual == number
-        {
-            return message.get_name();
-        }
-    }
+fn read_message_name(stream: &TcpStream, requests: &[ClientMessage], number: u64) -> &'static str {
+    let has_number = |message: &_| {
+        matches!(*message, ServerMessage::Report(Report { number: actual, .. })
+            | ServerMessage::Feed(FeedMessage { number: actual, .. }) if actual == number)
+    };
+    exchange_until(stream, requests, has_number).get_name()
+}
+
+/// Opens the feed, the drop copy and the order connection of session 1, each from its first message.
+fn open_streams(venue: &Venue, protocol_version: u16) -> [TcpStream; 3] {
+    let node = &venue.cluster.get_config().nodes[0];
+    let lotus_client::Credentials { session, secret } = venue.get_credentials(1);
+    let partition = SYMBOL.get_partition(PARTITION_COUNT);
+    let subscribe = || ClientMessage::Subscribe { partition, from_number: 1, count: 0 };
+    let login = ClientMessage::Login {
+        protocol_version,
+        session,
+        secret,
+        login_epoch: std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64,
+        cancel_on_disconnect: false,
+        is_auxiliary: false,
+        disconnect_grace_period_ms: 0,
+        partitions: Vec::new(),
+    };
+    let feed_login = ClientMessage::FeedLogin { protocol_version, session, secret };
+    let copy_login = ClientMessage::DropCopyLogin { protocol_version, session, secret };
+    [
+        (node.feed_address, vec![feed_login, subscribe()]),
+        (node.feed_address, vec![copy_login, subscribe()]),
+        (node.order_address, vec![login]),
+    ]
+    .map(|(address, requests)| {
+        let mut stream = TcpStream::connect(address).unwrap();
+        requests.iter().for_each(|request| stream.write_all(&request.encode_frame()).unwrap());
+        stream
+    })
 }
 
 /// Repeats the break until the gateways have noticed which connections have ended.
@@ -83,30 +99,13 @@ fn breaks_a_trade_once_and_tells_both_sides_and_the_market() {
     assert!(text.contains("Wrote 2 rows") && rows.starts_with("day,"), "{text}{rows}");
     assert_eq!([rows.matches("AAPL#3").count(), rows.matches("AAPL#6").count()], [2, 0]);
 
-    let (node, partition) =
-        (&venue.cluster.get_config().nodes[0], SYMBOL.get_partition(PARTITION_COUNT));
-    let lotus_client::Credentials { session, secret } = venue.get_credentials(1);
     for (protocol_version, report, event) in
         [(1, "MassCanceled", "FeedUnchanged"), (2, "TradeBroken", "FeedTradeBroken")]
     {
-        let connect_feed = || TcpStream::connect(node.feed_address).unwrap();
-        let subscribe = || ClientMessage::Subscribe { partition, from_number: 1, count: 0 };
-        let login = ClientMessage::FeedLogin { protocol_version, session, secret };
-        assert_eq!(read_message_name(&connect_feed(), &[login, subscribe()], 8), event);
-        let login = ClientMessage::DropCopyLogin { protocol_version, session, secret };
-        assert_eq!(read_message_name(&connect_feed(), &[login, subscribe()], 5), report);
-        let login = ClientMessage::Login {
-            protocol_version,
-            session,
-            secret,
-            login_epoch: std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64,
-            cancel_on_disconnect: false,
-            is_auxiliary: false,
-            disconnect_grace_period_ms: 0,
-            partitions: Vec::new(),
-        };
-        let stream = TcpStream::connect(node.order_address).unwrap();
-        assert_eq!(read_message_name(&stream, &[login], 5), report);
+        let [feed, copies, session] = open_streams(&venue, protocol_version);
+        assert_eq!(read_message_name(&feed, &[], 8), event);
+        assert_eq!(read_message_name(&copies, &[], 5), report);
+        assert_eq!(read_message_name(&session, &[], 5), report);
         wait_for_unnotified_sessions(&venue, if protocol_version == 1 { &[1] } else { &[] });
     }
     wait_for_unnotified_sessions(&venue, &[1]);
@@ -141,4 +140,37 @@ fn breaks_a_trade_once_and_tells_both_sides_and_the_market() {
         text.contains("end-of-day,1000000,"),
         "the closing price is not that of trade 3: {text}"
     );
+}
+
+#[test]
+fn logs_out_version_1_at_a_live_break_and_logs_its_replays_once() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        settings.session_heartbeat_interval = std::time::Duration::from_secs(60)
+    });
+    submit_action(&mut venue.connect_client(0, 0), create_order(1, Side::Buy, 2, "100"));
+    submit_action(&mut venue.connect_client(1, 0), create_order(1, Side::Sell, 2, "100"));
+    let (streams, trade_numbers) = (open_streams(&venue, 1), [3, 2, 2]);
+    for (stream, number) in streams.iter().zip(trade_numbers) {
+        assert!(read_message_name(stream, &[], number).ends_with("Executed"));
+    }
+
+    venue.run_operator_command("admin break-trade AAPL 3", 0);
+
+    for (stream, number) in streams.iter().zip(trade_numbers) {
+        read_message_name(stream, &[], number + 1);
+        exchange_until(
+            stream,
+            &[],
+            |message| matches!(message, ServerMessage::Logout { text, .. } if text.contains("AAPL#3")),
+        );
+    }
+    for (stream, number) in open_streams(&venue, 1).iter().zip(trade_numbers) {
+        read_message_name(stream, &[], number + 1);
+        exchange_until(stream, &[ClientMessage::Heartbeat { client_time: 7 }], |message| {
+            matches!(message, ServerMessage::Heartbeat { client_time: 7, .. })
+        });
+    }
+    venue.cluster.stop().unwrap();
+    let log = std::fs::read_to_string(venue.cluster.get_log_file(0)).unwrap();
+    assert_eq!(log.matches("trade=AAPL#3 firm=1").count(), 2, "{log}");
 }
