@@ -62,6 +62,8 @@ pub struct OrderView {
     pub session: SessionId,
     /// The number by which the book knows it.
     pub order_id: String,
+    /// The sequence number of the event that gave it its queue position.
+    pub reference: lotus_types::Sequence,
     /// FIX's `ClOrdID`.
     pub client_order_id: Option<String>,
     /// FIX's `OrderID`.
@@ -218,7 +220,11 @@ pub fn cancel_order(
         let orders = fetch_open_orders(config, query, timeout)?.orders;
         if let Some(order) = orders.iter().find(|order| order.venue_order_id.as_deref() == Some(id))
         {
-            is_canceled = try_cancel(OrderId::from_operator_text(&order.order_id))?;
+            let (order_id, reference) =
+                (OrderId::from_operator_text(&order.order_id), order.reference);
+            let action = OperatorAction::CancelListedOrder { symbol, session, order_id, reference };
+            is_canceled = execute_operator_action(config, action, timeout)? > 0;
+            ensure!(is_canceled, "order {id} has just ended or changed, so nothing was canceled");
         }
     }
     ensure!(

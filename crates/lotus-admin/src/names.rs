@@ -23,7 +23,10 @@ pub fn check_names(directory: &Directory, action: OperatorAction) -> Result<()> 
     let (firm, session, symbol) = match action {
         OperatorAction::KillSwitch { firm, .. } => (Some(firm), None, None),
         OperatorAction::MassCancel { firm, session, symbol } => (firm, session, symbol),
-        OperatorAction::CancelOrder { symbol, session, .. } => (None, Some(session), Some(symbol)),
+        OperatorAction::CancelOrder { symbol, session, .. }
+        | OperatorAction::CancelListedOrder { symbol, session, .. } => {
+            (None, Some(session), Some(symbol))
+        }
         OperatorAction::SetReferencePrice { symbol, .. } => (None, None, Some(symbol)),
     };
     if let Some(session) = session {

@@ -54,6 +54,7 @@ pub fn execute_operator_action(
     let command = OperatorCommand { command_id, action };
     let partitions = match action {
         OperatorAction::CancelOrder { symbol, .. }
+        | OperatorAction::CancelListedOrder { symbol, .. }
         | OperatorAction::SetReferencePrice { symbol, .. }
         | OperatorAction::MassCancel { symbol: Some(symbol), .. } => {
             let PartitionId(id) = symbol.get_partition(config.partition_count);

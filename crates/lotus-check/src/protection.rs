@@ -303,8 +303,10 @@ impl JournalModel {
                     ReportKind::TradeBroken(execution),
                 );
             }
-            // A control record follows if it takes effect.
-            ProtectionEvent::Operator(OperatorAction::SetReferencePrice { .. }) => {}
+            // A control record or a `CancelOrder` follows if it takes effect.
+            ProtectionEvent::Operator(
+                OperatorAction::SetReferencePrice { .. } | OperatorAction::CancelListedOrder { .. },
+            ) => {}
             ProtectionEvent::SessionEnded { session, is_revoked, is_last } => {
                 let SessionModel { policy, attach_time, .. } =
                     model.sessions.get(&session).copied().unwrap_or_default();

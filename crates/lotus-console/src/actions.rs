@@ -1,7 +1,7 @@
 //! The requests that change the cluster. Each answers with a sentence for the operator.
 
 use crate::{ApiError, Console, DemoControls, DemoFault, OrderTicket, run_blocking};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
@@ -10,7 +10,7 @@ use lotus_admin::{
 };
 use lotus_partition::{MarketRequest, MarketStatus};
 use lotus_transport::NodeState;
-use lotus_types::{Sequence, SessionId, TradingPhase};
+use lotus_types::{OperatorAction, OrderId, Sequence, SessionId, TradingPhase};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +28,7 @@ enum Action {
     Drain { node: u16 },
     Undrain { node: u16 },
     CrashProcess { node: u16, path: Vec<u64>, name: String },
-    CancelOrder { symbol: String, session: SessionId, order_id: String },
+    CancelOrder { symbol: String, session: SessionId, order_id: String, reference: Sequence },
     BreakTrade { symbol: String, sequence: Sequence },
     SetFault { node: u16, fault: Option<DemoFault> },
     SubmitOrder { ticket: OrderTicket },
@@ -86,14 +86,14 @@ impl Console {
                 set_node_state(node, NodeState::Active)?;
                 format!("Node {node} is active.")
             }
-            Action::CancelOrder { symbol, session, order_id } => {
-                lotus_admin::cancel_order(
-                    &self.config,
-                    symbol.parse()?,
-                    session,
-                    &order_id,
-                    MARKET_TIMEOUT,
-                )?;
+            Action::CancelOrder { symbol, session, order_id, reference } => {
+                let (symbol, order_id) = (symbol.parse()?, OrderId(order_id.parse()?));
+                let action =
+                    OperatorAction::CancelListedOrder { symbol, session, order_id, reference };
+                ensure!(
+                    lotus_admin::execute_operator_action(&self.config, action, MARKET_TIMEOUT)? > 0,
+                    "Nothing was canceled: the order has ended or changed since it was listed."
+                );
                 "The order is canceled.".to_owned()
             }
             Action::BreakTrade { symbol, sequence } => {

@@ -105,6 +105,17 @@ pub enum OperatorAction {
         /// The order's current id.
         order_id: OrderId,
     },
+    /// Like `CancelOrder`, but only if the order is still the one that the operator has listed.
+    CancelListedOrder {
+        /// The instrument.
+        symbol: Symbol,
+        /// The owner.
+        session: SessionId,
+        /// The order's id, which its member can use again.
+        order_id: OrderId,
+        /// The sequence number of the event that gave the order its queue position.
+        reference: crate::Sequence,
+    },
 }
 
 /// A journaled change to a partition's protection state that is not a member request.

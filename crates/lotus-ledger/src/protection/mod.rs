@@ -248,6 +248,16 @@ impl Ledger {
                 };
                 self.start_sweep(filter, requester);
             }
+            OperatorAction::CancelListedOrder { symbol, session, order_id, reference } => {
+                let order = (self.find_instrument(symbol))
+                    .map(|index| step.read_book(index, |book| book.get_order(session, order_id)));
+                if order.transpose()?.flatten().is_some_and(|order| order.reference == reference) {
+                    let action = OperatorAction::CancelOrder { symbol, session, order_id };
+                    step.sink.handle_protection(step.timestamp, ProtectionEvent::Operator(action));
+                    return self.apply_operator_action(action, requester, step);
+                }
+                self.complete_request(requester, 0, step);
+            }
             OperatorAction::SetReferencePrice { symbol, price } => {
                 let is_set = self.set_reference_price(symbol, price, step)?;
                 self.complete_request(requester, is_set.into(), step);

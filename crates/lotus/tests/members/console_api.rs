@@ -185,3 +185,22 @@ fn logs_each_action() {
 
     wait_until(|| std::fs::read_to_string(&log_file).unwrap().contains("action=Halt"));
 }
+
+#[test]
+fn cancels_a_listed_order_but_not_a_later_one_with_its_id() {
+    let venue = Venue::start();
+    let console = Console::start(&venue);
+    let enter_order = |order: &str| {
+        venue.run_command(&format!("order new {order} --order-id 1 {RETRIES}"), 0);
+        let list = retry_until_ok(|| console.run_search("orders", [""; 3]));
+        let reference = &list["orders"][0]["reference"];
+        json!({ "type": "cancel_order", "symbol": "AAPL", "session": 0, "order_id": "1", "reference": reference })
+    };
+    let stale_cancel = enter_order("buy AAPL 10 9");
+    venue.run_command("admin mass-cancel --all", 0);
+    let current_cancel = enter_order("sell AAPL 900 9");
+
+    assert!(console.call_api("action", stale_cancel).unwrap_err().contains("Nothing was canceled"));
+
+    assert_eq!(console.call_api("action", current_cancel).unwrap(), "The order is canceled.");
+}
