@@ -425,3 +425,31 @@ fn distinguishes_a_resent_status_request_from_its_order_with_the_same_number() {
 
     gateway.expect_messages(&["372=H|380=4"]);
 }
+
+#[test]
+fn names_a_broken_trade_by_the_exec_id_of_its_own_format() {
+    let mut gateway = Gateway::start();
+    let symbol = gateway.enter_order(2, "a", 1).symbol;
+    let kind = ReportKind::TradeBroken(BrokenExecution {
+        trade_sequence: Sequence(3),
+        execution_number: 1,
+        order_id: OrderId(1),
+        side: Side::Buy,
+        price: Price(1),
+        quantity: Quantity(1),
+        remaining_quantity: Quantity(0),
+        is_canceled: false,
+        executed_quantity: Quantity(1),
+        average_price: Default::default(),
+    });
+    for (number, is_format_1_trade) in [(2, true), (3, false)] {
+        let labels = Some(Box::new(ReportLabels { is_format_1_trade, ..Default::default() }));
+        let report = Report { number, timestamp: Timestamp(0), symbol, kind };
+        gateway.run(|acceptor, context| {
+            acceptor.handle_report(context, &LabeledReport { report, labels });
+            Ok(())
+        });
+    }
+
+    gateway.expect_messages(&["150=0", "150=H|19=0-1", "150=H|19=0-1-7"]);
+}

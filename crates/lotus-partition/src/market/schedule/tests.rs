@@ -211,7 +211,7 @@ fn applies_transitions_that_a_change_moves_before_the_last_applied_one() {
 #[test]
 fn counts_no_day_for_a_removed_holiday_and_keeps_trading_on_a_new_one() {
     let mut market = Market::new(DailyCalendar { holiday: Some(1), ..REGULAR });
-    market.run_at(19);
+    assert_eq!([11, 19].map(|hour| market.run_at(hour)), [(1, Continuous), (2, Closed)]);
 
     market.set_calendar(48 + 2, Some(REGULAR));
     assert_eq!([48 + 2, 48 + 11].map(|hour| market.run_at(hour)), [(2, Closed), (2, Continuous)]);

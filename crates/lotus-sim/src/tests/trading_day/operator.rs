@@ -45,6 +45,7 @@ fn ignores_a_repetition_after_a_later_request_and_a_failover() {
                     !statuses.is_empty()
                         && statuses.iter().all(|status| resume.is_confirmed(status))
                 );
+                assert_eq!(resume.is_reversed(&statuses[0]), resume.get_symbol().is_none());
             }
 
             let expected = "halted reopening-auction continuous ".repeat(2) + "halted";
