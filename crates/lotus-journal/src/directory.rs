@@ -173,7 +173,8 @@ impl Directory {
         self.rename_path(&self.path.join(from), to)
     }
 
-    fn rename_path(&self, from: &Path, to: &str) -> Result<()> {
+    /// Moves a file or directory here, and makes its new name durable.
+    pub fn rename_path(&self, from: &Path, to: &str) -> Result<()> {
         self.file_system.rename_file(from, &self.path.join(to)).add_context("rename", from)?;
         self.sync()
     }

@@ -66,6 +66,10 @@ impl Error {
             if *operation != "sync" && matches!(cause.kind(), StorageFull | QuotaExceeded))
     }
 
+    pub(crate) fn is_not_found(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
+    }
+
     /// In an open store, whose identity is established, another node's file is damage.
     pub(crate) fn convert_wrong_identity(self) -> Self {
         match self {

@@ -368,8 +368,10 @@ pub fn encode_record<'a>(
     }
     for entry @ Entry { index, term, configuration, data } in entries {
         let Configuration { voters, nonvoters, forced_range } = *configuration;
-        if let (Ok(voters), 0) = (u64::try_from(voters), nonvoters) {
-            append_varints(&[*index, *term, voters, 0, forced_range.0, data.len() as u64], output);
+        if let (Ok(voters), 0, Ok(range)) =
+            (u64::try_from(voters), nonvoters, u64::try_from(forced_range.0))
+        {
+            append_varints(&[*index, *term, voters, 0, range, data.len() as u64], output);
             output.extend_from_slice(data);
         } else {
             encode_value(entry, output);

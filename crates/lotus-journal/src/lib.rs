@@ -31,7 +31,9 @@ mod throttle;
 mod types;
 mod version;
 
-pub use archive::{Archive, ArchiveCopy, ArchiveEnd, Archives, Coverage, SnapshotPart};
+pub use archive::{
+    Archive, ArchiveCopy, ArchiveEnd, Archives, CopyCheck, CopyState, Coverage, SnapshotPart,
+};
 pub use device::{BackendKind, LogDevice, OsLogBackend, SimulatedLogBackend};
 pub use disk_monitor::{DiskLevel, DiskStatus};
 pub use error::{Error, Result};

@@ -14,7 +14,11 @@ pub fn read_identity(
     file_system: Arc<dyn FileSystem>,
     directory: &Path,
 ) -> Result<Option<Identity>> {
-    let log = Directory::new(file_system, directory, Identity::default()).get_child(LOG_DIRECTORY);
+    find_owner(&Directory::new(file_system, directory, Identity::default()))
+}
+
+pub(crate) fn find_owner(root: &Directory) -> Result<Option<Identity>> {
+    let log = root.get_child(LOG_DIRECTORY);
     if !Manifest::is_present(&log)? {
         return Ok(None);
     }

@@ -7,6 +7,7 @@ use crate::directory::Directory;
 use crate::format::{FileKind, FileLabel};
 use crate::{FileSystem, Identity, Result};
 
+const AMENDMENTS_FILE_NAME: &str = "amendments";
 const FILE_NAME: &str = "state";
 const CHANGES_FILE_NAME: &str = "recent-state";
 const FOUNDING_FILE_NAME: &str = "founding";
@@ -30,6 +31,19 @@ impl StateFile {
     /// Replaces the contents atomically and durably.
     pub fn write(&self, bytes: &[u8]) -> Result<()> {
         self.0.write_body(FILE_NAME, self.get_label(), bytes)
+    }
+
+    /// Returns what later entries say about the entries of a copy, if they say anything.
+    pub fn read_amendments(&self) -> Result<Option<Vec<u8>>> {
+        self.read_file(AMENDMENTS_FILE_NAME, self.get_amendments_label())
+    }
+
+    pub(crate) fn write_amendments(&self, bytes: &[u8]) -> Result<()> {
+        self.0.write_body(AMENDMENTS_FILE_NAME, self.get_amendments_label(), bytes)
+    }
+
+    fn get_amendments_label(&self) -> FileLabel {
+        FileLabel { index: 9, ..self.get_label() }
     }
 
     /// Returns the changes since an earlier [`write`](Self::write), if any were ever written.

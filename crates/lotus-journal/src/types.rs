@@ -54,31 +54,30 @@ pub struct Configuration {
 }
 
 /// A range of log indexes. The length is in the upper bits of the end index, because format 1
-/// stores only that index, and so has empty ranges.
+/// stores only that index, and so has empty ranges. The encoding does not depend on the width.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct ForcedRange(pub(crate) u64);
+pub struct ForcedRange(pub(crate) u128);
 
 impl ForcedRange {
-    /// The other 19 bits count 64 MiB of uncommitted entries that take 128 bytes of memory each.
     const INDEX_BITS: u32 = 45;
 
-    /// Creates `first_index..end_index`, or its last 2^19 - 1 indexes if it has more.
+    /// Creates `first_index..end_index`.
     pub fn new(first_index: u64, end_index: u64) -> Self {
         assert!(end_index >> Self::INDEX_BITS == 0, "end_index {end_index} is too large");
-        let length = end_index.saturating_sub(first_index).min(u64::MAX >> Self::INDEX_BITS);
-        Self((length << Self::INDEX_BITS) | end_index)
+        let length = u128::from(end_index.saturating_sub(first_index));
+        Self((length << Self::INDEX_BITS) | u128::from(end_index))
     }
 
     /// Returns the first index, unless the range is empty.
     pub fn get_first_index(self) -> Option<u64> {
-        let length = self.0 >> Self::INDEX_BITS;
+        let length = (self.0 >> Self::INDEX_BITS) as u64;
         self.get_end_index().checked_sub(length).filter(|_| length > 0)
     }
 
     /// Returns the index of the first entry after the restore or override, or 0 if there was none.
     pub fn get_end_index(self) -> u64 {
-        self.0 & ((1 << Self::INDEX_BITS) - 1)
+        self.0 as u64 & ((1 << Self::INDEX_BITS) - 1)
     }
 }
 

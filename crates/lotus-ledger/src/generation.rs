@@ -14,6 +14,10 @@ use super::{
 use lotus_types::{BookControl, FirmId, Fork, SessionId, TradingPhase};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+/// More numbers than a lost history uses: 11 days at a million per second.
+const CLOCK_STEP_US: u64 = 1_000_000_000_000;
 
 /// Starts a generation, unless one has started since the fork.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -27,12 +31,30 @@ pub struct GenerationStart {
 }
 
 /// What later entries say about earlier ones. A replay needs it before it applies those.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Amendments {
     /// The commands that are skipped.
     pub skips: Vec<CommandPosition>,
     /// The generations, in log order.
     pub generation_starts: Vec<GenerationStart>,
+}
+
+impl Amendments {
+    /// Returns the amendments that start at one of `indexes`, if there are any.
+    pub fn select_indexes(&self, indexes: &RangeInclusive<u64>) -> Option<Self> {
+        let Self { mut skips, mut generation_starts } = self.clone();
+        skips.retain(|skip| indexes.contains(&skip.index));
+        generation_starts
+            .retain(|start| start.first_index.is_some_and(|index| indexes.contains(&index)));
+        (skips.len() + generation_starts.len() > 0).then_some(Self { skips, generation_starts })
+    }
+
+    /// Adds those of `other`. A duplicate has no effect on a replay.
+    pub fn merge_with(&mut self, other: Self) {
+        self.skips.extend(other.skips);
+        self.generation_starts.extend(other.generation_starts);
+        self.generation_starts.sort_by_key(|start| start.fork_count);
+    }
 }
 
 /// One of a partition's numbered streams.
@@ -119,6 +141,20 @@ impl Ledger {
         Amendments { skips: self.get_skipped().to_vec(), generation_starts: starts.collect() }
     }
 
+    /// Returns the [`GenerationStart::wall_time_us`] for a leader whose clock shows `wall_time_us`.
+    /// A clock that is behind the log or its numbers gives no number above the lost ones, so whole
+    /// steps are added. The remainder still distinguishes two restores of one backup.
+    pub fn select_generation_time(&self, wall_time_us: u64) -> u64 {
+        let last_number = self.feed_number + self.sessions.get_report_count();
+        let lower_bound = last_number.max(self.get_log_time().0 / 1000);
+        match wall_time_us > lower_bound {
+            true => wall_time_us,
+            false => {
+                (lower_bound / CLOCK_STEP_US + 2) * CLOCK_STEP_US + wall_time_us % CLOCK_STEP_US
+            }
+        }
+    }
+
     /// Declares `amendments`. Fails if an entry has already been applied without its amendment.
     pub fn set_amendments(&mut self, amendments: &Amendments) -> Result<(), ApplyError> {
         let mut starts = amendments.generation_starts.clone();
@@ -142,6 +178,7 @@ impl Ledger {
         let is_due = |start: &GenerationStart| start.first_index == Some(index);
         while let Some(start_index) = self.generations.pending_starts.iter().position(is_due) {
             let start = self.generations.pending_starts.remove(start_index);
+            self.preserve_breaks(step)?;
             self.renumber_streams(start, step)?;
         }
         Ok(())
@@ -164,6 +201,7 @@ impl Ledger {
             return Err(ApplyError::SkipMissed(CommandPosition { index, offset: 0 }));
         }
         self.renumber_streams(start, step)?;
+        self.abandon_breaks();
         (self.generations.fork_count, self.generations.is_market_held) = (start.fork_count, true);
         self.close_market_without_uncross(step)
     }
@@ -188,7 +226,6 @@ impl Ledger {
             last_report_numbers,
             last_copy_numbers,
         });
-        self.breaks.recordings.clear();
         step.sink.handle_generation(number);
         for instrument in 0..self.instruments.len() as InstrumentIndex {
             self.apply_control(instrument, BookControl::StartGeneration(number), step)?;

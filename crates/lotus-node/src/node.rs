@@ -195,7 +195,8 @@ impl Node {
         self.journal.close().and(result)
     }
 
-    pub(crate) fn find_partition(&self, id: PartitionId) -> Option<Rc<Partition>> {
+    /// Returns this node's replica of partition `id`.
+    pub fn find_partition(&self, id: PartitionId) -> Option<Rc<Partition>> {
         self.dispatcher.partitions.find_partition(id)
     }
 

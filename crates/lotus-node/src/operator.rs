@@ -57,9 +57,9 @@ impl Node {
         self.find_partition(id).filter(|partition| partition.is_current())?.capture_history()
     }
 
-    /// Runs `scan` on the background thread for long reads.
-    pub fn spawn_scan(&self, scan: impl FnOnce() + Send + 'static) {
-        drop(self.root.get_system().spawn_job(JobQueue::Scan, Waker::noop(), scan));
+    /// Runs `scan` on the background thread of `queue`.
+    pub fn spawn_scan(&self, queue: JobQueue, scan: impl FnOnce() + Send + 'static) {
+        drop(self.root.get_system().spawn_job(queue, Waker::noop(), scan));
     }
 
     /// Returns a page of the firms whose state is not the default, if this node leads `partition`.

@@ -8,8 +8,8 @@
 use crate::history::{HistoryError, LogView, apply_log, load_snapshot};
 use crate::trace::{OrderTrace, TraceFilter, Tracer};
 use lotus_book::Book;
-use lotus_journal::{GroupId, LogPosition, StoreContents};
-use lotus_ledger::{OutputSink, Replay, RoutedReport};
+use lotus_journal::{GroupId, LogPosition, StateFile, StoreContents};
+use lotus_ledger::{Amendments, ApplyError, OutputSink, Replay, RoutedReport};
 use lotus_types::{
     AppliedRequest, BookControl, DayBoundary, FeedMessage, FirmId, Instrument, JournalRecord,
     PartitionId, ProtectionEvent, SessionId, Symbol, Timestamp, TradingPhase,
@@ -73,6 +73,8 @@ struct ReplicaLog {
     last_position: LogPosition,
     commit_index: u64,
     log: LogView,
+    /// In a copy, it has the amendments that were logged after the last entry.
+    state_file: StateFile,
 }
 
 /// The logs of all replicas of a stopped cluster. Partitions can be read in parallel.
@@ -103,7 +105,8 @@ impl ClusterJournals {
                 let commit_index =
                     stored.hard_state.commit.clamp(stored.base.index, last_position.index);
                 let log = LogView::new(archive, stored.base.index, stored.entries);
-                let replica = ReplicaLog { node, last_position, commit_index, log };
+                let state_file = store.get_state_file();
+                let replica = ReplicaLog { node, last_position, commit_index, log, state_file };
                 partitions.entry(PartitionId(partition)).or_default().push(replica);
             }
         }
@@ -292,6 +295,17 @@ fn load_initial_state(replicas: &[ReplicaLog]) -> Result<Replay, HistoryError> {
     }
 }
 
+fn find_amendments(replicas: &[ReplicaLog]) -> Result<Amendments, HistoryError> {
+    let mut amendments = replicas[0].log.find_amendments(find_start_index(replicas) + 1)?;
+    for replica in replicas {
+        if let Some(bytes) = replica.state_file.read_amendments()? {
+            let error = ApplyError::Malformed(replica.last_position.index);
+            amendments.merge_with(postcard::from_bytes(&bytes).or(Err(error))?);
+        }
+    }
+    Ok(amendments)
+}
+
 /// Replays the retained history of `replica`, with the amendments that the first of `replicas` has
 /// committed. `should_continue` also sees the state at the start.
 fn replay_replica(
@@ -302,9 +316,8 @@ fn replay_replica(
     mut should_continue: impl FnMut(&Replay) -> bool,
 ) -> Result<Replay, AuditError> {
     let mut run = || {
-        let index = find_start_index(replicas);
         let mut replay = load_initial_state(replicas)?;
-        replay.ledger.set_amendments(&replicas[0].log.find_amendments(index + 1)?)?;
+        replay.ledger.set_amendments(&find_amendments(replicas)?)?;
         replay.ledger.get_instruments().iter().for_each(|listed| sink.handle_listing(*listed));
         if should_continue(&replay) {
             apply_log(&mut replay, &replica.log, sink, |replay, _| Ok(should_continue(replay)))?;

@@ -4,6 +4,7 @@
 
 use crate::Partition;
 use crate::history::LogView;
+use crate::status::PartitionPhase;
 use lotus_types::PartitionId;
 use std::fmt;
 use std::path::Path;
@@ -50,6 +51,7 @@ pub struct Backup {
     name: CopyName,
     log: LogView,
     commit_index: u64,
+    phase: PartitionPhase,
 }
 
 impl Backup {
@@ -61,7 +63,12 @@ impl Backup {
         let previous = previous.filter(|backup| backup.commit_index <= commit_index);
         let mut backup = previous.unwrap_or_else(|| {
             let log = LogView::start_capture(group, commit_index);
-            Self { name: partition.get_copy_name(), log, commit_index }
+            Self {
+                name: partition.get_copy_name(),
+                log,
+                commit_index,
+                phase: partition.get_phase(),
+            }
         });
         backup.log.continue_capture(group, backup.commit_index, CAPTURE_STEP_LENGTH);
         backup
@@ -70,6 +77,12 @@ impl Backup {
     /// Returns whether it has every entry that was committed at its first step.
     pub fn is_complete(&self) -> bool {
         self.log.get_last_index() == self.commit_index
+    }
+
+    /// Returns false if a later entry may yet skip or renumber one of its commands. It must then
+    /// not be written.
+    pub fn is_final(&self) -> bool {
+        matches!(self.phase, PartitionPhase::Standby | PartitionPhase::Trading)
     }
 
     /// Returns the index at which the copy ends.

@@ -46,7 +46,9 @@ mod trace;
 
 pub use applier::Applier;
 pub use applier::intake::LoginCheck;
-pub use history::{BreakSearch, OpenOrder, OrderQuery, TraceQuery, TraceSearch, TradeState};
+pub use history::{
+    ArchivedReplay, BreakSearch, OpenOrder, OrderQuery, TraceQuery, TraceSearch, TradeState,
+};
 pub use history::{History, HistoryError, RetentionOptions, TradePage, TradeQuery, TradeSide};
 pub use hosted::{PartitionHost, Partitions};
 pub use inspection::Depth;

@@ -4,7 +4,7 @@ use super::Partition;
 use crate::history::{ClosedDays, HistoryError, list_period_ends};
 use crate::journal_copy::{COPY_STEP_INTERVAL, CopyName};
 use crate::status::RetentionStatus;
-use lotus_runtime::{Context, ExitReason, Job, Outcome, Process};
+use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,6 +12,8 @@ use std::time::Duration;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The delay after a failure that an operator must correct.
 const ERROR_DELAY: Duration = Duration::from_secs(2);
+/// A step in the archive directory that takes this long is reported as a failure.
+const EXPORT_TIMEOUT: Duration = Duration::from_secs(30);
 /// About this many replicas of a node copy their day at once.
 const CONCURRENT_COPY_COUNT: u32 = 12;
 
@@ -21,11 +23,25 @@ pub(super) struct Retention {
     /// The work between two of its steps.
     days: Option<ClosedDays>,
     job: Option<Job<(ClosedDays, Result<(), HistoryError>)>>,
+    has_timed_out: bool,
 }
 
 impl Retention {
     pub fn new(partition: Rc<Partition>) -> Self {
-        Self { partition, status: RetentionStatus::default(), days: None, job: None }
+        Self {
+            partition,
+            status: RetentionStatus::default(),
+            days: None,
+            job: None,
+            has_timed_out: false,
+        }
+    }
+
+    fn report_error(&mut self, error: String) {
+        if self.status.error.is_none() {
+            tracing::warn!(partition = %self.partition.id, %error, "cannot archive a closed day; retrying");
+        }
+        self.status.error = Some(error);
     }
 
     /// Returns the work for the closed days, if one is unfinished and the archive holds them all.
@@ -34,7 +50,8 @@ impl Retention {
         let boundaries = partition.access_ledger(|ledger| {
             let day = &ledger.trading_day;
             let count = day.boundaries.len() + day.journal_cuts.len();
-            (count > self.status.finished_day_count).then(|| list_period_ends(day))
+            (count > self.status.finished_day_count && !partition.is_generation_due(ledger))
+                .then(|| list_period_ends(day))
         })??;
         if partition.group.get_archived_index() < boundaries.last()?.index {
             partition.group.request_archiving();
@@ -70,7 +87,12 @@ impl Process for Retention {
     }
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
-        if let Some(mut days) = self.days.take().or_else(|| self.find_work())
+        if self.job.is_some() {
+            self.has_timed_out = true;
+            self.report_error(format!(
+                "the archive directory has not responded for {EXPORT_TIMEOUT:?}"
+            ));
+        } else if let Some(mut days) = self.days.take().or_else(|| self.find_work())
             && let Some(queue) = days.get_next_queue()
         {
             self.job =
@@ -78,6 +100,11 @@ impl Process for Retention {
                     let result = days.run_step();
                     (days, result)
                 }));
+            if queue == JobQueue::Export
+                && self.partition.retention_options.archive_directory.is_some()
+            {
+                context.set_timer(context.get_time() + EXPORT_TIMEOUT);
+            }
         } else {
             context.set_timer(context.get_time() + POLL_INTERVAL);
         }
@@ -87,6 +114,11 @@ impl Process for Retention {
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let Some(result) = self.job.as_ref().and_then(Job::try_take) else { return Ok(()) };
         let (days, result) = result.map_err(ExitReason::from_error)?;
+        self.job = None;
+        context.cancel_timer();
+        if std::mem::take(&mut self.has_timed_out) {
+            self.status.error = None;
+        }
         if days.finished_count > self.status.finished_day_count {
             self.status = RetentionStatus { finished_day_count: days.finished_count, error: None };
         }
@@ -97,9 +129,7 @@ impl Process for Retention {
             }
             Err(error) if days.is_fatal(&error) => return Err(self.partition.stop_node(&error)),
             Err(error) => {
-                if self.status.error.replace(error.to_string()).is_none() {
-                    tracing::warn!(partition = %self.partition.id, %error, "cannot archive a closed day; retrying");
-                }
+                self.report_error(error.to_string());
                 ERROR_DELAY
             }
         };

@@ -341,6 +341,12 @@ impl Sequencer {
     /// Adds a command to the batch, whatever the state of the window.
     pub fn append_command(&mut self, command: &Command) {
         self.append_with(|batch| command.append_to(batch));
+        // Retention removes a day's last entry, which must have no output of the next day.
+        if matches!(command, Command::Market(lotus_ledger::MarketCommand::FinishDay))
+            && !self.batch.is_empty()
+        {
+            self.propose_batch();
+        }
     }
 
     #[inline(always)]

@@ -14,9 +14,7 @@ pub(super) enum Snapshotter {
 
 impl Snapshotter {
     pub fn poll(&mut self, ledger: &Ledger, partition: &Partition) -> Outcome {
-        // The generation that is due may renumber entries that this ledger has applied.
-        if ledger.generations.fork_count < lotus_journal::get_fork_count(partition.group.get_term())
-        {
+        if partition.is_generation_due(ledger) {
             return Ok(());
         }
         match self {

@@ -6,7 +6,8 @@ use lotus_journal::{
 };
 use lotus_ledger::encoding::{Item, append_encoded};
 use lotus_ledger::{
-    Attach, Command, EntryHeader, Listing, Login, OutputSink, Replay, RequestCommand,
+    Amendments, Attach, Command, EntryHeader, GenerationStart, Listing, Login, OutputSink, Replay,
+    RequestCommand,
 };
 use lotus_options::VenueOptions;
 use lotus_types::{
@@ -18,6 +19,7 @@ use std::sync::Arc;
 pub(crate) struct TestLog {
     pub archive: Archive,
     request_count: u64,
+    amendments: Amendments,
 }
 
 impl TestLog {
@@ -29,7 +31,11 @@ impl TestLog {
         let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: 0 };
         let (disk, options) = (Arc::new(MemoryFileSystem::new()), StoreOptions::for_simulation());
         let store = open_store(disk, "/data".as_ref(), identity, options).unwrap();
-        Self { archive: store.get_archive(GroupId(0)), request_count: 0 }
+        Self {
+            archive: store.get_archive(GroupId(0)),
+            request_count: 0,
+            amendments: Amendments::default(),
+        }
     }
 
     /// Returns the log of a replica that has only installed the snapshot at `index`.
@@ -92,14 +98,23 @@ impl TestLog {
         self.append_actions(2, [create_order(1, Side::Buy, iceberg_count * 100)]);
     }
 
+    /// Appends a generation that renumbers the entries from `first_index`.
+    pub fn append_generation(&mut self, first_index: u64) {
+        let first_index = Some(first_index);
+        let start = GenerationStart { fork_count: 1, wall_time_us: 1000, first_index };
+        self.append_commands([Command::StartGeneration(start)]);
+        self.amendments.generation_starts.push(start);
+    }
+
     pub fn get_history(&self) -> History {
         let last_index = self.archive.get_last_position().index;
         let log = LogView::new(self.archive.clone(), last_index, Vec::new());
-        History { log, amendments: Default::default(), hash_seed: 1 }
+        History { log, amendments: self.amendments.clone(), hash_seed: 1 }
     }
 
     pub fn apply_entries(&self, sink: &mut impl OutputSink) -> Replay {
         let mut replay = Replay::new(1);
+        replay.ledger.set_amendments(&self.amendments).unwrap();
         apply_log(&mut replay, &self.get_history().log, sink, |_, _| Ok(true)).unwrap();
         replay
     }

@@ -3,7 +3,7 @@
 use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 
-use lotus_journal::{Archive, Entry, ForcedRange, GroupId};
+use lotus_journal::{Archive, Entry, ForcedRange, GroupId, get_fork_count};
 use lotus_runtime::{Address, JobQueue, System, Time, Waker};
 
 use super::GroupStatus;
@@ -171,9 +171,12 @@ impl Group {
     }
 
     /// Returns the entries that the last override has committed. The lost replicas may have
-    /// committed other entries at their indexes.
-    pub fn get_forced_range(&self) -> ForcedRange {
-        self.get_consensus().get_log().get_committed_configuration().forced_range
+    /// committed other entries at their indexes. It is `None` until the entry that records them commits.
+    pub fn get_forced_range(&self) -> Option<ForcedRange> {
+        let consensus = self.get_consensus();
+        let log = consensus.get_log();
+        (get_fork_count(log.get_commit_position().term) == get_fork_count(consensus.get_term()))
+            .then(|| log.get_committed_configuration().forced_range)
     }
 
     /// Returns the last index of the log, committed or not.

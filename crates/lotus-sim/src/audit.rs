@@ -2,11 +2,13 @@
 
 use crate::plan::{ARCHIVE_DIRECTORY, DATA_DIRECTORY};
 use crate::simulation::Simulation;
-use lotus_journal::{StoreContents, read_identity, read_store};
+use lotus_journal::{FileSystem, StoreContents, read_identity, read_store};
 use lotus_partition::audit::{AuditError, ClusterJournals};
 use lotus_partition::journal_copy::CopyName;
 use lotus_types::{JournalRecord, PartitionId};
+use std::collections::BTreeMap;
 use std::error::Error;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -17,39 +19,54 @@ impl Simulation {
         read_store(files, Path::new(DATA_DIRECTORY), self.plan.get_identity(node))
     }
 
-    /// Returns the history up to the end of day at `last_index`, from the nodes' archive directories.
-    fn read_removed_days(
+    /// Returns the history at `indexes`, which are ends of days or parts, from the nodes' archive
+    /// directories.
+    pub fn read_removed_days(
         &self,
         partition: PartitionId,
-        last_index: u64,
+        mut indexes: Range<u64>,
     ) -> Result<Vec<JournalRecord>, Box<dyn Error>> {
-        let (mut records, mut index, mut day_number) = (Vec::new(), 0, 1);
-        while index < last_index {
-            let mut copies = Vec::new();
-            for (host, node) in self.nodes.iter().zip(0..) {
-                let name = CopyName { partition, partition_count: self.plan.partition_count, node };
-                let path = Path::new(ARCHIVE_DIRECTORY).join(format!("day-{day_number:06}/{name}"));
-                let files = Arc::new(host.copy_disk());
-                if let Some(identity) = read_identity(files.clone(), &path)? {
-                    copies.push((node, read_store(files, &path, identity)?));
+        let (mut days, mut records) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (host, node) in self.nodes.iter().zip(0..).filter(|_| !indexes.is_empty()) {
+            let name = CopyName { partition, partition_count: self.plan.partition_count, node };
+            let (files, directory) = (Arc::new(host.copy_disk()), Path::new(ARCHIVE_DIRECTORY));
+            for day in files.list_directory(directory).unwrap_or_default() {
+                let path = directory.join(format!("{day}/{name}"));
+                let identity = read_identity(files.clone(), &path).transpose();
+                if let Some(identity) = identity.filter(|_| day.starts_with("day-")) {
+                    let store =
+                        identity.and_then(|identity| read_store(files.clone(), &path, identity));
+                    days.entry(day).or_default().push((node, store));
                 }
             }
-            let day = ClusterJournals::new(copies);
-            (index, day_number) = (day.verify_partition(partition)?.last_index, day_number + 1);
+        }
+        while !indexes.is_empty() {
+            let absence = format!("no archived day starts at index {}", indexes.start);
+            let (_, copies) = days.pop_first().ok_or(absence.clone())?;
+            let copies = copies.into_iter().map(|(node, store)| store.map(|store| (node, store)));
+            let day = ClusterJournals::new(copies.collect::<Result<Vec<_>, _>>()?);
+            if day.get_start_index(partition) != indexes.start {
+                return Err(absence.into());
+            }
+            indexes.start = day.verify_partition(partition)?.last_index;
             day.replay_partition(partition, |record| records.push(record))?;
         }
         Ok(records)
     }
 
+    pub fn open_journals(&self) -> lotus_journal::Result<ClusterJournals> {
+        let nodes = (0..self.nodes.len()).filter(|&node| !self.nodes[node].is_absent);
+        let stores = nodes.map(|node| Ok((node as u16, self.read_store(node)?)));
+        stores.collect::<lotus_journal::Result<Vec<_>>>().map(ClusterJournals::new)
+    }
+
     /// Checks that the replicas' logs, books and snapshots agree, and returns each partition's
     /// history.
     pub fn read_journals(&self) -> Result<Vec<Vec<JournalRecord>>, Box<dyn Error>> {
-        let nodes = (0..self.nodes.len()).filter(|&node| !self.nodes[node].is_absent);
-        let stores = nodes.map(|node| Ok((node as u16, self.read_store(node)?)));
-        let journals = ClusterJournals::new(stores.collect::<lotus_journal::Result<Vec<_>>>()?);
+        let journals = self.open_journals()?;
         let read_partition = |partition| {
             let mut records =
-                self.read_removed_days(partition, journals.get_start_index(partition))?;
+                self.read_removed_days(partition, 0..journals.get_start_index(partition))?;
             if self.is_awaiting_operator(partition) {
                 let verification = journals.verify_partition(partition).map(drop);
                 let replay =

@@ -13,7 +13,7 @@ use crate::store::{LOG_DIRECTORY, get_group_directory};
 use crate::{Configuration, Entry, Error, Result, StoredGroup};
 
 /// The bytes that one step copies and syncs.
-const STEP_BYTES: usize = 512 << 10;
+pub(super) const STEP_BYTES: usize = 512 << 10;
 
 /// An unfinished copy of one group's history.
 pub struct ArchiveCopy {
@@ -30,15 +30,6 @@ pub struct ArchiveCopy {
 }
 
 impl Archive {
-    /// Returns whether `path` holds a [finished](ArchiveCopy::finish) copy of this archive that ends
-    /// at `last_index`.
-    pub fn has_copy(&self, path: &Path, last_index: u64) -> Result<bool> {
-        let log = self.0.directory.with_path(path).get_child(LOG_DIRECTORY);
-        let is_expected = |stored: &StoredGroup| stored.base.index == last_index;
-        Ok(Manifest::is_present(&log)?
-            && Manifest::read(&log)?.groups.get(&self.0.group).is_some_and(is_expected))
-    }
-
     /// Starts or resumes a copy of the entries at `indexes`, the last of which may be in `tail`,
     /// into a data directory of its own. Unless they start at 1, the copy also has the snapshot at
     /// their first index. A finished copy is never changed.

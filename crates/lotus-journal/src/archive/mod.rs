@@ -6,6 +6,7 @@
 
 mod contents;
 mod copy;
+mod copy_check;
 mod file;
 mod gaps;
 mod open;
@@ -23,6 +24,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use contents::Contents;
 pub use contents::{ArchiveEnd, Coverage};
 pub use copy::ArchiveCopy;
+pub use copy_check::{CopyCheck, CopyState};
 use file::EntriesFile;
 pub(crate) use open::{ArchiveScan, scan_archive};
 use read::ReadCursor;

@@ -52,9 +52,21 @@ impl Archive {
     pub fn write_snapshot(&self, index: u64, bytes: &[u8]) -> Result<()> {
         self.prepare_write()?;
         let label = self.get_snapshot_label(index);
+        self.quarantine_if_damaged(index)?;
         self.0.directory.write_body(&get_snapshot_name(index), label, bytes)?;
         self.add_snapshot(index);
         Ok(())
+    }
+
+    /// Keeps the file of a damaged snapshot that is about to be replaced or removed.
+    fn quarantine_if_damaged(&self, index: u64) -> Result<()> {
+        if !lock(&self.0.contents).damaged_snapshots.contains(&index) {
+            return Ok(());
+        }
+        match self.0.directory.quarantine_file(&get_snapshot_name(index)) {
+            Err(error) if error.is_not_found() => Ok(()),
+            result => result,
+        }
     }
 
     fn add_snapshot(&self, index: u64) {
@@ -128,6 +140,7 @@ impl Archive {
         }
         if offset >= body.length {
             verify_body(&handle, body)?;
+            self.quarantine_if_damaged(index)?;
             directory.publish_file(&handle, &get_snapshot_name(index))?;
             self.add_snapshot(index);
         }
@@ -137,6 +150,7 @@ impl Archive {
     /// Removes a snapshot, if it exists.
     pub fn remove_snapshot(&self, index: u64) -> Result<()> {
         self.prepare_write()?;
+        self.quarantine_if_damaged(index)?;
         self.change_coverage(|contents| {
             contents.damaged_snapshots.remove(&index);
             contents.snapshots.remove(&index);

@@ -43,7 +43,7 @@ pub trait FileSystem: Send + Sync {
     fn lock_directory(&self, path: &Path) -> io::Result<DirectoryLock>;
     /// Opens a file.
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>>;
-    /// Renames a file, replacing any file at `to`.
+    /// Renames a file or directory, replacing any file at `to`.
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
     /// Removes a file. Open handles stay usable.
     fn remove_file(&self, path: &Path) -> io::Result<()>;

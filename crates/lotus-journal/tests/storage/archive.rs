@@ -209,3 +209,24 @@ fn restore_raises_the_fork_count_of_a_log_that_has_forks() {
         assert_eq!(get_fork_count(term), fork_count + 1);
     }
 }
+
+#[test]
+fn keeps_a_damaged_snapshot_that_is_replaced_or_abandoned() {
+    let repairs: [fn(&Archive, SnapshotPart) -> Result<()>; 3] = [
+        |archive, _| archive.write_snapshot(9, b"state"),
+        |archive, part| archive.write_snapshot_part(part, &["state".into()]),
+        |archive, _| archive.abandon_snapshot(9),
+    ];
+    for repair in repairs {
+        let disk = create_disk();
+        let archive = open(&disk).unwrap().get_archive(GROUP);
+        archive.write_snapshot(9, b"state").unwrap();
+        let (part, _) = archive.read_snapshot_part(9, 0, 100, 100).unwrap();
+        disk.corrupt_byte(&find_files(&disk, "snapshot")[0], 66).unwrap();
+        archive.read_snapshot(9).unwrap_err();
+
+        (0..2).for_each(|_| repair(&archive, part).unwrap());
+
+        assert_eq!(find_files(&disk, "damaged-").len(), 1);
+    }
+}

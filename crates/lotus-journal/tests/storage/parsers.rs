@@ -161,3 +161,16 @@ fn encodes_borrowed_entries_as_the_record_that_holds_them() {
         assert_eq!(actual, expected, "shift {shift}, {kind:?}");
     }
 }
+
+#[test]
+fn stores_a_forced_range_of_any_length_and_reads_that_of_format_2() {
+    use lotus_journal::ForcedRange;
+    use lotus_journal::format::{decode_value, encode_value};
+    let mut bytes = Vec::new();
+    encode_value(&((524_287_u64 << 45) | 600_000, ForcedRange::new(7, 5_000_000)), &mut bytes);
+
+    let ranges: [ForcedRange; 2] = decode_value(&mut &bytes[..]).unwrap();
+
+    let actual = ranges.map(|range| range.get_first_index().unwrap()..range.get_end_index());
+    assert_eq!(actual, [75_713..600_000, 7..5_000_000]);
+}

@@ -1,11 +1,13 @@
 //! Starts a session with the directory and the orders that still rest, in steps of bounded cost.
 
-use super::{Identifiers, ItchState};
-use crate::InstrumentIndex;
+use super::{Identifiers, ItchChannel, ItchState};
+use crate::{InstrumentIndex, Replay};
 use lotus_book::{BookRef, RestingOrder};
+use lotus_itch::Message;
 use lotus_types::{Sequence, Timestamp, charge_reductions};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::ops::Range;
 
 const ORDERS_PER_STEP: usize = 16;
 
@@ -101,5 +103,31 @@ impl Restatement {
             }
         };
         charge_reductions(ORDERS_PER_STEP);
+    }
+}
+
+impl Replay {
+    /// Returns the messages at `positions` with which the last entry opened the next day's session,
+    /// if that entry ended a day and `positions` starts among them. They follow from the books.
+    pub fn recreate_itch_opening(
+        self,
+        channel: ItchChannel,
+        positions: Range<u64>,
+    ) -> Option<Vec<Message>> {
+        let Self { mut ledger, books, .. } = self;
+        let (day, itch) = (&ledger.trading_day, &mut ledger.itch);
+        let boundary = day.get_last_boundary().filter(|boundary| {
+            (boundary.index, boundary.feed_number) == (ledger.applied_index, ledger.feed_number)
+        })?;
+        let session_start = itch.sessions.ends.pop().filter(|end| *end < positions.start)?;
+        let expected_count = std::mem::replace(&mut itch.message_count, session_start);
+        (itch.is_system_open, itch.is_market_open) = (false, false);
+        itch.start_recording(channel, positions);
+        let mut restatement = itch.open_session(boundary.timestamp);
+        while let Some(instrument) = restatement.find_instrument(ledger.instruments.len()) {
+            restatement.apply_step(itch, books.get_book(instrument), boundary.timestamp);
+        }
+        itch.handle_market_phase(boundary.timestamp, day.get_market_phase());
+        (itch.message_count == expected_count).then(|| itch.get_messages().to_vec())
     }
 }

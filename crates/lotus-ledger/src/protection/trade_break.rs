@@ -23,6 +23,9 @@ pub(crate) struct BreakState {
     pub price_change_count: u64,
     /// Oldest first.
     pub recordings: Vec<Recording>,
+    /// While renumbered entries are applied, each instrument's last sequence number before them.
+    /// A break among those entries names that number.
+    original_sequences: Vec<Sequence>,
 }
 
 /// The effects of one instrument's events after `start_sequence` on the break of one trade.
@@ -155,9 +158,46 @@ impl Ledger {
             times.contains(&since) && command.sides.iter().all(|side| side.execution.price == price)
         });
         let (change, keeps_anchor) = (command.change, !is_broken_anchor);
+        // The generation's ITCH session has no match number for a trade that precedes it.
+        let itch_state = (!self.breaks.original_sequences.is_empty())
+            .then(|| (self.itch.message_count, self.itch.recorder.take()));
         self.apply_control(instrument, BookControl::BreakTrade { change, keeps_anchor }, step)?;
+        if let Some(state) = itch_state {
+            (self.itch.message_count, self.itch.recorder) = state;
+        }
         self.report_break(command, is_format_1_trade, step);
         Ok(())
+    }
+
+    /// Returns the sequence number of the instrument's last event, which a renumbering hides.
+    fn get_original_sequence(
+        &self,
+        instrument: InstrumentIndex,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<Sequence, ApplyError> {
+        let sequence = step.read_book(instrument, |book| book.get_last_sequence())?;
+        let original = self.breaks.original_sequences.get(instrument as usize).copied();
+        Ok(original
+            .filter(|_| sequence.0 == self.generations.get_current_number())
+            .unwrap_or(sequence))
+    }
+
+    /// Lets the breaks in the entries that are about to be renumbered keep their outcomes.
+    pub(crate) fn preserve_breaks(
+        &mut self,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        if self.has_format_3_rules {
+            self.breaks.original_sequences = (0..self.instruments.len() as InstrumentIndex)
+                .map(|instrument| self.get_original_sequence(instrument, step))
+                .collect::<Result<_, _>>()?;
+        }
+        Ok(())
+    }
+
+    /// Makes every attempt from before the generation fail.
+    pub(crate) fn abandon_breaks(&mut self) {
+        (self.breaks.recordings, self.breaks.original_sequences) = Default::default();
     }
 
     /// Returns the count that a [`BreakAttempt`] from this state must carry.
@@ -173,7 +213,7 @@ impl Ledger {
         BreakCommand { symbol, last_sequence, change, sides }: &mut BreakCommand,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
-        let start_sequence = step.read_book(instrument, |book| book.get_last_sequence())?;
+        let start_sequence = self.get_original_sequence(instrument, step)?;
         if start_sequence == *last_sequence {
             return Ok(true);
         }

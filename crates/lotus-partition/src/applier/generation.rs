@@ -2,9 +2,9 @@
 
 use super::Applier;
 use crate::history::{HistoryError, LogView, RETRY_DELAY};
-use lotus_journal::get_fork_count;
+use lotus_journal::{ForcedRange, get_fork_count};
 use lotus_ledger::encoding::{Item, append_encoded};
-use lotus_ledger::{Command, EntryHeader, GenerationStart};
+use lotus_ledger::{Command, EntryHeader, GenerationStart, Ledger};
 use lotus_runtime::{Context, Job, JobQueue, Outcome, Time};
 
 /// How far the leader of one term is with logging a generation.
@@ -18,25 +18,33 @@ pub(super) enum Proposal {
     Proposed,
 }
 
+impl crate::Partition {
+    /// Returns whether the log has forked since the start of the generation of `ledger`. The next
+    /// generation may then renumber entries that `ledger` has applied.
+    pub(crate) fn is_generation_due(&self, ledger: &Ledger) -> bool {
+        ledger.generations.fork_count < get_fork_count(self.group.get_term())
+    }
+}
+
 impl Applier {
-    /// Returns whether the log has forked since the start of the state's generation.
     pub(super) fn is_generation_due(&self) -> bool {
-        let fork_count = get_fork_count(self.partition.group.get_term());
-        self.get_state().is_some_and(|state| state.ledger.generations.fork_count < fork_count)
+        self.get_ledger().is_some_and(|ledger| self.partition.is_generation_due(ledger))
     }
 
     /// Proposes the generation once in the serving `term`, in an entry of its own.
     #[cold]
     pub(super) fn propose_generation(&mut self, term: u64, context: &mut Context<Self>) -> Outcome {
+        // A leader can serve before its first entry commits. That commit wakes this process.
+        let Some(range) = self.partition.group.get_forced_range() else { return Ok(()) };
         let now = context.get_time();
         let proposal = self.generation_proposal.take().filter(|&(own_term, _)| own_term == term);
         let proposal = match proposal.map_or(Proposal::Due(now), |(_, proposal)| proposal) {
             Proposal::Due(time) if time <= now => {
                 let (group, last_index) =
                     (&self.partition.group, self.partition.group.get_commit_index());
-                self.start_search(LogView::start_capture(group, last_index), last_index)
+                self.start_search(LogView::start_capture(group, last_index), last_index, range)
             }
-            Proposal::Capturing(log, last_index) => self.start_search(log, last_index),
+            Proposal::Capturing(log, last_index) => self.start_search(log, last_index, range),
             Proposal::Searching(job) => match job.try_take() {
                 None => Proposal::Searching(job),
                 Some(result) => (self.partition.unwrap_history_result(result)?)
@@ -52,20 +60,20 @@ impl Applier {
         Ok(())
     }
 
-    fn start_search(&self, mut log: LogView, last_index: u64) -> Proposal {
+    fn start_search(&self, mut log: LogView, last_index: u64, range: ForcedRange) -> Proposal {
         if !self.partition.continue_capture(&mut log, last_index) {
             return Proposal::Capturing(log, last_index);
         }
-        let crate::Partition { id, group, system, applier, .. } = &*self.partition;
+        let crate::Partition { id, system, applier, .. } = &*self.partition;
         let fork_count = self.get_ledger().map_or(0, |ledger| ledger.generations.fork_count);
-        let range = group.get_forced_range();
         let search = move || log.find_first_forced_index(range, fork_count);
         Proposal::Searching(system.spawn_job(JobQueue::Rebuild(id.0), applier.get_waker(), search))
     }
 
     fn append_generation(&self, term: u64, first_index: Option<u64>) -> Option<Proposal> {
         let (timestamp, mut entry) = (self.partition.get_wall_time(), Vec::new());
-        let (fork_count, wall_time_us) = (get_fork_count(term), timestamp.0 / 1000);
+        let fork_count = get_fork_count(term);
+        let wall_time_us = self.get_ledger()?.select_generation_time(timestamp.0 / 1000);
         append_encoded(&mut entry, &EntryHeader::Commands { timestamp });
         Command::StartGeneration(GenerationStart { fork_count, wall_time_us, first_index })
             .append_to(&mut entry);

@@ -5,10 +5,11 @@ mod follower;
 mod tests;
 
 use super::order_queries::STEP_LOG_BYTES;
-use super::{History, HistoryError, LogView, apply_log_slices, load_snapshot};
+use super::queries::precedes_trades;
+use super::{ArchivedReplay, History, HistoryError, apply_log_slices};
 use follower::TradeFollower;
 use lotus_journal::Archive;
-use lotus_ledger::{Ledger, Replay};
+use lotus_ledger::Replay;
 use lotus_types::{BreakAttempt, BrokenSide, Sequence, Symbol};
 
 /// The state of a trade at the end of a [`History`].
@@ -67,7 +68,7 @@ impl BreakSearch {
             return Ok(None);
         };
         replay.ledger.set_amendments(&history.amendments)?;
-        let log = LogView { other_archives: self.parts.clone(), ..history.log.clone() };
+        let log = history.extend_log(&self.parts);
         let end_bytes = replay.ledger.applied_bytes + STEP_LOG_BYTES;
         apply_log_slices(replay, &log, &mut self.follower, |ledger, _| {
             ledger.applied_bytes < end_bytes
@@ -80,8 +81,12 @@ impl BreakSearch {
         let day_number = replay.ledger.trading_day.get_day_number();
         match self.late_start.take() {
             Some(cause @ HistoryError::Expired(_)) => {
-                let replay = self.load_archived_state(history, day_number);
-                let Some(replay) = replay else { return Ok(Some(TradeState::Expired)) };
+                let copies = self.read_parts.take().map_or(Vec::new(), |read| read(day_number));
+                let Some(ArchivedReplay { replay, parts }) = history.start_archived_replay(&copies)
+                else {
+                    return Ok(Some(TradeState::Expired));
+                };
+                self.parts = parts;
                 self.start_following(replay, day_number, cause);
                 Ok(None)
             }
@@ -95,35 +100,4 @@ impl BreakSearch {
         self.follower.start_replay(&replay, self.late_start.is_some());
         self.replay = Some(replay);
     }
-
-    /// Selects the archived parts that lead to the retained history, and returns their first state.
-    fn load_archived_state(&mut self, history: &History, day_number: u32) -> Option<Replay> {
-        let copies = self.read_parts.take()?(day_number);
-        let read_entry = |archive: &Archive, index| {
-            let entry =
-                archive.read(index, 1).ok()?.into_iter().find(|entry| entry.index == index)?;
-            Some((entry.term, entry.data))
-        };
-        let mut earliest = &history.log.archive;
-        // A part ends with the first entry of the next. A copy from a lost history has another.
-        while let index @ 2.. = earliest.get_coverage().first_index
-            && let entry @ Some(_) = read_entry(earliest, index)
-            && let Some(copy) = copies.iter().find(|copy| {
-                copy.get_coverage().first_index < index && read_entry(copy, index) == entry
-            })
-        {
-            self.parts.push(copy.clone());
-            earliest = copy;
-        }
-        match self.parts.last()?.get_coverage().first_index {
-            ..=1 => Some(Replay::new(history.hash_seed)),
-            index => load_snapshot(earliest, index, history.hash_seed),
-        }
-    }
-}
-
-/// Returns whether `ledger` precedes every trade of the day `day_number`.
-fn precedes_trades(Ledger { trading_day, sessions, .. }: &Ledger, day_number: u32) -> bool {
-    let day_start = trading_day.get_last_boundary().map_or(0, |last| last.report_count);
-    trading_day.get_day_number() < day_number || sessions.get_report_count() == day_start
 }

@@ -3,9 +3,10 @@
 //!
 //! Every step can be repeated, and progress is read from the disk, so a restart loses nothing.
 
+use super::day_copy::{CopyStage, DayCopy, format_day_name};
 use super::{History, HistoryError, LogView, write_due_snapshots};
 use crate::journal_copy::CopyName;
-use lotus_journal::{Archive, ArchiveCopy};
+use lotus_journal::Archive;
 use lotus_ledger::TradingDay;
 use lotus_options::VenueOptions;
 use lotus_runtime::JobQueue;
@@ -37,7 +38,7 @@ pub(crate) struct PeriodEnd {
 impl PeriodEnd {
     fn format_name(&self) -> String {
         let suffix = self.part_number.map(|number| format!("-part-{number:06}"));
-        format!("day-{:06}{}", self.day_number, suffix.unwrap_or_default())
+        format_day_name(self.day_number) + &suffix.unwrap_or_default()
     }
 }
 
@@ -77,7 +78,8 @@ pub(crate) struct ClosedDays {
     venue_options: VenueOptions,
     /// The number of `boundaries` for which nothing remains to be done.
     pub finished_count: usize,
-    copy: Option<ArchiveCopy>,
+    /// How far the copy of these indexes has got.
+    copy: Option<(RangeInclusive<u64>, CopyStage)>,
     /// The index of a snapshot that the next step computes.
     missing_snapshot: Option<u64>,
 }
@@ -132,13 +134,6 @@ impl ClosedDays {
             archive.verify_snapshot(index)?;
             return Ok(());
         }
-        if let Some(mut copy) = self.copy.take() {
-            match copy.copy_part()? {
-                true => self.copy = Some(copy),
-                false => copy.finish()?,
-            }
-            return Ok(());
-        }
 
         let first_retained_index = archive.get_coverage().first_index;
         let removed_count =
@@ -158,12 +153,21 @@ impl ClosedDays {
         };
         if let (Some(directory), Some(indexes)) = (&self.options.archive_directory, held_indexes) {
             let path = directory.join(format!("{name_prefix}{}/{}", day.format_name(), self.name));
-            if !archive.has_copy(&path, *indexes.end())? {
+            let copy = DayCopy {
+                history: &self.history,
+                archive_directory: directory,
+                partition: self.name.partition,
+                day_number: day.day_number,
+                path,
+                indexes: indexes.clone(),
+                needs_check: is_expired,
+            };
+            let stage = self.copy.take().filter(|(copied_indexes, _)| *copied_indexes == indexes);
+            let stage = copy.run_step(stage.map(|(_, stage)| stage).unwrap_or_default())?;
+            if !matches!(stage, CopyStage::Complete) {
                 self.missing_snapshot =
-                    previous_index.filter(|index| archive.verify_snapshot(*index).is_err());
-                if self.missing_snapshot.is_none() {
-                    self.copy = Some(archive.start_copy(&path, indexes, Vec::new())?);
-                }
+                    previous_index.filter(|_| matches!(stage, CopyStage::LacksSnapshot));
+                self.copy = Some((indexes, stage));
                 return Ok(());
             }
         }

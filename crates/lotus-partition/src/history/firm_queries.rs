@@ -1,8 +1,8 @@
 //! A firm's old drop copies, and a day's trades. These block, so they run as background jobs.
 
-use super::queries::MAX_RESULT_COUNT;
-use super::{History, HistoryError, apply_log_slices};
-use lotus_ledger::{Ledger, OutputSink, RoutedReport};
+use super::queries::{MAX_RESULT_COUNT, precedes_trades};
+use super::{ArchivedReplay, History, HistoryError, LogView, apply_log_slices};
+use lotus_ledger::{Ledger, OutputSink, Replay, RoutedReport};
 use lotus_types::{DayBoundary, DropCopy, FirmId, LabeledReport, ReportKind, SessionId};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -20,6 +20,13 @@ pub struct TradeQuery {
     pub firm: Option<FirmId>,
     /// 0, or the previous page's `next_index`.
     pub after_index: u64,
+}
+
+impl TradeQuery {
+    fn can_start_from(&self, ledger: &Ledger) -> bool {
+        ledger.sessions.get_report_count() <= self.after_index
+            || precedes_trades(ledger, self.day_number)
+    }
 }
 
 /// One side of a trade.
@@ -51,10 +58,15 @@ impl History {
         firm: FirmId,
         numbers: Range<u64>,
     ) -> Result<Vec<DropCopy>, HistoryError> {
-        struct Collector(Vec<DropCopy>);
+        /// The reports of a slice, each with the last generation that started before it.
+        struct Collector(Vec<(u64, DropCopy)>, u64);
         impl OutputSink for Collector {
             fn handle_report(&mut self, routed: &RoutedReport) {
-                self.0.push(routed.to_drop_copy(0));
+                self.0.push((self.1, routed.to_drop_copy(0)));
+            }
+
+            fn handle_generation(&mut self, generation: u64) {
+                self.1 = generation;
             }
         }
         let count_reports = |ledger: &Ledger| ledger.sessions.count_firm_reports(firm);
@@ -65,85 +77,102 @@ impl History {
         }
         let end = numbers.end.min(numbers.start.saturating_add(MAX_RESULT_COUNT as u64));
         let end_bytes = replay.ledger.applied_bytes + MAX_LOG_BYTES;
-        let mut collector = Collector(Vec::new());
-        apply_log_slices(&mut replay, &self.log, &mut collector, |ledger, Collector(reports)| {
-            for copy in reports.drain(..) {
-                if ledger.sessions.get_firm(copy.session) == firm {
-                    number += 1;
-                    let copy = DropCopy { number, ..copy };
-                    copies.extend(numbers.contains(&number).then_some(copy));
+        let mut collector = Collector(Vec::new(), 0);
+        apply_log_slices(
+            &mut replay,
+            &self.log,
+            &mut collector,
+            |ledger, Collector(reports, _)| {
+                for (generation, copy) in reports.drain(..) {
+                    if ledger.sessions.get_firm(copy.session) == firm {
+                        number = number.max(generation) + 1;
+                        let copy = DropCopy { number, ..copy };
+                        copies.extend(numbers.contains(&number).then_some(copy));
+                    }
                 }
-            }
-            // A generation starts in an entry of its own.
-            number = number.max(ledger.generations.get_current_number());
-            number + 1 < end && (copies.is_empty() || ledger.applied_bytes < end_bytes)
-        })?;
+                number = number.max(ledger.generations.get_current_number());
+                number + 1 < end && (copies.is_empty() || ledger.applied_bytes < end_bytes)
+            },
+        )?;
         Ok(copies)
     }
 
     /// Replays the log for one page of the trades that `query` selects.
     pub fn find_trades(&self, query: TradeQuery) -> Result<TradePage, HistoryError> {
-        struct Collector {
-            day_number: u32,
-            after_position: u64,
-            executions: Vec<(u32, SessionId, LabeledReport)>,
-        }
-        impl OutputSink for Collector {
-            fn handle_report(&mut self, routed: &RoutedReport) {
-                if matches!(
-                    routed.report.kind,
-                    ReportKind::Executed { .. } | ReportKind::TradeBroken(_)
-                ) && routed.position > self.after_position
-                    && !routed.report.symbol.is_reserved()
-                {
-                    self.executions.push((
-                        self.day_number,
-                        routed.session,
-                        routed.to_labeled_report(),
-                    ));
-                }
-            }
-
-            fn handle_day_end(&mut self, boundary: &DayBoundary) {
-                self.day_number = boundary.day_number + 1;
-            }
-
-            fn handle_day_skip(&mut self, day_number: u32) {
-                self.day_number = day_number + 1;
-            }
-        }
-        let is_early_enough = |Ledger { trading_day, sessions, .. }: &Ledger| {
-            let day_start = trading_day.get_last_boundary().map_or(0, |last| last.report_count);
-            let position = (trading_day.get_day_number(), sessions.get_report_count());
-            position.1 <= query.after_index || position <= (query.day_number, day_start)
-        };
-        let mut replay = self.start_replay(is_early_enough)?;
-        if !is_early_enough(&replay.ledger) {
+        let mut replay = self.start_replay(|ledger| query.can_start_from(ledger))?;
+        if !query.can_start_from(&replay.ledger) {
             return Err(self.explain_late_start(&replay));
         }
-        let day_number = replay.ledger.trading_day.get_day_number();
-        let mut collector =
-            Collector { day_number, after_position: query.after_index, executions: Vec::new() };
-        let (mut sides, mut start_bytes) = (Vec::new(), replay.ledger.applied_bytes);
-        apply_log_slices(&mut replay, &self.log, &mut collector, |ledger, collector| {
-            let Ledger { applied_bytes, ref sessions, .. } = *ledger;
-            if sessions.get_report_count() <= query.after_index {
-                start_bytes = applied_bytes;
-            }
-            for (day_number, session, execution) in collector.executions.drain(..) {
-                let firm = sessions.get_firm(session);
-                if day_number == query.day_number && query.firm.is_none_or(|only| only == firm) {
-                    sides.push(TradeSide { firm, session, execution });
-                }
-            }
-            collector.day_number <= query.day_number
-                && sides.len() < MAX_RESULT_COUNT
-                && applied_bytes - start_bytes < MAX_LOG_BYTES
-        })?;
-        let (index, has_day_ended) =
-            (replay.ledger.applied_index, collector.day_number > query.day_number);
-        let next_index = (!has_day_ended && index < self.log.get_last_index())
-            .then(|| replay.ledger.sessions.get_report_count());
-        Ok(TradePage { sides, next_index, has_day_ended })
+        collect_trades(&mut replay, &self.log, query)
     }
+
+    /// Like [`find_trades`](Self::find_trades), for a page that starts in the archived parts.
+    /// The replay must be new, or have read the previous page.
+    pub fn find_archived_trades(
+        &self,
+        ArchivedReplay { replay, parts }: &mut ArchivedReplay,
+        query: TradeQuery,
+    ) -> Result<TradePage, HistoryError> {
+        if !query.can_start_from(&replay.ledger) {
+            return Err(HistoryError::Expired(replay.ledger.applied_index));
+        }
+        replay.ledger.set_amendments(&self.amendments)?;
+        collect_trades(replay, &self.extend_log(parts), query)
+    }
+}
+
+fn collect_trades(
+    replay: &mut Replay,
+    log: &LogView,
+    query: TradeQuery,
+) -> Result<TradePage, HistoryError> {
+    struct Collector {
+        day_number: u32,
+        after_position: u64,
+        executions: Vec<(u32, SessionId, LabeledReport)>,
+    }
+    impl OutputSink for Collector {
+        fn handle_report(&mut self, routed: &RoutedReport) {
+            if matches!(
+                routed.report.kind,
+                ReportKind::Executed { .. } | ReportKind::TradeBroken(_)
+            ) && routed.position > self.after_position
+                && !routed.report.symbol.is_reserved()
+            {
+                self.executions.push((self.day_number, routed.session, routed.to_labeled_report()));
+            }
+        }
+
+        fn handle_day_end(&mut self, boundary: &DayBoundary) {
+            self.day_number = boundary.day_number + 1;
+        }
+
+        fn handle_day_skip(&mut self, day_number: u32) {
+            self.day_number = day_number + 1;
+        }
+    }
+    let day_number = replay.ledger.trading_day.get_day_number();
+    let mut collector =
+        Collector { day_number, after_position: query.after_index, executions: Vec::new() };
+    let (mut sides, mut start_bytes) = (Vec::new(), replay.ledger.applied_bytes);
+    apply_log_slices(replay, log, &mut collector, |ledger, collector| {
+        let Ledger { applied_bytes, ref sessions, .. } = *ledger;
+        if sessions.get_report_count() <= query.after_index {
+            start_bytes = applied_bytes;
+        }
+        for (day_number, session, execution) in collector.executions.drain(..) {
+            let firm = sessions.get_firm(session);
+            if day_number == query.day_number && query.firm.is_none_or(|only| only == firm) {
+                sides.push(TradeSide { firm, session, execution });
+            }
+        }
+        collector.day_number <= query.day_number
+            && sides.len() < MAX_RESULT_COUNT
+            && applied_bytes - start_bytes < MAX_LOG_BYTES
+    })?;
+    let (index, has_day_ended) =
+        (replay.ledger.applied_index, collector.day_number > query.day_number);
+    let next_index = (!has_day_ended && index < log.get_last_index())
+        .then(|| replay.ledger.sessions.get_report_count());
+    Ok(TradePage { sides, next_index, has_day_ended })
 }

@@ -3,8 +3,10 @@
 //! Reports and feed messages are not stored. The recent ones are in rings, and older ones are a
 //! pure function of the log, so rebuilds, snapshots, old replays and audits are all one `Replay`.
 
+mod archived_parts;
 mod break_search;
 mod closed_days;
+mod day_copy;
 mod firm_queries;
 mod log_view;
 mod order_queries;
@@ -14,8 +16,11 @@ mod replay;
 mod report_scans;
 mod ring;
 #[cfg(test)]
+mod start_tests;
+#[cfg(test)]
 mod tests;
 
+pub use archived_parts::ArchivedReplay;
 pub use break_search::{BreakSearch, TradeState};
 pub use closed_days::RetentionOptions;
 pub(crate) use closed_days::{ClosedDays, list_period_ends};

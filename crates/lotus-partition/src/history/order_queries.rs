@@ -1,5 +1,6 @@
 //! An operator's searches for orders. These block, so they run as background jobs.
 
+use super::queries::precedes_trades;
 use super::{History, HistoryError, apply_log_slices};
 use crate::trace::{OrderTrace, TraceFilter, Tracer};
 use lotus_book::RestingOrder;
@@ -48,10 +49,17 @@ pub struct TraceQuery {
 impl History {
     /// Starts no later than `day_number` does, as far as the history is retained.
     pub(super) fn start_replay_of_day(&self, day_number: u32) -> Result<Replay, HistoryError> {
-        self.start_replay(|Ledger { trading_day, sessions, .. }| {
+        let replay = self.start_replay(|Ledger { trading_day, sessions, .. }| {
             let day_start = trading_day.get_last_boundary().map_or(0, |last| last.report_count);
             (trading_day.get_day_number(), sessions.get_report_count()) <= (day_number, day_start)
-        })
+        })?;
+        // A gap must not pass for retention, because another replica has what precedes it.
+        match self.explain_late_start(&replay) {
+            error if error.is_temporary() && !precedes_trades(&replay.ledger, day_number) => {
+                Err(error)
+            }
+            _ => Ok(replay),
+        }
     }
 
     /// Returns the selected orders, by instrument and in priority order, and their total count.

@@ -8,6 +8,16 @@ use std::ops::Range;
 /// One query returns about this many reports or feed messages at most. The caller asks again.
 pub(super) const MAX_RESULT_COUNT: usize = 1 << 16;
 
+/// Returns whether `ledger` precedes every trade of the day `day_number`. Before format 3, a day's
+/// last entry could also have requests of the next day, but none that traded.
+pub(super) fn precedes_trades(ledger: &Ledger, day_number: u32) -> bool {
+    let boundary = ledger.trading_day.get_last_boundary();
+    let (index, report_count) = boundary.map_or((0, 0), |last| (last.index, last.report_count));
+    let has_started =
+        ledger.applied_index > index && ledger.sessions.get_report_count() > report_count;
+    (ledger.trading_day.get_day_number(), has_started) <= (day_number, false)
+}
+
 /// A partition's applied log, captured for one query.
 pub struct History {
     pub(crate) log: LogView,
@@ -75,7 +85,8 @@ impl History {
         let (start, end) = (positions.start, positions.start + count);
         let mut replay = self.start_replay(|ledger| ledger.itch.get_next_position() <= start)?;
         if replay.ledger.itch.get_next_position() > start {
-            return Err(self.explain_late_start(&replay));
+            let error = self.explain_late_start(&replay);
+            return replay.recreate_itch_opening(channel, start..end).ok_or(error);
         }
         replay.ledger.itch.start_recording(channel, start..end);
         apply_log_slices(&mut replay, &self.log, &mut (), |ledger, _| {

@@ -77,11 +77,18 @@ pub(crate) fn rebuild_partition(
 ) -> Result<Rebuilt, HistoryError> {
     let mut replay = load_latest_state(log, hash_seed, |_| true)?;
     let amendments = log.find_amendments(replay.ledger.applied_index + 1)?;
+    let mut outdated_indexes = Vec::new();
     while replay.ledger.set_amendments(&amendments).is_err() {
         // The snapshot contains the effect of a command that was skipped or renumbered afterwards.
-        log.archive.remove_snapshot(replay.ledger.applied_index)?;
-        replay = load_latest_state(log, hash_seed, |_| true)?;
+        let index = replay.ledger.applied_index;
+        replay = load_latest_state(log, hash_seed, |ledger| ledger.applied_index < index)?;
+        if replay.ledger.applied_index >= index {
+            return Err(HistoryError::MissingEntry(index.saturating_sub(1)));
+        }
+        outdated_indexes.push(index);
     }
+    // Only now is it certain that the entries can replace them.
+    outdated_indexes.into_iter().try_for_each(|index| log.archive.remove_snapshot(index))?;
     let mut rings = OutputRings {
         reports: Ring::new(options.ring_capacity),
         feed: Ring::new(options.ring_capacity),

@@ -18,6 +18,7 @@ mod link_backlog;
 mod live_market;
 mod logins;
 mod market_data;
+mod operations;
 mod protection;
 mod rare_faults;
 mod readiness;

@@ -8,6 +8,7 @@ use crate::node::Damage;
 use crate::plan::{ARCHIVE_DIRECTORY, DATA_DIRECTORY, Plan};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
+use lotus_ledger::{Command, MarketCommand};
 use lotus_partition::{MarketRequest, RetentionOptions};
 use lotus_types::TradingPhase;
 
@@ -156,4 +157,37 @@ fn reads_offline_the_days_that_only_one_replica_has_removed() {
         wait_for_removal(simulation, &[third])
     });
     assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn reports_an_archive_directory_that_hangs_until_it_responds() {
+    let violations = find_violations(0, set_retention, |simulation, Roles { third, .. }| {
+        let queue = lotus_runtime::JobQueue::Export;
+        simulation.nodes[third].occupy_job_queue(queue, simulation.now, 33 * SECOND);
+        trade_day(simulation, 1)?;
+
+        for (seconds, is_reported) in [(28, false), (4, true), (2, false)] {
+            simulation.run_for(seconds * SECOND)?;
+            let status = simulation.nodes[third].get_status().unwrap().partitions.remove(0);
+            assert_eq!(status.retention.error.is_some(), is_reported);
+        }
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+/// Retention removes that entry's output together with its day.
+#[test]
+fn sequences_no_command_behind_the_end_of_a_day_in_its_entry() {
+    run_scenario(|simulation, Roles { leader, .. }| {
+        let old_index = get_status(simulation, leader).last_index;
+
+        simulation.nodes[leader].access_venue(simulation.now, |venue| {
+            let command = Command::Market(MarketCommand::FinishDay);
+            venue.find_partition(PARTITION).unwrap().propose_commands(|_, _| [command])
+        });
+
+        assert_eq!(get_status(simulation, leader).last_index, old_index + 1);
+        Ok(())
+    });
 }

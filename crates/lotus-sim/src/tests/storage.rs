@@ -7,7 +7,9 @@ use crate::plan::{DATA_DIRECTORY, Plan};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_client::Start;
-use lotus_journal::{GroupId, MemoryFileSystem, create_store, read_store, restore_store};
+use lotus_journal::{
+    GroupId, MemoryFileSystem, StoreContents, create_store, read_store, restore_store,
+};
 use lotus_partition::journal_copy::CopyName;
 use lotus_replication::Readiness;
 use lotus_types::{Action, OrderId, ProtectionAction, ReportKind, Side};
@@ -83,7 +85,7 @@ fn scrubs_and_repairs_every_replica_without_a_restart() {
         simulation.nodes[0].corrupt_byte(&snapshot, 64);
 
         simulation.wait_until_healthy()?;
-        assert_eq!(REPLICAS.map(|node| list_files(simulation, node, "damaged").len()), [1; 3]);
+        assert_eq!(REPLICAS.map(|node| list_files(simulation, node, "damaged").len()), [2, 1, 1]);
         assert!(list_files(simulation, 0, "snapshot").contains(&snapshot));
         Ok(())
     });
@@ -152,34 +154,44 @@ fn keeps_its_restart_and_its_log_in_memory_as_small_after_ten_times_the_history(
     assert_eq!(violations, Vec::<String>::new());
 }
 
+/// Returns the backup that `node` writes, unless it declines. Its files are on a copy of the disk.
+pub(super) fn write_backup(simulation: &mut Simulation, node: usize) -> Option<StoreContents> {
+    let Simulation { nodes, now, plan, .. } = simulation;
+    let directory = PathBuf::from(format!("/backup-{now}"));
+    let backup =
+        nodes[node].access_venue(*now, |venue| venue.capture_backup(PARTITION, None))??;
+    backup.is_final().then_some(backup)?.write(&directory, || {}).unwrap();
+    let name = CopyName { partition: PARTITION, partition_count: 1, node: node as u16 };
+    let (files, path) = (Arc::new(nodes[node].copy_disk()), directory.join(name.to_string()));
+    Some(read_store(files, &path, plan.get_identity(node)).unwrap())
+}
+
+/// Replaces every disk by one that is restored from `backup`.
+pub(super) fn restore_backup(simulation: &mut Simulation, backup: &StoreContents) {
+    let nodes = Vec::from_iter(0..simulation.nodes.len());
+    let power_loss = Fault::Stop { nodes, is_power_loss: true, damage: None };
+    simulation.start_fault(&power_loss);
+    let Simulation { plan, nodes, .. } = simulation;
+    let archives = [(GroupId(PARTITION.0), backup.get_archive(GroupId(PARTITION.0)))].into();
+    for (host, node) in nodes.iter_mut().enumerate() {
+        let (files, identity) = (Arc::new(MemoryFileSystem::new()), plan.get_identity(host));
+        let path = Path::new(DATA_DIRECTORY);
+        create_store(files.clone(), path, identity, &plan.list_hosted_groups(host)).unwrap();
+        restore_store(files.clone(), path, identity, &archives).unwrap();
+        files.lose_power(host as u64);
+        node.install_disk(files.copy_disk());
+    }
+    simulation.end_fault(&power_loss);
+}
+
 /// The members and subscribers keep their positions, so the history check covers both clusters.
 #[test]
 fn restores_every_acknowledged_request_from_a_backup_after_all_disks_are_lost() {
     let script = |simulation: &mut Simulation, Roles { leader, .. }| {
         send_traffic(simulation, 1000)?;
         simulation.run_for(2 * SECOND)?;
-        let (node, directory) = (&mut simulation.nodes[leader], Path::new("/backup"));
-        let backup =
-            node.access_venue(simulation.now, |venue| venue.capture_backup(PARTITION, None));
-        backup.flatten().unwrap().write(directory, || {}).unwrap();
-        let nodes = Vec::from_iter(0..simulation.nodes.len());
-        let power_loss = Fault::Stop { nodes, is_power_loss: true, damage: None };
-        simulation.start_fault(&power_loss);
-
-        let Simulation { plan, nodes, .. } = simulation;
-        let name = CopyName { partition: PARTITION, partition_count: 1, node: leader as u16 };
-        let (files, path) = (Arc::new(nodes[leader].copy_disk()), directory.join(name.to_string()));
-        let copy = read_store(files, &path, plan.get_identity(leader)).unwrap();
-        let archives = [(GroupId(PARTITION.0), copy.get_archive(GroupId(PARTITION.0)))].into();
-        for (host, node) in nodes.iter_mut().enumerate() {
-            let (files, identity) = (Arc::new(MemoryFileSystem::new()), plan.get_identity(host));
-            let path = Path::new(DATA_DIRECTORY);
-            create_store(files.clone(), path, identity, &plan.list_hosted_groups(host)).unwrap();
-            restore_store(files.clone(), path, identity, &archives).unwrap();
-            files.lose_power(host as u64);
-            node.install_disk(files.copy_disk());
-        }
-        simulation.end_fault(&power_loss);
+        let backup = write_backup(simulation, leader).unwrap();
+        restore_backup(simulation, &backup);
         simulation.wait_until_healthy()?;
         simulation.applied_faults.insert("Fork".to_owned());
         super::generations::set_phase(simulation, lotus_types::TradingPhase::Continuous)?;

@@ -122,6 +122,22 @@ impl Disk {
         Ok(())
     }
 
+    /// Unlike the other changes of names, this is durable at once.
+    fn rename_directory(&mut self, from: &Path, to: &Path) -> io::Result<()> {
+        self.count_operation()?;
+        let move_path = |path: &PathBuf| match path.strip_prefix(from) {
+            Ok(rest) => to.components().chain(rest.components()).collect(),
+            Err(_) => path.clone(),
+        };
+        for names in [&mut self.names, &mut self.durable_names] {
+            *names = names.iter().map(|(path, node)| (move_path(path), *node)).collect();
+        }
+        for NameChange { removed, added, .. } in &mut self.unsynced_changes {
+            removed.iter_mut().chain(added).for_each(|path| *path = move_path(path));
+        }
+        Ok(())
+    }
+
     fn get_used_bytes(&self) -> u64 {
         self.inodes.values().map(|inode| inode.bytes.len() as u64).sum()
     }
@@ -319,6 +335,9 @@ impl FileSystem for MemoryFileSystem {
 
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
         let mut disk = self.lock_disk();
+        if disk.require_directory(from).is_ok() {
+            return disk.rename_directory(from, to);
+        }
         let inode = disk.find_file(from)?;
         disk.change_name(Node::File(inode), Some(from), Some(to))
     }

@@ -200,3 +200,28 @@ fn marks_the_break_of_a_trade_of_format_1() {
         assert_eq!((labels.is_format_1, labels.is_format_1_trade), (false, is_format_1));
     }
 }
+
+#[test]
+fn keeps_a_break_in_the_entries_that_a_forced_recovery_renumbers() {
+    // With a later event, only a recording completes the attempt.
+    for has_later_event in [false, true] {
+        let mut log = TestLog::new();
+        let [_, sequence] = [100, 109].map(|price| append_trade(&mut log, price));
+        let mut first_index = 0;
+        for _ in 0..=u8::from(has_later_event) {
+            let attempt = create_attempt(&log, sequence);
+            first_index = log.get_history().get_last_index() + 1;
+            log.append_actions(3, has_later_event.then(|| create_order(first_index, Side::Buy, 1)));
+            log.append_commands([attempt.clone(), attempt]);
+        }
+
+        log.append_generation(first_index);
+
+        let query = crate::TradeQuery { day_number: 1, firm: None, after_index: 0 };
+        assert_eq!(log.get_history().find_trades(query).unwrap().sides.len(), 6);
+        assert_eq!(get_prices(&log), [100, 100]);
+        let channel = lotus_ledger::ItchChannel { partition: PartitionId(0), partition_count: 1 };
+        let messages = log.get_history().find_itch_messages(channel, 1..u64::MAX).unwrap();
+        assert!(!format!("{messages:?}").contains("BrokenTrade"));
+    }
+}

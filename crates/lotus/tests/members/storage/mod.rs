@@ -101,8 +101,8 @@ fn archives_and_removes_the_journal_before_a_cut_while_the_day_continues() {
     venue.run_command(&format!("order new buy AAPL 4 99 --session 1 {RETRIES}"), 0);
     assert_eq!(receive_report(&mut venue.connect_client(0, 1)).number, 3);
     let path = venue.directory.path().join("trades.csv");
-    let text = venue.run_operator_command(&format!("admin trade-file {}", path.display()), 1);
-    assert!(text.contains("no longer retained"), "{text}");
+    let text = venue.run_operator_command(&format!("admin trade-file {}", path.display()), 0);
+    assert!(text.contains("Wrote 4 rows"), "{text}");
     venue.run_operator_command("admin end-day", 0);
     venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 2);
     let mut clusters = fs::read_dir(venue.directory.path().join("archive")).unwrap();

@@ -54,6 +54,11 @@ async fn write_backup(
             "this replica of partition {partition} has committed index {index}, below min_index {min_index}"
         );
         return Err((StatusCode::CONFLICT, message));
+    } else if !backup.is_final() {
+        let message = format!(
+            "this replica of partition {partition} has not applied its log yet; repeat the backup"
+        );
+        return Err((StatusCode::CONFLICT, message));
     }
     let write = move || {
         let _permit = permit;

@@ -7,21 +7,22 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use lotus_admin::{BreakRequest, BreakResponse, MAX_ORDER_COUNT, OrderList, TraceView};
-use lotus_journal::{Archive, GroupId, OsFileSystem, read_identity, read_store};
-use lotus_partition::journal_copy::CopyName;
 use lotus_partition::{
-    BreakSearch, History, HistoryError, OrderQuery, TraceQuery, TraceSearch, TradePage, TradeQuery,
-    TradeState,
+    ArchivedReplay, BreakSearch, History, HistoryError, OrderQuery, TraceQuery, TraceSearch,
+    TradePage, TradeQuery, TradeState,
 };
+use lotus_runtime::JobQueue;
 use lotus_types::PartitionId;
-use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Mutex, Semaphore, oneshot};
 
 /// Bounds the operators' jobs in the node's queue.
 static JOB_PERMITS: Semaphore = Semaphore::const_new(2);
 /// Bounds the traces, each of which holds a copy of its partition's state.
 static TRACE_PERMITS: Semaphore = Semaphore::const_new(2);
+/// Continues the last page of trades from archived parts, which have no snapshots to resume from.
+static PAUSED_REPLAY: Mutex<Option<((PartitionId, TradeQuery), ArchivedReplay)>> =
+    Mutex::const_new(None);
 const MAX_TRACE_RESULT_COUNT: usize = 100_000;
 const MAX_BREAK_ATTEMPT_COUNT: usize = 200;
 const BREAK_ATTEMPT_INTERVAL: Duration = Duration::from_millis(10);
@@ -46,14 +47,24 @@ impl Api {
         scan: impl FnOnce() -> Result<R, HistoryError> + Send + 'static,
     ) -> Result<R, ApiError> {
         let permit = JOB_PERMITS.acquire().await;
-        let (sender, receiver) = oneshot::channel();
-        let job = move || drop((sender.send(scan().map_err(|error| error.to_string())), permit));
-        self.execute(|running| running.node.spawn_scan(job)).await?;
-        let result = receiver.await.unwrap_or_else(|_| Err("the job panicked".to_owned()));
-        result.map_err(|cause| {
-            (StatusCode::SERVICE_UNAVAILABLE, format!("cannot replay the journal: {cause}"))
-        })
+        self.run_job(JobQueue::Scan, move || (scan(), permit).0).await
     }
+
+    async fn run_job<R: Send + 'static>(
+        &self,
+        queue: JobQueue,
+        scan: impl FnOnce() -> Result<R, HistoryError> + Send + 'static,
+    ) -> Result<R, ApiError> {
+        let (sender, receiver) = oneshot::channel();
+        let job = move || drop(sender.send(scan().map_err(|error| error.to_string())));
+        self.execute(move |running| running.node.spawn_scan(queue, job)).await?;
+        let result = receiver.await.unwrap_or_else(|_| Err("the job panicked".to_owned()));
+        result.map_err(create_replay_error)
+    }
+}
+
+fn create_replay_error(cause: impl std::fmt::Display) -> ApiError {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("cannot replay the journal: {cause}"))
 }
 
 async fn get_applied_index(
@@ -69,7 +80,33 @@ async fn query_trades(
     Json(query): Json<TradeQuery>,
 ) -> Answer<TradePage> {
     let history = api.capture_history(partition).await?;
-    api.run_scan(move || history.find_trades(query)).await.map(Json)
+    let (result, history) = api.run_scan(move || Ok((history.find_trades(query), history))).await?;
+    let (expiry, directory) = match (result, api.archive_directory.clone()) {
+        (Err(expiry @ HistoryError::Expired(_)), Some(directory)) => (expiry, directory),
+        (result, _) => {
+            if let Ok(mut paused) = PAUSED_REPLAY.try_lock() {
+                paused.take_if(|(key, _)| *key == (partition, query));
+            }
+            return result.map(Json).map_err(create_replay_error);
+        }
+    };
+    let mut paused = PAUSED_REPLAY.lock().await;
+    let scan = move || {
+        let archived = match paused.take() {
+            Some((key, archived)) if key == (partition, query) => Some(archived),
+            _ => {
+                let copies = history.open_archived_parts(&directory, partition, query.day_number);
+                history.start_archived_replay(&copies)
+            }
+        };
+        let mut archived = archived.ok_or(expiry)?;
+        let page = history.find_archived_trades(&mut archived, query)?;
+        let next_query = page.next_index.map(|after_index| TradeQuery { after_index, ..query });
+        *paused = next_query.map(|query| ((partition, query), archived));
+        Ok(page)
+    };
+    // The archive directory may hang, which must not stop the members' replays.
+    api.run_job(JobQueue::Export, scan).await.map(Json)
 }
 
 async fn query_orders(
@@ -104,29 +141,6 @@ async fn query_traces(
     Err((StatusCode::UNPROCESSABLE_ENTITY, message))
 }
 
-/// Opens every readable copy, by any node, of a part of the day `day_number` of `partition`.
-fn open_archived_parts(
-    directory: &std::path::Path,
-    partition: PartitionId,
-    day_number: u32,
-) -> Vec<Archive> {
-    let list_entries = |path: &std::path::Path| {
-        let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
-        Vec::from_iter(
-            entries.filter_map(|entry| Some((entry.file_name().into_string().ok()?, entry.path()))),
-        )
-    };
-    let open_copy = |(name, path): (String, std::path::PathBuf)| {
-        CopyName::parse(&name).filter(|name| name.partition == partition)?;
-        let identity = read_identity(Arc::new(OsFileSystem), &path).ok()??;
-        let store = read_store(Arc::new(OsFileSystem), &path, identity).ok()?;
-        Some(store.get_archive(GroupId(partition.0)))
-    };
-    let prefix = format!("day-{day_number:06}-part-");
-    let parts = list_entries(directory).into_iter().filter(|(name, _)| name.starts_with(&prefix));
-    parts.flat_map(|(_, path)| list_entries(&path)).filter_map(open_copy).collect()
-}
-
 async fn break_trade(
     State(api): State<Api>,
     Path(partition): Path<PartitionId>,
@@ -137,8 +151,9 @@ async fn break_trade(
     let (mut search, mut attempt_count) =
         (BreakSearch::new(request.symbol, request.trade_sequence), 0);
     if let Some(directory) = api.archive_directory.clone() {
+        let history = api.capture_history(partition).await?;
         search.set_part_reader(move |day_number| {
-            open_archived_parts(&directory, partition, day_number)
+            history.open_archived_parts(&directory, partition, day_number)
         });
     }
     loop {

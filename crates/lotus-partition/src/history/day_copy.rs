@@ -1,0 +1,116 @@
+//! Makes sure that the archive directory has this replica's copy of one closed day or part.
+
+use super::{History, HistoryError};
+use lotus_journal::format::encode_value;
+use lotus_journal::{Archive, ArchiveCopy, CopyCheck, CopyState};
+use lotus_types::PartitionId;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+const DAMAGED_PREFIX: &str = "damaged";
+const SUPERSEDED_PREFIX: &str = "superseded";
+
+/// Returns the name of a day's directory, with which the names of its parts start.
+pub(super) fn format_day_name(day_number: u32) -> String {
+    format!("day-{day_number:06}")
+}
+
+/// Opens every replica's copies in the directories whose names start with `day_prefix`.
+pub(super) fn open_copies(
+    archive: &Archive,
+    archive_directory: &Path,
+    day_prefix: &str,
+    partition: PartitionId,
+) -> lotus_journal::Result<Vec<(PathBuf, Archive)>> {
+    archive.open_copies(archive_directory, [day_prefix, &format!("partition-{partition}-")])
+}
+
+#[derive(Default)]
+pub(super) enum CopyStage {
+    #[default]
+    Inspecting,
+    /// The copy needs the snapshot at its first index, which the caller must compute.
+    LacksSnapshot,
+    Copying(Box<ArchiveCopy>),
+    Checking(CopyCheck),
+    Complete,
+}
+
+pub(super) struct DayCopy<'a> {
+    pub history: &'a History,
+    pub archive_directory: &'a Path,
+    pub partition: PartitionId,
+    pub day_number: u32,
+    pub path: PathBuf,
+    pub indexes: RangeInclusive<u64>,
+    /// Whether the copy is about to replace the replica's entries, and so must be read back.
+    pub needs_check: bool,
+}
+
+impl DayCopy<'_> {
+    /// Does a bounded part of the work, and returns the next stage.
+    pub fn run_step(&self, stage: CopyStage) -> Result<CopyStage, HistoryError> {
+        Ok(match stage {
+            CopyStage::Inspecting | CopyStage::LacksSnapshot => self.inspect_copy()?,
+            CopyStage::Copying(mut copy) => match copy.copy_part()? {
+                true => CopyStage::Copying(copy),
+                false => copy.finish().map(|()| CopyStage::Inspecting)?,
+            },
+            CopyStage::Checking(check) => self.continue_check(Ok(check))?,
+            CopyStage::Complete => CopyStage::Complete,
+        })
+    }
+
+    fn inspect_copy(&self) -> lotus_journal::Result<CopyStage> {
+        let (archive, Self { path, indexes, .. }) = (&self.history.log.archive, self);
+        let is_finished = match archive.inspect_copy(path, indexes)? {
+            CopyState::Damaged => return self.set_aside(DAMAGED_PREFIX),
+            CopyState::Superseded => return self.set_aside(SUPERSEDED_PREFIX),
+            state => state == CopyState::Finished,
+        };
+        if let Some(amendments) = self.history.amendments.select_indexes(indexes) {
+            let mut bytes = Vec::new();
+            encode_value(&amendments, &mut bytes);
+            archive.write_copy_amendments(path, &bytes)?;
+        }
+        if is_finished && self.needs_check {
+            return self.continue_check(archive.start_copy_check(path, indexes.clone()));
+        } else if is_finished {
+            return Ok(CopyStage::Complete);
+        } else if *indexes.start() > 1 && archive.verify_snapshot(*indexes.start()).is_err() {
+            return Ok(CopyStage::LacksSnapshot);
+        }
+        self.set_superseded_copies_aside()?;
+        Ok(CopyStage::Copying(archive.start_copy(path, indexes.clone(), Vec::new())?.into()))
+    }
+
+    /// The nodes that archived a discarded history may never return to do this themselves.
+    fn set_superseded_copies_aside(&self) -> lotus_journal::Result<()> {
+        let archive = &self.history.log.archive;
+        if self.history.amendments.generation_starts.is_empty() {
+            return Ok(());
+        }
+        let day_name = format_day_name(self.day_number);
+        open_copies(archive, self.archive_directory, &day_name, self.partition)?
+            .into_iter()
+            .filter(|(_, copy)| archive.supersedes_copy(copy))
+            .try_for_each(|(path, _)| archive.set_copy_aside(&path, SUPERSEDED_PREFIX))
+    }
+
+    fn continue_check(
+        &self,
+        check: lotus_journal::Result<CopyCheck>,
+    ) -> lotus_journal::Result<CopyStage> {
+        match check.and_then(|mut check| Ok(check.check_part()?.then_some(check))) {
+            Err(error) if error.is_unavailable() => {
+                tracing::error!(%error, "found a damaged archived copy; writing it again");
+                self.set_aside(DAMAGED_PREFIX)
+            }
+            result => Ok(result?.map_or(CopyStage::Complete, CopyStage::Checking)),
+        }
+    }
+
+    fn set_aside(&self, prefix: &str) -> lotus_journal::Result<CopyStage> {
+        self.history.log.archive.set_copy_aside(&self.path, prefix).map(|()| CopyStage::Inspecting)
+    }
+}

@@ -1,0 +1,130 @@
+//! Queries at the start of the retained history, of a gap-free range, and of a generation.
+
+use super::*;
+use crate::testing::{TestLog, create_order, create_request};
+use lotus_ledger::{Command, ItchChannel, MarketCommand};
+use lotus_types::{Action, FirmId, Side, TimeInForce, TradingPhase};
+
+fn append_trade(log: &mut TestLog, quantity: u64) {
+    log.append_actions(1, [create_order(quantity, Side::Sell, quantity)]);
+    log.append_actions(2, [create_order(quantity, Side::Buy, quantity)]);
+}
+
+/// Returns a log with a carried order and a trade on day 2, and the index that ends day 1. That
+/// entry also has a rejected order of day 2, as it can in format 2.
+fn create_second_day() -> (TestLog, u64) {
+    let (mut log, mut order) = (TestLog::new(), create_order(1, Side::Buy, 10));
+    if let Action::New { time_in_force, .. } = &mut order {
+        *time_in_force = TimeInForce::GoodTillCancel;
+    }
+    log.append_actions(3, [order]);
+    let end = MarketCommand::EndDay { day_number: 1, scheduled_time: None };
+    log.append_commands(
+        [end].into_iter().chain([MarketCommand::Advance(0); 4]).map(Command::Market),
+    );
+    let request = Command::Request(create_request(4, order));
+    log.append_commands([Command::Market(MarketCommand::FinishDay), request]);
+    let index = log.get_history().get_last_index();
+    let open = MarketCommand::SetPhase { phase: TradingPhase::Continuous, scheduled_time: None };
+    log.append_commands([open, MarketCommand::Advance(0)].map(Command::Market));
+    append_trade(&mut log, 4);
+    log.write_snapshots(u64::MAX / 2);
+    assert_eq!(log.archive.list_snapshots(), [index]);
+    (log, index)
+}
+
+#[test]
+fn finds_the_trades_of_the_oldest_retained_day() {
+    let (log, index) = create_second_day();
+    log.archive.set_first_index(index).unwrap();
+
+    let [removed, retained] = [1, 2].map(|day_number| {
+        log.get_history().find_trades(TradeQuery { day_number, firm: None, after_index: 0 })
+    });
+
+    assert!(matches!(removed, Err(HistoryError::Expired(_))));
+    assert_eq!(retained.unwrap().sides.len(), 2);
+}
+
+#[test]
+fn finds_the_itch_session_of_the_oldest_retained_day_from_each_position() {
+    let (log, index) = create_second_day();
+    let start = log.apply_entries(&mut ()).ledger.itch.sessions.find_positions(2).unwrap().start;
+    let channel = ItchChannel { partition: lotus_types::PartitionId(0), partition_count: 1 };
+    let find_messages =
+        |position| log.get_history().find_itch_messages(channel, position..u64::MAX);
+    let expected = find_messages(start).unwrap();
+
+    log.archive.set_first_index(index).unwrap();
+
+    assert!(matches!(find_messages(start - 1), Err(HistoryError::Expired(_))));
+    for offset in 0..expected.len() {
+        let actual = find_messages(start + offset as u64).unwrap();
+        assert!(!actual.is_empty() && expected[offset..].starts_with(&actual), "{actual:?}");
+    }
+}
+
+#[test]
+fn fails_a_trace_whose_first_day_is_in_a_gap() {
+    let (log, index) = create_second_day();
+    let start_trace = |log: &TestLog, first_day_number| {
+        let filter = crate::trace::TraceFilter { id: "1".to_owned(), symbol: None, session: None };
+        TraceSearch::new(log.get_history(), TraceQuery { filter, first_day_number }).run_step()
+    };
+    let log = log.copy_from_snapshot(index);
+
+    assert!(start_trace(&log, 1).is_err_and(|error| error.is_temporary()));
+    start_trace(&log, 2).unwrap();
+    log.archive.set_first_index(index).unwrap();
+    start_trace(&log, 1).unwrap();
+}
+
+#[test]
+fn numbers_the_drop_copies_of_a_renumbered_entry_in_its_generation() {
+    let mut log = TestLog::new();
+    append_trade(&mut log, 1);
+    let first_index = log.get_history().get_last_index();
+    append_trade(&mut log, 2);
+    log.append_generation(first_index);
+
+    let copies = log.get_history().find_drop_copies(FirmId(2), 1001..u64::MAX).unwrap();
+
+    let numbers = Vec::from_iter(copies.iter().map(|copy| [copy.number, copy.report.number]));
+    assert_eq!(numbers, [1001, 1002, 1003, 1004].map(|number| [number; 2]));
+}
+
+#[test]
+fn removes_a_renumbered_snapshot_only_if_the_entries_can_replace_it() {
+    for is_first in [false, true] {
+        let (mut log, index) = create_second_day();
+        log.archive.set_first_index(if is_first { index } else { 1 }).unwrap();
+        log.append_generation(index);
+
+        let result = rebuild_partition(&log.get_history().log, &Default::default(), 1);
+
+        assert_eq!([result.is_err(), log.archive.list_snapshots() == [index]], [is_first; 2]);
+    }
+}
+
+#[test]
+fn finds_the_trades_of_a_day_whose_first_part_is_only_archived() {
+    let [(mut log, index), (copy, _)] = [(); 2].map(|()| {
+        let mut log = TestLog::new();
+        log.append_sweep(400);
+        log.append_commands([Command::Market(MarketCommand::CutJournal(0))]);
+        log.write_snapshots(u64::MAX / 2);
+        let index = log.get_history().get_last_index();
+        (log, index)
+    });
+    append_trade(&mut log, 1);
+    log.archive.set_first_index(index).unwrap();
+    let history = log.get_history();
+
+    let mut archived = history.start_archived_replay(&[copy.archive]).unwrap();
+    let query = TradeQuery { day_number: 1, firm: None, after_index: 0 };
+    let first_page = history.find_archived_trades(&mut archived, query).unwrap();
+    let query = TradeQuery { after_index: first_page.next_index.unwrap(), ..query };
+    let last_page = history.find_archived_trades(&mut archived, query).unwrap();
+
+    assert_eq!(first_page.sides.len() + last_page.sides.len(), 80_002);
+}
