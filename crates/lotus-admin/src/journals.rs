@@ -6,7 +6,8 @@ use crate::copies::{Copies, JournalCopy, check_partitions};
 use anyhow::{Result, anyhow, bail, ensure};
 use lotus_config::{ClusterConfig, NodeConfig, Role};
 use lotus_journal::{
-    ClusterId, GroupId, Identity, OsFileSystem, StoreContents, read_store_with_segment_size,
+    ClusterId, GroupId, Identity, OsFileSystem, StoreContents, read_format_version,
+    read_store_with_segment_size,
 };
 use lotus_partition::audit::ClusterJournals;
 use lotus_placement::{Layout, check_founding};
@@ -99,9 +100,14 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
     let layout = layout.unwrap_or_else(|| Layout::new(placement));
     let mut missing_data = Vec::new();
     for (node, store) in &stores {
-        missing_data.extend(
-            store.get_state_file().read().err().map(|error| format!("node {node}: {error}")),
-        );
+        let (directory, cluster_id) =
+            (&config.nodes[usize::from(*node)].data_directory, ClusterId(config.cluster_id));
+        let identity = Identity { cluster_id, node_id: *node };
+        // Earlier formats have these files only after some changes.
+        let has_all_files = !is_unused
+            && read_format_version(Arc::new(OsFileSystem), directory, identity) >= Some(3);
+        let error = store.get_state_file().verify_files(has_all_files).err();
+        missing_data.extend(error.map(|error| format!("node {node}: {error}")));
     }
     for group in layout.placement.iterate_groups() {
         missing_data.extend(check_replicas(group, &layout, &stores, is_unused)?);

@@ -25,7 +25,7 @@ impl Worker {
         let counter = finished_count.clone();
         thread::Builder::new().name(format!("job-{queue:?}").to_lowercase()).spawn(move || {
             #[cfg(target_os = "linux")]
-            if queue != JobQueue::Write {
+            if !matches!(queue, JobQueue::Write | JobQueue::Log) {
                 lower_thread_priority();
             }
             for task in receiver {

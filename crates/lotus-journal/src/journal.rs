@@ -13,7 +13,7 @@ use lotus_runtime::{
     ProcessHandle, ProcessOptions, Restart, Supervisor, System, Time, Waker,
 };
 
-use crate::disk_monitor::{DiskMonitor, DiskStatus};
+use crate::disk_monitor::{DiskLevel, DiskMonitor, DiskStatus};
 use crate::error::IoContext;
 use crate::log::segments::Segment;
 use crate::log::writer::LogWriter;
@@ -182,6 +182,15 @@ impl Journal {
         self.disk_status.get()
     }
 
+    /// Returns the disk's level, or [`DiskLevel::Full`] while late checkpoints have let the log grow
+    /// to half of its limit. Writers must then pause, because the node stops at that limit.
+    pub fn get_admission_level(&self) -> DiskLevel {
+        match self.state.borrow().writer.is_awaiting_checkpoints() {
+            true => DiskLevel::Full,
+            false => self.get_disk_status().level,
+        }
+    }
+
     /// Syncs the completed appends and records a clean stop, so that a later reboot does not count
     /// as data loss under `Durability::Written`. The scheduler must not run again.
     pub fn close(self) -> Result<()> {
@@ -231,21 +240,20 @@ impl State {
     fn start_jobs(&mut self, context: &mut Context<JournalProcess>) -> Outcome {
         let (system, now) = (context.get_system(), context.get_time());
         if let Some(task) = self.writer.start_sync() {
-            self.sync = Some(system.spawn_job(JobQueue::Write, context.get_waker(), || task.run()));
+            self.sync = Some(system.spawn_job(JobQueue::Log, context.get_waker(), || task.run()));
         }
         if now >= self.allocation_retry_time
             && let Some(task) = self.writer.start_preparation().map_err(ExitReason::from_error)?
         {
             self.preparation =
-                Some(system.spawn_job(JobQueue::Write, context.get_waker(), || task.run()));
+                Some(system.spawn_job(JobQueue::Log, context.get_waker(), || task.run()));
         }
         if self.writer.is_end_marker_outdated()
             && now >= *self.marker_update_time.get_or_insert(now + MARKER_UPDATE_DELAY)
             && self.marker_update.is_none()
         {
             let update = self.writer.start_marker_update();
-            self.marker_update =
-                Some(system.spawn_job(JobQueue::Write, context.get_waker(), update));
+            self.marker_update = Some(system.spawn_job(JobQueue::Log, context.get_waker(), update));
             self.marker_update_time = None;
         }
         let job_times = self.marker_update_time.into_iter().chain([self.allocation_retry_time]);

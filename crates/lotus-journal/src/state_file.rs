@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::directory::Directory;
 use crate::format::{FileKind, FileLabel};
-use crate::{FileSystem, Identity, Result};
+use crate::{Error, FileSystem, Identity, Result};
 
 const AMENDMENTS_FILE_NAME: &str = "amendments";
 const FILE_NAME: &str = "state";
@@ -74,6 +74,20 @@ impl StateFile {
     /// Replaces those positions atomically and durably.
     pub fn write_committed_positions(&self, bytes: &[u8]) -> Result<()> {
         self.0.write_body(POSITIONS_FILE_NAME, self.get_positions_label(), bytes)
+    }
+
+    /// Verifies the state, its changes and the founding record, which must exist if `is_required`.
+    pub fn verify_files(&self, is_required: bool) -> Result<()> {
+        for (name, contents) in [
+            (FILE_NAME, self.read()),
+            (CHANGES_FILE_NAME, self.read_changes()),
+            (FOUNDING_FILE_NAME, self.read_founding_record()),
+        ] {
+            if contents?.is_none() && is_required {
+                return Err(Error::new_damage(&self.0.path.join(name), "the file is missing"));
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn check_compatibility(&self) -> Result<()> {

@@ -98,9 +98,13 @@ pub fn check_founding_record(
     FoundingRecord::read(file).map_or(Ok(()), |record| record.compare_configured(configured))
 }
 
-/// Durably records `configured`, once [`check_founding`] has accepted it.
+/// Durably records `configured`, once [`check_founding`] has accepted it. It also creates the file
+/// of recent changes, so that its absence always means a loss.
 pub fn record_founding(file: &StateFile, configured: &Placement) -> lotus_journal::Result<()> {
     let record = FoundingRecord::new(configured);
+    if !matches!(file.read_changes(), Ok(Some(_))) {
+        file.write_changes(&[])?;
+    }
     if FoundingRecord::read(file).as_ref() != Some(&record) {
         file.write_founding_record(&encode_value(&record))?;
     }

@@ -36,6 +36,8 @@ pub(super) struct Log {
     has_group: bool,
     /// The highest position that another node has reported as committed.
     reported_commit: LogPosition,
+    /// The highest commit position in a probe answer. `reported_commit` may be in a lost history.
+    answered_commit: LogPosition,
     /// The highest position that a replica has found to be held by a majority, committed or not.
     majority_position: LogPosition,
     /// The position before the first entry in memory.
@@ -138,6 +140,11 @@ impl Log {
         self.reported_commit = self.reported_commit.max(position);
     }
 
+    /// Records that a replica which still has `position` has committed it.
+    pub fn record_answered_commit(&mut self, position: LogPosition) {
+        self.answered_commit = self.answered_commit.max(position);
+    }
+
     /// Records that no leader can replace the entries up to `position`.
     pub fn record_majority_position(&mut self, position: LogPosition) {
         self.majority_position = self.majority_position.max(position);
@@ -152,9 +159,10 @@ impl Log {
         // A commit in a later term can mean that the majority position is from an outdated disk.
         let majority_position =
             Some(self.majority_position).filter(|own| own.term >= self.reported_commit.term);
-        let final_index = (majority_position.into_iter().chain([self.reported_commit]))
-            .filter(|&position| self.contains_position(position))
-            .fold(self.hard_state.commit, |index, position| index.max(position.index));
+        let final_index =
+            (majority_position.into_iter().chain([self.reported_commit, self.answered_commit]))
+                .filter(|&position| self.contains_position(position))
+                .fold(self.hard_state.commit, |index, position| index.max(position.index));
         ForcedRange::new(final_index + 1, end_index)
     }
 

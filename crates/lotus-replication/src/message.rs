@@ -139,6 +139,7 @@ pub(super) struct ProbeAnswer {
     pub last: LogPosition,
     /// No leader can replace the entries up to this position.
     pub majority_position: LogPosition,
+    pub commit: LogPosition,
     /// The answerer started with an empty or damaged disk and has not reached its floor since.
     pub has_lost_data: bool,
     /// The answerer's disk is as cluster creation wrote it, and it has completed no round since.

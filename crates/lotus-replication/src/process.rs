@@ -193,7 +193,7 @@ impl ReplicaProcess {
 
     #[inline(never)]
     fn flush_all(&mut self, consensus: &mut Replica, now: Time, context: &mut Context<Self>) {
-        consensus.set_disk_level(self.services.journal.get_disk_status().level);
+        consensus.set_disk_level(self.services.journal.get_admission_level());
         if consensus.is_recovering() {
             consensus.update_cluster_evidence(now, self.services.get_cluster_evidence());
         }

@@ -13,6 +13,8 @@ use crate::{System, Waker};
 pub enum JobQueue {
     /// File writes and syncs, at normal CPU priority.
     Write,
+    /// The write-ahead log's own work, at normal CPU priority. No slow archive may delay it.
+    Log,
     /// Long computations, at low CPU priority.
     Compute,
     /// Reads on behalf of clients, at low CPU priority.
@@ -32,7 +34,7 @@ pub enum JobQueue {
 
 impl JobQueue {
     /// All queues, in the order of their indexes.
-    pub const ALL: [JobQueue; 11] = {
+    pub const ALL: [JobQueue; 12] = {
         use JobQueue::*;
         [
             Write,
@@ -46,6 +48,7 @@ impl JobQueue {
             Feed,
             Export,
             Scan,
+            Log,
         ]
     };
 
@@ -60,6 +63,7 @@ impl JobQueue {
             Self::Feed => 8,
             Self::Export => 9,
             Self::Scan => 10,
+            Self::Log => 11,
         }
     }
 }

@@ -86,9 +86,12 @@ impl CheckpointSchedule {
         self.replay_position
     }
 
-    pub fn is_due(&self, group: GroupId) -> bool {
+    pub fn has_due_group(&self) -> bool {
         self.turns.len() < self.groups.len()
-            && self.groups.get(&group).is_some_and(|state| state.is_due)
+    }
+
+    pub fn is_due(&self, group: GroupId) -> bool {
+        self.has_due_group() && self.groups.get(&group).is_some_and(|state| state.is_due)
     }
 
     fn get_group(&mut self, group: GroupId) -> &mut GroupState {

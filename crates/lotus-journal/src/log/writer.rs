@@ -14,7 +14,7 @@ use super::boot_marker::remove_markers;
 use super::checkpoints::CheckpointSchedule;
 use super::end_marker::EndMarker;
 use super::manifest::Manifest;
-use super::segments::{PrepareTask, Segment, SegmentFactory, SyncTask};
+use super::segments::{INITIAL_SEGMENT_COUNT, PrepareTask, Segment, SegmentFactory, SyncTask};
 use crate::device::{AlignedBuffer, LogWrite};
 use crate::format::{FRAME_ALIGNMENT, FRAME_HEADER_SIZE, FrameHeader, RecordKind, encode_record};
 use crate::open_file::OpenFile;
@@ -130,6 +130,15 @@ impl LogWriter {
 
     pub fn is_checkpoint_due(&self, group: GroupId) -> bool {
         self.schedule.is_due(group)
+    }
+
+    /// Returns whether the log has grown to half of `max_log_size` while a checkpoint is due. Only
+    /// further appends make the other groups due, so without one a pause would never end.
+    pub fn is_awaiting_checkpoints(&self) -> bool {
+        let segment_count = self.used_segments.len();
+        segment_count > INITIAL_SEGMENT_COUNT
+            && segment_count as u64 * self.options.segment_size > self.options.max_log_size / 2
+            && self.schedule.has_due_group()
     }
 
     fn get_queued_length(&self) -> usize {

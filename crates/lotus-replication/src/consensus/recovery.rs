@@ -119,6 +119,7 @@ impl Recovery {
     pub fn handle_probe_answer(&mut self, core: &mut Core, from: NodeId, answer: ProbeAnswer) {
         if self.prober.record_answer(from, answer) {
             core.raft.get_log_mut().record_majority_position(answer.majority_position);
+            core.raft.get_log_mut().record_answered_commit(answer.commit);
             self.check_round(core);
         }
     }

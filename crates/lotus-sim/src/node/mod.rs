@@ -273,8 +273,11 @@ impl SimulatedNode {
             incarnation
                 .jobs
                 .add_job(job, now, || random.draw_logarithmic(delay_range.clone()) + extra_delay);
-            if extra_delay > 0 && queue == lotus_runtime::JobQueue::Write {
-                self.slow_write_end_time = incarnation.jobs.get_end_time(queue);
+            if extra_delay > 0
+                && matches!(queue, lotus_runtime::JobQueue::Write | lotus_runtime::JobQueue::Log)
+            {
+                self.slow_write_end_time =
+                    incarnation.jobs.get_end_time(queue).max(self.slow_write_end_time);
             }
         }
     }

@@ -106,3 +106,9 @@ fn writes_no_backup_whose_forced_entries_lack_their_generation() {
     let recovery = Operation::ForceRecovery(Survivor::DeposedLeader, InFlight::Trade);
     run_operations(0, None, &[recovery, Operation::Restore]);
 }
+
+#[test]
+fn keeps_the_numbers_that_a_deposed_leader_has_committed_if_an_emptied_replica_leads() {
+    let recovery = Operation::ForceRecovery(Survivor::DeposedLeader, InFlight::Nothing);
+    (0..12).for_each(|seed| run_operations(seed, None, &[recovery; 2]));
+}

@@ -201,3 +201,25 @@ fn restores_every_acknowledged_request_from_a_backup_after_all_disks_are_lost() 
         assert_eq!(find_violations(seed, set_small_files, script), [""; 0], "seed {seed}");
     }
 }
+
+#[test]
+fn trades_while_every_archive_stalls_and_pauses_before_the_log_reaches_its_limit() {
+    let adjust_plan = |plan: &mut Plan| {
+        (plan.store.segment_size, plan.store.max_log_size) = (16 << 10, 320 << 10);
+        plan.replica.max_backlog_bytes = 64 << 20;
+    };
+    let violations = find_violations(0, adjust_plan, |simulation, _| {
+        for node in REPLICAS {
+            let queue = lotus_runtime::JobQueue::Write;
+            simulation.nodes[node].occupy_job_queue(queue, simulation.now, 15 * SECOND);
+        }
+
+        let outcomes = (1..=500).map(|order_id| try_order(simulation, order_id));
+        let outcomes = outcomes.collect::<Result<Vec<_>, _>>()?;
+
+        // The four initial segments hold 124 writes.
+        assert!(!outcomes[..200].contains(&false) && !outcomes[499]);
+        simulation.wait_until_healthy()
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}

@@ -146,3 +146,23 @@ fn serves_every_report_and_feed_message_after_each_node_was_wiped() {
     venue.cluster.stop().unwrap();
     assert_eq!(list_trade_quantities(venue.directory.path()), Vec::from_iter(1..=21));
 }
+
+#[test]
+fn fails_verification_on_a_missing_or_truncated_file_of_the_control_state() {
+    let venue = Venue::start();
+    venue.wait_until_replicated();
+    venue.cluster.stop().unwrap();
+    let (directory, node) = (venue.directory.path(), &venue.cluster.get_config().nodes[0]);
+    for name in ["state", "recent-state", "founding"] {
+        let path = node.data_directory.join(name);
+        let (bytes, expected) = (fs::read(&path).unwrap(), format!("/{name} is damaged"));
+
+        fs::write(&path, &bytes[..bytes.len() / 2]).unwrap();
+        assert!(run_lotus("journal verify", directory, 1).contains(&expected));
+        fs::remove_file(&path).unwrap();
+        assert!(run_lotus("journal verify", directory, 1).contains(&expected));
+
+        fs::write(&path, bytes).unwrap();
+    }
+    run_lotus("journal verify", directory, 0);
+}
