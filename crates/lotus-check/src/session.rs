@@ -55,7 +55,7 @@ pub(crate) struct SessionHistory {
     session: SessionId,
     /// Sorted by request id.
     requests: Vec<TrackedRequest>,
-    /// The indexes of the requests that create each id, except the first.
+    /// The indexes of the requests that create an id which an earlier one has created or replaced.
     reusing_indexes: FxHashMap<(Symbol, OrderId), Vec<u32>>,
     /// The index after the last result of [`find_request`](Self::find_request).
     next_index: usize,
@@ -152,14 +152,17 @@ impl SessionHistory {
     /// Links each request to the one that creates its `order_id`. Call it once, after
     /// the last [`load_event`](Self::load_event).
     pub(crate) fn link_requests(&mut self) {
-        let mut creators = FxHashMap::default();
+        let mut creators = FxHashMap::<_, Option<u32>>::default();
         for (index, tracked) in self.requests.iter_mut().enumerate() {
             let request = tracked.sent.request;
             let target = (request.symbol, request.action.get_order_id());
-            tracked.creator_index = creators.get(&target).copied();
+            tracked.creator_index = match request.action {
+                Action::Replace { .. } => *creators.entry(target).or_default(),
+                _ => creators.get(&target).copied().flatten(),
+            };
             if let Some(order_id) = request.action.get_created_order_id() {
                 let index = u32::try_from(index).expect("a session has under 2^32 requests");
-                if creators.insert((request.symbol, order_id), index).is_some() {
+                if creators.insert((request.symbol, order_id), Some(index)).is_some() {
                     self.reusing_indexes.entry((request.symbol, order_id)).or_default().push(index);
                 }
             }
@@ -274,8 +277,9 @@ impl SessionHistory {
                 if order_id == journaled_order_id {
                     expected_order_id = order_id;
                 }
-                has_found_live_order =
-                    book.is_some_and(|book| book.get_order(self.session, order_id).is_some());
+                // What looks like a retry can have replaced another order that reused an id.
+                has_found_live_order = reuse != Some(Reuse::Retry)
+                    && book.is_some_and(|book| book.get_order(self.session, order_id).is_some());
                 if has_found_live_order
                     && is_required
                     && applied.outcome == Err(RejectReason::UnknownOrder)

@@ -2,7 +2,8 @@
 
 use crate::chunks::{create_step, join_chunks, split_steps};
 use lotus_fix::{
-    Acceptor, AcceptorContext, Decline, Effect, Frame, Logon, Message, StoredState, split_frame,
+    Acceptor, AcceptorContext, Decline, Effect, Frame, Logon, Message, StoredState, SymbolCheck,
+    split_frame,
 };
 use lotus_types::{PartitionId, RefuseReason, RejectReason, Timestamp};
 
@@ -44,7 +45,15 @@ impl Gateway {
                 .and_then(|logon| logon.check(stored).map(|()| logon))
             {
                 Ok(logon) => {
-                    self.acceptor = Some(Acceptor::new(logon, stored, 1, output).unwrap());
+                    self.acceptor = Some(
+                        Acceptor::new(
+                            logon,
+                            stored,
+                            (1, SymbolCheck(Box::new(|_, _| false))),
+                            output,
+                        )
+                        .unwrap(),
+                    );
                     self.last_number = message.get_number().unwrap();
                 }
                 Err(error) => Logon::refuse(output, message, format_args!("{error:?}")),

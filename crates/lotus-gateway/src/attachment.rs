@@ -273,6 +273,9 @@ impl Member {
         if token != self.login.token {
             return Ok(());
         }
+        if let Err(AttachError::Superseded(winner)) = outcome {
+            self.check_superseded(winner)?;
+        }
         let (route, session) = (self.get_route(partition), self.session);
         let attachment = self.get_attachment(partition);
         let after_number = attachment.delivered;
@@ -295,6 +298,7 @@ impl Member {
             attachment.initial_number = Some(attached.initial_report_number);
             attachment.highest_request_id = attached.initial_request_id;
             attachment.initial_request_id = attached.initial_request_id;
+            self.initial_request_id = self.initial_request_id.max(attached.initial_request_id);
             self.reject_resent_requests(partition);
             self.announce_lease();
         }

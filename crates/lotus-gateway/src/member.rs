@@ -33,6 +33,8 @@ pub(super) struct Member {
     pub session: SessionId,
     pub firm: FirmId,
     pub login: Login,
+    /// The highest epoch of a login that is known to have taken the session, or 0.
+    pub successor_epoch: u64,
     /// A front end sets it before [`start`](Self::start).
     pub policy: DisconnectPolicy,
     /// `None` before the start, and for an auxiliary login.
@@ -55,6 +57,8 @@ pub(super) struct Member {
     /// Whether an ambiguous cancel waits for the outcome of an earlier request.
     pub has_blocked_cancel: bool,
     pub last_request_id: RequestId,
+    /// The highest id of the earlier connections, in the partitions that have attached this one.
+    pub initial_request_id: RequestId,
     /// That of the last mass cancel or kill switch engagement that could not be sent at once.
     pub last_mass_cancel_id: RequestId,
     /// The last of those that were admitted beyond a full window.
@@ -91,6 +95,7 @@ impl Member {
             policy: DisconnectPolicy::default(),
             lease_guard: None,
             is_refused: false,
+            successor_epoch: 0,
             grant: Box::new(gateway.reference.logins.create_grant(session)),
             throttle: gateway.create_throttle(session, firm),
             gateway,
@@ -107,6 +112,7 @@ impl Member {
             windows,
             renames: Renames::default(),
             has_blocked_cancel: false,
+            initial_request_id: RequestId(0),
             last_mass_cancel_id: RequestId(0),
             exempt_ids: BTreeMap::new(),
             overtaking_ids: BTreeMap::new(),
@@ -146,7 +152,8 @@ impl Member {
     }
 
     /// Fails if `winner` is another connection that this one does not outrank.
-    pub fn check_superseded(&self, winner: Login) -> Result<(), Logout> {
+    pub fn check_superseded(&mut self, winner: Login) -> Result<(), Logout> {
+        self.successor_epoch = self.successor_epoch.max(winner.epoch);
         match winner != self.login && winner.epoch >= self.login.epoch {
             true => Err(Logout::with_value(LogoutReason::Superseded, winner.epoch)),
             false => Ok(()),

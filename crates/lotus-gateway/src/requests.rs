@@ -138,8 +138,10 @@ impl Member {
         charge_reductions(2);
         self.gateway.metrics.count_request(request.action.is_cancel());
         let last_id = self.last_request_id.max(self.get_attachment(partition).highest_request_id);
+        let is_valid_for_order =
+            request_id > self.initial_request_id && request_id < FIRST_RESERVED_REQUEST_ID;
         if (request_id <= last_id && !self.can_repeat_last_id(partition, request))
-            || (request_id >= FIRST_RESERVED_REQUEST_ID && !request.action.is_cancel())
+            || (!is_valid_for_order && !request.action.is_cancel())
         {
             return self.send(&ServerMessage::Invalid {
                 request_id,

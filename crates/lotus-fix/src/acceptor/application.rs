@@ -9,7 +9,9 @@ use super::resend::ResendQueue;
 use super::restatements::Restatements;
 use super::store::{StoreLink, StoredMessage};
 use super::summaries::Summaries;
-use super::{Effect, LOGOUT_TIMEOUT, LabeledRequest, Logon, REPLAY_COMPLETE_ID, Sender};
+use super::{
+    Effect, LOGOUT_TIMEOUT, LabeledRequest, Logon, REPLAY_COMPLETE_ID, Sender, SymbolCheck,
+};
 use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, TEST_REQUEST,
 };
@@ -45,6 +47,11 @@ pub(super) struct PartitionProgress {
 pub(super) struct Application {
     pub logon: Logon,
     pub logon_reply_time: u64,
+    /// Makes message numbers unique in the ids of rejections, on every connection alike.
+    pub start_epoch: u64,
+    /// Whether the member must answer a message before the connection attaches.
+    pub awaits_reply: bool,
+    pub is_unlisted: SymbolCheck,
     clock: MemberClock,
     pub checkpoint: Checkpoint,
     /// Whether `checkpoint.confirmed` has yet to be stored.
@@ -74,7 +81,16 @@ pub(super) struct Application {
 }
 
 impl Application {
-    pub fn new(logon: Logon, checkpoint: Checkpoint, output: &Output) -> Self {
+    pub fn new(
+        logon: Logon,
+        mut checkpoint: Checkpoint,
+        is_unlisted: SymbolCheck,
+        output: &Output,
+    ) -> Self {
+        let epochs = &mut checkpoint.epochs;
+        epochs.highest_login = logon.epoch.max(epochs.highest_login.saturating_add(1));
+        let (start_epoch, awaits_reply) =
+            (*epochs.start.get_or_insert(logon.epoch), epochs.highest_login > logon.epoch);
         let logon_age = output.wall_time.0.saturating_sub(logon.read_time.0);
         let confirmed = &checkpoint.confirmed;
         let create_progress =
@@ -82,6 +98,9 @@ impl Application {
         Self {
             logon,
             logon_reply_time: 0,
+            start_epoch,
+            awaits_reply,
+            is_unlisted,
             clock: MemberClock::new(logon.sending_time, output.now.saturating_sub(logon_age)),
             has_new_position: true,
             confirmed_number: confirmed.outbound_number,
@@ -133,6 +152,7 @@ impl Application {
         match message.get_type() {
             HEARTBEAT => {
                 let text = message.get_field(tag::TEST_REQ_ID).unwrap_or("");
+                self.awaits_reply &= text.is_empty();
                 if let Some(Ok(probe_time)) = text.strip_prefix(PROBE_ID_PREFIX).map(str::parse) {
                     self.clock.handle_probe_reply(probe_time, sending_time, now);
                 }
@@ -148,7 +168,10 @@ impl Application {
                 REPLAY_COMPLETE_ID if !self.is_caught_up() => self.is_replay_awaited = true,
                 id => sender.send_heartbeat(id),
             },
-            RESEND_REQUEST => self.queue_resend(sender, sender.link.get_resend_range(message)?),
+            RESEND_REQUEST => {
+                self.awaits_reply = false;
+                self.queue_resend(sender, sender.link.get_resend_range(message)?);
+            }
             LOGOUT => {
                 self.logout_deadline.get_or_insert(now + LOGOUT_TIMEOUT);
                 let text =
@@ -245,7 +268,7 @@ impl Application {
                 action,
             });
             sender.effects.extend(recorded.map(Effect::RecordResend));
-            let resent = ResentRequest { label, partition, recorded };
+            let resent = ResentRequest { label, symbol, partition, recorded };
             if self.is_replayed(partition) || self.in_doubt.is_full() {
                 self.resolve_in_doubt(sender, &resent);
             } else {

@@ -47,6 +47,17 @@ pub(super) struct Checkpoint {
     /// The report numbers at that time.
     pub start_report_numbers: Vec<u64>,
     pub confirmed: Position,
+    #[serde(skip)]
+    pub epochs: Epochs,
+}
+
+/// Follows the other fields of a stored checkpoint since format 3.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Epochs {
+    /// That of the `Logon` which started the numbers, or else of the first one in format 3.
+    pub start: Option<u64>,
+    /// The highest login epoch that is known to have held the session, in any protocol.
+    pub highest_login: u64,
 }
 
 impl Checkpoint {
@@ -60,7 +71,7 @@ impl Checkpoint {
         let today = logon.sending_time.0 / DAY;
         let checkpoint = match bytes {
             [] => Self::new(today, vec![0; partition_count.into()]),
-            _ => postcard::from_bytes(bytes).map_err(|error| {
+            _ => Self::decode_fields(bytes).map_err(|error| {
                 Disconnect::Violation(format!("unreadable checkpoint: {error}"))
             })?,
         };
@@ -76,7 +87,19 @@ impl Checkpoint {
         }
         let mut restarted = Self::new(today, checkpoint.confirmed.report_numbers);
         restarted.confirmed.inbound_number = logon.number;
+        restarted.epochs.highest_login = checkpoint.epochs.highest_login;
         Ok(restarted)
+    }
+
+    fn decode_fields(bytes: &[u8]) -> postcard::Result<Self> {
+        Ok(match postcard::take_from_bytes(bytes)? {
+            (checkpoint, []) => checkpoint,
+            (checkpoint, rest) => Self { epochs: postcard::from_bytes(rest)?, ..checkpoint },
+        })
+    }
+
+    pub fn encode(&self) -> Option<Vec<u8>> {
+        postcard::to_stdvec(&(self, self.epochs)).ok()
     }
 
     /// Withdraws every confirmation of messages and reports. The requests stay answered.
@@ -89,6 +112,7 @@ impl Checkpoint {
     fn new(start_day: u64, report_numbers: Vec<u64>) -> Self {
         Self {
             next_outbound: 1,
+            epochs: Epochs::default(),
             start_day,
             start_report_numbers: report_numbers.clone(),
             confirmed: Position { inbound_number: 1, outbound_number: 1, report_numbers },

@@ -6,7 +6,7 @@
 
 use super::requests::get_message_type;
 use crate::SECOND;
-use lotus_types::{OrderId, PartitionId, Request, RequestLabel};
+use lotus_types::{OrderId, PartitionId, Request, RequestLabel, Symbol};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -35,7 +35,8 @@ pub(super) fn get_request_key(label: &RequestLabel) -> RequestKey {
 #[derive(Debug)]
 pub(super) struct ResentRequest {
     pub label: RequestLabel,
-    /// `None` for a request in all partitions.
+    /// `None`, like `partition`, for a request in all instruments.
+    pub symbol: Option<Symbol>,
     pub partition: Option<PartitionId>,
     /// What [`Effect::RecordResend`](super::Effect::RecordResend) has recorded.
     pub recorded: Option<Request>,

@@ -25,7 +25,7 @@ use crate::{
 use application::Application;
 use checkpoint::{Checkpoint, RESERVED_NUMBER_COUNT};
 use in_doubt::InDoubt;
-use lotus_types::{Action, PartitionId, Request, RequestId, RequestLabel, Symbol};
+use lotus_types::{Action, PartitionId, Request, RequestId, RequestKind, RequestLabel, Symbol};
 
 use std::collections::VecDeque;
 use store::{MessageStore, StoredMessage};
@@ -46,6 +46,15 @@ pub struct AcceptorContext {
     pub should_yield: bool,
     store: MessageStore,
     next_confirmation_time: u64,
+}
+
+/// Returns whether the venue rejects a request without journaling it, because of its symbol.
+pub struct SymbolCheck(pub Box<dyn Fn(Symbol, RequestKind) -> bool>);
+
+impl std::fmt::Debug for SymbolCheck {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("SymbolCheck")
+    }
 }
 
 /// A request that gets a report or a call of [`Acceptor::handle_decline`].
@@ -97,7 +106,7 @@ impl Acceptor {
     pub fn new(
         logon: Logon,
         stored: StoredState,
-        partition_count: u16,
+        (partition_count, is_unlisted): (u16, SymbolCheck),
         output: &Output,
     ) -> Result<Self, Disconnect> {
         let mut checkpoint = Checkpoint::decode(stored, &logon, partition_count)?;
@@ -113,7 +122,7 @@ impl Acceptor {
         );
         link.set_outbound_limit(0);
         link.enable_incremental_drain();
-        let application = Application::new(logon, checkpoint, output);
+        let application = Application::new(logon, checkpoint, is_unlisted, output);
         Ok(Self { link, application, is_logged_on: false, is_storing: false })
     }
 
@@ -125,6 +134,21 @@ impl Acceptor {
     /// Returns whether the `Logon` has been answered.
     pub fn is_logged_on(&self) -> bool {
         self.is_logged_on
+    }
+
+    /// Returns the epoch with which to attach, once the connection may.
+    ///
+    /// If a login with a faster clock has held the session, it exceeds that of the `Logon`. The member
+    /// must first answer on this connection, because a delayed `Logon` must displace nobody.
+    pub fn get_login_epoch(&self) -> Option<u64> {
+        let is_ready = self.is_logged_on && !self.application.awaits_reply;
+        is_ready.then_some(self.application.checkpoint.epochs.highest_login)
+    }
+
+    /// Records that a login with `epoch` has ended this connection, for the last checkpoint.
+    pub fn record_successor(&mut self, epoch: u64) {
+        let highest_login = &mut self.application.checkpoint.epochs.highest_login;
+        *highest_login = epoch.max(*highest_login);
     }
 
     /// Returns whether a message that waited for a gap is next. It must be passed on with
@@ -150,7 +174,7 @@ impl Acceptor {
             return None;
         }
         (self.is_storing, *has_new_position, checkpoint.next_outbound) = (true, false, limit);
-        postcard::to_stdvec(checkpoint).ok()
+        checkpoint.encode()
     }
 
     /// Reports that every later connection will find the last checkpoint, or a newer one. The first
@@ -177,6 +201,11 @@ impl Acceptor {
             writer.put_optional(tag::RESET_SEQ_NUM_FLAG, logon.is_reset.then_some(true));
             writer.put_optional(tag::NEXT_EXPECTED_MSG_SEQ_NUM, next_inbound);
         });
+        if self.application.awaits_reply {
+            self.link.send_message(&mut context.output, message_type::TEST_REQUEST, |writer| {
+                writer.put_text(tag::TEST_REQ_ID, "Logon");
+            });
+        }
         if let Some(expected) = logon.next_expected.filter(|first| (1..number).contains(first)) {
             self.application
                 .queue_resend(&mut context.create_sender(&mut self.link), expected..number + 1);
@@ -320,7 +349,7 @@ impl Acceptor {
         if confirmation.is_complete() && !self.link.has_ready_message() {
             checkpoint.confirmed.inbound_number = self.link.get_next_inbound();
         }
-        postcard::to_stdvec(&checkpoint).ok()
+        checkpoint.encode()
     }
 }
 

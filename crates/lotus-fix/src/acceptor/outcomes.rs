@@ -92,21 +92,7 @@ impl Acceptor {
                 (RefuseReason::Unavailable, 0)
             }
             Decline::Invalid(reason) => {
-                // A replace is also declined in a delisted instrument, where its order has existed.
-                let is_replace = matches!(label.kind, RequestKind::Replace(_));
-                let target =
-                    if is_replace { TargetState::Unknown } else { TargetState::NeverEntered };
-                let labels = &ReportLabels { request: Some(*label), target, ..Default::default() };
-                let id = ResponseId::Request(
-                    application.logon.epoch,
-                    label.message_number,
-                    application.logon.session,
-                );
-                let response = Response { id, symbol, time: sender.output.wall_time, labels };
-                let header = (response.get_rejection_type(label.kind), Delivery::default());
-                return application.send_response(sender, header, |writer| {
-                    response.write_rejection(writer, label, reason)
-                });
+                return application.reject_request(sender, (symbol, label), reason, false);
             }
         };
         match label.kind {
@@ -236,6 +222,27 @@ impl Application {
         self.detect_replay_end(partition);
     }
 
+    /// Rejects a request that is not journaled.
+    fn reject_request(
+        &mut self,
+        sender: &mut Sender,
+        (symbol, label): (Symbol, &RequestLabel),
+        reason: RejectReason,
+        is_resend: bool,
+    ) {
+        // A replace is also declined in a delisted instrument, where its order has existed.
+        let is_replace = matches!(label.kind, RequestKind::Replace(_));
+        let target = if is_replace { TargetState::Unknown } else { TargetState::NeverEntered };
+        let labels = &ReportLabels { request: Some(*label), target, ..Default::default() };
+        let id = ResponseId::Request(self.start_epoch, label.message_number, self.logon.session);
+        let response = Response { id, symbol, time: sender.output.wall_time, labels };
+        let header =
+            (response.get_rejection_type(label.kind), Delivery { is_report: false, is_resend });
+        self.send_response(sender, header, |writer| {
+            response.write_rejection(writer, label, reason)
+        });
+    }
+
     pub fn refuse_request(
         &mut self,
         sender: &mut Sender,
@@ -274,6 +281,16 @@ impl Application {
         sender.effects.extend(resent.recorded.map(create_effect));
         let is_unknown =
             !self.is_replayed(resent.partition) || self.in_doubt.is_incomplete(resent.partition);
+        if let (None, false, Some(symbol)) = (outcome, is_unknown, resent.symbol)
+            && self.is_unlisted.0(symbol, request.kind)
+        {
+            return self.reject_request(
+                sender,
+                (symbol, request),
+                RejectReason::UnknownSymbol,
+                true,
+            );
+        }
         match (outcome.is_some(), is_unknown) {
             (true, _) => {}
             (false, false) if has_summary(request.kind) => self.send_summary(sender, request, true),

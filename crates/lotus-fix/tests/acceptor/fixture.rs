@@ -73,15 +73,20 @@ impl Gateway {
         let Frame::Message(message) = split_frame(&frame) else { panic!("invalid frame") };
         let output = &mut self.context.output;
         output.bytes.clear();
-        let logon = Logon::decode(&message, output.now, output.wall_time).unwrap();
+        let mut logon = Logon::decode(&message, output.now, output.wall_time).unwrap();
+        // A gateway accepts only increasing epochs, and the tests' `SendingTime` is constant.
+        logon.epoch = logon.epoch.max(self.login_epoch + 1);
         let login_epoch = self.login_epoch;
         let checkpoint = self.previewed_checkpoint.as_ref().unwrap_or(&self.checkpoint);
         if let Err(reason) = logon.check(StoredState { checkpoint, login_epoch }) {
             return logon.write_refusal(output, format_args!("{reason:?}"));
         }
         let stored = StoredState { checkpoint: &self.checkpoint, login_epoch };
+        let is_unlisted = SymbolCheck(Box::new(|symbol, _| symbol == Symbol(*b"UNLISTED")));
         self.login_epoch = logon.epoch;
-        self.acceptor = Some(Acceptor::new(logon, stored, self.partition_count, output).unwrap());
+        self.acceptor = Some(
+            Acceptor::new(logon, stored, (self.partition_count, is_unlisted), output).unwrap(),
+        );
         self.run(|_, _| Ok(()));
     }
 

@@ -9,15 +9,16 @@ use super::register::{Completion, Register};
 use super::renames::Outcome;
 use super::session::Session;
 use logon::PendingLogon;
-use lotus_access::Logout;
+use lotus_access::{Logout, RecordKey, Reference, ReferenceRecord};
 use lotus_fix::{
     Acceptor, AcceptorContext, Decline, Disconnect, Effect, Frame, Logon, MAX_BODY_LENGTH,
-    MIN_ORDER_LIFETIME, Message, Output, StoredState, split_frame,
+    MIN_ORDER_LIFETIME, Message, Output, StoredState, SymbolCheck, split_frame,
 };
 use lotus_frames::DeclineReason;
 use lotus_protocol::{LogoutReason, PartitionPosition};
 use lotus_runtime::{Context, ExitReason, Socket, Time};
-use lotus_types::{PartitionId, Timestamp};
+use lotus_types::{PartitionId, RequestKind, Timestamp};
+use std::rc::Rc;
 use std::time::Duration;
 
 /// Messages read in one activation, which takes about as long as a native one.
@@ -105,7 +106,7 @@ impl FixState {
         while let Some(event) = member.take_event() {
             match (&mut *self, event) {
                 (Self::Open(open), event) => {
-                    handle_event(open, member, event, shared).map_err(convert_disconnect)?
+                    handle_event(open, event, shared).map_err(convert_disconnect)?
                 }
                 (Self::ReadingCheckpoint(reading), MemberEvent::Checkpoint(partition, reply)) => {
                     if let Some(Completion::Read(data)) = reading.0.handle_reply(partition, reply) {
@@ -128,9 +129,15 @@ impl FixState {
             unreachable!("the caller has matched the state");
         };
         let (register, logon) = *reading;
+        let is_unlisted = create_symbol_check(member.gateway.reference.clone());
         let stored = StoredState { checkpoint, login_epoch: register.get_writer_epoch() };
-        let acceptor = Acceptor::new(logon, stored, member.gateway.get_partition_count(), output)
-            .map_err(convert_disconnect)?;
+        let acceptor = Acceptor::new(
+            logon,
+            stored,
+            (member.gateway.get_partition_count(), is_unlisted),
+            output,
+        )
+        .map_err(convert_disconnect)?;
         *self = Self::Open(Box::new((register, acceptor)));
         Ok(())
     }
@@ -143,6 +150,7 @@ impl FixState {
             Self::ReadingCheckpoint(reading) => reading.0.poll(&member.gateway),
             Self::Open(open) => {
                 let (register, acceptor) = &mut **open;
+                start_member_if_due(acceptor, member);
                 let deadline = Time(
                     acceptor
                         .poll(shared, member.find_oldest_message_number())
@@ -162,7 +170,6 @@ impl FixState {
 
 fn handle_event(
     (register, acceptor): &mut (Register, Acceptor),
-    member: &mut Member,
     event: MemberEvent,
     shared: &mut AcceptorContext,
 ) -> Result<(), Disconnect> {
@@ -188,22 +195,36 @@ fn handle_event(
         MemberEvent::Checkpoint(partition, reply) => {
             if let Some(Completion::Write) = register.handle_reply(partition, reply) {
                 acceptor.handle_checkpoint_stored(shared)?;
-                // No report may precede the reply to the `Logon`.
-                if member.serial.is_none() {
-                    let positions: Vec<_> =
-                        ((0..).map(PartitionId).zip(acceptor.get_report_numbers()))
-                            .map(|(partition, &last_report_number)| PartitionPosition {
-                                partition,
-                                last_report_number,
-                                is_urgent: false,
-                            })
-                            .collect();
-                    member.start(&positions);
-                }
             }
         }
     }
     Ok(())
+}
+
+fn start_member_if_due(acceptor: &Acceptor, member: &mut Member) {
+    let Some(epoch) = acceptor.get_login_epoch().filter(|_| member.serial.is_none()) else {
+        return;
+    };
+    let create_position = |(partition, &last_report_number)| PartitionPosition {
+        partition,
+        last_report_number,
+        is_urgent: false,
+    };
+    let numbers = (0..).map(PartitionId).zip(acceptor.get_report_numbers());
+    member.login.epoch = epoch;
+    member.start(&Vec::from_iter(numbers.map(create_position)));
+}
+
+/// Predicts the leader's check of a symbol from the gateway's reference data.
+fn create_symbol_check(reference: Rc<Reference>) -> SymbolCheck {
+    SymbolCheck(Box::new(move |symbol, kind| {
+        match reference.find_record(RecordKey::Instrument(symbol)) {
+            Some(ReferenceRecord::Listing(listing)) => {
+                listing.is_delisted && matches!(kind, RequestKind::New(_) | RequestKind::Replace(_))
+            }
+            record => record.is_none() && reference.is_imported() && !symbol.is_reserved(),
+        }
+    }))
 }
 
 fn get_order_lifetime(member: &Member) -> Duration {
@@ -344,7 +365,8 @@ impl Session {
             let FixState::Open(open) = std::mem::replace(state, FixState::AwaitingLogon) else {
                 return;
             };
-            let (mut register, acceptor) = *open;
+            let (mut register, mut acceptor) = *open;
+            acceptor.record_successor(member.successor_epoch);
             let explanation = logout.as_ref().map(explain_logout);
             if let Some(checkpoint) = acceptor.close(&mut shared.output, explanation.as_deref()) {
                 register.start_write(checkpoint);

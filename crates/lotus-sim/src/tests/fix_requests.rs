@@ -1,6 +1,8 @@
 //! FIX requests that the simulated member never sends. Messages are text, with `|` as the delimiter.
 
-use super::logins::{Connection, GATEWAYS, TARGET, run_script_with_plan};
+use super::logins::{
+    Connection, GATEWAYS, TARGET, check_messages, describe_messages, run_script_with_plan,
+};
 use super::scenarios::ROUND_TRIP;
 use crate::clock::WALL_TIME_ORIGIN;
 use crate::fault::{Fault, list_links};
@@ -205,5 +207,48 @@ fn reports_the_live_order_when_it_rejects_a_replace_of_a_failed_replace() {
         connection.send_request(simulation, "G", 4, "11=c|41=b|38=8");
 
         connection.expect_message(simulation, "35=9|11=c|39=0")
+    });
+}
+
+#[test]
+fn takes_the_session_from_a_login_with_a_faster_clock_only_after_the_member_has_answered() {
+    run_scenario(|simulation| {
+        let mut native = Connection::log_in(simulation, GATEWAYS[1], 1);
+        native.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        FixConnection::log_on(simulation, 1).expect_message(simulation, "35=5")?;
+        simulation.run_for(ROUND_TRIP)?;
+
+        let mut connection = FixConnection::log_on(simulation, 2);
+        connection.expect_message(simulation, "35=1|112=Logon")?;
+        check_messages(
+            &describe_messages(&native.receive_messages(simulation, 5 * ROUND_TRIP)?),
+            &[],
+        )?;
+        connection.send_message(simulation, "0", 3, "112=Logon");
+        connection.send_request(simulation, "D", 4, "11=a|38=9");
+
+        connection.expect_message(simulation, "150=0|11=a")
+    });
+}
+
+#[test]
+fn repeats_the_rejection_of_an_unlisted_symbol_under_its_id() {
+    run_scenario(|simulation| {
+        let (order, epoch) = (
+            format!("11=a|55=NOSUCH|38=1|{TERMS}"),
+            (WALL_TIME_ORIGIN + simulation.now) / MILLISECOND * 1000,
+        );
+        let expected = format!("150=8|11=a|17=R{epoch}-2-0");
+        let mut first = FixConnection::log_on(simulation, 1);
+        first.send_message(simulation, "D", 2, &order);
+        first.expect_message(simulation, &expected)?;
+        simulation.network.close(first.endpoint, simulation.now);
+        simulation.run_for(ROUND_TRIP)?;
+
+        let mut second = FixConnection::log_on(simulation, 3);
+        second.send_message(simulation, "4", 1, "123=Y|36=2");
+        second.send_message(simulation, "D", 2, &order);
+
+        second.expect_message(simulation, &expected)
     });
 }

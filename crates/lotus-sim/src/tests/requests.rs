@@ -314,3 +314,20 @@ fn sequences_a_cancel_and_a_kill_switch_while_another_firm_fills_the_commit_wind
         check_messages(&describe_messages(&messages), &["Report 1", "Report 2"])
     });
 }
+
+#[test]
+fn declines_an_order_whose_request_id_an_earlier_login_has_used_in_another_partition() {
+    run_connected(set_default_limits, |simulation, first| {
+        first.send_order(simulation, TARGET, 1);
+        simulation.run_for(ROUND_TRIP)?;
+        let mut second = Connection::log_in(simulation, GATEWAYS[1], 2);
+        second.receive_messages(simulation, 2 * ROUND_TRIP)?;
+
+        second.send_order(simulation, 0, 1);
+
+        check_messages(
+            &describe_messages(&second.receive_messages(simulation, ROUND_TRIP)?),
+            &["Invalid 1"],
+        )
+    });
+}

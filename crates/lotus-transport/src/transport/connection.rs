@@ -79,7 +79,8 @@ impl Dial {
             relay: None,
             purpose: Purpose::Relay(request.acceptor),
         });
-        let socket = connect(peers, first_request.acceptor, waker);
+        let offer = peers.take_offer(request).inspect(|socket| socket.set_waker(waker.clone()));
+        let socket = offer.unwrap_or_else(|| connect(peers, first_request.acceptor, waker));
         Self {
             handshake: send_hello(peers, &socket, first_request),
             socket,

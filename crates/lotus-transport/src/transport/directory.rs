@@ -4,7 +4,7 @@
 use super::LinkProcess;
 use super::handshake::VersionRange;
 use crate::{MAX_NODE_COUNT, NodeId, Peers, Placement, PlacementNode};
-use lotus_runtime::{Address, Class, ProcessOptions, Restart, Supervisor, Waker};
+use lotus_runtime::{Address, Class, ProcessOptions, Restart, Socket, Supervisor, Time, Waker};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -15,6 +15,8 @@ pub(crate) struct Directory {
     /// Indexed by node id. It lacks the nodes that are known only from their connections.
     pub addresses: Vec<SocketAddr>,
     pub link_processes: BTreeMap<NodeId, Address<LinkProcess>>,
+    /// The connections that other nodes have offered, by node and `is_bulk`, with their expiries.
+    pub offers: BTreeMap<(NodeId, bool), (Socket, Time)>,
     pub supervisor: Supervisor,
 }
 

@@ -60,6 +60,11 @@ pub enum Purpose {
     Relay(NodeId),
     /// After the handshake, the acceptor says whether the dialer was removed from the cluster.
     RemovalQuery,
+    /// After the handshake, the acceptor may use the connection as one that it has dialed.
+    Offer {
+        /// Whether it is meant as a link's bulk connection.
+        is_bulk: bool,
+    },
 }
 
 /// The part of a hello that only the dialer sends.

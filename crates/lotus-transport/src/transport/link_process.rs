@@ -5,6 +5,7 @@ use super::connection::{AuthenticatedConnection, HANDSHAKE_TIMEOUT};
 use super::dialer::Dialer;
 use super::handshake::Purpose;
 use super::link::LinkError;
+use super::offer::Offers;
 use crate::{NodeId, Peers};
 use lotus_runtime::{Context, ExitReason, Outcome, Process, Time, Waker};
 use std::collections::VecDeque;
@@ -66,7 +67,13 @@ impl Process for LinkProcess {
         }
         let is_busy = match &mut self.role {
             Role::Dialer(dialer) => dialer.poll(),
-            Role::Acceptor(acceptor) => acceptor.poll(peers, node),
+            Role::Acceptor(acceptor) => {
+                for connection in acceptor.offers.poll(peers, node) {
+                    acceptor.add_connection(connection, context.get_time(), context.get_waker());
+                }
+                acceptor.offers.get_poll_time().inspect(|&time| context.set_timer(time));
+                acceptor.poll(peers, node)
+            }
         };
         if is_busy {
             context.set_timer(peers.get_next_tick());
@@ -95,6 +102,7 @@ struct Acceptor {
     /// Bulk connections, which can overtake their link's `Ready`, with their deadlines.
     bulk_connections: VecDeque<(AuthenticatedConnection, Time)>,
     installed_serial: u64,
+    offers: Offers,
 }
 
 impl Acceptor {

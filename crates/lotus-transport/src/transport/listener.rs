@@ -81,6 +81,9 @@ impl ListenerProcess {
         match request.purpose {
             Purpose::Relay(target) => drop(self.relay.send(Lane::Normal, (connection, target))),
             Purpose::RemovalQuery => answer_removal_query(&self.peers, &connection.socket, dialer),
+            Purpose::Offer { is_bulk } => {
+                self.peers.insert_offer(dialer, is_bulk, connection.socket)
+            }
             Purpose::Link(_) | Purpose::Bulk(_) => drop(link.send(Lane::Normal, connection)),
         }
     }

@@ -21,6 +21,7 @@ mod link;
 mod link_process;
 mod listener;
 mod loopback;
+mod offer;
 mod peers;
 mod relay;
 pub(crate) mod removal;

@@ -139,6 +139,7 @@ impl Peers {
             system: system.clone(),
             local_node: node,
             directory: RefCell::new(Directory {
+                offers: Default::default(),
                 placement: Rc::new(placement),
                 addresses,
                 link_processes: BTreeMap::new(),

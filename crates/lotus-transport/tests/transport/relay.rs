@@ -222,3 +222,18 @@ fn keeps_slow_links_direct_if_no_relay_is_faster() {
         }
     }
 }
+
+#[test]
+fn links_a_node_whose_peer_port_is_unreachable() {
+    let mut fixture = Fixture::start(3, |options| {
+        if options.node != NodeId(1) {
+            options.addresses[1].set_port(9);
+        }
+    });
+
+    fixture.wait_until(milliseconds(400), Fixture::is_fully_connected);
+    fixture.advance(Duration::from_secs(7));
+
+    assert_eq!(fixture.get_link_status(0, 1).link_count, 1);
+    fixture.assert_delivery(0, 1);
+}
