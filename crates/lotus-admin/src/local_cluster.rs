@@ -126,9 +126,14 @@ impl LocalCluster {
         0..self.config.nodes.len() as u16
     }
 
-    /// Iterates over the ids of the nodes that were not removed.
+    /// Iterates over the ids of the nodes that were not removed, and did not join from another
+    /// directory.
     pub fn iterate_member_ids(&self) -> impl Iterator<Item = u16> {
-        self.config.iterate_members().map(|node| node.id)
+        let has_node_file = |id| get_node_file(self.get_directory(), id).exists();
+        self.config
+            .iterate_members()
+            .filter(move |node| !node.joined || has_node_file(node.id))
+            .map(|node| node.id)
     }
 
     /// Returns a client for the admin API of `node`.

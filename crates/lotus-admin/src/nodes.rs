@@ -160,6 +160,7 @@ impl NodeAdministration {
         let files: ClusterFiles =
             self.select_registration_client(&node)?.post_json("/nodes", &node)?;
         lotus_config::write_cluster_files(&self.config.path.with_file_name(""), &files)?;
+        self.config.write_node_file(node.id)?;
         self.config = self.config.store_nodes(&nodes)?;
         Ok(node)
     }

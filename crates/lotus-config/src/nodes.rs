@@ -33,12 +33,14 @@ impl ClusterConfig {
     pub fn store_nodes(&self, nodes: &[NodeConfig]) -> Result<Self, ConfigError> {
         let text = self.format_with_nodes(nodes)?;
         let config = Self::parse(&self.path, &text)?;
-        for NodeConfig { id, .. } in nodes.iter().skip(self.nodes.len()) {
-            let path = get_node_file(&self.path.with_file_name(""), *id);
-            write_file(&path, &format_node_file(*id), WriteMode::Replace)?;
-        }
         write_file(&self.path, text.as_bytes(), WriteMode::Replace)?;
         Ok(config)
+    }
+
+    /// Writes the node file of a joined node, which makes it one that runs from this directory.
+    pub fn write_node_file(&self, id: u16) -> Result<(), ConfigError> {
+        let path = get_node_file(&self.path.with_file_name(""), id);
+        write_file(&path, &format_node_file(id), WriteMode::Replace)
     }
 
     fn format_with_nodes(&self, nodes: &[NodeConfig]) -> Result<String, ConfigError> {

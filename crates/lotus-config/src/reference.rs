@@ -66,14 +66,16 @@ pub fn check_totals_row(
     is_known: impl Fn(Symbol) -> bool,
 ) -> Result<(), ConfigError> {
     let mut lot_size_sum = 0_u64;
-    for &Instrument { symbol, lot_size, .. } in instruments {
+    for (index, &Instrument { symbol, lot_size, .. }) in instruments.iter().enumerate() {
         let is_sum = lot_size.0 == lot_size_sum && symbol.to_string().eq_ignore_ascii_case("total");
         if is_sum && !is_known(symbol) {
-            let cause = format!(
-                "the row {symbol} is the sum of the rows above; remove it, or move it to the top \
-                 if it is an instrument"
-            );
-            return Err(ConfigError::new(path, cause));
+            let cause = "the row is the sum of the rows above; remove it, or move it to the top if \
+                         it is an instrument";
+            let mut reader = TableReader::open(path, &INSTRUMENT_COLUMNS[..3])?;
+            (0..index).try_for_each(|_| reader.read_row().map(drop))?;
+            return Err(reader
+                .read_row()?
+                .map_or(ConfigError::new(path, cause), |row| row.create_error(cause)));
         }
         lot_size_sum = lot_size_sum.saturating_add(lot_size.0);
     }

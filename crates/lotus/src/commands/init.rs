@@ -35,7 +35,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         addresses.push(create_addresses(ip, arguments.base_port, earlier_count)?);
     }
     let options = arguments.creation.create_options(addresses.len().try_into()?)?;
-    let mut secrets_directory = PathBuf::new();
+    let mut secrets_directory = None;
     let config =
         create_cluster(&arguments.directory, &addresses, &options, |config, transaction| {
             transaction.track_files(&[config.get_login_hashes_file()])?;
@@ -69,12 +69,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
             node_file.display()
         )?;
     }
-    let secrets_directory = secrets_directory.display();
-    writeln!(output, "Keep {secrets_directory} here: it has the secrets that no node needs.")?;
-    writeln!(
-        output,
-        "{directory} has links to them, so do not use `scp -r`, which follows links."
-    )?;
+    if let Some(path) = secrets_directory {
+        writeln!(output, "Keep {} here: it has the secrets that no node needs.", path.display())?;
+        writeln!(
+            output,
+            "{directory} has links to them, so do not use `scp -r`, which follows links."
+        )?;
+    } else {
+        eprintln!(
+            "warning: neither the parent of {directory} nor the home directory is writable, so \
+             logins.csv and tls/ca.key are inside it; leave them out of the copies"
+        );
+    }
     if let Some(ca_file) = config.get_tls_options().ca_file {
         writeln!(output, "Connections use TLS. Give members {}.", ca_file.display())?;
         writeln!(output, "Of the directory tls, node N needs only ca.pem and node-N.*.")?;

@@ -239,3 +239,50 @@ fn logs_plaintext_clients_of_a_tls_admin_port() {
         log.lines().any(|line| line.contains("a handshake failed") && line.contains(&source))
     });
 }
+
+#[test]
+fn finds_the_secrets_after_both_directories_have_moved() {
+    let workspace = Workspace::new();
+    workspace.run_command(INIT);
+
+    run_shell(&workspace.get_path(""), "mkdir moved; mv cluster* moved");
+
+    workspace.run_command("certificate --dir moved/cluster --node 0");
+    assert!(workspace.get_path("moved/cluster/logins.csv").exists());
+}
+
+#[test]
+fn initializes_a_directory_whose_parent_is_not_writable() {
+    let workspace = Workspace::new();
+    // Unlike a file mode, this also stops root.
+    fs::write(workspace.get_path("cluster.secrets"), "").unwrap();
+    let home_directory = workspace.get_path("").canonicalize().unwrap().join("home");
+
+    capture_output(workspace.create_command(INIT).env("HOME", &home_directory), 0);
+
+    assert!(
+        workspace
+            .get_path("cluster/logins.csv")
+            .canonicalize()
+            .unwrap()
+            .starts_with(home_directory)
+    );
+}
+
+#[test]
+fn starts_no_node_that_joined_from_another_directory() {
+    let (venue, workspace) = (Venue::start(), Workspace::new());
+    let (seed, directory) =
+        (venue.cluster.get_config().nodes[0].admin_address, venue.directory.path());
+    let secret_file = directory.join("admin.secret");
+    workspace.run_command(&format!(
+        "join --dir cluster --role gateway --seed {seed} --secret-file {}",
+        secret_file.display()
+    ));
+
+    venue.run_command("admin set price_band=10%", 0);
+
+    let cluster = lotus_admin::LocalCluster::open(directory).unwrap();
+    assert_eq!(cluster.get_config().nodes.len(), 4);
+    assert_eq!(Vec::from_iter(cluster.iterate_member_ids()), [0, 1, 2]);
+}
