@@ -12,7 +12,7 @@ pub struct WarningLimiter {
 }
 
 impl WarningLimiter {
-    /// Returns true at most once per [`WARNING_INTERVAL`].
+    /// Returns true at most once per `WARNING_INTERVAL`.
     pub fn admit_warning(&mut self, now: Time) -> bool {
         let is_due = now >= self.next_warning_time;
         if is_due {
