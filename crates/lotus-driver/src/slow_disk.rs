@@ -43,6 +43,10 @@ impl SlowFileSystem {
 }
 
 impl FileSystem for SlowFileSystem {
+    fn has_hung_read(&self, directory: &Path) -> bool {
+        self.inner.has_hung_read(directory)
+    }
+
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         self.inner.create_directory(path)
     }

@@ -27,6 +27,10 @@ impl Directory {
         Self { file_system, path: path.to_owned(), identity, pacing: Pacing::new() }
     }
 
+    pub fn has_hung_read(&self) -> bool {
+        self.file_system.has_hung_read(&self.path)
+    }
+
     pub fn get_child(&self, name: &str) -> Self {
         Self { path: self.path.join(name), ..self.clone() }
     }

@@ -145,13 +145,12 @@ impl Group {
     /// Makes an idle replica write to its disk, so that it notices a hang. A caller that waits for a
     /// read repeats this at least once per election timeout.
     pub fn probe_disk(&self) {
-        self.get_consensus().probe_disk();
+        self.get_consensus().probe_disk(self.state.archive.has_hung_read());
     }
 
-    /// Returns whether the disk has completed no write for two election timeouts, in which the
-    /// group did not wait for it.
+    /// Returns whether a write has been pending for two election timeouts, or a read hangs.
     pub fn is_disk_hung(&self) -> bool {
-        self.get_consensus().is_disk_hung()
+        self.get_consensus().is_disk_hung() || self.state.archive.has_hung_read()
     }
 
     /// Appends an entry and returns its index. It is sent and written in the current turn.

@@ -84,6 +84,11 @@ impl Archive {
         }))
     }
 
+    /// Returns, without blocking, whether a read of one of its files has stopped making progress.
+    pub fn has_hung_read(&self) -> bool {
+        self.0.directory.has_hung_read()
+    }
+
     /// Returns the position of the last synced entry.
     pub fn get_last_position(&self) -> LogPosition {
         self.get_end().position

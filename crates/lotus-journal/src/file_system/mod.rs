@@ -51,6 +51,10 @@ pub trait FileSystem: Send + Sync {
     fn read_boot_id(&self) -> io::Result<String>;
     /// Returns the bytes that files under `path` may still grow by.
     fn read_available_bytes(&self, path: &Path) -> io::Result<u64>;
+    /// Returns, without blocking, whether a read of a file in a directory has stopped making progress.
+    fn has_hung_read(&self, _directory: &Path) -> bool {
+        false
+    }
 }
 
 /// An open file. Every method blocks.

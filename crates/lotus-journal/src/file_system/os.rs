@@ -5,7 +5,9 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread::ThreadId;
+use std::time::{Duration, Instant};
 
 use super::{DirectoryLock, File, FileSystem, OpenMode};
 
@@ -23,7 +25,31 @@ impl Drop for LockedDirectory {
     }
 }
 
+/// One system call that opens or reads a file counts as hung after this long.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Those calls of this process that have not returned, each with its file and start.
+static PENDING_READS: Mutex<Vec<(ThreadId, Arc<Path>, Instant)>> = Mutex::new(Vec::new());
+
+fn monitor_read<T>(path: &Arc<Path>, read: impl FnOnce() -> T) -> T {
+    let thread = std::thread::current().id();
+    let lock_reads = || PENDING_READS.lock().unwrap_or_else(PoisonError::into_inner);
+    lock_reads().push((thread, path.clone(), Instant::now()));
+    let result = read();
+    lock_reads().retain(|(owner, ..)| *owner != thread);
+    result
+}
+
 impl FileSystem for OsFileSystem {
+    fn has_hung_read(&self, directory: &Path) -> bool {
+        // The caller must not wait for a thread of low priority that holds the lock.
+        PENDING_READS.try_lock().is_ok_and(|reads| {
+            (reads.iter()).any(|(_, path, start)| {
+                start.elapsed() >= READ_TIMEOUT && path.starts_with(directory)
+            })
+        })
+    }
+
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         // The journal has the orders of every firm.
         fs::DirBuilder::new().mode(0o700).create(path)
@@ -51,16 +77,19 @@ impl FileSystem for OsFileSystem {
         if mode == OpenMode::Direct
             && let Some(file) = platform::open_direct(path)?
         {
-            return Ok(Arc::new(OsFile { file, is_direct: true }));
+            return Ok(Arc::new(OsFile { file, path: path.into(), is_direct: true }));
         }
-        let file = OpenOptions::new()
-            .read(true)
-            .write(mode != OpenMode::Read)
-            .create(mode == OpenMode::Create)
-            .truncate(mode == OpenMode::Create)
-            .open(path)?;
+        let path: Arc<Path> = path.into();
+        let file = monitor_read(&path, || {
+            OpenOptions::new()
+                .read(true)
+                .write(mode != OpenMode::Read)
+                .create(mode == OpenMode::Create)
+                .truncate(mode == OpenMode::Create)
+                .open(&path)
+        })?;
         platform::disable_read_ahead(&file);
-        Ok(Arc::new(OsFile { file, is_direct: false }))
+        Ok(Arc::new(OsFile { file, path, is_direct: false }))
     }
 
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -88,6 +117,7 @@ const MAX_READ_SIZE: usize = 32 << 10;
 
 struct OsFile {
     file: fs::File,
+    path: Arc<Path>,
     is_direct: bool,
 }
 
@@ -101,8 +131,9 @@ impl File for OsFile {
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        (buffer.chunks_mut(MAX_READ_SIZE).zip((offset..).step_by(MAX_READ_SIZE)))
-            .try_for_each(|(piece, offset)| self.file.read_exact_at(piece, offset))
+        (buffer.chunks_mut(MAX_READ_SIZE).zip((offset..).step_by(MAX_READ_SIZE))).try_for_each(
+            |(piece, offset)| monitor_read(&self.path, || self.file.read_exact_at(piece, offset)),
+        )
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -475,8 +475,8 @@ impl Consensus {
         self.core.persistence.is_disk_hung()
     }
 
-    pub fn probe_disk(&self) {
-        self.core.persistence.request_probe();
+    pub fn probe_disk(&self, has_hung_read: bool) {
+        self.core.persistence.request_probe(has_hung_read);
     }
 
     pub fn is_current(&self, now: Time) -> bool {

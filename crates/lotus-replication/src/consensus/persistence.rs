@@ -70,6 +70,10 @@ pub(super) struct Persistence {
     probe_number: u64,
     /// The ticks since the last completed write in which the group did not wait for this disk.
     stalled_ticks: u32,
+    /// The same, whether or not the group waited.
+    overdue_ticks: u32,
+    /// The ticks for which the last report of a hung read still counts.
+    hung_read_ticks: Cell<u32>,
 }
 
 impl Persistence {
@@ -216,16 +220,21 @@ impl Persistence {
     }
 
     pub fn is_disk_stalled(&self, env: &Environment, raft: &RaftAdapter) -> bool {
-        self.stalled_ticks >= TICKS_PER_TIMEOUT || self.is_backlogged(env, raft)
+        self.stalled_ticks >= TICKS_PER_TIMEOUT
+            || self.hung_read_ticks.get() > 0
+            || self.is_backlogged(env, raft)
     }
 
-    /// Returns whether the disk has been stalled for twice the time that moves a leader.
+    /// Returns whether a write has been pending for twice the time that moves a leader.
     pub fn is_disk_hung(&self) -> bool {
-        self.stalled_ticks >= 2 * TICKS_PER_TIMEOUT
+        self.overdue_ticks >= 2 * TICKS_PER_TIMEOUT
     }
 
     /// Makes the next tick write to an idle disk. It ends no steady period.
-    pub fn request_probe(&self) {
+    pub fn request_probe(&self, has_hung_read: bool) {
+        if has_hung_read {
+            self.hung_read_ticks.set(2 * TICKS_PER_TIMEOUT);
+        }
         self.is_probe_requested.set(true);
     }
 
@@ -251,7 +260,7 @@ impl Persistence {
         while let Some(write) = self.pending_writes.pop_front_if(|w| w.number <= number) {
             self.durable_number = write.number;
             self.pending_bytes -= write.byte_count;
-            self.stalled_ticks = 0;
+            (self.stalled_ticks, self.overdue_ticks) = (0, 0);
             durable_index = write.last_index;
         }
         durable_index
@@ -268,9 +277,12 @@ impl Persistence {
         // A stall of every disk at once leaves entries uncommitted, and so moves no leader.
         let is_quiet = commit == raft.get_log().get_last_index()
             && (commit > raft.get_durable_index() || !self.is_durable(self.probe_number));
-        if (commit > self.tick_commit || is_quiet) && !self.is_durable(self.tick_issued_number) {
-            self.stalled_ticks = self.stalled_ticks.saturating_add(1);
+        if !self.is_durable(self.tick_issued_number) {
+            let is_stalled = commit > self.tick_commit || is_quiet;
+            self.stalled_ticks = self.stalled_ticks.saturating_add(is_stalled.into());
+            self.overdue_ticks = self.overdue_ticks.saturating_add(1);
         }
+        self.hung_read_ticks.update(|count| count.saturating_sub(1));
         // The commit index otherwise reaches the disk only together with later entries.
         let is_idle =
             self.durable_number == self.tick_issued_number && self.pending_writes.is_empty();

@@ -299,6 +299,13 @@ fn rejects_requests_for_history_while_the_disk_of_a_quiet_replica_hangs() {
         simulation.run_for(SECOND)?;
         simulation.start_fault(&Fault::HangDisk { node });
         assert_eq!(request_history(simulation, node, 2 * SECOND), [true; 2]);
+        simulation.end_fault(&Fault::HangDisk { node });
+        simulation.run_for(2 * SECOND)?;
+
+        // The standby never learns that this order has committed.
+        simulation.start_fault(&Fault::HangDisk { node });
+        send_action(simulation, create_order(ORDER_COUNT + 1, Side::Buy, 10))?;
+        assert_eq!(request_history(simulation, node, 2 * SECOND), [true; 2]);
         assert_eq!(request_history(simulation, node, 100 * MILLISECOND), [true; 2]);
 
         // A job that only takes long is not failed.

@@ -120,3 +120,33 @@ fn logs_out_a_revoked_connection_that_has_no_subscription() {
         matches!(message, ServerMessage::Logout { reason: LogoutReason::Revoked, .. })
     });
 }
+
+#[test]
+fn rejects_a_snapshot_whose_read_hangs_while_writes_complete() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        settings.session_heartbeat_interval = std::time::Duration::from_secs(60)
+    });
+    venue.run_operator_command("admin cut-journal", 0);
+    let partition = SYMBOL.get_partition(PARTITION_COUNT);
+    let directory = venue.directory.path().join(format!("node-0/data/group-{partition}"));
+    let snapshot_path = lotus_testing::retry_until_ok(|| {
+        let mut paths =
+            directory.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path());
+        let is_snapshot = |name: &str| name.starts_with("snapshot-") && !name.contains('.');
+        paths
+            .find(|path| is_snapshot(&path.file_name().unwrap().to_string_lossy()))
+            .ok_or("no snapshot")
+    });
+    // Opening a FIFO blocks until it has a writer.
+    let fifo_path = venue.directory.path().join("fifo");
+    assert!(std::process::Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+    std::fs::rename(fifo_path, snapshot_path).unwrap();
+
+    let Credentials { session, secret } = venue.get_credentials(1);
+    let stream = TcpStream::connect(venue.cluster.get_config().nodes[0].feed_address).unwrap();
+    let login = ClientMessage::FeedLogin { protocol_version: PROTOCOL_VERSION, session, secret };
+    let request = ClientMessage::SnapshotRequest { partition, symbol: None };
+    exchange_until(&stream, &[login, request], |message| {
+        matches!(message, ServerMessage::SubscribeRejected { .. })
+    });
+}

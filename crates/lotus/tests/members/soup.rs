@@ -58,7 +58,8 @@ fn start_with_expired_messages() -> Venue {
     for node in 0..3 {
         let directory = venue.directory.path().join(format!("node-{node}/data/{group}"));
         lotus_testing::retry_until_ok(|| {
-            let mut names = directory.read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+            let mut names =
+                directory.read_dir().into_iter().flatten().map(|entry| entry.unwrap().file_name());
             let has_expired = names.any(|name| name.to_string_lossy().starts_with("start-"));
             has_expired.then_some(()).ok_or(format!("node {node} has removed nothing"))
         });
