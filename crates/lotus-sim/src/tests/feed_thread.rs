@@ -7,7 +7,9 @@ use crate::network::{EndpointId, HostIndex, Segment, Service, get_address};
 use crate::plan::{Plan, SECRET};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_protocol::{ClientMessage, PROTOCOL_VERSION, ServerMessage, SubscribeRejectReason};
+use lotus_protocol::{
+    ClientMessage, Message, PROTOCOL_VERSION, ServerMessage, SubscribeRejectReason,
+};
 use lotus_types::{SessionId, Side};
 use std::time::Duration;
 
@@ -320,14 +322,18 @@ fn rejects_requests_for_history_while_the_disk_of_a_quiet_replica_hangs() {
 #[test]
 fn serves_neither_the_previous_day_nor_its_books_after_a_stall() {
     run_feed_script(|simulation, node| {
+        let heartbeat = || ClientMessage::Heartbeat { client_time: 0 };
+        let mut readers = [(); 2].map(|()| Reader::open(simulation, node, false, heartbeat()));
         send_action(simulation, create_order(1, Side::Buy, 10))?;
         simulation.nodes[node].stall_scheduler(simulation.now + SECOND);
         execute_request(simulation, lotus_partition::MarketRequest::EndDay { day_number: 1 })?;
         simulation.run_for(300 * MILLISECOND)?;
 
         let snapshot = ClientMessage::SnapshotRequest { partition: PARTITION, symbol: None };
-        let mut readers = [create_subscription(lotus_protocol::DAY_START_NUMBER), snapshot]
-            .map(|request| Reader::open(simulation, node, false, request));
+        let requests = [create_subscription(lotus_protocol::DAY_START_NUMBER), snapshot];
+        for (reader, request) in readers.iter().zip(requests) {
+            simulation.network.send(reader.endpoint, &request.encode_frame(), simulation.now);
+        }
         receive_input(simulation, &mut readers, SECOND)?;
 
         let is_rejected = readers.map(|mut reader| {
