@@ -131,7 +131,8 @@ fn check_secret(
     secret: &Secret,
 ) -> Result<FirmId, Logout> {
     let table = table.ok_or(LogoutReason::Move)?;
-    let reason = if table.is_isolated { LogoutReason::Move } else { LogoutReason::BadCredentials };
+    let reason =
+        if table.may_be_outdated { LogoutReason::Move } else { LogoutReason::BadCredentials };
     table.authenticate(session, secret).ok_or_else(|| reason.into())
 }
 

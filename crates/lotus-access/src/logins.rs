@@ -108,8 +108,8 @@ impl LoginPage {
 pub struct LoginTable {
     pages: Box<[Arc<LoginPage>]>,
     revoked_firms: BTreeSet<FirmId>,
-    /// Whether the node is cut off from its peers, which may accept a secret that it does not know.
-    pub is_isolated: bool,
+    /// Whether the node is isolated or has unapplied records, so that an unknown secret may be valid.
+    pub may_be_outdated: bool,
 }
 
 impl LoginTable {
@@ -170,7 +170,7 @@ impl Logins {
             table: RefCell::new(Arc::new(LoginTable {
                 pages,
                 revoked_firms: BTreeSet::new(),
-                is_isolated: false,
+                may_be_outdated: false,
             })),
             revoked_sessions: RefCell::default(),
             event_versions: RefCell::default(),
@@ -195,9 +195,10 @@ impl Logins {
 
     /// Returns the credentials, once the node [has caught up](Self::has_caught_up).
     pub fn get_current_table(&self) -> Option<Arc<LoginTable>> {
-        let is_isolated = self.control.is_isolated();
-        if self.table.borrow().is_isolated != is_isolated {
-            Arc::make_mut(&mut self.table.borrow_mut()).is_isolated = is_isolated;
+        let may_be_outdated = self.control.is_isolated()
+            || !self.control.list_changes(self.version.get(), 1).is_empty();
+        if self.table.borrow().may_be_outdated != may_be_outdated {
+            Arc::make_mut(&mut self.table.borrow_mut()).may_be_outdated = may_be_outdated;
         }
         self.has_caught_up().then(|| self.table.borrow().clone())
     }

@@ -30,6 +30,11 @@ pub enum Credential {
     Hashes([u8; 64]),
 }
 
+impl Credential {
+    /// Stands for empty cells, and is written as such. No secret has these hashes.
+    pub const ABSENT: Self = Self::Hashes([0; 64]);
+}
+
 /// One row of a logins file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LoginRow {
@@ -114,6 +119,7 @@ pub fn update_login_rows(path: &Path, rows: &[LoginRow]) -> Result<(), ConfigErr
 fn format_row(LoginRow { session, firm, credential }: &LoginRow) -> [String; 4] {
     let (secret, hashes) = match credential {
         Credential::Secret(secret) => (secret.expose_hex(), String::new()),
+        &Credential::ABSENT => Default::default(),
         Credential::Hashes(hashes) => (String::new(), hex::encode(hashes)),
     };
     [session.to_string(), firm.to_string(), secret, hashes]

@@ -167,7 +167,7 @@ impl SoupConnection {
         let logins = self.server.get_logins().ok_or(RejectReason::SessionUnavailable)?;
         let session = login.username.get_session().ok_or(RejectReason::NotAuthorized)?;
         let firm = logins.authenticate_soup(session, &login.password);
-        self.firm = firm.ok_or(match logins.is_isolated {
+        self.firm = firm.ok_or(match logins.may_be_outdated {
             true => RejectReason::SessionUnavailable,
             false => RejectReason::NotAuthorized,
         })?;

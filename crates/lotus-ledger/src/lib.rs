@@ -112,6 +112,8 @@ pub struct Ledger {
     pub trading_day: TradingDay,
     event_accounts: EventAccounts,
     breaks: protection::BreakState,
+    /// The instruments whose reference price an operator has set since their listed one was.
+    operator_priced_instruments: std::collections::BTreeSet<InstrumentIndex>,
     #[serde(skip)]
     continuation: Option<Box<Continuation>>,
     #[serde(skip)]

@@ -303,6 +303,7 @@ impl Ledger {
             return Ok(false);
         }
         self.apply_control(instrument, BookControl::SetReferencePrice(price), step)?;
+        self.operator_priced_instruments.remove(&instrument);
         self.trading_day.instruments[instrument as usize].extension = None;
         Ok(true)
     }

@@ -204,6 +204,11 @@ impl Node {
         self.dispatcher.partitions.list_partitions()
     }
 
+    /// See [`Partitions::poll_disk_hang`].
+    pub fn poll_disk_hang(&self) -> bool {
+        self.dispatcher.partitions.poll_disk_hang()
+    }
+
     /// Returns the node's gateway, if it has that role.
     pub fn get_gateway(&self) -> Option<&Gateway> {
         self.dispatcher.gateway.as_deref()

@@ -1,5 +1,6 @@
 //! Changes to the reference data, and the rules that they must keep.
 
+use super::event::{MAX_EVENT_LENGTH, merge_retired_secrets};
 use super::{
     BATCH_LENGTH, FirmLimits, FirmRecord, ListingRecord, RecordKey, Reference, ReferenceRecord,
 };
@@ -12,8 +13,8 @@ use std::mem::discriminant;
 
 /// A million logins give an average of 488.
 const MAX_PAGE_LOGIN_COUNT: usize = 800;
-/// The events that fit into one commit beside a full page.
-const MAX_PAGE_EVENT_COUNT: usize = 48;
+/// The most bytes of one login in a page.
+const MAX_LOGIN_LENGTH: usize = 75;
 /// The bytes of one commit. The remainder is for its header and the command's receipt.
 const MAX_WRITES_LENGTH: usize = MAX_CHANGE_LENGTH - 256;
 /// The most bytes of a [`RecordWrite`] beside its key and value.
@@ -66,14 +67,17 @@ impl ReferenceChange {
 
     /// Returns the record that replaces `current`.
     fn create_record(self, current: Option<ReferenceRecord>) -> Result<ReferenceRecord, String> {
-        use ReferenceRecord::{Firm, Listing, Login, Settings};
+        use ReferenceRecord::{Firm, Listing, Login, RetiredSecrets, Settings};
         let key = self.get_key();
         Ok(match (self, current) {
             (
                 Self::ListInstrument(instrument),
-                Some(Listing(ListingRecord { mut reference_price, .. })),
+                Some(Listing(ListingRecord { reference_price, .. })),
             ) => {
-                reference_price.take_if(|price| !price.0.is_multiple_of(instrument.tick_size.0));
+                if let Some(price) = reference_price {
+                    let result = instrument.check_reference_price(price, Price::MAX);
+                    result.map_err(|cause| format!("{cause}; give a new --reference-price"))?;
+                }
                 Listing(ListingRecord { instrument, is_delisted: false, reference_price })
             }
             (Self::ListInstrument(instrument), _) => instrument.into(),
@@ -110,6 +114,9 @@ impl ReferenceChange {
             (Self::Import(Login(_, new)), Some(Login(_, current))) if new.firm != current.firm => {
                 return Err(format!("{key} belongs to firm {}", current.firm));
             }
+            (Self::Import(RetiredSecrets(session, new)), Some(RetiredSecrets(_, current))) => {
+                merge_retired_secrets(session, current, new)
+            }
             (Self::Import(record), _) => record.upgrade_format(),
             _ => return Err(format!("{key} does not exist")),
         })
@@ -128,6 +135,10 @@ pub struct PreparedChange {
     pub writes: Vec<RecordWrite>,
     /// The record that results from each of those changes.
     pub records: Vec<ReferenceRecord>,
+}
+
+fn sum_lengths(writes: &[RecordWrite]) -> usize {
+    writes.iter().map(|write| write.key.len() + write.value.len() + WRITE_OVERHEAD).sum()
 }
 
 fn change_page(
@@ -171,7 +182,8 @@ impl Reference {
             }
             self.validate_record(&record, current.as_ref(), &instrument_counts)
                 .map_err(ReferenceError)?;
-            writes.extend(self.prepare_event(current.as_ref(), &record).map_err(ReferenceError)?);
+            writes.extend(self.prepare_event(current.as_ref(), &record));
+            writes.extend(self.retire_secret(current.as_ref(), &record).map_err(ReferenceError)?);
             Ok(record)
         };
         // A commit has one kind of record, so a login is validated after its firm is applied.
@@ -186,7 +198,9 @@ impl Reference {
             if let RecordKey::Login(session) = key {
                 let index = get_page_index(session);
                 let mut page = self.logins.copy_page(index);
-                while writes.len() < MAX_PAGE_EVENT_COUNT
+                while writes.len() < BATCH_LENGTH
+                    && page.0.len() * MAX_LOGIN_LENGTH + sum_lengths(&writes) + MAX_EVENT_LENGTH
+                        < MAX_WRITES_LENGTH
                     && let Some(RecordKey::Login(session)) =
                         changes.peek().map(ReferenceChange::get_key)
                     && let Some(change) = changes.next_if(|_| get_page_index(session) == index)
@@ -201,9 +215,7 @@ impl Reference {
                 writes.push(self.create_write(stored_key, &record));
                 records.push(record);
             }
-            let get_length =
-                |write: &RecordWrite| write.key.len() + write.value.len() + WRITE_OVERHEAD;
-            let added_length: usize = writes.iter().map(get_length).sum();
+            let added_length = sum_lengths(&writes);
             lotus_types::charge_reductions(
                 8 * writes.len() + 2 * records.len() + added_length / 64,
             );
@@ -290,6 +302,7 @@ impl Reference {
                     return Err(format!("firm {firm} does not exist"));
                 }
             }
+            ReferenceRecord::RetiredSecrets(..) => {}
             ReferenceRecord::Settings(ref text) => drop(self.parser.parse_rules(text)?),
         }
         Ok(())

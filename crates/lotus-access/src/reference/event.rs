@@ -4,7 +4,7 @@
 //! can miss a state entirely. Each event therefore has a record of its own, whose version is that
 //! of its last occurrence.
 
-use super::{Reference, ReferenceRecord, decode_value};
+use super::{RecordKey, Reference, ReferenceRecord, decode_value};
 use lotus_placement::RecordWrite;
 use lotus_types::{FirmId, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,10 @@ use serde::{Deserialize, Serialize};
 pub(super) const EVENT_KEY_PREFIX: &str = "reference/event/";
 /// The wall time of the last change of the settings, from which on their schedule applies.
 const SETTINGS_TIME_KEY: &str = "settings-time";
-/// The secrets that one event record remembers.
-const RETIRED_SECRET_COUNT: usize = 4;
+/// The secrets that are remembered for one login.
+const RETIRED_SECRET_COUNT: usize = 512;
+/// The most bytes that the change of one login adds to a commit.
+pub(super) const MAX_EVENT_LENGTH: usize = 8 * RETIRED_SECRET_COUNT + 512;
 
 /// One such change. The order of the variants is part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,7 +45,9 @@ impl ReferenceEvent {
             ReferenceRecord::Listing(listing) => {
                 listing.is_delisted.then_some(Self::Delisted(listing.instrument.symbol))
             }
-            ReferenceRecord::Instrument(_) | ReferenceRecord::Settings(_) => None,
+            ReferenceRecord::Instrument(_)
+            | ReferenceRecord::Settings(_)
+            | ReferenceRecord::RetiredSecrets(..) => None,
         }
     }
 
@@ -57,12 +61,17 @@ impl ReferenceEvent {
     }
 }
 
-/// The value of an event's record.
-#[derive(Serialize, Deserialize)]
-pub(super) struct EventRecord {
-    pub event: ReferenceEvent,
-    /// The fingerprints of the secrets that its last occurrences have ended, newest first.
-    retired_secrets: Vec<[u8; 8]>,
+/// Returns the record with the fingerprints of both lists, without the oldest if it is full.
+pub(super) fn merge_retired_secrets(
+    session: SessionId,
+    mut newer: Vec<[u8; 8]>,
+    mut older: Vec<[u8; 8]>,
+) -> ReferenceRecord {
+    older.truncate(RETIRED_SECRET_COUNT);
+    older.retain(|fingerprint| !newer.contains(fingerprint));
+    newer.extend(older);
+    newer.truncate(RETIRED_SECRET_COUNT);
+    ReferenceRecord::RetiredSecrets(session, newer)
 }
 
 fn get_fingerprint(record: &ReferenceRecord) -> Option<[u8; 8]> {
@@ -76,39 +85,43 @@ impl Reference {
         Some(lotus_types::Timestamp(decode_value(&self.control.get_record(SETTINGS_TIME_KEY)?)))
     }
 
-    fn list_retired_secrets(&self, event: ReferenceEvent) -> Vec<[u8; 8]> {
-        let record = self.control.get_record(&event.format_stored_key());
-        record.map_or_else(Vec::new, |record| decode_value::<EventRecord>(&record).retired_secrets)
-    }
-
-    /// Returns the write for the event of replacing `current` with `new`, if there is one. Fails if
-    /// a retired secret would replace the one in effect, as from an outdated logins file.
+    /// Returns the write for the event of replacing `current` with `new`, if there is one.
     pub(super) fn prepare_event(
         &self,
         current: Option<&ReferenceRecord>,
         new: &ReferenceRecord,
-    ) -> Result<Option<RecordWrite>, String> {
+    ) -> Option<RecordWrite> {
         if matches!(new, ReferenceRecord::Settings(_)) && current != Some(new) {
-            return Ok(Some(
+            return Some(
                 self.create_write(SETTINGS_TIME_KEY.to_owned(), &self.control.get_wall_time()),
-            ));
+            );
         }
-        let Some(event) = ReferenceEvent::from_records(current, new) else { return Ok(None) };
-        let mut retired_secrets = Vec::from_iter(current.and_then(get_fingerprint));
-        retired_secrets.extend(self.list_retired_secrets(event));
-        if let (ReferenceEvent::SecretReplaced(session), Some(secret)) =
-            (event, get_fingerprint(new))
-            && let revoked_secrets =
-                self.list_retired_secrets(ReferenceEvent::LoginRevoked(session))
-            && current.and_then(get_fingerprint).is_some()
-            && (retired_secrets.contains(&secret) || revoked_secrets.contains(&secret))
-        {
+        let event = ReferenceEvent::from_records(current, new)?;
+        Some(self.create_write(event.format_stored_key(), &event))
+    }
+
+    /// Returns the write that remembers the secret of `current`, if `new` ends it. Fails if a retired
+    /// secret would replace it, as from an outdated logins file.
+    pub(super) fn retire_secret(
+        &self,
+        current: Option<&ReferenceRecord>,
+        new: &ReferenceRecord,
+    ) -> Result<Option<RecordWrite>, String> {
+        let ended_secret = current.filter(|&current| current != new).and_then(get_fingerprint);
+        let (Some(ended_secret), RecordKey::Login(session)) = (ended_secret, new.get_key()) else {
+            return Ok(None);
+        };
+        let key = RecordKey::RetiredSecrets(session);
+        let retired_secrets = match self.find_record(key) {
+            Some(ReferenceRecord::RetiredSecrets(_, fingerprints)) => fingerprints,
+            _ => Vec::new(),
+        };
+        if get_fingerprint(new).is_some_and(|secret| retired_secrets.contains(&secret)) {
             return Err(format!(
                 "the new secret of session {session} was replaced or revoked earlier"
             ));
         }
-        retired_secrets.truncate(RETIRED_SECRET_COUNT);
-        let record = EventRecord { event, retired_secrets };
-        Ok(Some(self.create_write(event.format_stored_key(), &record)))
+        let record = merge_retired_secrets(session, vec![ended_secret], retired_secrets);
+        Ok(Some(self.create_write(key.format_stored_key(), &record)))
     }
 }

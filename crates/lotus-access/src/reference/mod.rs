@@ -236,6 +236,7 @@ impl Reference {
                 affected.sessions.extend(self.logins.replace_page(index, page));
                 return Ok(());
             }
+            ReferenceRecord::RetiredSecrets(..) => {}
             ReferenceRecord::Settings(ref text) => {
                 let protection = self.parser.parse_rules(text)?.protection;
                 let previous = self.protection.replace(protection);

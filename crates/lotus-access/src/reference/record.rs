@@ -1,6 +1,6 @@
 //! The records, and their encoding in the control group.
 
-use super::event::{EVENT_KEY_PREFIX, EventRecord, ReferenceEvent};
+use super::event::{EVENT_KEY_PREFIX, ReferenceEvent};
 use crate::logins::{LoginPage, LoginRecord, get_page_index};
 use lotus_placement::Record;
 use lotus_types::{FirmId, Instrument, Price, RateLimits, RiskLimits, SessionId, Symbol};
@@ -10,6 +10,7 @@ use std::fmt;
 
 const KEY_PREFIX: &str = "reference/";
 const PAGE_KEY_PREFIX: &str = "reference/login-page/";
+const RETIRED_KEY_PREFIX: &str = "reference/retired/";
 
 /// The limits of a firm that does not have the default ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +60,8 @@ pub enum ReferenceRecord {
     Listing(ListingRecord),
     /// The text of the venue settings.
     Settings(String),
+    /// The fingerprints of a login's replaced and revoked secrets, newest first.
+    RetiredSecrets(SessionId, Vec<[u8; 8]>),
 }
 
 impl From<Instrument> for ReferenceRecord {
@@ -77,6 +80,7 @@ impl ReferenceRecord {
             Self::Firm(firm, _) => RecordKey::Firm(firm),
             Self::Login(session, _) => RecordKey::Login(session),
             Self::Settings(_) => RecordKey::Settings,
+            Self::RetiredSecrets(session, _) => RecordKey::RetiredSecrets(session),
         }
     }
 
@@ -97,6 +101,8 @@ pub enum RecordKey {
     Login(SessionId),
     /// The venue settings.
     Settings,
+    /// A login's earlier secrets.
+    RetiredSecrets(SessionId),
 }
 
 impl RecordKey {
@@ -106,6 +112,7 @@ impl RecordKey {
         match self {
             Self::Instrument(_) | Self::Firm(_) => (0, self),
             Self::Login(session) => (get_page_index(session), self),
+            Self::RetiredSecrets(_) => (u16::MAX - 1, self),
             Self::Settings => (u16::MAX, self),
         }
     }
@@ -116,6 +123,7 @@ impl RecordKey {
             Self::Instrument(symbol) => format!("{KEY_PREFIX}instrument/{symbol}"),
             Self::Firm(firm) => format!("{KEY_PREFIX}firm/{firm}"),
             Self::Login(session) => format!("{PAGE_KEY_PREFIX}{}", get_page_index(session)),
+            Self::RetiredSecrets(session) => format!("{RETIRED_KEY_PREFIX}{session}"),
             Self::Settings => format!("{KEY_PREFIX}settings"),
         }
     }
@@ -127,6 +135,9 @@ impl fmt::Display for RecordKey {
             Self::Instrument(symbol) => write!(formatter, "instrument {symbol}"),
             Self::Firm(firm) => write!(formatter, "firm {firm}"),
             Self::Login(session) => write!(formatter, "session {session}"),
+            Self::RetiredSecrets(session) => {
+                write!(formatter, "the retired secrets of session {session}")
+            }
             Self::Settings => formatter.write_str("the settings"),
         }
     }
@@ -158,14 +169,16 @@ impl StoredRecords {
         records.map(|(key, record)| match key.strip_prefix(PAGE_KEY_PREFIX) {
             Some(index) => StoredValue::LoginPage(index.parse().expect("a page index"), record),
             None if key.starts_with(EVENT_KEY_PREFIX) => {
-                StoredValue::Event(decode_value::<EventRecord>(&record).event, record.version)
+                StoredValue::Event(decode_value(&record), record.version)
             }
             None => StoredValue::Record(decode_value::<ReferenceRecord>(&record).upgrade_format()),
         })
     }
 
     pub(super) fn remove_login_pages(&mut self) {
-        self.records.retain(|(key, _)| !key.starts_with(PAGE_KEY_PREFIX));
+        self.records.retain(|(key, _)| {
+            !key.starts_with(PAGE_KEY_PREFIX) && !key.starts_with(RETIRED_KEY_PREFIX)
+        });
     }
 
     /// Returns the records. Of two with the same key, the later one is in effect.

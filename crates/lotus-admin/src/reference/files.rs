@@ -14,6 +14,7 @@ use lotus_types::{Instrument, Secret, SessionId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 /// The rows of the three files. A file that is absent or was not read is `None`.
 #[derive(Clone, Default, PartialEq)]
@@ -135,7 +136,7 @@ impl ReferenceFiles {
             RecordKey::Instrument(_) => self.instruments.is_some(),
             RecordKey::Firm(_) => self.firms.is_some(),
             RecordKey::Login(_) => self.logins.is_some(),
-            RecordKey::Settings => false,
+            RecordKey::Settings | RecordKey::RetiredSecrets(_) => false,
         }
     }
 
@@ -252,7 +253,7 @@ impl ReferenceFiles {
     /// Calls [`insert_secrets`](Self::insert_secrets) with those of a logins file, if it exists.
     pub fn insert_secrets_from(&mut self, path: &Path) -> Result<()> {
         if path.exists() {
-            let get_default = |_| Some(Credential::Hashes([0; 64]));
+            let get_default = |_| Some(Credential::ABSENT);
             let rows = lotus_config::read_login_rows(path, None, get_default)?;
             let logins = rows.iter().filter_map(LoginRow::get_login);
             self.insert_secrets(logins.map(|login| (login.session, login.secret)));
@@ -277,6 +278,7 @@ impl ReferenceFiles {
     /// Writes the copy of the logins file that has only hashes.
     pub fn write_login_hashes(&self, config: &ClusterConfig) -> Result<()> {
         let Some(mut rows) = self.logins.clone() else { return Ok(()) };
+        rows.retain(|row| row.credential != Credential::ABSENT);
         for row in &mut rows {
             row.credential = Credential::Hashes(compute_hashes(row.credential).to_bytes());
         }
@@ -313,6 +315,18 @@ impl ReferenceFiles {
         self.update_login_hashes(config)
     }
 
+    /// Locks a cluster directory. A command holds the lock from its first read until it has updated
+    /// the files, because `apply-files` would take a change that they lack for an edit.
+    pub fn lock_directory(config: &ClusterConfig, timeout: Duration) -> Result<fs::File> {
+        let directory = config.path.with_file_name(".");
+        let file = fs::File::open(&directory)?;
+        let result = crate::broadcast::retry_until(timeout, || Ok(file.try_lock()?));
+        result.with_context(|| {
+            format!("nothing was changed; another command is using {}", directory.display())
+        })?;
+        Ok(file)
+    }
+
     /// Writes committed `records` into the files of `config`, and keeps all other rows. A logins file
     /// that holds secrets also gets `new_secret`.
     pub fn store_records(
@@ -320,15 +334,13 @@ impl ReferenceFiles {
         records: &[ReferenceRecord],
         new_secret: Option<(SessionId, Secret)>,
     ) -> Result<()> {
-        let directory_lock = fs::File::open(config.path.with_file_name(""))?;
-        directory_lock.lock().context("cannot lock the cluster directory")?;
         let has_secret = |record: &ReferenceRecord| {
             matches!(record, ReferenceRecord::Login(_, LoginRecord { hashes: Some(_), .. }))
         };
-        let original = match records.iter().any(has_secret) {
-            true => Self::load(config)?,
-            false => Self::load_without_logins(config)?,
-        };
+        let mut original = Self::load_without_logins(config)?;
+        if records.iter().any(has_secret) {
+            original.load_logins(config, |_| Some(Credential::ABSENT))?;
+        }
         let mut files = original.clone();
         files.update_rows(records.iter());
         if original.has_secrets() {
@@ -388,7 +400,14 @@ fn compare_row(current: Option<&ReferenceRecord>, row: ReferenceRecord) -> Optio
     let (in_file, in_effect, change) = match (row.clone(), current) {
         (_, None) => {
             let description = format!("{key} is in the file, but not in the venue");
-            return Some(Difference { description, change: Ok(ReferenceChange::Import(row)) });
+            let change = match row {
+                // A login has no version of its own until it changes, so this must fail if it exists.
+                Login(session, LoginRecord { firm, hashes: Some(hashes) }) => {
+                    ReferenceChange::AddLogin(session, firm, hashes)
+                }
+                row => ReferenceChange::Import(row),
+            };
+            return Some(Difference { description, change: Ok(change) });
         }
         (Listing(new), Some(Listing(old))) if new != *old && !old.is_delisted => {
             (describe_listing(&new), describe_listing(old), Ok(ReferenceChange::Import(row)))
@@ -429,7 +448,7 @@ fn describe_missing_row(key: RecordKey) -> Option<Difference> {
         RecordKey::Instrument(symbol) => ReferenceChange::DelistInstrument(symbol),
         RecordKey::Firm(firm) => ReferenceChange::SetFirmRevoked(firm, true),
         RecordKey::Login(session) => ReferenceChange::SetSecret(session, None),
-        RecordKey::Settings => return None,
+        RecordKey::Settings | RecordKey::RetiredSecrets(_) => return None,
     };
     let description = format!("{key} is not in the file, but active in the venue");
     Some(Difference { description, change: Ok(change) })

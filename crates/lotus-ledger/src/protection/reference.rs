@@ -50,6 +50,7 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         if let Some(index) = self.find_instrument(symbol)
             && let Some(price) = self.trading_day.instruments[index as usize].initial_price.take()
+            && !self.operator_priced_instruments.contains(&index)
             && step.read_book(index, |book| (book.get_last_price(), book.get_reference_price()))?
                 == (None, Some(price))
         {

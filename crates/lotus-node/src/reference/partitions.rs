@@ -205,7 +205,9 @@ impl PartitionUpdater {
                         reference.get_settings_time(),
                     ));
                 }
-                ReferenceRecord::Instrument(_) | ReferenceRecord::Login(..) => {}
+                ReferenceRecord::Instrument(_)
+                | ReferenceRecord::Login(..)
+                | ReferenceRecord::RetiredSecrets(..) => {}
             }
         }
         for sessions in revoked_sessions.chunks(SESSION_BATCH_LENGTH) {

@@ -126,6 +126,47 @@ fn is_neither_ready_nor_trading_with_stalled_disks() {
 }
 
 #[test]
+fn offers_no_replica_on_a_hung_disk_to_history_queries() {
+    let venue = start_venue(|_| {});
+    let path = format!("/partitions/{}/trades", SYMBOL.get_partition(PARTITION_COUNT));
+    venue.run_operator_command("fault slow-disk=600000:node=2", 0);
+
+    wait_until(|| {
+        let result = venue.cluster.get_admin_client(2).get_json::<u64>(&path);
+        result.is_err_and(|error| format!("{error:#}").contains("disk hangs"))
+    });
+
+    venue.assert_output("admin orders", 0, "0 of 0");
+    venue.cluster.kill_nodes(&[2]).unwrap();
+}
+
+#[test]
+fn resumes_a_replacement_of_a_secret_that_was_committed_but_not_in_effect() {
+    let venue = start_venue(|_| {});
+    let config = venue.cluster.get_config();
+    let (address, text) =
+        (config.nodes[2].admin_address, std::fs::read_to_string(&config.path).unwrap());
+    let client = venue.cluster.get_admin_client(2);
+    let old_versions = client.get_json::<serde_json::Value>("/reference/versions").unwrap();
+    let is_lagging = Arc::new(AtomicBool::new(true));
+    let flag = is_lagging.clone();
+    let proxy = start_proxy(address, move |line| {
+        (flag.load(Ordering::Relaxed) && line.contains("/reference/versions"))
+            .then(|| old_versions.to_string())
+    });
+    std::fs::write(&config.path, text.replace(&address.to_string(), &proxy.to_string())).unwrap();
+    let command =
+        format!("admin replace-secret 1 --secret-file {}/new", venue.directory.path().display());
+    wait_until(|| {
+        venue.run_operator_command(&format!("{command} --timeout 0.1"), 1).contains("is committed")
+    });
+
+    is_lagging.store(false, Ordering::Relaxed);
+
+    venue.assert_output(&command, 0, "completed an earlier");
+}
+
+#[test]
 fn exits_on_a_signal_although_a_write_to_the_log_hangs() {
     let venue = start_venue(|_| {});
     venue.run_operator_command("fault slow-disk=600000:node=0", 0);

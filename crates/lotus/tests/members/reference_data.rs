@@ -351,19 +351,73 @@ fn removes_the_price_band_with_the_reference_price() {
 }
 
 #[test]
-fn refuses_to_bring_back_a_replaced_secret_from_an_outdated_file() {
+fn refuses_a_long_replaced_secret_from_an_outdated_file_also_after_a_restore() {
     let venue = Venue::start();
-    let directory = venue.directory.path();
-    let outdated_file = std::fs::read_to_string(directory.join("logins.csv")).unwrap();
-    venue.run_command(
-        &format!("admin replace-secret 1 --secret-file {}/new.secret", directory.display()),
-        0,
-    );
-    edit_file(&venue, "logins.csv", |_| outdated_file);
+    let directory = venue.directory.path().display();
+    let outdated_file = std::fs::read_to_string(format!("{directory}/logins.csv")).unwrap();
+    for index in 0..6 {
+        venue.run_command(&format!("admin replace-secret 1 --secret-file {directory}/{index}"), 0);
+    }
+    venue.run_operator_command(&format!("backup --to {directory}/backup"), 0);
+    let restored = tempfile::tempdir().unwrap();
+    crate::common::run_lotus(&format!("restore --from {directory}/backup"), restored.path(), 0);
 
-    let output = venue.run_operator_command("admin apply-files --confirm", 1);
+    for venue in [&venue, &Venue::open(restored)] {
+        edit_file(venue, "logins.csv", |_| outdated_file.clone());
+        let output = venue.run_operator_command("admin apply-files --confirm", 1);
+        assert!(output.contains("session 1 was replaced or revoked earlier"), "{output}");
+    }
+}
 
-    assert!(output.contains("session 1 was replaced or revoked earlier"), "{output}");
+#[test]
+fn keeps_the_price_band_at_a_new_tick_size_and_under_an_operators_equal_price() {
+    let venue = Venue::start();
+    let list = "admin list-instrument AAPL --lot-size 1 --tick-size";
+    venue.run_command(&format!("{list} 0.01 --reference-price 10.01"), 0);
+    venue.assert_output(&format!("{list} 0.05"), 1, "give a new --reference-price");
+    venue.run_command("admin reference-price AAPL 10.01", 0);
+    edit_file(&venue, "instruments.csv", |text| text.replace("10.01", ""));
+
+    venue.assert_output("admin apply-files --confirm", 0, "in effect");
+
+    venue.assert_output("order new buy AAPL 1 100", 3, "band");
+}
+
+#[test]
+fn commits_no_change_of_the_files_while_another_command_has_the_directory() {
+    let venue = Venue::start();
+    let version = fetch_version(&venue);
+    let _lock =
+        lotus_admin::ReferenceFiles::lock_directory(venue.cluster.get_config(), TIMEOUT).unwrap();
+
+    for command in
+        ["apply-files --confirm", "write-files", "set max_order_quantity=9", "add-firm 9 Nine"]
+    {
+        let output = venue.run_operator_command(&format!("admin {command} --timeout 0.1"), 1);
+        assert!(output.contains("another command is using"), "{output}");
+    }
+
+    assert_eq!(fetch_version(&venue), version);
+    venue.run_command("admin revoke-login 1", 0);
+}
+
+#[test]
+fn keeps_a_login_that_is_added_beside_a_row_without_a_secret_or_during_apply_files() {
+    let venue = Venue::start();
+    let config = venue.cluster.get_config();
+    edit_file(&venue, "logins.csv", |text| text.to_owned() + "20,1,\n21,1,\n");
+    let directory = lotus_admin::Directory::fetch_with_logins(config).unwrap();
+    let files = lotus_admin::ReferenceFiles::load_with_new_secrets(config, &directory).unwrap();
+    let creation = files.list_differences(config, &directory).unwrap().remove(0).change.unwrap();
+
+    let logins = [venue.add_login(20, 1), venue.add_login(30, 2), "--session 21".to_owned()];
+
+    let result = lotus_admin::commit_changes_since(config, directory.version, &[creation], TIMEOUT);
+    assert_eq!(result.unwrap_err().to_string(), "session 20 exists");
+    venue.run_command("admin apply-files --confirm", 0);
+    for login in logins {
+        venue.run_command(&format!("order new buy AAPL 1 99 {login}"), 0);
+    }
 }
 
 #[test]

@@ -255,7 +255,7 @@ fn describe_relisting(directory: &Directory, new: Instrument) -> Option<String> 
 /// secret that is to be replaced. The repetition keeps that run's base version, so it fails if
 /// another command has changed the login since.
 fn replace_secret(target: &Target, session: SessionId, secret_file: &Path) -> Result<()> {
-    let config = target.load_config()?;
+    let (lock, config) = (target.lock_directory()?, target.load_config()?);
     let command = UnconfirmedCommand::new(&config, &format!("replace-secret-{session}"));
     let is_resumed = secret_file.exists();
     let (base_version, secret) = if is_resumed {
@@ -278,9 +278,10 @@ fn replace_secret(target: &Target, session: SessionId, secret_file: &Path) -> Re
     let (version, records) =
         commit_changes_since(&config, base_version, &[change], target.timeout)?;
     warn_of_stale_files(ReferenceFiles::store_records(&config, &records, Some((session, secret))));
-    command.confirm_command()?;
+    drop(lock);
     let notice = "This completed an earlier, unconfirmed command; --secret-file keeps that secret.";
-    report_change(target, &config, version, is_resumed.then(|| notice.to_owned()))
+    report_change(target, &config, version, is_resumed.then(|| notice.to_owned()))?;
+    command.confirm_command()
 }
 
 /// A full or read-only directory must not prevent an urgent command.
@@ -298,11 +299,20 @@ fn apply_changes(
     new_secret: Option<(SessionId, Secret)>,
     notice: Option<String>,
 ) -> Result<()> {
+    use ReferenceChange::{DelistInstrument, SetFirmLimits, SetFirmRevoked, SetSecret};
+    // These change no row, so they wait for no other command.
+    let keeps_files = matches!(
+        changes,
+        [DelistInstrument(_) | SetFirmLimits(..) | SetFirmRevoked(_, true) | SetSecret(_, None)]
+    );
+    let lock = (!keeps_files).then(|| target.lock_directory()).transpose()?;
     let config = target.load_config()?;
     let base_version =
         base_version.map_or_else(|| fetch_reference_version(&config, target.timeout), Ok)?;
     let (version, records) = commit_changes_since(&config, base_version, changes, target.timeout)?;
-    warn_of_stale_files(ReferenceFiles::store_records(&config, &records, new_secret));
+    if let Some(_lock) = lock {
+        warn_of_stale_files(ReferenceFiles::store_records(&config, &records, new_secret));
+    }
     report_change(target, &config, version, notice)
 }
 

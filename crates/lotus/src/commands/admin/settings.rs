@@ -63,7 +63,7 @@ fn change_settings(target: &Target, overrides: &[SettingOverride]) -> Result<()>
             format!("{key} is a node setting; edit each node's cluster file and restart it");
         return Err(UsageError(cause).into());
     }
-    let config = target.load_config()?;
+    let (lock, config) = (target.lock_directory()?, target.load_config()?);
     let (change, settings) = prepare_settings_change(&config, overrides)?;
     let (version, _) = commit_reference_changes(&config, &[change], target.timeout)?;
     let mut file_settings = config.settings.clone();
@@ -71,6 +71,7 @@ fn change_settings(target: &Target, overrides: &[SettingOverride]) -> Result<()>
     let file_settings =
         file_settings.apply_overrides(overrides).map_or(settings, |()| file_settings);
     warn_of_stale_files(update_cluster_file(&config, &file_settings));
+    drop(lock);
     report_change(target, &config, version, None)
 }
 
@@ -85,6 +86,7 @@ fn describe_effect(Difference { description, change }: &Difference) -> String {
 }
 
 fn apply_files(target: &Target, is_confirmed: bool) -> Result<()> {
+    let lock = is_confirmed.then(|| target.lock_directory()).transpose()?;
     let config = target.load_config()?;
     let directory = Directory::fetch_with_logins(&config)?;
     let files = ReferenceFiles::load_with_new_secrets(&config, &directory)?;
@@ -127,10 +129,12 @@ fn apply_files(target: &Target, is_confirmed: bool) -> Result<()> {
         return print_result(text, summary);
     }
     let (version, _) = commit_changes_since(&config, directory.version, &changes, target.timeout)?;
+    drop(lock);
     report_change(target, &config, version, None)
 }
 
 fn write_files(target: &Target) -> Result<()> {
+    let _lock = target.lock_directory()?;
     let config = target.load_config()?;
     let directory = Directory::fetch_with_logins(&config)?;
     let mut files = ReferenceFiles::from_directory(&directory);

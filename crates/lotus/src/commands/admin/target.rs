@@ -1,7 +1,7 @@
 //! The arguments that select a cluster.
 
 use crate::arguments::parse_seconds;
-use lotus_admin::load_cluster_config;
+use lotus_admin::{ReferenceFiles, load_cluster_config};
 use lotus_config::ClusterConfig;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -17,6 +17,11 @@ pub struct Target {
 }
 
 impl Target {
+    /// See [`ReferenceFiles::lock_directory`].
+    pub fn lock_directory(&self) -> anyhow::Result<std::fs::File> {
+        ReferenceFiles::lock_directory(&self.load_config()?, self.timeout)
+    }
+
     pub fn load_config(&self) -> anyhow::Result<ClusterConfig> {
         load_cluster_config(&self.directory)
     }

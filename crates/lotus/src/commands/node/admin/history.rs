@@ -71,6 +71,9 @@ async fn get_applied_index(
     State(api): State<Api>,
     Path(partition): Path<PartitionId>,
 ) -> Answer<u64> {
+    if api.execute(|running| running.node.poll_disk_hang()).await? {
+        return Err((StatusCode::SERVICE_UNAVAILABLE, "the node's disk hangs".to_owned()));
+    }
     Ok(Json(api.capture_history(partition).await?.get_last_index()))
 }
 
