@@ -188,6 +188,20 @@ async def test_reads_a_long_replay_only_as_fast_as_the_application_takes_it(monk
             time.sleep(0.002)
 
 
+async def test_leaves_a_silent_gateway_while_the_application_works_through_a_backlog(monkeypatch):
+    monkeypatch.setattr(failover, "BACKLOG_LENGTH", 10)
+    async with start_session(response_timeout=0.5, login_timeout=1) as (gateway, session):
+        gateway.send_reports(range(1, 2001))
+        gateway.is_silent = True
+
+        for _ in range(1000):
+            if not gateway.writers[0].is_closing():
+                await session.receive_event()
+                time.sleep(0.01)
+
+        assert gateway.writers[0].is_closing()
+
+
 async def test_stops_at_a_logout_that_precedes_a_write_error():
     async with start_session() as (gateway, session):
         logout = messages.Logout(value=1, reason=messages.LogoutReason.SUPERSEDED, text="")

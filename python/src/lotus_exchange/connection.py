@@ -151,6 +151,10 @@ class Connection:
             self._heartbeat_task.cancel()
         self._stream.close()
 
+    def is_open(self) -> bool:
+        """Returns false once the connection has ended, even if its input is still unread."""
+        return self._stream.is_open()
+
     def fail(self, error: Exception) -> None:
         """Makes `receive_message` raise `error`."""
         self._stream.fail(error)

@@ -257,7 +257,11 @@ class FailoverSession(Client[SessionEvent]):
             while len(self._events) < _MAX_QUEUED_EVENTS:
                 # An application that is taking events sets the pace of a long replay. Any other
                 # may be waiting for an outcome, so reading continues.
-                while len(self._events) >= BACKLOG_LENGTH and self._yielding_call_count:
+                while (
+                    len(self._events) >= BACKLOG_LENGTH
+                    and self._yielding_call_count
+                    and monitor.can_pace_reading()
+                ):
                     await asyncio.sleep(0)
                 message = await connection.receive_message()
                 monitor.handle_message(message)

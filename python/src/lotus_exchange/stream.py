@@ -63,6 +63,10 @@ class Stream(asyncio.Protocol):
         """Closes the stream at once."""
         self._transport.abort()
 
+    def is_open(self) -> bool:
+        """Returns false after a close by either end, or a socket error."""
+        return not self._transport.is_closing()
+
     def fail(self, error: Exception) -> None:
         """Makes `read` raise `error`."""
         self._reader.set_exception(error)
@@ -102,7 +106,7 @@ class Stream(asyncio.Protocol):
                 raise ConnectionError("the node closed the connection")
 
     def _write_transport(self, data: bytes) -> None:
-        if not self._transport.is_closing():
+        if self.is_open():
             self._transport.write(data)
 
     def _read_socket(self, size: int, flags: int = 0) -> bytes:

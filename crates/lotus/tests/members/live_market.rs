@@ -85,7 +85,7 @@ fn lists_traces_and_cancels_a_fix_order_by_its_names() {
     "symbol": "AAPL", "firm": 2, "session": 2, "side": "buy", "price": "101.00",
     "order_id": lotus_types::OrderId::from_client_order_id("second").to_string(),
     "client_order_id": "second", "venue_order_id": "AAPL-1", "account": "=fund",
-    "open_quantity": "5", "executed_quantity": "3",
+    "open_quantity": "5", "executed_quantity": "3", "reference": 2,
     }]);
     assert_eq!(query("orders --firm 2")["orders"], expected);
     assert_eq!(query("orders --session 1 --symbol AAPL")["orders"][0]["order_id"], "7");
