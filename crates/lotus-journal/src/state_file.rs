@@ -11,6 +11,7 @@ const AMENDMENTS_FILE_NAME: &str = "amendments";
 const FILE_NAME: &str = "state";
 const CHANGES_FILE_NAME: &str = "recent-state";
 const FOUNDING_FILE_NAME: &str = "founding";
+const STOP_FILE_NAME: &str = "restart-tokens";
 const POSITIONS_FILE_NAME: &str = "committed-positions";
 
 /// The state that a node needs before it starts any group. Every method blocks.
@@ -90,6 +91,16 @@ impl StateFile {
         Ok(())
     }
 
+    /// Returns what the replicas stored at their last clean stop, if there was one.
+    pub fn read_stop_records(&self) -> Result<Option<Vec<u8>>> {
+        self.read_file(STOP_FILE_NAME, self.get_stop_label())
+    }
+
+    /// Replaces those records atomically and durably.
+    pub fn write_stop_records(&self, bytes: &[u8]) -> Result<()> {
+        self.0.write_body(STOP_FILE_NAME, self.get_stop_label(), bytes)
+    }
+
     pub(crate) fn check_compatibility(&self) -> Result<()> {
         self.0.check_compatibility(FILE_NAME, self.get_label())
     }
@@ -101,6 +112,10 @@ impl StateFile {
 
     fn get_positions_label(&self) -> FileLabel {
         FileLabel { index: 3, ..self.get_label() }
+    }
+
+    fn get_stop_label(&self) -> FileLabel {
+        FileLabel { index: 4, ..self.get_label() }
     }
 
     fn get_changes_label(&self) -> FileLabel {

@@ -167,6 +167,10 @@ fn has_valid_counters(message: &Message) -> bool {
         | Message::Probe { .. }
         | Message::ArchivePiece { .. }
         | Message::EvidenceEnd
+        | Message::RestartToken(_)
+        | Message::RestartTokenHeld
+        | Message::FirstIndexRequest
+        | Message::FirstIndex(_)
         | Message::ReadPending { .. }
         | Message::Behind { .. } => true,
     }

@@ -218,6 +218,12 @@ impl Group {
         self.get_consensus().get_log().archived_index
     }
 
+    /// Returns the index up to which a peer has removed its history, if a full disk keeps this
+    /// replica from committing that index.
+    pub fn find_missed_expiry(&self) -> Option<u64> {
+        self.get_consensus().find_missed_expiry()
+    }
+
     /// Archives the entries committed so far, without waiting for a full batch.
     pub fn request_archiving(&self) {
         self.call(|consensus, _| consensus.request_checkpoint());

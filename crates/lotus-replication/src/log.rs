@@ -298,6 +298,7 @@ impl Log {
         self.base = base;
         self.base_configuration = configuration;
         self.archived_index = base.index;
+        self.last_empty_index = base.index;
         self.hard_state.commit = base.index;
     }
 }

@@ -68,6 +68,13 @@ pub(super) enum Message {
     },
     /// The sender's node has sent every `Committed` that it has, for all groups, on this link.
     EvidenceEnd,
+    /// The sender is stopping cleanly, and stores this token.
+    RestartToken(u64),
+    RestartTokenHeld,
+    /// The sender's disk is full, so it cannot learn from the log what has expired.
+    FirstIndexRequest,
+    /// The first index that the sender retains.
+    FirstIndex(u64),
     /// The sender is still reading the answer to the request with `nonce`.
     ReadPending {
         nonce: u64,
@@ -151,6 +158,8 @@ pub(super) struct ProbeAnswer {
     /// A random number of the answerer's process, until its first round completes.
     pub term_offset: Option<u16>,
     pub is_recovering: bool,
+    /// The token of the prober's last clean stop, if no other round has asked for it.
+    pub restart_token: Option<u64>,
     /// The configuration at `last`.
     pub configuration: Configuration,
     /// Whether it has a voter whose promotion the answerer does not know to be committed.

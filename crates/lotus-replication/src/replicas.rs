@@ -4,14 +4,14 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use lotus_journal::{Archives, GroupId, Journal, LogPosition, StoreContents};
+use lotus_journal::{Archives, GroupId, Journal, LogPosition, StateFile, StoreContents};
 use lotus_runtime::{Address, Class, ProcessOptions, Restart, Supervisor, System};
 
 use super::ReplicaOptions;
 use super::archiver::TransferPacer;
 use super::codec::{DecodeError, decode_frame, decode_group};
 use super::compact::decode_compact;
-use super::consensus::{ClusterEvidence, Consensus};
+use super::consensus::{ClusterEvidence, Consensus, StopRecord};
 use super::group::{Group, GroupState};
 use super::message::Message;
 use super::process::ReplicaProcess;
@@ -31,6 +31,9 @@ pub(super) struct Services {
     pub tombstones: Tombstones,
     pub committed_positions: CommittedPositions,
     pub evidence_sources: EvidenceSources,
+    state_file: StateFile,
+    /// What the last clean stop stored for the groups that have not been started since.
+    stop_records: RefCell<BTreeMap<u16, StopRecord>>,
 }
 
 impl Services {
@@ -129,7 +132,11 @@ impl Replicas {
         let tombstones = Tombstones::default();
         let groups = store.list_groups().into_iter().map(|group| (group, store.get_group(group)));
         tombstones.groups.replace(groups.collect());
+        // Without a readable record, Recovery needs every voter.
+        let bytes = store.get_state_file().read_stop_records().ok().flatten().unwrap_or_default();
         let services = Rc::new(Services {
+            state_file: store.get_state_file(),
+            stop_records: RefCell::new(postcard::from_bytes(&bytes).unwrap_or_default()),
             system: system.clone(),
             peers,
             journal,
@@ -184,8 +191,22 @@ impl Replicas {
         self.services.evidence_sources.unknown_nodes.set(nodes);
     }
 
-    /// Stores the committed positions that this node knows of. Blocks.
+    /// Stores the replicas' restart tokens, and the committed positions that this node knows of.
+    /// It blocks, and must be called only after the runtime has shut down.
     pub fn close(&self) -> lotus_journal::Result<()> {
+        let create_record = |group: &Group| {
+            Some((group.get_id().0, group.state.consensus.borrow().create_stop_record()?))
+        };
+        let records: BTreeMap<_, _> =
+            self.router.groups.borrow().values().filter_map(create_record).collect();
+        if !records.is_empty() {
+            let bytes =
+                postcard::to_extend(&records, Vec::new()).expect("a vector takes any value");
+            match self.services.state_file.write_stop_records(&bytes) {
+                Err(error) if !error.is_disk_full() => return Err(error),
+                _ => {}
+            }
+        }
         self.router.prepare_evidence_write().map_or(Ok(()), |write| write())
     }
 
@@ -232,7 +253,10 @@ impl Replicas {
             (system.get_time(), peers.get_local_node(), system.generate_random());
         let mut options = *options;
         options.adopts_peer_expiry |= group == CONTROL_GROUP;
+        let record = self.services.stop_records.borrow_mut().remove(&group.0);
+        let token = record.and_then(|record| record.verify_disk(&stored));
         let mut consensus = Consensus::new(now, node, &voters, stored, options, random);
+        consensus.set_stored_token(token);
         consensus
             .handle_committed_position(now, self.services.committed_positions.get_position(group));
         let (consensus, subscribers) = (RefCell::new(consensus.into()), RefCell::default());

@@ -17,6 +17,8 @@ pub(super) struct Environment {
     /// Random, and constant for one replica process.
     pub term_offset: u16,
     pub cluster_evidence: ClusterEvidence,
+    /// The token of the clean stop that wrote the disk, until a round has completed.
+    pub stored_token: Option<u64>,
     evidence_lifetime: Duration,
     effects: Vec<Effect>,
     last_nonce: u64,
@@ -31,6 +33,7 @@ impl Environment {
             now,
             term_offset: (random >> 16) as u16,
             cluster_evidence: ClusterEvidence::default(),
+            stored_token: None,
             evidence_lifetime,
             effects: Vec::new(),
             last_nonce: random,

@@ -22,6 +22,7 @@ mod recovery;
 mod replication;
 mod reporting;
 mod reservation;
+mod restart_token;
 mod steady;
 #[cfg(test)]
 pub(super) mod tests;
@@ -40,6 +41,7 @@ use self::handover::Handover;
 use self::loss::RequiredStep;
 use self::recovery::{Markers, Recovery};
 use self::replication::Replication;
+use self::restart_token::IssuedToken;
 use self::transfer::Transfers;
 use crate::chunk::Chunk;
 use crate::log::Log;
@@ -50,6 +52,7 @@ pub(super) use self::output::{Effect, Output, Write};
 pub(super) use self::peer::PeerView;
 pub(super) use self::probe::ClusterEvidence;
 pub use self::recovery::{detect_data_loss, is_initial_state};
+pub(super) use self::restart_token::StopRecord;
 pub(super) use self::steady::Replica;
 pub(super) use self::transfer::Priority;
 
@@ -64,6 +67,7 @@ pub(super) struct Consensus {
     next_tick: Time,
     is_eligible: bool,
     is_stopping: bool,
+    issued_token: IssuedToken,
 }
 
 impl Consensus {
@@ -126,6 +130,7 @@ impl Consensus {
             transfers: Transfers::default(),
             is_eligible: true,
             is_stopping: false,
+            issued_token: IssuedToken::None,
         };
         consensus.set_target_voters(target);
         consensus.core.election = Election::new(consensus.core.env.now);
@@ -163,6 +168,17 @@ impl Consensus {
                 self.recovery.loss.handle_loss_proven(&mut self.core, from, term)
             }
             Message::EvidenceEnd => {}
+            Message::RestartToken(token) => {
+                restart_token::handle_restart_token(&mut self.core, from, token)
+            }
+            Message::RestartTokenHeld => self.issued_token.handle_confirmation(),
+            Message::FirstIndexRequest => {
+                let index = self.transfers.backfill.get_coverage().first_index;
+                self.core.env.send(from, Message::FirstIndex(index));
+            }
+            Message::FirstIndex(index) => {
+                self.transfers.peer_first_index = self.transfers.peer_first_index.max(index);
+            }
             Message::ReadPending { nonce } => self.transfers.handle_read_pending(nonce),
             Message::ReserveTerm { term } => {
                 handover::handle_reserve_term(&mut self.core, from, term)
@@ -219,6 +235,9 @@ impl Consensus {
         membership::advance_membership(&mut self.core, &self.handover, &self.transfers);
         self.core.persistence.advance_reservation(&mut self.core.env, &self.core.raft);
         self.handover.advance_handover(&mut self.core, &self.transfers);
+        if self.is_stopping && !handover::is_handing_over(&self.core) {
+            self.issue_restart_token();
+        }
         self.replication.advance_replication(&mut self.core, output);
         self.core.persistence.advance_persistence(
             &mut self.core.env,
@@ -457,6 +476,29 @@ impl Consensus {
 
     pub fn is_handing_over(&self) -> bool {
         handover::is_handing_over(&self.core)
+            || (self.is_stopping && self.issued_token.is_pending(&self.core))
+    }
+
+    pub fn issue_restart_token(&mut self) {
+        self.issued_token.issue_token(&mut self.core);
+    }
+
+    /// Returns what a clean stop stores. The replica must not be flushed afterwards.
+    pub fn create_stop_record(&self) -> Option<StopRecord> {
+        self.issued_token.create_stop_record(&self.core)
+    }
+
+    /// Reports the result of [`StopRecord::verify_disk`], before any other input.
+    pub fn set_stored_token(&mut self, token: Option<u64>) {
+        self.core.env.stored_token = token;
+    }
+
+    /// Returns the highest first index of a peer, if this replica's disk is full and it has not
+    /// committed that index.
+    pub fn find_missed_expiry(&self) -> Option<u64> {
+        let is_full = self.core.persistence.get_disk_level() == DiskLevel::Full;
+        let index = self.transfers.peer_first_index;
+        (is_full && index > self.get_log().hard_state.commit).then_some(index)
     }
 
     pub fn is_recovering(&self) -> bool {

@@ -8,6 +8,7 @@ use lotus_transport::{LinkSpeed, NodeSet};
 use lotus_types::NodeId;
 
 use super::environment::Environment;
+use super::restart_token::HeldToken;
 use crate::message::{Message, VoteRequest};
 use crate::options::TICKS_PER_TIMEOUT;
 use crate::{Readiness, ReplicaOptions};
@@ -69,6 +70,7 @@ pub(super) struct Peer {
     pub deferred_request: Option<(Time, u64, VoteRequest)>,
     /// The term of a granted vote that arrived before this replica's own vote was durable.
     pub deferred_vote_term: Option<u64>,
+    pub held_token: Option<HeldToken>,
     pub standby: Standby,
 }
 
@@ -102,6 +104,7 @@ impl Peer {
             slow_until: Time::ZERO,
             deferred_request: None,
             deferred_vote_term: None,
+            held_token: None,
             standby: Standby::default(),
         }
     }

@@ -10,6 +10,9 @@
 //! evidence that the configuration is current: a majority of its voters that have forgotten
 //! nothing. That is how a new replica starts while the voter that it replaces is down.
 //!
+//! A replica whose [restart token](super::restart_token) an answer returns has forgotten nothing,
+//! and needs no other answer.
+//!
 //! The disk that cluster creation wrote can be installed again at any time. So it counts as lost
 //! data, unless no log is longer and no voter has lost data: only then is the group new.
 //!
@@ -21,7 +24,7 @@ use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
 use super::core::Core;
-use super::forcing;
+use super::{forcing, restart_token};
 use crate::configuration::{ConfigurationExt, create_configuration};
 use crate::message::{Message, ProbeAnswer};
 
@@ -202,6 +205,7 @@ fn create_probe_answer(core: &Core, nonce: u64) -> ProbeAnswer {
         has_reached_floor: core.gate.has_reached_floor(&core.raft),
         term_offset: core.gate.is_probing().then_some(core.env.term_offset),
         is_recovering: core.gate.is_recovering(),
+        restart_token: None,
         configuration: core.raft.get_log().get_configuration(),
         has_uncommitted_voter: !(core.peers.get_voters() - committed_voters).is_empty(),
     }
@@ -209,7 +213,9 @@ fn create_probe_answer(core: &Core, nonce: u64) -> ProbeAnswer {
 
 pub fn answer_probe(core: &mut Core, from: NodeId, nonce: u64) {
     forcing::update_majority_position(core);
-    core.env.send(from, Message::ProbeAnswer(create_probe_answer(core, nonce)));
+    let restart_token = restart_token::redeem_token(core, from, nonce);
+    let answer = ProbeAnswer { restart_token, ..create_probe_answer(core, nonce) };
+    core.env.send(from, Message::ProbeAnswer(answer));
 }
 
 fn find_missing_nodes(core: &Core, round: &Round, configuration: Configuration) -> NodeSet {
@@ -219,5 +225,11 @@ fn find_missing_nodes(core: &Core, round: &Round, configuration: Configuration) 
     let trusted_nodes = round.select_answerers(|answer| answer.has_reached_floor);
     let is_majority_enough = !members.contains(core.env.node);
     let is_complete = is_majority_enough && trusted_nodes.is_quorum_of(voters);
-    if is_complete { NodeSet::default() } else { missing_nodes }
+    let vouchers = round.select_answerers(|answer| {
+        answer.restart_token.is_some_and(|token| core.env.stored_token == Some(token))
+            && answer.configuration == configuration
+    });
+    let is_disk_current =
+        !vouchers.is_empty() && configuration == core.raft.get_log().get_configuration();
+    if is_complete || is_disk_current { NodeSet::default() } else { missing_nodes }
 }

@@ -137,6 +137,7 @@ impl Recovery {
     pub fn complete_round(&mut self, core: &mut Core, summary: &RoundSummary) {
         let round = self.prober.take_round().expect("a round is open");
         let is_first_round = core.gate.is_probing();
+        core.env.stored_token = None;
         forcing::update_majority_position(core);
         let max_skipped_term = get_next_fork_term(summary.term) - RESERVED_TERM_COUNT;
         let term = summary.term.max(max_skipped_term.min(summary.term + summary.term_increment));
@@ -200,7 +201,8 @@ impl Recovery {
         if had_lost_data {
             self.marker_write = covering_write;
         }
-        if is_current && core.persistence.is_durable(self.marker_write) {
+        // After a restart of the replica process, its first write replaces `marker_write`.
+        if is_current && core.persistence.is_durable(self.marker_write.max(1)) {
             transfers
                 .backfill
                 .set_restoring(core.gate.get_floor().is_some_and(|floor| floor.is_voter));

@@ -79,6 +79,8 @@ struct Transfer {
 #[derive(Default)]
 pub(super) struct Transfers {
     pub backfill: Backfill,
+    /// The highest first index that a peer has reported while the local disk was full.
+    pub peer_first_index: u64,
     transfer: Option<Transfer>,
     /// The `UpdateArchive` effects that have not ended.
     pending_update_count: usize,
@@ -207,6 +209,11 @@ impl Transfers {
 
     pub fn tick_transfer(&mut self, core: &mut Core) {
         self.backfill.tick_backfill();
+        if core.persistence.get_disk_level() == DiskLevel::Full {
+            core.peers.broadcast(&mut core.env, &Message::FirstIndexRequest);
+        } else {
+            self.peer_first_index = 0;
+        }
         for PendingRead { node, nonce, tick_count } in &mut self.pending_reads {
             *tick_count = tick_count.saturating_add(1);
             if *tick_count > 1 && core.peers.own_readiness != Readiness::Stalled {
@@ -232,9 +239,9 @@ impl Transfers {
         query: ArchiveQuery,
     ) {
         let log = core.raft.get_log();
-        // A gap is filled only from archives, so the peer's next attempt must find these there.
-        if let ArchiveQuery::Entries { first_index, last_index, .. } = query
-            && last_index < u64::MAX
+        // A peer that cannot skip these entries gets them only from an archive.
+        if let ArchiveQuery::Entries { first_index, last_index, may_skip } = query
+            && (last_index < u64::MAX || !may_skip)
             && (log.archived_index + 1..=log.hard_state.commit).contains(&first_index)
         {
             core.persistence.request_checkpoint(&core.raft);

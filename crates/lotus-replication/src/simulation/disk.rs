@@ -6,7 +6,7 @@ use super::Failure;
 use super::archive::ArchiveModel;
 use super::world::World;
 use crate::configuration::ConfigurationExt;
-use crate::consensus::{Effect, Write};
+use crate::consensus::{Effect, StopRecord, Write};
 use lotus_types::NodeId;
 
 /// The default is an empty disk.
@@ -21,6 +21,7 @@ pub(super) struct Disk {
     /// The entries of the write-ahead log.
     pub entries: Vec<Entry>,
     pub archive: ArchiveModel,
+    pub stop_record: Option<StopRecord>,
 }
 
 impl Disk {

@@ -17,6 +17,8 @@ use super::world::World;
 pub(super) enum Fault {
     /// Power loss: a random prefix of the unsynced writes and jobs survives.
     Crash(usize),
+    /// The node issues its restart token, runs for a round trip, and stops cleanly.
+    Stop(usize),
     /// Crashes the node and empties its disk, if that is within the promise.
     Wipe(usize),
     /// Crashes the node and restores its saved disk, if that is within the promise.
@@ -57,6 +59,7 @@ impl World {
         self.trace(format_args!("FAULT {fault:?}"));
         match fault {
             Fault::Crash(node) => self.crash_node(node)?,
+            Fault::Stop(node) => self.stop_node(node)?,
             Fault::Wipe(node) => self.replace_disk(node, Disk::default())?,
             Fault::RollBack(node) => self.replace_disk(node, self.nodes[node].old_disk.clone())?,
             Fault::Damage(node) => {
@@ -150,6 +153,20 @@ impl World {
         }
         self.resume_events(node);
         Ok(())
+    }
+
+    fn stop_node(&mut self, node: usize) -> Result<(), Failure> {
+        if self.is_active(node) {
+            self.apply_input(node, |consensus, _| consensus.issue_restart_token())?;
+            self.run_until(self.parameters.network_delay * 3, |_| false)?;
+            let running = self.get_running(node);
+            let (record, writes) =
+                (running.consensus.create_stop_record(), std::mem::take(&mut running.writes));
+            let disk = &mut self.nodes[node].disk;
+            writes.into_iter().for_each(|(_, write, _)| disk.apply_write(write));
+            disk.stop_record = record.or(disk.stop_record);
+        }
+        self.crash_node(node)
     }
 
     fn replace_disk(&mut self, node: usize, disk: Disk) -> Result<(), Failure> {
@@ -320,6 +337,15 @@ impl FaultPlan {
                 let divisor = 1 << world.random.random_range(0..4u32).pow(2);
                 let duration = self.max_fault_duration.mul_f64(world.random.random()) / divisor;
                 for (fault, repair) in self.draw_faults(world) {
+                    if let Fault::Crash(node) | Fault::Wipe(node) | Fault::RollBack(node) = fault
+                        && world.has_clean_stops
+                        && world.random.random()
+                    {
+                        world.inject_fault(Fault::Stop(node))?;
+                        if world.random.random() {
+                            world.inject_fault(Fault::SaveDisk(node))?;
+                        }
+                    }
                     world.inject_fault(fault)?;
                     repairs.extend(repair.map(|repair| (world.now + duration, repair)));
                 }

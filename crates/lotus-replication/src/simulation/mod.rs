@@ -105,6 +105,7 @@ pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violat
     let mut world = World::new(parameters, random, options.is_traced);
     // A witness deposes stale leaders early, so most seeds run without one.
     world.has_witness = seed % 8 == 3;
+    world.has_clean_stops = matches!(seed % 8, 1 | 6);
     if seed % 4 == 2 {
         world.evidence_delay = parameters.options.election_timeout / 4;
     }

@@ -2,6 +2,7 @@
 
 mod loss;
 mod membership;
+mod restart_tokens;
 mod retention;
 
 use std::time::Duration;
@@ -61,7 +62,7 @@ fn obtains_a_start_snapshot_that_the_backfill_of_a_peer_has_skipped() {
 
 #[test]
 fn recovers_only_once_its_disk_no_longer_looks_newly_created() {
-    for seed in [164_123, 190_851] {
+    for seed in [164_123, 190_851, 900_539_365] {
         assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
     }
 }

@@ -80,6 +80,8 @@ pub(super) struct World {
     pub is_proposing: bool,
     /// Whether a replica learns the latest committed position whenever its view of a peer changes.
     pub has_witness: bool,
+    /// Whether half of the random crashes and losses of a disk start with a clean stop.
+    pub has_clean_stops: bool,
     /// How long a starting node awaits the committed positions of other nodes.
     pub evidence_delay: Duration,
     /// Whether the last event changed a term, a leader or a configuration, or advanced Recovery.
@@ -116,6 +118,7 @@ impl World {
             max_first_index: 1,
             is_proposing: true,
             has_witness: false,
+            has_clean_stops: false,
             evidence_delay: Duration::ZERO,
             is_in_transition: false,
             events: BinaryHeap::from([Reverse((Time::ZERO, Event::Propose))]),
@@ -175,6 +178,8 @@ impl World {
         }
         let (stored, options) = (self.nodes[node].disk.open_group(), self.parameters.options);
         let random = self.random.random();
+        let token =
+            self.nodes[node].disk.stop_record.and_then(|record| record.verify_disk(&stored));
         self.nodes[node].running = Some(Running {
             consensus: Consensus::new(
                 self.now,
@@ -193,6 +198,7 @@ impl World {
             writes: VecDeque::new(),
             jobs: VecDeque::new(),
         });
+        self.get_running(node).consensus.set_stored_token(token);
         self.report_coverage(node);
         self.resume_events(node);
     }

@@ -82,6 +82,10 @@ impl Transfers {
         {
             self.update_archive(core, ArchiveUpdate::SetFirstIndex(last_index + 1));
         } else {
+            // A backup of this replica starts with a snapshot after the gap.
+            if self.backfill.snapshots.last() > Some(&core.raft.get_log().archived_index) {
+                core.persistence.request_checkpoint(&core.raft);
+            }
             self.backfill.record_expiry(gap, lacking_sources);
         }
     }

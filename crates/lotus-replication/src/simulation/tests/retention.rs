@@ -54,5 +54,14 @@ fn completes_a_backfill_from_sources_that_each_lack_a_part_of_the_gap() {
 
 #[test]
 fn fetches_a_snapshot_after_damage_that_has_expired_on_every_peer() {
-    assert_eq!(run_seed(900_105_010, SimulationOptions::default()).err(), None);
+    for seed in [900_105_010, 900_711_963] {
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
+}
+
+#[test]
+fn catches_up_when_only_the_log_of_an_idle_peer_has_an_expired_entry() {
+    for seed in [900_251_322, 900_315_548] {
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
 }
