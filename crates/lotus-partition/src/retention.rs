@@ -1,7 +1,7 @@
 //! The process that runs the work for a replica's closed days, in paced background jobs.
 
 use super::Partition;
-use crate::history::{ClosedDays, HistoryError, list_period_ends};
+use crate::history::{ClosedDays, HistoryError, PeriodEnd, list_period_ends};
 use crate::journal_copy::{COPY_STEP_INTERVAL, CopyName};
 use crate::status::RetentionStatus;
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process};
@@ -24,6 +24,8 @@ pub(super) struct Retention {
     days: Option<ClosedDays>,
     job: Option<Job<(ClosedDays, Result<(), HistoryError>)>>,
     has_timed_out: bool,
+    /// The last [missed expiry](lotus_replication::Group::find_missed_expiry) that caused work.
+    handled_expiry: Option<u64>,
 }
 
 impl Retention {
@@ -34,6 +36,7 @@ impl Retention {
             days: None,
             job: None,
             has_timed_out: false,
+            handled_expiry: None,
         }
     }
 
@@ -45,13 +48,25 @@ impl Retention {
     }
 
     /// Returns the work for the closed days, if one is unfinished and the archive holds them all.
-    fn find_work(&self) -> Option<ClosedDays> {
+    fn find_work(&mut self) -> Option<ClosedDays> {
         let partition = &self.partition;
+        // A peer's expiry shows that the current period has closed, which a full disk cannot store.
+        let missed_expiry = partition
+            .group
+            .find_missed_expiry()
+            .filter(|index| Some(*index) != self.handled_expiry);
         let boundaries = partition.access_ledger(|ledger| {
             let day = &ledger.trading_day;
             let count = day.boundaries.len() + day.journal_cuts.len();
-            (count > self.status.finished_day_count && !partition.is_generation_due(ledger))
-                .then(|| list_period_ends(day))
+            let has_work = count > self.status.finished_day_count || missed_expiry.is_some();
+            (has_work && !partition.is_generation_due(ledger)).then(|| {
+                let mut ends = list_period_ends(day);
+                let open_end = missed_expiry.and_then(|_| partition.find_open_end(&ends));
+                ends.extend(
+                    open_end.map(|index| PeriodEnd::create_open(index, day.get_day_number())),
+                );
+                ends
+            })
         })??;
         if partition.group.get_archived_index() < boundaries.last()?.index {
             partition.group.request_archiving();
@@ -59,6 +74,7 @@ impl Retention {
         }
         let (history, options) =
             (partition.capture_history()?, partition.retention_options.clone());
+        self.handled_expiry = missed_expiry.or(self.handled_expiry);
         Some(ClosedDays::new(
             history,
             boundaries,
@@ -70,6 +86,15 @@ impl Retention {
 }
 
 impl Partition {
+    /// Returns the index of the newest archived snapshot after `ends` and the first index.
+    fn find_open_end(&self, ends: &[PeriodEnd]) -> Option<u64> {
+        let archive = self.group.get_archive();
+        let start_index =
+            ends.last().map_or(1, |end| end.index).max(archive.get_coverage().first_index);
+        let mut snapshots = archive.list_snapshots().into_iter();
+        snapshots.rfind(|&index| index > start_index && archive.contains_entry(index))
+    }
+
     pub(crate) fn get_copy_name(&self) -> CopyName {
         CopyName {
             partition: self.id,
@@ -125,11 +150,14 @@ impl Process for Retention {
         let delay = match result {
             Ok(()) => {
                 self.days = Some(days);
-                COPY_STEP_INTERVAL * CONCURRENT_COPY_COUNT
+                // A node with a full disk commits nothing that a faster copy could delay.
+                let is_urgent = self.partition.group.find_missed_expiry().is_some();
+                COPY_STEP_INTERVAL * if is_urgent { 1 } else { CONCURRENT_COPY_COUNT }
             }
             Err(error) if days.is_fatal(&error) => return Err(self.partition.stop_node(&error)),
             Err(error) => {
                 self.report_error(error.to_string());
+                self.handled_expiry = None;
                 ERROR_DELAY
             }
         };

@@ -2,6 +2,7 @@
 
 mod generation;
 pub(crate) mod intake;
+mod lag;
 
 use super::Partition;
 use super::market::MarketController;
@@ -10,7 +11,9 @@ use super::sequencer::Sequencer;
 use super::skip::{SkipVotes, SkipWait};
 use super::state::{PartitionState, Progress};
 use super::streams::Streams;
-use crate::history::{History, HistoryError, LogView, RETRY_DELAY, Rebuilt, rebuild_partition};
+use crate::history::{
+    History, HistoryError, LogView, RETRY_DELAY, Rebuilt, continue_rebuild, rebuild_partition,
+};
 use crate::status::PartitionPhase;
 use lotus_book::{BookHead, BookRef};
 use lotus_ledger::{ApplyError, Command, CommandPosition, InstrumentIndex, ItchSessions, Ledger};
@@ -28,8 +31,8 @@ const SLICES_PER_TURN: u64 = 4;
 enum Phase {
     /// Before the start, and between a book's failure and the restart that follows it.
     Stopped,
-    /// The log is being captured up to this index.
-    Capturing(LogView, u64),
+    /// The log is being captured up to this index, to continue this state if there is one.
+    Capturing(LogView, u64, Option<Box<Rebuilt>>),
     /// The index is the end of the log that the job replays.
     Rebuilding(Job<Result<Rebuilt, HistoryError>>, u64),
     /// The rebuild found a gap in the history, and is repeated at this time.
@@ -46,6 +49,7 @@ pub struct Applier {
     phase: Phase,
     /// Whether the state has reached the commit index since it was rebuilt.
     has_caught_up: bool,
+    lag: lag::ApplyLag,
     /// The consecutive slices that have ended inside a command.
     slice_count: u64,
     /// The term in which this replica serves the gateways.
@@ -76,6 +80,7 @@ impl Applier {
         Self {
             phase: Phase::Stopped,
             has_caught_up: false,
+            lag: lag::ApplyLag::default(),
             slice_count: 0,
             serving_term: None,
             generation_proposal: None,
@@ -276,9 +281,15 @@ impl Applier {
         self.discard_state();
         self.has_caught_up = false;
         self.replays.reset(&self.partition);
+        self.lag = lag::ApplyLag::default();
+        self.partition.group.set_eligible(false);
+        self.start_capture(None);
+    }
+
+    fn start_capture(&mut self, previous: Option<Box<Rebuilt>>) {
         let (group, last_index) = (&self.partition.group, self.partition.group.get_commit_index());
-        group.set_eligible(false);
-        self.phase = Phase::Capturing(LogView::start_capture(group, last_index), last_index);
+        self.phase =
+            Phase::Capturing(LogView::start_capture(group, last_index), last_index, previous);
         self.continue_capture();
     }
 
@@ -286,15 +297,20 @@ impl Applier {
     fn continue_capture(&mut self) {
         let Partition { system, applier, options, hash_seed, .. } = &*self.partition;
         let phase = std::mem::replace(&mut self.phase, Phase::Stopped);
-        let Phase::Capturing(mut log, last_index) = phase else { return self.phase = phase };
+        let Phase::Capturing(mut log, last_index, previous) = phase else {
+            return self.phase = phase;
+        };
         if !self.partition.continue_capture(&mut log, last_index) {
-            return self.phase = Phase::Capturing(log, last_index);
+            return self.phase = Phase::Capturing(log, last_index, previous);
         }
         let (options, hash_seed) = (*options, *hash_seed);
         let job = system.spawn_job(
             JobQueue::Rebuild(self.partition.id.0),
             applier.get_waker(),
-            move || rebuild_partition(&log, &options, hash_seed),
+            move || match previous {
+                Some(previous) => continue_rebuild(*previous, &log, &options, hash_seed),
+                None => rebuild_partition(&log, &options, hash_seed),
+            },
         );
         self.phase = Phase::Rebuilding(job, last_index);
     }
@@ -304,6 +320,12 @@ impl Applier {
         let Some(result) = job.try_take() else { return Ok(()) };
         let partition = &self.partition;
         match result.map_err(ExitReason::from_error)? {
+            // The next entry has left memory during the job.
+            Ok(rebuilt)
+                if rebuilt.replay.ledger.applied_index + 1 < partition.group.get_first_index() =>
+            {
+                self.start_capture(Some(Box::new(rebuilt)))
+            }
             Ok(mut rebuilt) => {
                 partition.last_failure.set(None);
                 let books = std::mem::take(&mut rebuilt.replay.books.heads);
@@ -375,6 +397,17 @@ impl Applier {
                     && let Some(time) = self.replays.poll(state, partition, &mut self.streams)?
                 {
                     context.set_timer(time);
+                }
+                // A serving leader stays eligible during a long command, as no standby is faster.
+                let applied_index = state.ledger.applied_index;
+                let is_behind = progress != Progress::CaughtUp && self.serving_term.is_none();
+                let due_index =
+                    if is_behind { partition.group.get_commit_index() } else { applied_index };
+                if self.has_caught_up
+                    && let Some(is_excessive) =
+                        self.lag.record_progress(context.get_time(), applied_index, due_index)
+                {
+                    partition.group.set_eligible(!is_excessive);
                 }
                 let is_inside_command = progress == Progress::InsideCommand;
                 self.slice_count = if is_inside_command { self.slice_count + 1 } else { 0 };

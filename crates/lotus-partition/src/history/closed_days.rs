@@ -13,7 +13,7 @@ use lotus_runtime::JobQueue;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-/// Starts the directory name of a day of which this replica has only the beginning.
+/// Starts the directory name of a day of which this replica has only a part.
 const INCOMPLETE_PREFIX: &str = "incomplete-";
 
 /// What happens to the journal of closed trading days. The default keeps it in the data directory.
@@ -33,10 +33,24 @@ pub(crate) struct PeriodEnd {
     day_number: u32,
     /// From 1, or `None` for a whole day.
     part_number: Option<u32>,
+    /// Whether the period continues, up to an end that this replica has not received.
+    is_open: bool,
 }
 
 impl PeriodEnd {
+    /// Ends the received part of the current period at the snapshot `index`.
+    pub fn create_open(index: u64, day_number: u32) -> Self {
+        Self { index, day_number, part_number: None, is_open: true }
+    }
+
     fn format_name(&self) -> String {
+        if self.is_open {
+            return format!(
+                "{INCOMPLETE_PREFIX}{}-to-{}",
+                format_day_name(self.day_number),
+                self.index
+            );
+        }
         let suffix = self.part_number.map(|number| format!("-part-{number:06}"));
         format_day_name(self.day_number) + &suffix.unwrap_or_default()
     }
@@ -51,7 +65,7 @@ pub(crate) fn list_period_ends(day: &TradingDay) -> Vec<PeriodEnd> {
     for parts in ends.chunk_by(|left, right| left.0 == right.0) {
         for (number, &(day_number, index, is_day_end)) in (1..).zip(parts) {
             let part_number = (number > 1 || !is_day_end).then_some(number);
-            periods.push(PeriodEnd { index, day_number, part_number });
+            periods.push(PeriodEnd { index, day_number, part_number, is_open: false });
         }
     }
     periods
@@ -141,16 +155,22 @@ impl ClosedDays {
         self.finished_count = self.finished_count.max(removed_count);
         let (earlier_days, remaining_days) = self.boundaries.split_at(self.finished_count);
         let Some((day, later_days)) = remaining_days.split_first() else { return Ok(()) };
-        let previous_index = earlier_days.last().map(|day| day.index);
+        let period_start = earlier_days.last().map_or(1, |day| day.index);
+        let start_index = period_start.max(first_retained_index);
+        let previous_index = (start_index > 1).then_some(start_index);
         let is_expired =
             self.options.retained_day_count.is_some_and(|count| later_days.len() >= count as usize);
 
-        let indexes = previous_index.unwrap_or(1)..=day.index;
-        let is_incomplete = archive.is_range_expired(indexes.clone());
-        let (name_prefix, held_indexes) = match is_incomplete {
-            true => (INCOMPLETE_PREFIX, find_held_prefix(&archive, indexes)),
-            false => ("", Some(indexes)),
-        };
+        if day.is_open && !is_expired {
+            self.boundaries.pop();
+            return Ok(());
+        }
+        let (indexes, end_index) = (start_index..=day.index, day.index);
+        let has_expired_gap = archive.is_range_expired(indexes.clone());
+        let is_incomplete = has_expired_gap || start_index > period_start;
+        let name_prefix = if is_incomplete && !day.is_open { INCOMPLETE_PREFIX } else { "" };
+        let held_indexes =
+            if has_expired_gap { find_held_prefix(&archive, indexes) } else { Some(indexes) };
         if let (Some(directory), Some(indexes)) = (&self.options.archive_directory, held_indexes) {
             let path = directory.join(format!("{name_prefix}{}/{}", day.format_name(), self.name));
             let copy = DayCopy {
@@ -187,7 +207,9 @@ impl ClosedDays {
             tracing::info!(replica = %self.name, day = day.day_number, "removing a closed day");
             archive.set_first_index(day.index)?;
         }
-        self.finished_count += 1;
+        if self.boundaries.pop_if(|last| last.is_open && last.index == end_index).is_none() {
+            self.finished_count += 1;
+        }
         Ok(())
     }
 }

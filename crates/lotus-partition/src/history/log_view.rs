@@ -142,6 +142,11 @@ fn get_generation_start(entry: &Entry) -> Option<lotus_ledger::GenerationStart> 
     }
 }
 
+/// Returns whether `entry` can change the effect of an earlier one.
+pub(super) fn is_amendment(entry: &Entry) -> bool {
+    get_skipped_position(entry).is_some() || get_generation_start(entry).is_some()
+}
+
 /// Returns the position that `entry` skips, if it is a skip record.
 pub(crate) fn get_skipped_position(entry: &Entry) -> Option<CommandPosition> {
     match decode_sequence::<_, ()>(&entry.data) {

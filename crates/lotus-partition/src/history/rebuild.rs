@@ -1,9 +1,11 @@
 //! Rebuilds a partition's state after a start, a crash or a catch-up, and writes its snapshots.
 
+use super::log_view::is_amendment;
 use super::{HistoryError, LogView, Ring, apply_log, load_latest_state};
 use lotus_ledger::{Amendments, Ledger, OutputSink, Replay, RoutedReport};
 use lotus_options::VenueOptions;
 use lotus_types::FeedMessage;
+use std::ops::ControlFlow;
 
 /// The log grows by this many times a snapshot's size before the next snapshot, which bounds both
 /// the share of the disk that snapshots take and the replay that follows one.
@@ -97,6 +99,40 @@ pub(crate) fn rebuild_partition(
     rings.feed.reset(replay.ledger.feed_number + 1);
     let schedule = SnapshotSchedule::compute(&replay.ledger, replay.snapshot_length, options);
     apply_log(&mut replay, log, &mut rings, |_, _| Ok(true))?;
+    Ok(Rebuilt { replay, reports: rings.reports, feed: rings.feed, schedule })
+}
+
+/// Advances `previous` to the end of `log`. Starts again from a snapshot if a later one exists, or
+/// if the further entries have a gap or an amendment.
+pub(crate) fn continue_rebuild(
+    previous: Rebuilt,
+    log: &LogView,
+    options: &VenueOptions,
+    hash_seed: u64,
+) -> Result<Rebuilt, HistoryError> {
+    let Rebuilt { mut replay, reports, feed, schedule } = previous;
+    let indexes = replay.ledger.applied_index + 1..=log.get_last_index();
+    let (mut rings, mut is_complete) = (OutputRings { reports, feed }, false);
+    if !log.archive.list_snapshots().iter().any(|index| indexes.contains(index))
+        && log.archive.find_consecutive_start(log.archived_index) <= *indexes.start()
+    {
+        // One pass, because a second would halve the rate at which a slow disk gains on the log.
+        log.visit_entries(*indexes.start(), |entry| {
+            let Replay { ledger, books, .. } = &mut replay;
+            // A command that fails may have a skip record, which only a full rebuild looks for.
+            if is_amendment(entry)
+                || ledger.apply_entry(entry.index, &entry.data, books, &mut rings).is_err()
+            {
+                return Ok(ControlFlow::Break(()));
+            }
+            is_complete = entry.index == *indexes.end();
+            Ok(ControlFlow::Continue(()))
+        })?;
+    }
+    if !is_complete {
+        drop(replay);
+        return rebuild_partition(log, options, hash_seed);
+    }
     Ok(Rebuilt { replay, reports: rings.reports, feed: rings.feed, schedule })
 }
 

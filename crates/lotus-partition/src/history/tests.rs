@@ -133,3 +133,17 @@ fn splits_the_trades_and_drop_copies_of_one_command_into_pages() {
     assert!((MAX_RESULT_COUNT..=MAX_RESULT_COUNT + MAX_EXCESS_COUNT).contains(&copies.len()));
     assert!(copies.iter().map(|copy| &copy.report).eq(&expected[..copies.len()]));
 }
+
+#[test]
+fn continues_a_rebuild_without_reading_what_it_has_applied() {
+    let (mut log, options) = (TestLog::new(), Default::default());
+    log.append_sweep(3);
+    let previous = rebuild_partition(&log.get_history().log, &options, 1).unwrap();
+    log.append_sweep(5);
+    let expected = log.apply_entries(&mut ()).encode_snapshot();
+    log.archive.set_first_index(previous.replay.ledger.applied_index + 1).unwrap();
+
+    let actual = continue_rebuild(previous, &log.get_history().log, &options, 1).unwrap();
+
+    assert_eq!(actual.replay.encode_snapshot(), expected);
+}

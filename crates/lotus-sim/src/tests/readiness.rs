@@ -9,7 +9,7 @@ use crate::node::Damage;
 use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_replication::ReplicaOptions;
+use lotus_replication::{Readiness, ReplicaOptions};
 use lotus_transport::{CONTROL_GROUP, GroupId};
 
 /// Wipes `nodes`, and returns the time until all of them are ready.
@@ -191,4 +191,30 @@ fn regains_history_whose_last_holder_was_drained_while_it_was_unavailable() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn is_ineligible_while_it_holds_the_log_but_is_far_from_having_applied_it() {
+    let keep_log_in_memory = |plan: &mut Plan| {
+        set_small_files(plan);
+        plan.replica = ReplicaOptions::default();
+    };
+    run_cluster((3, 1), keep_log_in_memory, |simulation| {
+        let [_, node, _] = get_voters(simulation);
+        simulation.set_trading(false);
+        let pause = Fault::Pause { nodes: vec![node] };
+        simulation.start_fault(&pause);
+        simulation.run_for(2 * SECOND)?;
+        send_traffic(simulation, 40_000)?;
+        let slowdown = Fault::SlowProcessor { node, cost: 800 * MICROSECOND };
+        simulation.start_fault(&slowdown);
+        simulation.end_fault(&pause);
+
+        simulation.wait_until(5 * SECOND, |simulation| {
+            let status = get_status(simulation, node);
+            (status.readiness == Readiness::Ineligible).then_some(()).ok_or(format!("{status:?}"))
+        })?;
+        simulation.end_fault(&slowdown);
+        Ok(())
+    });
 }

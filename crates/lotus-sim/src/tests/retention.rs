@@ -191,3 +191,32 @@ fn sequences_no_command_behind_the_end_of_a_day_in_its_entry() {
         Ok(())
     });
 }
+
+#[test]
+fn frees_a_full_disk_that_cannot_store_the_end_of_the_day_only_by_its_own_setting() {
+    for retained_day_count in [None, Some(1), Some(0)] {
+        let violations = find_violations(0, set_small_files, |simulation, roles| {
+            // The leader keeps every day, for the history check.
+            for (node, count) in [(roles.successor, Some(0)), (roles.third, retained_day_count)] {
+                simulation.plan.retention.retained_day_count = count;
+                run_fault(simulation, &create_kill(&[node]), ROUND_TRIP)?;
+                simulation.wait_until_healthy()?;
+            }
+            send_traffic(simulation, 2000)?;
+            simulation.run_for(SECOND)?;
+            let reserve_size = simulation.plan.store.disk_reserve_size;
+            simulation.nodes[roles.third].set_free_bytes(Some(reserve_size / 8));
+            simulation.run_for(SECOND)?;
+
+            trade_day(simulation, 1)?;
+            wait_for_removal(simulation, &[roles.successor])?;
+            simulation.run_for(3 * SECOND)?;
+
+            let first_index = get_status(simulation, roles.third).history.first_index;
+            assert_eq!(first_index > 1, retained_day_count == Some(0));
+            simulation.nodes[roles.third].set_free_bytes(None);
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new(), "{retained_day_count:?}");
+    }
+}

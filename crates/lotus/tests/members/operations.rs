@@ -294,7 +294,7 @@ fn stops_a_partition_whose_old_disks_lack_an_acknowledged_order() {
     (0..2).for_each(|node| cluster.save_node_data(node).unwrap());
     cluster.start().unwrap();
     venue.wait_until_replicated();
-    cluster.stop_nodes(&[2]).unwrap();
+    cluster.kill_nodes(&[2]).unwrap();
     venue.run_command(&format!("order {RETRIES} new buy AAPL 5 99 --order-id 1"), 0);
     venue.wait_for_status(|status| {
         let get_commit_index = |node: usize| {
