@@ -11,4 +11,4 @@ Status: open
   and stored records were identical, byte for byte, so any rule that revokes the first also revokes every added login. 0.1.0
   itself still accepted an order of the deleted login. The order of a partition's log could decide some cases, but not after
   retention or for a login that had not connected. Use `revoke-login` or `delist-instrument` for these.
-- **Test:** None passes, because the bug is open.
+- **Test:** `known_issue_upgrade_keeps_deleted_rows` in `lotus` opens such a cluster of 0.1.0, and is expected to fail.

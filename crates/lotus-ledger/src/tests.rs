@@ -344,3 +344,32 @@ fn applies_a_changed_initial_price_until_the_first_trade_and_an_operators_price_
         assert_eq!(replay.books.get_book(0).get_reference_price(), expected.map(Price));
     }
 }
+
+/// Restores the same backup each time, with clocks that show `wall_time_us`.
+fn restore_backup(wall_time_us: u64) -> Replay {
+    let mut replay = create_empty_book();
+    let wall_time_us = replay.ledger.select_generation_time(wall_time_us);
+    let start = GenerationStart { fork_count: 1, wall_time_us, first_index: None };
+    apply_commands(&mut replay, [Command::StartGeneration(start)]);
+    replay
+}
+
+#[test]
+#[should_panic(expected = "the lost history has used the report number")]
+fn known_issue_generation_after_clock_goes_back() {
+    let [lost_number, number] = [(); 2].map(|()| {
+        let mut replay = restore_backup(3_600_000_000);
+        apply_commands(&mut replay, [create_order(1, Side::Buy, 1, 1)]).reports[0].number
+    });
+
+    assert_ne!(number, lost_number, "the lost history has used the report number");
+}
+
+#[test]
+#[should_panic(expected = "the lost history has used the session name")]
+fn known_issue_itch_session_name_recurs() {
+    let [lost_day, day] = [3600, 3600 + 40_000]
+        .map(|seconds| restore_backup(seconds * 1_000_000).ledger.itch.sessions.get_day());
+
+    assert_ne!(day, lost_day, "the lost history has used the session name");
+}

@@ -50,6 +50,21 @@ fn drops_a_corrupt_last_frame_as_a_torn_tail() {
 }
 
 #[test]
+#[should_panic(expected = "a synced entry is lost without a report of damage")]
+fn known_issue_corrupt_last_write_loses_trade() {
+    let disk = create_log(&create_entries([1], 1));
+    assert_eq!(read(&disk).unwrap().get_group(GROUP).entries.len(), 1);
+    disk.corrupt_byte(&find_files(&disk, "segment")[0], BLOCK_SIZE + 50).unwrap();
+
+    let stored = open(&disk).unwrap().get_group(GROUP);
+
+    assert!(
+        stored.is_damaged || stored.entries.len() == 1,
+        "a synced entry is lost without a report of damage"
+    );
+}
+
+#[test]
 fn never_revives_an_intact_frame_beyond_a_torn_one() {
     let disk = create_disk();
     let mut node = Node::with_options(

@@ -325,6 +325,48 @@ fn renumbers_the_forced_entries_if_a_second_override_precedes_the_generation() {
     });
 }
 
+/// Order 1 keeps the number 3, under which the member has received the lost order 2.
+#[test]
+#[should_panic(expected = "Report { number: 3,")]
+fn known_issue_second_override_keeps_numbers() {
+    let send_single_entries = |plan: &mut Plan| {
+        (
+            plan.replica.max_message_bytes,
+            plan.replica.window_bytes,
+            plan.replica.catch_up_chunk_bytes,
+        ) = (1, 1, 1);
+    };
+    let violations = run_script(0, send_single_entries, |simulation, roles| {
+        let Roles { leader, successor, third } = roles;
+        let isolation = depose_leader(simulation, roles)?;
+        let last_forced_index = get_status(simulation, leader).last_index;
+        start_recovery(simulation, [successor, third], &isolation)?;
+        let cut = Fault::Cut { links: list_two_way_links(&[third], &[leader, successor, GATEWAY]) };
+        simulation.start_fault(&cut);
+        wait_for_generation(simulation);
+        simulation.end_fault(&cut);
+        simulation.poll_until(5 * SECOND, 10 * MICROSECOND, |simulation| {
+            let has_range = get_status(simulation, third).commit_index >= last_forced_index;
+            has_range.then_some(()).ok_or("the catch-up has not reached order 1".to_owned())
+        })?;
+        simulation.start_fault(&cut);
+        run_fault(simulation, &create_kill(&[leader, successor]), SECOND)?;
+        assert_eq!(get_status(simulation, third).last_index, last_forced_index);
+
+        start_recovery(simulation, [leader, successor], &cut)?;
+        // As the operator's command does, this forces each replica that still waits.
+        for node in [successor, third] {
+            let _client_events = simulation.run_for(SECOND);
+            simulation.nodes[node].force_recovery(PARTITION, simulation.now);
+        }
+        wait_for_generation(simulation);
+
+        assert_order_is_renumbered(simulation);
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
 #[test]
 fn publishes_no_generation_while_a_restore_could_repeat_its_itch_session_name() {
     for seed in 0..4 {

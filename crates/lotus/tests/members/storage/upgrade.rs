@@ -11,8 +11,8 @@ use std::fs;
 /// `journal/format-3.md` lists what its log contains.
 const FIXTURE_PATH: &str = "crates/lotus/tests/histories/format-2.tar.gz";
 
-fn extract_cluster() -> tempfile::TempDir {
-    let directory = extract_fixture(&get_repository_path(FIXTURE_PATH));
+fn extract_cluster(path: &str) -> tempfile::TempDir {
+    let directory = extract_fixture(&get_repository_path(path));
     assign_free_ports(&directory.path().join("cluster.toml"));
     directory
 }
@@ -20,7 +20,7 @@ fn extract_cluster() -> tempfile::TempDir {
 /// Each file in `outputs` has a command in its first line, and then what release 0.2.0 printed.
 #[test]
 fn replays_the_reports_feeds_and_trades_of_format_2_under_its_own_rules() {
-    let directory = extract_cluster();
+    let directory = extract_cluster(FIXTURE_PATH);
     let root = directory.path().to_owned();
     let compare_outputs = |name: &str, expected_count: usize| {
         let paths = list_files(&root.join("outputs").join(name));
@@ -43,7 +43,7 @@ fn replays_the_reports_feeds_and_trades_of_format_2_under_its_own_rules() {
 
 #[test]
 fn leaves_the_data_directory_unchanged_until_most_nodes_are_upgraded() {
-    let directory = extract_cluster();
+    let directory = extract_cluster(FIXTURE_PATH);
     let cluster = LocalCluster::open(directory.path()).unwrap().with_executable(LOTUS);
     let read_files = || {
         let paths = list_files(&cluster.get_config().nodes[0].data_directory);
@@ -65,7 +65,7 @@ fn leaves_the_data_directory_unchanged_until_most_nodes_are_upgraded() {
 
 #[test]
 fn refuses_to_restart_a_running_node_of_an_incompatible_release() {
-    let directory = extract_cluster();
+    let directory = extract_cluster(FIXTURE_PATH);
     let mut command = create_command("node --check --config");
     command.arg(directory.path().join("node-0/node.toml"));
     capture_output(&mut command, 0);
@@ -74,4 +74,17 @@ fn refuses_to_restart_a_running_node_of_an_incompatible_release() {
 
     let [_, error] = capture_output(&mut command, 1);
     assert!(error.contains("stop every node"), "{error}");
+}
+
+/// Release 0.1.0 replaced the secret of session 3 and changed the tick size of `OLD`. Each has one
+/// resting order, and their rows were deleted from the files after the stop.
+#[test]
+#[should_panic(expected = "the orders of deleted rows are open")]
+fn known_issue_upgrade_keeps_deleted_rows() {
+    let venue =
+        Venue::open(extract_cluster("crates/lotus/tests/histories/format-1-deleted-rows.tar.gz"));
+
+    let text = venue.run_operator_command("admin orders", 0);
+
+    assert!(text.contains("0 of 0 open orders"), "the orders of deleted rows are open: {text}");
 }
