@@ -2,7 +2,6 @@
 
 - **Found by** the independent test of the core area.
 - **Symptom.** After a crash of the attacher, a session with a live order got `ReplayComplete` with report number 0.
-  With a claimed report number, the gateway sent false evidence of a loss (stale_attach_reply_proves_false_loss).
 - **Cause.** Serial numbers restarted with the attacher, while replies to its batches were still on their way.
 - **Fix.** The counter belongs to the gateway and never restarts.
 - **Test.** `takes_no_attach_reply_from_before_a_restart_of_the_attacher` in crates/lotus-sim/src/tests/logins.rs.

@@ -26,6 +26,7 @@ mod metrics;
 mod moves;
 mod native;
 mod presence;
+mod read_lock;
 mod register;
 mod renames;
 mod requests;
@@ -88,6 +89,7 @@ pub struct Gateway {
     directory: RefCell<directory::Directory<Address<Session>>>,
     active_sessions: RefCell<ActiveSessions>,
     firm_windows: RefCell<FxHashMap<FirmId, FirmWindows>>,
+    firm_locks: RefCell<FxHashMap<FirmId, Rc<read_lock::FirmLock>>>,
     firm_buckets: RefCell<FxHashMap<FirmId, Rc<throttle::Bucket>>>,
     session_buckets: RefCell<BTreeMap<SessionId, Rc<throttle::SessionBuckets>>>,
     login_throttle: throttle::LoginThrottle,
@@ -137,6 +139,7 @@ impl Gateway {
             directory: RefCell::default(),
             active_sessions: RefCell::default(),
             firm_windows: RefCell::default(),
+            firm_locks: RefCell::default(),
             firm_buckets: RefCell::default(),
             session_buckets: RefCell::default(),
             login_throttle: Default::default(),

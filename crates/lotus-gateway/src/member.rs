@@ -5,6 +5,7 @@ use super::adapter::Adapter;
 use super::attachment::Attachment;
 use super::moves::MovePhase;
 use super::presence::LeaseGuard;
+use super::read_lock::ReadLock;
 use super::renames::Renames;
 use super::route::Route;
 use super::throttle::Throttle;
@@ -52,6 +53,7 @@ pub(super) struct Member {
     pub serial: Option<u64>,
     /// Indexed by partition.
     pub attachments: Box<[Attachment]>,
+    pub read_lock: ReadLock,
     pub windows: FirmWindows,
     pub renames: Renames,
     /// Whether an ambiguous cancel waits for the outcome of an earlier request.
@@ -91,7 +93,10 @@ impl Member {
         let create_windows = || FirmWindows::new(partition_count, &gateway.options);
         let windows =
             gateway.firm_windows.borrow_mut().entry(firm).or_insert_with(create_windows).clone();
+        let read_lock =
+            ReadLock::new(gateway.firm_locks.borrow_mut().entry(firm).or_default().clone());
         Self {
+            read_lock,
             policy: DisconnectPolicy::default(),
             lease_guard: None,
             is_refused: false,

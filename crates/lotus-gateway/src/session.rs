@@ -134,11 +134,21 @@ impl Process for Session {
     }
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
+        let input_length = self.connection.socket.get_input_length();
+        if let Some(member) = &self.member
+            && !member.read_lock.try_start_read(input_length, || context.get_waker())
+        {
+            return Ok(());
+        }
         let result = match self.fix {
             None if self.pending_login.is_some() => return Ok(()),
             None => self.read_native_messages(context),
             Some(_) => self.read_fix_messages(context),
         };
+        let has_read = self.connection.socket.get_input_length() < input_length;
+        if self.member.as_ref().is_some_and(|member| member.read_lock.finish_read(has_read)) {
+            context.wake();
+        }
         match result {
             Ok(true) => context.wake(),
             Ok(false) if self.connection.socket.is_closed() => {

@@ -12,6 +12,8 @@ use std::time::Duration;
 /// The requests that wait behind one order, all of which one activation sequences. Status requests
 /// may use half of this.
 const MAX_FOLLOWER_COUNT: usize = 128;
+/// How long an idle partition keeps its estimate of the commit latency.
+const ESTIMATE_LIFETIME: Duration = Duration::from_millis(100);
 
 /// A request on its way from a gateway into the log.
 pub(crate) struct Submission {
@@ -180,10 +182,12 @@ pub(super) struct CommitWindow {
     proposals: VecDeque<Proposal>,
     command_count: u32,
     typical_latency: Duration,
+    last_commit_time: Time,
 }
 
 impl CommitWindow {
     pub fn handle_proposal(&mut self, index: u64, time: Time, command_count: u32) {
+        self.typical_latency = self.get_typical_latency(time);
         self.proposals.push_back(Proposal { index, time, command_count });
         self.command_count += command_count;
     }
@@ -200,14 +204,18 @@ impl CommitWindow {
         while let Some(proposal) = self.proposals.pop_front_if(|front| front.index <= applied_index)
         {
             self.command_count -= proposal.command_count;
+            self.last_commit_time = now;
             latencies.record_interval(proposal.time, now);
             let sample = (now - proposal.time).min(max_latency);
             self.typical_latency = (self.typical_latency * 15 + sample) / 16;
         }
     }
 
-    pub fn get_typical_latency(&self) -> Duration {
-        self.typical_latency
+    /// Returns zero once the estimate is old. Only commits update it, and it can prevent them all.
+    pub fn get_typical_latency(&self, now: Time) -> Duration {
+        let is_stale =
+            self.proposals.is_empty() && now >= self.last_commit_time + ESTIMATE_LIFETIME;
+        if is_stale { Duration::ZERO } else { self.typical_latency }
     }
 
     pub fn get_command_count(&self) -> u32 {
@@ -309,12 +317,26 @@ mod tests {
     }
 
     #[test]
+    fn discards_the_latency_estimate_of_an_idle_partition() {
+        let (mut window, latency) = (CommitWindow::default(), Duration::from_millis(80));
+        let commit_time = Time::ZERO + latency;
+        window.handle_proposal(1, Time::ZERO, 1);
+        window.handle_commit(1, commit_time, latency, &Histogram::default());
+        assert_eq!(window.get_typical_latency(commit_time), latency / 16);
+
+        let now = commit_time + ESTIMATE_LIFETIME;
+        assert_eq!(window.get_typical_latency(now), Duration::ZERO);
+        window.handle_proposal(2, now, 1);
+        assert_eq!(window.get_typical_latency(now), Duration::ZERO);
+    }
+
+    #[test]
     fn caps_the_latency_estimate_during_a_stall() {
         let (mut window, cap) = (CommitWindow::default(), Duration::from_millis(2));
         (1..=1000).for_each(|index| window.handle_proposal(index, Time::ZERO, 1));
         window.handle_commit(1000, Time::ZERO + Duration::from_secs(3), cap, &Histogram::default());
 
-        assert!((cap / 2..=cap).contains(&window.get_typical_latency()));
+        assert!((cap / 2..=cap).contains(&window.get_typical_latency(Time::ZERO)));
         assert_eq!(window.get_command_count(), 0);
     }
 }

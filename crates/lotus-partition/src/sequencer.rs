@@ -145,7 +145,7 @@ impl Sequencer {
 
     #[inline(always)]
     pub fn estimate_commit_time(&self, now: Time) -> Time {
-        now + self.window.get_typical_latency()
+        now + self.window.get_typical_latency(now)
     }
 
     /// Sequences a request into one of the [free slots](Self::count_free_slots).
@@ -170,7 +170,7 @@ impl Sequencer {
                 return self.refuse(&submission, RefuseReason::Unavailable);
             }
             // An order is sequenced only while the time left covers a typical commit.
-            submission.deadline = submission.deadline - self.window.get_typical_latency();
+            submission.deadline = submission.deadline - self.window.get_typical_latency(now);
         } else if let Action::Cancel { order_id, .. } = *action {
             submission.live_target = match self.has_restrictions(now) {
                 true => iterate_order_ids(&submission.command).find(|&id| is_live(id)),

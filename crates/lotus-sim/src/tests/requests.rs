@@ -331,3 +331,40 @@ fn declines_an_order_whose_request_id_an_earlier_login_has_used_in_another_parti
         )
     });
 }
+
+#[test]
+fn reads_another_firms_request_before_the_backlogs_of_a_firm_with_many_sessions() {
+    let adjust_plan = |plan: &mut crate::plan::Plan| {
+        (plan.idle_login_count, plan.activation_cost) = (60, 20_000);
+        (plan.network.window_size, plan.network.split_percent, plan.network.jitter) =
+            (256 << 10, 0, 1);
+    };
+    let violations = run_script_with_plan(0, adjust_plan, |simulation| {
+        let mut flooders =
+            Vec::from_iter((1..=60).map(|offset| log_in_idle_session(simulation, offset)));
+        let mut other = Connection::log_in(simulation, GATEWAYS[0], 1);
+        other.receive_messages(simulation, 10 * ROUND_TRIP)?;
+        // The gateway itself answers an order with a reserved request id.
+        let request = (simulation.plan.probe_symbols[0], create_order(1, SIDE, 10));
+        for flooder in &mut flooders {
+            flooder.receive_messages(simulation, 0)?;
+            flooder.send_requests(simulation, u64::MAX << 32, [request; 50]);
+        }
+        simulation.run_for(MILLISECOND / 100)?;
+
+        other.send_requests(simulation, u64::MAX << 32, [request]);
+        simulation.poll_until(SECOND, MILLISECOND / 100, |simulation| {
+            other
+                .receive_messages(simulation, 0)
+                .unwrap()
+                .pop()
+                .map(drop)
+                .ok_or("no answer".to_owned())
+        })?;
+
+        flooders.retain_mut(|flooder| !flooder.receive_messages(simulation, 0).unwrap().is_empty());
+        assert!(flooders.len() < 30, "{} backlogs were read first", flooders.len());
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
