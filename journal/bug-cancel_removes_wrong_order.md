@@ -7,10 +7,10 @@
 - **Fix.** A chain starts with the id that the replace named, and `DuplicateOrderId` ends the alias. The simulator
   now reuses ids and fails replaces, and found the same mistake in the first fix: with the replaces still
   unanswered, a cancel fell through a filled order to the other one. A cancel therefore waits at the gateway for a
-  replace whose new id is not above the connection's earlier ids, or that follows a failed one. Cost: one commit for
-  such a cancel and the requests behind it, which includes most FIX cancels of an unanswered replace. The gateway
-  does not know the live ids, so a replace onto a live id that fails for another reason still makes that id an
-  alias, as the protocol states. So does an unanswered one onto a higher id of an earlier connection.
+  replace whose new id the connection has recently used or that is just below its old one, or that follows a failed
+  one. Cost: one commit for such a cancel and the requests behind it. The gateway does not know the live ids, so a
+  replace onto a live id that fails for another reason still makes that id an alias, as the protocol states. So does
+  an unanswered one onto an id that the connection does not remember.
 - **Test.** `cancels_the_order_of_a_failed_replace_whose_id_an_earlier_replace_duplicated` in
   crates/lotus-sim/src/tests/requests.rs, crates/lotus-gateway/src/renames/tests.rs, and the random seeds, which
   fail on the old code from seed 25.

@@ -152,14 +152,16 @@ void requireCertificateNames(const FIX::Dictionary& settings) {
 std::unique_ptr<FIX::Initiator> createInitiator(Member& member, FIX::MessageStoreFactory& store,
                                                 const FIX::SessionSettings& settings) {
     if (settings.get().has("CertificationAuthoritiesFile")) {
-        requireCertificateNames(settings.get(*settings.getSessions().begin()));
+        requireCertificateNames(settings.get());
         return std::make_unique<FIX::SSLSocketInitiator>(member, store, settings);
     }
     return std::make_unique<FIX::SocketInitiator>(member, store, settings);
 }
 
 void runSession(const std::string& settingsPath, const std::string& secret) {
-    const FIX::SessionSettings settings(settingsPath);
+    FIX::SessionSettings settings(settingsPath);
+    // QuickFIX reads its TLS settings only from the defaults.
+    settings.set(settings.get(*settings.getSessions().begin()));
     Member member(secret);
     RedactingStoreFactory store(settings);
     const auto initiator = createInitiator(member, store, settings);

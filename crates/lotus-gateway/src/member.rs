@@ -61,9 +61,7 @@ pub(super) struct Member {
     pub last_request_id: RequestId,
     /// The highest id of the earlier connections, in the partitions that have attached this one.
     pub initial_request_id: RequestId,
-    /// That of the last mass cancel or kill switch engagement that could not be sent at once.
-    pub last_mass_cancel_id: RequestId,
-    /// The last of those that were admitted beyond a full window.
+    /// The last mass cancel and kill switch engagement that were admitted beyond a full window.
     pub exempt_ids: BTreeMap<(PartitionId, usize), RequestId>,
     /// Each instrument's last order that was journaled before an earlier request was answered.
     pub overtaking_ids: BTreeMap<Symbol, RequestId>,
@@ -118,7 +116,6 @@ impl Member {
             renames: Renames::default(),
             has_blocked_cancel: false,
             initial_request_id: RequestId(0),
-            last_mass_cancel_id: RequestId(0),
             exempt_ids: BTreeMap::new(),
             overtaking_ids: BTreeMap::new(),
             last_request_id: RequestId(0),

@@ -15,6 +15,8 @@ const FAILED_CAPACITY: usize = 4096;
 const MAX_CHAIN_LENGTH: usize = 1024;
 /// The same for a replace, whose earlier ids only find the order's state for a FIX rejection.
 const MAX_REPLACE_CHAIN_LENGTH: usize = 8;
+/// The ids by which a connection recognizes that a replace may duplicate a live one.
+const RECENT_ID_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
@@ -64,8 +66,10 @@ pub(super) struct Renames {
     failed: VecDeque<Key>,
     /// No replace has had a higher id, so a member whose ids increase needs no lookup for an order.
     highest_order_id: OrderId,
-    /// The highest id of any order or replace.
-    highest_used_id: OrderId,
+    /// A direct-mapped cache of the tags of recently used ids. Empty before the first.
+    recent_tags: Vec<u16>,
+    /// Each replace pays for one id in a cancel's chain.
+    id_credit: usize,
 }
 
 impl Renames {
@@ -86,7 +90,18 @@ impl Renames {
         if self.may_contain(created) || matches!(request.action, Action::Replace { .. }) {
             self.record_creation((request.symbol, created, request.request_id), &request.action);
         }
-        self.highest_used_id = self.highest_used_id.max(created).max(self.highest_order_id);
+        self.recent_tags.resize(RECENT_ID_COUNT, 0);
+        for (index, tag) in [created, request.action.get_order_id()].map(compute_tag) {
+            self.recent_tags[index] = tag;
+        }
+    }
+
+    /// Returns how many of the `id_count` ids of a cancel's chain no replace has paid for.
+    #[inline]
+    pub fn spend_credit(&mut self, id_count: usize) -> usize {
+        let paid_count = id_count.min(self.id_credit);
+        self.id_credit -= paid_count;
+        id_count - paid_count
     }
 
     #[inline(never)]
@@ -102,7 +117,12 @@ impl Renames {
         if is_relevant {
             self.highest_order_id = self.highest_order_id.max(created).max(action.get_order_id());
             self.insert_creation(key, previous.map(|previous| (previous, key.2)));
-            self.pending.insert(key, created <= self.highest_used_id.max(action.get_order_id()));
+            let (index, tag) = compute_tag(created);
+            // Such an id may be that of an earlier connection's order.
+            let is_just_below = (1..RECENT_ID_COUNT as u64)
+                .contains(&action.get_order_id().0.wrapping_sub(created.0));
+            self.pending.insert(key, self.recent_tags.get(index) == Some(&tag) || is_just_below);
+            self.id_credit = (self.id_credit + 1).min(2 * FAILED_CAPACITY);
         }
     }
 
@@ -265,6 +285,11 @@ impl Renames {
         self.creations.remove(&key);
         self.pending.remove(&key);
     }
+}
+
+/// Returns the index of `order_id` in `Renames::recent_tags`, and its nonzero tag.
+fn compute_tag(OrderId(id): OrderId) -> (usize, u16) {
+    (id as usize % RECENT_ID_COUNT, (id / RECENT_ID_COUNT as u64 % u64::from(u16::MAX)) as u16 + 1)
 }
 
 fn get_earlier_keys(key @ (symbol, order_id, _): Key) -> std::ops::Range<Key> {

@@ -166,8 +166,12 @@ impl Member {
             return self.refuse(request, RefuseReason::Unavailable, Duration::ZERO);
         }
         let chain = self.renames.find_chain(request);
+        let id_count = match request.action {
+            Action::Cancel { .. } => self.renames.spend_credit(chain.order_ids.len()),
+            _ => chain.order_ids.len(),
+        };
         if let Some(throttle) = &self.throttle
-            && let Err(delay) = throttle.admit(request, chain.order_ids.len(), now)
+            && let Err(delay) = throttle.admit(request, id_count, now)
         {
             return self.refuse(request, RefuseReason::Throttled, delay);
         }
@@ -212,9 +216,6 @@ impl Member {
         } else {
             (attachment.settled_nonce, attachment.has_requests) = (None, true);
             attachment.has_held_cancel |= removes_orders(&request.action);
-            if find_exemption_index(&request.action).is_some() {
-                self.last_mass_cancel_id = request_id;
-            }
             self.advance(partition);
             let is_held = self.get_attachment(partition).settled_nonce.is_none();
             self.request_timer(if is_held { pending_time.min(deadline) } else { pending_time });
@@ -299,14 +300,20 @@ impl Member {
                 || (entry.sent.is_some()
                     && must_precede_cancels(&action)
                     && request_id < highest_cancel_id);
-            // An ambiguous cancel waits for an outcome, unless a mass cancel would wait behind it.
-            is_blocked = !entry.is_overtaken
-                && member.last_mass_cancel_id < request_id
-                && member.renames.find_chain(&entry.request).is_ambiguous;
+            // An ambiguous cancel waits for an outcome, and the later requests wait behind it.
+            is_blocked =
+                !entry.is_overtaken && member.renames.find_chain(&entry.request).is_ambiguous;
             if is_blocked { None } else { member.forward_entry(partition, stream, entry) }
         });
         self.has_blocked_cancel |= is_blocked;
-        if is_complete && !is_blocked {
+        if is_blocked {
+            let is_held_mass_cancel = |entry: &InFlight| {
+                entry.sent.is_none() && find_exemption_index(&entry.request.action).is_some()
+            };
+            if self.get_attachment(partition).in_flight.iter().rev().any(is_held_mass_cancel) {
+                self.forward_held_cancels(partition, stream);
+            }
+        } else if is_complete {
             let attachment = self.get_attachment(partition);
             (attachment.settled_nonce, attachment.has_held_cancel) = (Some(stream.nonce), false);
         }
@@ -363,11 +370,10 @@ impl Member {
         let now = self.get_time();
         if now >= entry.deadline && entry.sent.is_none() {
             return Some(DeclineReason::Refused(RefuseReason::DeadlineExpired));
-        } else if now >= entry.deadline
-            || entry.is_overtaken
-            || self.renames.find_chain(&entry.request).is_ambiguous
-        {
+        } else if now >= entry.deadline || entry.is_overtaken {
             return Some(DeclineReason::Refused(RefuseReason::Unavailable));
+        } else if self.renames.find_chain(&entry.request).is_ambiguous {
+            return None;
         }
         charge_reductions(1);
         entry.sent = Some((stream.nonce, now));

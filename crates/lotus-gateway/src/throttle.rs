@@ -58,6 +58,8 @@ impl Rate {
 pub(super) struct SessionBuckets {
     requests: Bucket,
     mass_cancels: Bucket,
+    /// The rates at which they were filled.
+    limits: Cell<Option<RateLimits>>,
 }
 
 pub(super) struct Throttle {
@@ -77,6 +79,14 @@ impl Throttle {
         partition_count: u16,
     ) -> Option<Box<Self>> {
         let partition_count = u32::from(partition_count);
+        if let Some(previous) =
+            session_buckets.limits.replace(Some(limits)).filter(|&old| old != limits)
+        {
+            _ = (session_buckets.requests.take(), session_buckets.mass_cancels.take());
+            if previous.firm_rate != limits.firm_rate {
+                firm_bucket.take();
+            }
+        }
         (limits != RateLimits::default()).then(|| {
             Box::new(Self {
                 session_rate: Rate::new(limits.session_rate, 1),
@@ -211,6 +221,18 @@ mod tests {
 
             assert!((0..20).all(|_| throttle.admit(&request, 0, Time(0) + delay).is_ok()));
         }
+    }
+
+    #[test]
+    fn applies_a_changed_rate_at_once() {
+        let release = Action::Protection(ProtectionAction::KillSwitch { is_engaged: false });
+        let buckets = (Rc::default(), Rc::default());
+        let counts = [1, 1, 100].map(|mass_cancel_rate| {
+            let throttle =
+                Throttle::new(RateLimits { mass_cancel_rate, ..LIMITS }, buckets.clone(), 4);
+            count_admitted(&throttle.unwrap(), release, Time(0))
+        });
+        assert_eq!(counts, [8, 0, 100]);
     }
 
     #[test]

@@ -77,6 +77,8 @@ pub(crate) struct OsNetwork {
     peer_keys: BTreeSet<usize>,
     peer_reads: VecDeque<usize>,
     client_reads: VecDeque<usize>,
+    /// Clients with more input than one read takes. They follow the others, which they must not delay.
+    backlog_reads: VecDeque<usize>,
     /// Clients that are closing or whose send buffer has capacity again.
     client_writes: VecDeque<usize>,
     /// When connections have delayed output or a retransmission. An entry is stale unless its time
@@ -114,6 +116,7 @@ impl OsNetwork {
             peer_keys: BTreeSet::new(),
             peer_reads: VecDeque::new(),
             client_reads: VecDeque::new(),
+            backlog_reads: VecDeque::new(),
             client_writes: VecDeque::new(),
             write_timers: BinaryHeap::new(),
             backlogged_iteration_count: 0,
@@ -125,7 +128,8 @@ impl OsNetwork {
 
     /// Returns whether a socket can be served without waiting for an event or a deadline.
     pub fn has_work(&self) -> bool {
-        let queues = [&self.peer_reads, &self.client_reads, &self.client_writes];
+        let queues =
+            [&self.peer_reads, &self.client_reads, &self.backlog_reads, &self.client_writes];
         queues.iter().any(|queue| !queue.is_empty())
             || self.datagrams.is_readable
             || self.peer_socket.as_ref().is_some_and(|socket| socket.input_time.is_some())
@@ -194,6 +198,7 @@ impl OsNetwork {
             self.accept_connections(listener_key, now);
         }
         let (mut read_count, mut byte_count) = (0, 0);
+        let backlog_count = self.backlog_reads.len();
         let max_read_count = self.client_reads.len().min(MAX_CLIENT_READS as usize) as u32;
         while read_count < max_read_count
             && byte_count < MAX_CLIENT_READ_BYTES
@@ -201,6 +206,15 @@ impl OsNetwork {
         {
             byte_count += self.read_connection(key, CLIENT_READ_SIZE);
             read_count += 1;
+        }
+        // The first of these is read whatever the budget, so that they always advance.
+        for _ in 0..backlog_count {
+            let Some(key) = self.backlog_reads.pop_front() else { break };
+            byte_count += self.read_connection(key, CLIENT_READ_SIZE);
+            read_count += 1;
+            if read_count >= MAX_CLIENT_READS || byte_count >= MAX_CLIENT_READ_BYTES {
+                break;
+            }
         }
         read_count
     }
@@ -283,7 +297,7 @@ impl OsNetwork {
                 self.dial_connection(key);
             }
             NetworkCommand::ResumeInput(port) => {
-                port.get_token().into_iter().for_each(|key| self.schedule_read(key));
+                port.get_token().into_iter().for_each(|key| self.queue_read(key, true));
             }
             NetworkCommand::Close(port) => {
                 let Some(key) = port.get_token() else { return };
@@ -381,11 +395,18 @@ impl OsNetwork {
     }
 
     fn schedule_read(&mut self, key: usize) {
+        self.queue_read(key, false);
+    }
+
+    fn queue_read(&mut self, key: usize, has_backlog: bool) {
         let Some(connection) = self.connections.get_mut(key) else { return };
         if connection.input_time.is_some() && !connection.port.is_read_pending() {
             connection.port.set_read_pending(true);
-            let queue =
-                if connection.is_peer() { &mut self.peer_reads } else { &mut self.client_reads };
+            let queue = match (connection.is_peer(), has_backlog) {
+                (true, _) => &mut self.peer_reads,
+                (false, true) => &mut self.backlog_reads,
+                (false, false) => &mut self.client_reads,
+            };
             queue.push_back(key);
         }
     }
@@ -406,7 +427,7 @@ impl OsNetwork {
             connection.read(&mut self.read_buffer[..max_byte_count], &self.faults);
         match result {
             ReadResult::Waiting => {}
-            ReadResult::Incomplete => self.schedule_read(key),
+            ReadResult::Incomplete => self.queue_read(key, true),
             ReadResult::Connected => {
                 self.schedule_read(key);
                 self.schedule_write(key);

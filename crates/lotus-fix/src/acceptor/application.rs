@@ -268,7 +268,8 @@ impl Application {
                 action,
             });
             sender.effects.extend(recorded.map(Effect::RecordResend));
-            let resent = ResentRequest { label, symbol, partition, recorded };
+            let may_precede_restart = original_time.0 < self.checkpoint.epochs.restart_time;
+            let resent = ResentRequest { label, may_precede_restart, symbol, partition, recorded };
             if self.is_replayed(partition) || self.in_doubt.is_full() {
                 self.resolve_in_doubt(sender, &resent);
             } else {

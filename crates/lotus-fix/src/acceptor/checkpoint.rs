@@ -6,6 +6,8 @@ use crate::{Disconnect, MILLISECOND, SECOND};
 use serde::{Deserialize, Serialize};
 
 const DAY: u64 = 24 * 60 * 60 * SECOND;
+/// The most by which two accepted clocks of a member differ.
+const MAX_MEMBER_SKEW: u64 = 240 * SECOND;
 /// A checkpoint reserves this many outbound numbers, so they jump by at most this after a failure.
 pub(super) const RESERVED_NUMBER_COUNT: u32 = 100_000;
 /// A confirmation starts this long after the first message that it will cover.
@@ -58,6 +60,9 @@ pub(super) struct Epochs {
     pub start: Option<u64>,
     /// The highest login epoch that is known to have held the session, in any protocol.
     pub highest_login: u64,
+    /// A request with an earlier `SendingTime`, in nanoseconds, may precede the last restart of the
+    /// numbers. Its report can then be missing from the replay, so it is never refused.
+    pub restart_time: u64,
 }
 
 impl Checkpoint {
@@ -76,8 +81,6 @@ impl Checkpoint {
             })?,
         };
         // Engines start each day at 1 without saying so, and failed attempts use the first numbers.
-        // A standby with stale numbers looks the same, so nothing before the `Logon` is requested:
-        // it would be refused although it was executed.
         let is_first_of_day = login_epoch / (DAY / 1000) < today;
         let is_restart = logon.is_reset
             || (logon.number == 1 && checkpoint.start_day < today)
@@ -86,7 +89,9 @@ impl Checkpoint {
             return Ok(checkpoint);
         }
         let mut restarted = Self::new(today, checkpoint.confirmed.report_numbers);
-        restarted.confirmed.inbound_number = logon.number;
+        // A standby with stale numbers looks the same, and its primary can have another clock.
+        let skew = if logon.number == 1 { 0 } else { MAX_MEMBER_SKEW };
+        restarted.epochs.restart_time = logon.sending_time.0 + skew;
         restarted.epochs.highest_login = checkpoint.epochs.highest_login;
         Ok(restarted)
     }

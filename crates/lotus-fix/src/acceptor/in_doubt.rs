@@ -35,6 +35,8 @@ pub(super) fn get_request_key(label: &RequestLabel) -> RequestKey {
 #[derive(Debug)]
 pub(super) struct ResentRequest {
     pub label: RequestLabel,
+    /// Whether it may be from before the last restart of the numbers.
+    pub may_precede_restart: bool,
     /// `None`, like `partition`, for a request in all instruments.
     pub symbol: Option<Symbol>,
     pub partition: Option<PartitionId>,

@@ -279,8 +279,9 @@ impl Application {
         let (request, outcome) = (&resent.label, self.in_doubt.find_outcome(&resent.label));
         let create_effect = |recorded| Effect::ResolveResend(recorded, outcome == Some(true));
         sender.effects.extend(resent.recorded.map(create_effect));
-        let is_unknown =
-            !self.is_replayed(resent.partition) || self.in_doubt.is_incomplete(resent.partition);
+        let is_unknown = resent.may_precede_restart
+            || !self.is_replayed(resent.partition)
+            || self.in_doubt.is_incomplete(resent.partition);
         if let (None, false, Some(symbol)) = (outcome, is_unknown, resent.symbol)
             && self.is_unlisted.0(symbol, request.kind)
         {

@@ -326,11 +326,25 @@ fn restarts_at_a_low_number_only_for_the_first_logon_of_a_day() {
     gateway.context.output.wall_time.0 += (16 * 3600 - 30) * 1000 * MILLISECOND;
 
     gateway.log_on("34=2|52=20270116-00:00:00.001");
-    gateway.send("35=5|34=3|52=20270116-00:00:00.001");
-    gateway.expect_messages(&["35=A|34=1", "35=5"]);
+    gateway.expect_messages(&["35=A|34=1", "35=2|7=1"]);
+    gateway.complete_replay(0);
+    let header = "52=20270116-00:00:00.001|43=Y|122=20270115-23:59:00";
+    gateway.send(&format!("{}|{header}", create_order(1, "a")));
+    gateway.expect_messages(&["379=a|380=0"]);
+
+    // The restart may have been a stale standby's, and the primary's orders were executed.
+    gateway.log_on("34=51|52=20270116-00:00:00.001");
+    gateway.complete_replay(0);
+    gateway.take_messages();
+    gateway.send(&format!("35=4|34=1|123=Y|36=50|{header}"));
+    gateway.send(&format!("{}|{header}", create_order(50, "b")));
+    gateway.expect_messages(&["379=b|380=0"]);
+    gateway.advance_time(2000);
+    gateway.expect_messages(&["35=1|112=100004"]);
+    gateway.send("35=0|34=52|112=100004|52=20270116-00:00:00.001");
 
     gateway.log_on("34=2|52=20270116-00:00:00.002");
-    assert!(gateway.take_messages()[0].contains("MsgSeqNum too low, expecting 4"));
+    assert!(gateway.take_messages()[0].contains("MsgSeqNum too low, expecting 52"));
 }
 
 #[test]

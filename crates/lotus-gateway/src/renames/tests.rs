@@ -101,3 +101,12 @@ fn resolves_each_id_as_of_the_replace_that_named_it() {
     assert_chain(&failures, 3, Some(&[2, 1]));
     assert_chain(&[&failures[..], &[(0, 2, Some(Succeeded))]].concat(), 3, Some(&[1]));
 }
+
+#[test]
+fn holds_no_cancel_for_unused_ids_that_do_not_increase() {
+    assert_chain(
+        &[(0, 9 << 40, Some(Succeeded)), (9 << 40, 5 << 40, None)],
+        5 << 40,
+        Some(&[9 << 40]),
+    );
+}

@@ -368,3 +368,34 @@ fn reads_another_firms_request_before_the_backlogs_of_a_firm_with_many_sessions(
     });
     assert_eq!(violations, Vec::<String>::new());
 }
+
+#[test]
+fn keeps_a_waiting_cancel_that_a_mass_cancel_of_the_other_side_passes() {
+    let (order, scope) = (create_order(1, SIDE, 10), lotus_types::CancelScope::Session);
+    let mass_cancel =
+        Action::Protection(ProtectionAction::MassCancel { scope, side: Some(Side::Buy) });
+    assert_canceled_ids(
+        &[order, create_replace(1, 2, 0), order, create_cancel(2), mass_cancel],
+        &[1],
+    );
+}
+
+#[test]
+fn admits_the_cancels_of_long_chains_of_throttled_replaces() {
+    let limit_rate = |plan: &mut crate::plan::Plan| plan.protection.rate_limits.session_rate = 1;
+    let violations = run_script_with_plan(0, limit_rate, |simulation| {
+        let (mut connection, symbol) =
+            (Connection::log_in(simulation, GATEWAYS[0], 1), simulation.plan.probe_symbols[0]);
+        connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        for first_id in [100, 200, 300, 400] {
+            let replaces = (first_id..first_id + 40).map(|id| create_replace(id, id + 1, 10));
+            let actions = replaces.chain([create_cancel(first_id + 40)]);
+            connection.send_requests(simulation, first_id, actions.map(|action| (symbol, action)));
+
+            let messages = describe_messages(&connection.receive_messages(simulation, ROUND_TRIP)?);
+            assert_eq!(messages.last(), Some(&format!("Report {}", first_id + 40)));
+        }
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}

@@ -261,6 +261,18 @@ fn refuses_a_certificate_that_does_not_name_the_configured_host() {
 }
 
 #[test]
+fn uses_tls_if_only_the_session_section_names_the_authority() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.force_tls = true);
+    let line = "#CertificationAuthoritiesFile=cluster/tls/ca.pem\n";
+    let texts = [format!("{line}\n[SESSION]\n"), format!("[SESSION]\n{line}")];
+    let addresses = venue.cluster.get_config().list_fix_addresses();
+
+    let mut fix = QuickFix::start_with(&venue, &addresses, [&texts[0], &texts[1]]);
+
+    assert!((0..20).any(|_| fix.0.read_line() == "logon"));
+}
+
+#[test]
 fn logs_out_a_revoked_login_cancels_its_orders_and_refuses_its_next_logon() {
     let venue = Venue::start();
     let mut fix = QuickFix::log_on(&venue);
