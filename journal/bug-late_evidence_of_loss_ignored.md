@@ -9,3 +9,6 @@
   - A witness keeps a position that a later term displaces until it has sent it to a quorum of the voters three times.
   - Cost: terms no longer count elections. Two histories still share a term once in 65,536 rollbacks.
 - **Tests.** `stops_on_evidence_whose_index_the_new_log_has_reached_or_archived` (planted bugs `ReuseTerms` and `SkipArchiveLookup`) and `stops_on_evidence_whose_holder_first_learns_of_a_later_term` (`OverwriteEvidence`).
+- **Group seeds**, for all changes to Recovery, transfers and membership in this release.
+  - 900000000 to 900999999: four failures, none of safety. Three came from [expired gaps](bug-retention_of_one_node_deletes_everywhere.md). In 900539365, a restart of the replica process forgot that the write which removes the initial marker was pending. All four are fixed, and are tests.
+  - 910000000 to 910999999, with those fixes and the restart tokens: no failure.

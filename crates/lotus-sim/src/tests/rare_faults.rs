@@ -2,7 +2,7 @@
 
 use super::scenarios::{
     GATEWAY, REPLICAS, ROUND_TRIP, Roles, create_kill, create_order, find_violations, run_fault,
-    run_script, send_action,
+    run_scenario, run_script, send_action,
 };
 use crate::fault::{Fault, list_two_way_links};
 use crate::node::Damage;
@@ -95,4 +95,19 @@ fn trusts_no_old_disk_while_the_leader_is_cut_off() {
             Ok(())
         },
     );
+}
+
+#[test]
+#[should_panic(expected = "accepted no order for 1 s")]
+fn known_issue_delayed_leader_stays() {
+    run_scenario(|simulation, Roles { leader, successor, third }| {
+        let kill = create_kill(&[third]);
+        simulation.start_fault(&kill);
+        simulation.run_for(SECOND)?;
+        let links = list_two_way_links(&[leader], &[successor, GATEWAY]);
+        let delay = Fault::Delay { links, delay: ROUND_TRIP / 2 };
+        simulation.check_failover(&delay)?;
+        [kill, delay].iter().for_each(|fault| simulation.end_fault(fault));
+        Ok(())
+    });
 }

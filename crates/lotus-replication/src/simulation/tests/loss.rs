@@ -263,3 +263,14 @@ fn serves_nothing_with_a_replica_that_has_committed_in_a_second_group() {
     scenario.advance(10 * ELECTION_TIMEOUT);
     assert_eq!(scenario.0.find_leader(), None);
 }
+
+#[test]
+#[should_panic(expected = "MajorityLostData")]
+fn known_issue_disk_lost_before_first_election() {
+    let parameters = Scenario::start().0.parameters;
+    let mut scenario = Scenario(World::new(parameters, Pcg64Mcg::seed_from_u64(1), false));
+    scenario.inject(&[Crash(2)]);
+    scenario.0.nodes[2].disk = Disk::default();
+    scenario.inject(&[Start(2)]);
+    scenario.wait_for_leader(0, 10 * ELECTION_TIMEOUT);
+}

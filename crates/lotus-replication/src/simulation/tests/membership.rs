@@ -295,3 +295,17 @@ fn replaces_a_dead_voter_when_acknowledgements_outlast_a_tick() {
         });
     }
 }
+
+/// Nodes 2 and 3 are in one zone.
+#[test]
+#[should_panic(expected = "two healthy voters commit nothing")]
+fn known_issue_zone_failure_during_replica_move() {
+    let mut scenario = Scenario::start_with_spares(3);
+    scenario.set_target(&[0, 1, 3]);
+    scenario.wait_until(5 * ELECTION_TIMEOUT, |world| {
+        world.get_consensus(1).unwrap().list_voters().len() == 4
+    });
+    scenario.inject(&[Crash(2), Crash(3)]);
+    let gap = scenario.measure_longest_gap(10 * ELECTION_TIMEOUT);
+    assert!(gap < 2 * ELECTION_TIMEOUT, "two healthy voters commit nothing for {gap:?}");
+}

@@ -61,7 +61,7 @@ fn fetches_a_snapshot_after_damage_that_has_expired_on_every_peer() {
 
 #[test]
 fn catches_up_when_only_the_log_of_an_idle_peer_has_an_expired_entry() {
-    for seed in [900_251_322, 900_315_548] {
+    for seed in [900_251_322, 900_315_548, 930_078_810, 930_137_984] {
         assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
     }
 }
