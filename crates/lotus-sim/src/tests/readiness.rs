@@ -9,6 +9,7 @@ use crate::node::Damage;
 use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
+use lotus_placement::{Change, LayoutChange};
 use lotus_replication::{Readiness, ReplicaOptions};
 use lotus_transport::{CONTROL_GROUP, GroupId};
 
@@ -215,6 +216,29 @@ fn is_ineligible_while_it_holds_the_log_but_is_far_from_having_applied_it() {
             (status.readiness == Readiness::Ineligible).then_some(()).ok_or(format!("{status:?}"))
         })?;
         simulation.end_fault(&slowdown);
+        Ok(())
+    });
+}
+
+#[test]
+fn releases_a_dead_replica_during_the_backfill_if_an_operator_discards_it() {
+    run_cluster((6, 1), set_slow_backfill, |simulation| {
+        let [leader, node, _] = get_voters(simulation);
+        simulation.set_trading(false);
+        send_traffic(simulation, 10_000)?;
+        let stop = create_stop(&[node], None);
+        simulation.start_fault(&stop);
+        simulation.run_for(2 * SECOND)?;
+        assert!(get_status(simulation, leader).is_settled && is_hosted(simulation, node));
+
+        let change = LayoutChange::DiscardRetiringReplicas(lotus_types::NodeId(node as u16));
+        let _submission = simulation.submit_change(leader, Change::Layout(change));
+        simulation.run_for(200 * MILLISECOND)?;
+
+        assert!(!is_hosted(simulation, node));
+        let has_gap = |voter| get_status(simulation, voter).history.missing_entry_count > 0;
+        assert!(get_voters(simulation).into_iter().any(has_gap));
+        simulation.end_fault(&stop);
         Ok(())
     });
 }
