@@ -10,3 +10,4 @@ Status: open
   to 2 s more for every leader whose stream stays open. A connection at another gateway can still be displaced when
   a leader answers late: waiting for every login would let one slow partition block all of them.
 - **Test.** `keeps_the_live_connection_when_a_slow_leader_refuses_a_claim` in crates/lotus-sim/src/tests/logins.rs.
+  `known_issue_refused_login_displaces_live_connection` shows what remains.

@@ -14,3 +14,4 @@ Status: open
 - **Test.** `repeats_the_summary_of_a_mass_cancel_with_its_id_and_time` in
   crates/lotus-fix/tests/acceptor/rewinds.rs, and `repeats_the_rejection_of_an_unlisted_symbol_under_its_id` in
   crates/lotus-sim/src/tests/fix_requests.rs.
+  `known_issue_request_gets_second_outcome_after_failover` shows what remains.

@@ -10,3 +10,4 @@ Status: open
   others. So does that of a cancel.
 - **Test.** `declines_an_order_whose_request_id_an_earlier_login_has_used_in_another_partition` in
   crates/lotus-sim/src/tests/requests.rs.
+  `known_issue_request_id_repeats_across_partitions` shows what remains.

@@ -467,3 +467,19 @@ fn names_a_broken_trade_by_the_exec_id_of_its_own_format() {
 
     gateway.expect_messages(&["150=0", "150=H|19=0-1", "150=H|19=0-1-7"]);
 }
+
+#[test]
+#[should_panic(expected = "UnknownSymbol")]
+fn known_issue_request_gets_second_outcome_after_failover() {
+    let (mut gateway, order) = (Gateway::start(), create_order(2, "a").replace("AAPL", "UNLISTED"));
+    gateway.resend(&order);
+    gateway.expect_messages(&["379=a|380=4"]);
+    gateway.log_on("34=3");
+    gateway.complete_replay(0);
+    gateway.take_messages();
+
+    gateway.resend("35=4|34=1|123=Y|36=2");
+    gateway.resend(&order);
+
+    gateway.expect_messages(&["379=a|380=4"]);
+}

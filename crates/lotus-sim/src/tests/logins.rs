@@ -555,6 +555,17 @@ fn keeps_the_live_connection_when_a_login_claims_an_unknown_report() {
 
 #[test]
 fn keeps_the_live_connection_when_a_slow_leader_refuses_a_claim() {
+    refuse_claim_slowly(GATEWAYS[0]);
+}
+
+#[test]
+#[should_panic(expected = "Superseded")]
+fn known_issue_refused_login_displaces_live_connection() {
+    refuse_claim_slowly(GATEWAYS[1]);
+}
+
+/// Asserts that a connection at `GATEWAYS[0]` outlives a refused login at `gateway`.
+fn refuse_claim_slowly(gateway: HostIndex) {
     run_login_scenario(|simulation| {
         let mut live = Connection::log_in(simulation, GATEWAYS[0], 1);
         for delay in [20, 40, 60].map(|delay_ms| delay_ms * MILLISECOND) {
@@ -568,8 +579,7 @@ fn keeps_the_live_connection_when_a_slow_leader_refuses_a_claim() {
             last_report_number: 1,
             is_urgent: true,
         };
-        let mut refused =
-            Connection::log_in_with_positions(simulation, GATEWAYS[0], 2, vec![position]);
+        let mut refused = Connection::log_in_with_positions(simulation, gateway, 2, vec![position]);
 
         let messages = refused.receive_messages(simulation, SECOND)?;
         check_messages(&describe_messages(&messages), &["InvalidReportNumber"])?;

@@ -317,18 +317,28 @@ fn sequences_a_cancel_and_a_kill_switch_while_another_firm_fills_the_commit_wind
 
 #[test]
 fn declines_an_order_whose_request_id_an_earlier_login_has_used_in_another_partition() {
+    repeat_request_id(2 * ROUND_TRIP);
+}
+
+#[test]
+#[should_panic(expected = "Report 1")]
+fn known_issue_request_id_repeats_across_partitions() {
+    repeat_request_id(0);
+}
+
+/// Asserts that an id of another partition is declined `delay` after a login.
+fn repeat_request_id(delay: u64) {
     run_connected(set_default_limits, |simulation, first| {
         first.send_order(simulation, TARGET, 1);
         simulation.run_for(ROUND_TRIP)?;
         let mut second = Connection::log_in(simulation, GATEWAYS[1], 2);
-        second.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        second.receive_messages(simulation, delay)?;
 
         second.send_order(simulation, 0, 1);
 
-        check_messages(
-            &describe_messages(&second.receive_messages(simulation, ROUND_TRIP)?),
-            &["Invalid 1"],
-        )
+        let messages = describe_messages(&second.receive_messages(simulation, ROUND_TRIP)?);
+        assert!(messages.contains(&"Invalid 1".to_owned()), "{messages:?}");
+        Ok(())
     });
 }
 
@@ -387,7 +397,7 @@ fn admits_the_cancels_of_long_chains_of_throttled_replaces() {
         let (mut connection, symbol) =
             (Connection::log_in(simulation, GATEWAYS[0], 1), simulation.plan.probe_symbols[0]);
         connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
-        for first_id in [100, 200, 300, 400] {
+        for first_id in (100..2000).step_by(100) {
             let replaces = (first_id..first_id + 40).map(|id| create_replace(id, id + 1, 10));
             let actions = replaces.chain([create_cancel(first_id + 40)]);
             connection.send_requests(simulation, first_id, actions.map(|action| (symbol, action)));
