@@ -143,12 +143,7 @@ impl NodeAdministration {
                 "{address} is the address of node {id} itself; to replace only its machine or disk, \
                  start node {id} there with an empty data directory"
             );
-            let is_replacement =
-                replaced_node.is_some_and(|old| old < id) && zone == Some(registered.zone);
-            if is_running {
-                ensure!(is_replacement, "node {id} is already running at {address}");
-                return Ok(registered.clone());
-            }
+            ensure!(!is_running, "node {id} is already running at {address}");
             node = registered.clone();
         } else {
             node.zone = zone.unwrap_or_else(|| find_smallest_zone(&nodes));

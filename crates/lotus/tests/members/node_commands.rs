@@ -228,10 +228,12 @@ fn refuses_a_drain_that_a_dead_node_would_keep_from_finishing() {
     venue.wait_for_status(|status| status.is_node_down(NodeId(1)));
     venue.run_operator_command("admin add-node --zone 0", 0);
 
-    let output = venue.run_operator_command("admin drain 0 --timeout 0", 1);
+    for command in ["drain 0", "remove 0 --accept-data-loss"] {
+        let output = venue.run_operator_command(&format!("admin {command} --timeout 0"), 1);
 
-    assert!(output.contains("refusing to drain node 0"), "{output}");
-    assert!(output.contains("start node 1"), "{output}");
+        assert!(output.contains("refusing to drain node 0"), "{output}");
+        assert!(output.contains("start node 1"), "{output}");
+    }
 }
 
 #[test]
@@ -318,4 +320,15 @@ fn abandons_a_long_request_when_its_node_stops_answering() {
         lotus_admin::back_up_cluster(&config, &venue.directory.path().join("backup")).unwrap_err();
 
     assert!(format!("{error:#}").contains("was abandoned"), "{error:#}");
+}
+
+#[test]
+fn refuses_a_running_node_that_joined_earlier_as_a_replacement() {
+    let venue = start_venue(|_| {});
+    let _added_nodes = AddedNodes(&venue);
+    venue.run_operator_command("admin add-node --zone 0", 0);
+    let config = lotus_admin::load_cluster_config(venue.directory.path()).unwrap();
+    let host = format!("--host 127.0.0.1 --base-port {}", config.nodes[3].peer_address.port());
+
+    venue.assert_output(&format!("admin replace 0 {host}"), 1, "node 3 is already running");
 }

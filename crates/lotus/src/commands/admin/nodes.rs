@@ -212,16 +212,19 @@ fn replace_node(old: &RemovalArguments, machine: MachineArguments) -> Result<()>
     let (mut cluster, NodeConfig { zone, roles, .. }) = open_node(&old.target)?;
     // A local node gets new ports each time, so its address cannot identify a repetition.
     let command = UnconfirmedCommand::new(&cluster.config, &format!("replace-{node}"));
-    let is_local = machine.host.is_none();
+    let host = machine.host.as_deref().map(resolve_host).transpose()?;
+    let has_address = |added: NodeConfig| {
+        host.is_none_or(|ip| added.peer_address == (ip, machine.base_port).into())
+    };
     let added_node =
-        command.read_parameters()?.filter(|&id| is_local && find_member(&cluster, id).is_ok());
+        command.read_parameters()?.filter(|&id| find_member(&cluster, id).is_ok_and(has_address));
     let new = NewNodeArguments { machine, zone: Some(zone), roles, replaced_node: Some(node) };
     let id = match added_node {
         Some(id) if check_answer(&cluster.status, id).is_ok() => id,
         _ => {
             let registration = match added_node {
-                Some(id) => (find_member(&cluster, id)?, None),
-                None => register_node(&mut cluster, &new)?,
+                Some(id) if host.is_none() => (find_member(&cluster, id)?, None),
+                _ => register_node(&mut cluster, &new)?,
             };
             command.write_parameters(&registration.0.id)?;
             start_added_node(&mut cluster, directory, &new, registration)?
@@ -232,11 +235,15 @@ fn replace_node(old: &RemovalArguments, machine: MachineArguments) -> Result<()>
     command.confirm_command()
 }
 
-fn drain_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Result<()> {
-    let node = NodeId(arguments.node);
+fn start_drain(cluster: &mut NodeAdministration, node: NodeId) -> Result<()> {
     wait_until(cluster, DOWN_TIMEOUT_SECONDS, |status| check_destinations(status, node))
         .with_context(|| format!("refusing to drain node {node}"))?;
-    cluster.set_node_state(node.0, NodeState::Draining)?;
+    cluster.set_node_state(node.0, NodeState::Draining)
+}
+
+fn drain_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Result<()> {
+    let node = NodeId(arguments.node);
+    start_drain(cluster, node)?;
     let is_replaceable = cluster.status.layout.placement.is_replaceable(node);
     wait_until(cluster, arguments.timeout_seconds, |status| {
         check_backfills(status, node).and_then(|()| status.check_drained(node))
@@ -257,7 +264,7 @@ fn remove_node(cluster: &mut NodeAdministration, removal: &RemovalArguments) -> 
          use `lotus admin replace`"
     );
     if removal.accepts_data_loss {
-        cluster.set_node_state(node.0, NodeState::Draining)?;
+        start_drain(cluster, node)?;
         wait_until(cluster, arguments.timeout_seconds, |status| check_votes_moved(status, node))?;
         cluster.discard_retiring_replicas(node.0)?;
     }
