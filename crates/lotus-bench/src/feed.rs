@@ -36,7 +36,7 @@ impl Feed {
         };
         let lines = (create_line(0), create_line(1));
         match self {
-            Self::NativeMold => (settings.native_line_a, settings.native_line_b) = lines,
+            Self::NativeMold => (settings.native_v2_line_a, settings.native_v2_line_b) = lines,
             Self::ItchMold => (settings.itch_line_a, settings.itch_line_b) = lines,
             Self::NativeSoup | Self::ItchSoup => return,
         }
