@@ -15,6 +15,8 @@ use tokio::sync::watch;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Below the interval, so that a paused node does not slow the display of the others.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(800);
+/// Answers that have waited this long for another node's are fetched again.
+const MAX_ANSWER_AGE: Duration = Duration::from_millis(100);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Polling stops this long after the last request of a browser.
 const IDLE_TIMEOUT: Duration = Duration::from_mins(2);
@@ -80,8 +82,24 @@ impl Console {
         }
     }
 
+    /// A failover ends long before the request to the paused leader times out.
+    fn fetch_current_status(&self) -> ClusterStatus {
+        let start = Instant::now();
+        let first = ClusterStatus::fetch(&self.config, STATUS_TIMEOUT);
+        if start.elapsed() < MAX_ANSWER_AGE {
+            return first;
+        }
+        let get_error = |id: u16| first.nodes.get(usize::from(id))?.error.clone();
+        let mut second =
+            ClusterStatus::fetch_nodes(&self.config, STATUS_TIMEOUT, |id| get_error(id).is_none());
+        for node in &mut second.nodes {
+            node.error = get_error(node.id).or(node.error.take());
+        }
+        second
+    }
+
     fn poll_cluster(&self, history: &mut History, symbols: &mut Arc<Symbols>) -> Snapshot {
-        let cluster = ClusterStatus::fetch(&self.config, STATUS_TIMEOUT);
+        let cluster = self.fetch_current_status();
         let mut node_clients = BTreeMap::new();
         for (node, _) in cluster.iterate_answers() {
             let client = AdminClient::for_cluster(&self.config, node.admin_address);

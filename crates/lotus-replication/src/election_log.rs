@@ -11,6 +11,7 @@ const ELECTIONS: CounterFamily =
 pub(super) struct ElectionLog {
     system: System,
     peers: Peers,
+    group: GroupId,
     group_name: String,
     last_leader: Option<NodeId>,
     /// When and why `last_leader` failed, while this replica has no other.
@@ -26,6 +27,7 @@ impl ElectionLog {
         Self {
             system: system.clone(),
             peers: peers.clone(),
+            group,
             group_name: match group {
                 CONTROL_GROUP => "the control group".to_owned(),
                 GroupId(id) => format!("partition {id}"),
@@ -63,10 +65,23 @@ impl ElectionLog {
         self.system.record_event(kind, summary, cause);
     }
 
+    /// A leader steps down only some time after a majority of the voters was last in contact.
+    fn estimate_last_quorum_time(&self, now: Time) -> Time {
+        let get_contact_time = |&node| match node == self.peers.get_local_node() {
+            true => now,
+            false => self.peers.estimate_last_contact(node),
+        };
+        let placement = self.peers.get_placement();
+        let mut times =
+            Vec::from_iter(placement.get_voters(self.group).iter().map(get_contact_time));
+        times.sort_unstable();
+        times.iter().rev().nth(times.len() / 2).copied().unwrap_or(now)
+    }
+
     fn describe_loss(&self, leader: NodeId, now: Time) -> (Time, String) {
         let NodeId(id) = leader;
         if leader == self.peers.get_local_node() {
-            (now, format!("node {id} had lost its quorum"))
+            (self.estimate_last_quorum_time(now), format!("node {id} had lost its quorum"))
         } else if self.peers.is_suspected(leader) {
             let cause = format!("lost node {id}: {}", self.peers.describe_suspicion(leader));
             (now - self.peers.estimate_detection_delay(leader), cause)

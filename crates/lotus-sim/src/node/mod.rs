@@ -432,6 +432,12 @@ impl SimulatedNode {
         is_crashed
     }
 
+    /// Returns the timeline of the node, which must be running.
+    #[cfg(test)]
+    pub fn list_events(&self) -> Vec<std::sync::Arc<lotus_runtime::TimelineEvent>> {
+        self.incarnation.as_ref().unwrap().runtime.get_system().list_events(0, usize::MAX)
+    }
+
     /// Returns the running processes named `name`.
     pub fn list_processes(&self, name: &str) -> Vec<ProcessHandle> {
         let Some(incarnation) = &self.incarnation else { return Vec::new() };

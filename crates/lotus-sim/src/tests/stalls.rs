@@ -123,6 +123,39 @@ fn keeps_its_leader_when_the_flow_ends_or_every_node_stalls() {
     });
 }
 
+#[test]
+fn dates_an_outage_from_the_loss_of_the_quorum_and_not_from_the_step_down() {
+    let violations = find_violations(0, set_typical_timing, |simulation, roles| {
+        let cut =
+            Fault::Cut { links: list_two_way_links(&[roles.leader, GATEWAY], &[roles.successor]) };
+        let pause = Fault::Pause { nodes: vec![roles.third] };
+        simulation.start_fault(&pause);
+        simulation.run_for(300 * MILLISECOND)?;
+        let start_time = simulation.now;
+        // The orders lengthen the leader's log, so that only it can win the next election.
+        Flow::default().run_with_fault(simulation, &cut, 250)?;
+        assert_eq!(simulation.find_leader(PARTITION), None);
+        let event = loop {
+            simulation.run_for(MILLISECOND)?;
+            let mut events = simulation.nodes[roles.leader].list_events();
+            events.retain(|event| event.kind == "failover" && event.summary.contains("partition"));
+            if let Some(event) = events.pop() {
+                break event;
+            }
+            assert!(simulation.now - start_time < 990 * MILLISECOND, "no failover was recorded");
+        };
+
+        let expected_ms = ((simulation.now - start_time) / MILLISECOND) as f64;
+        let (_, outage) = event.cause.split_once("had lost its quorum; outage ").unwrap();
+        let actual_ms: f64 = outage.trim_end_matches("ms").parse().unwrap();
+        // The last heartbeat precedes the cut by up to 15 ms.
+        assert!((actual_ms - expected_ms).abs() < 20.0, "{actual_ms} ms, not {expected_ms} ms");
+        simulation.end_fault(&pause);
+        Ok(())
+    });
+    assert_eq!(violations, [""; 0]);
+}
+
 const SYNC_DELAY: u64 = 5 * MILLISECOND;
 
 /// Sends an order, kills the leader and sends ten more during the election. `cut` takes the leader

@@ -214,6 +214,15 @@ impl Peers {
         self.read_link(node, |_| ()).map(|()| self.get_failure_timeout(node)).unwrap_or_default()
     }
 
+    /// Returns the last time at which the link to the remote `node` is known to have worked.
+    pub fn estimate_last_contact(&self, node: NodeId) -> lotus_runtime::Time {
+        if let Some(time) = self.get_peer(node).borrow().suspected_since {
+            return time - self.estimate_detection_delay(node);
+        }
+        let (now, mut peer) = (self.get_time(), self.get_peer(node).borrow_mut());
+        peer.link.as_mut().map_or(now, |link| link.observe_last_input(now))
+    }
+
     pub(crate) fn wake_suspicion_subscribers(&self) {
         self.state.view.borrow().suspicion_subscribers.iter().for_each(Waker::wake);
     }

@@ -2,7 +2,7 @@
 
 use crate::common::create_command;
 use crate::venue::*;
-use lotus_admin::{AdminClient, NodeFault};
+use lotus_admin::{AdminClient, ClusterStatus, NodeFault};
 use lotus_testing::{Tool, retry_until_ok, wait_until};
 use lotus_types::Side;
 use serde_json::{Value, json};
@@ -103,6 +103,34 @@ fn ends_a_search_of_a_partition_without_a_leader() {
     let error = retry_until_ok(|| console.run_search("orders", [""; 3]).err().ok_or("it answered"));
 
     assert!(error.contains("has no replica that follows a leader"), "{error}");
+}
+
+#[test]
+fn shows_what_has_changed_while_it_waited_for_a_silent_node() {
+    let venue = Venue::start();
+    let (config, console) = (venue.cluster.get_config(), Console::start(&venue));
+    venue.cluster.kill_nodes(&[2]).unwrap();
+    let silent_node = retry_until_ok(|| std::net::TcpListener::bind(config.nodes[2].admin_address));
+    console.call_api("overview", json!({})).unwrap();
+    silent_node.accept().unwrap();
+    let (mut client, mut order_id) = (venue.connect_client(0, 0), 0);
+
+    // An attempt also fails if the order takes longer than the console's status timeout.
+    retry_until_ok(|| {
+        let status_request = silent_node.accept().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        order_id += 1;
+        submit_action(&mut client, create_order(order_id, Side::Buy, 1, "9"));
+        let status = ClusterStatus::fetch_nodes(config, TIMEOUT, |node| node != 2);
+        drop(status_request);
+        let _next_request = silent_node.accept().unwrap();
+        let overview = console.call_api("overview", json!({}))?;
+
+        let index = usize::from(SYMBOL.get_partition(config.partition_count).0);
+        let expected = Some(status.partitions[index].commit_index);
+        let actual = overview["partitions"][index]["commit_index"].as_u64();
+        if actual >= expected { Ok(()) } else { Err(format!("{actual:?} is below {expected:?}")) }
+    });
 }
 
 #[test]
