@@ -13,6 +13,7 @@ mod messages;
 mod prober;
 mod process;
 mod replay_loop;
+mod send_window;
 mod sessions;
 mod stalled_subscriber;
 mod storage;

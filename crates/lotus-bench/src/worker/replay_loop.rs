@@ -3,6 +3,7 @@
 use super::{
     Environment, IDLE_TIMEOUT, LastSequences, Output, SessionPlan, Worker, WorkerSummary,
     prober::PROBE_ORDER,
+    send_window::SendWindow,
     sessions::{Observation, Sessions},
     storage::Recorder,
 };
@@ -21,6 +22,7 @@ pub(super) struct ReplayLoop {
     login: SessionPlan,
     sessions: Sessions<()>,
     missing_order_count: usize,
+    window: SendWindow,
     /// Holds the one session of the loop, once the load has started.
     poller: Poller<SessionState>,
     is_started: bool,
@@ -41,6 +43,7 @@ impl ReplayLoop {
                 |_| 0,
             )?,
             missing_order_count: order_count,
+            window: SendWindow::new(ORDER_WINDOW),
             poller: Poller::with_tls(&environment.tls)?,
             is_started: false,
             is_draining: false,
@@ -93,9 +96,12 @@ impl Worker for ReplayLoop {
             self.sessions.poll(Duration::ZERO, |_| {})?;
             return self.continue_replay();
         }
-        self.sessions.poll(IDLE_TIMEOUT, |Observation { event, .. }| {
+        self.sessions.poll(IDLE_TIMEOUT, |Observation { event, tag, .. }| {
             if matches!(event, SessionEvent::Refused { .. } | SessionEvent::Voided { .. }) {
                 self.missing_order_count += 1;
+                self.window.record_refusal();
+            } else if tag.is_some() && matches!(event, SessionEvent::Report { .. }) {
+                self.window.record_success();
             }
         })
     }
@@ -106,7 +112,7 @@ impl Worker for ReplayLoop {
         }
         let (now, symbols) = (self.sessions.get_time(), &self.environment.reserved_symbols);
         while self.missing_order_count > 0
-            && self.sessions.get_outstanding_count() < ORDER_WINDOW
+            && self.sessions.get_outstanding_count() < self.window.get_limit()
             && self.sessions.send(
                 0,
                 now,

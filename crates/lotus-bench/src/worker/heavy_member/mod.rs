@@ -8,6 +8,7 @@ mod replay_check;
 use super::{
     DRAIN_TIMEOUT, Environment, HeavyMemberPlan, LastSequences, Output, Worker, WorkerSummary,
     prober::PROBE_ORDER,
+    send_window::SendWindow,
     sessions::{Observation, Sessions},
     storage::Recorder,
 };
@@ -56,6 +57,7 @@ pub(super) struct HeavyMember {
     stage_index: usize,
     /// The indexes of the current stage's requests that remain to be sent, the next one last.
     unsent_indexes: Vec<u64>,
+    preparation_window: SendWindow,
     /// Why the venue rejected a request of the preparation, if a risk limit did.
     rejection: Option<RejectReason>,
     start_time: u64,
@@ -79,6 +81,7 @@ impl HeavyMember {
             bystander: Bystander::new(u64::MAX),
             stage_index: 0,
             unsent_indexes: Vec::new(),
+            preparation_window: SendWindow::new(BATCH_SIZE),
             rejection: None,
             start_time: u64::MAX,
             drain_deadline: None,
@@ -183,6 +186,7 @@ impl HeavyMember {
                     SessionEvent::Refused { .. } | SessionEvent::Voided { .. },
                 ) => {
                     self.unsent_indexes.push(index);
+                    self.preparation_window.record_refusal();
                 }
                 (
                     _,
@@ -193,7 +197,7 @@ impl HeavyMember {
                 ) => {
                     self.rejection = Some(*reason);
                 }
-                (Some(Tag::Preparation(_)), _) => {}
+                (Some(Tag::Preparation(_)), _) => self.preparation_window.record_success(),
             }
         })
     }
@@ -244,7 +248,7 @@ impl Worker for HeavyMember {
             self.behavior.stages[self.stage_index - 1]
         {
             let now = self.sessions.get_time();
-            while self.sessions.get_outstanding_count() < BATCH_SIZE
+            while self.sessions.get_outstanding_count() < self.preparation_window.get_limit()
                 && let Some(&index) = self.unsent_indexes.last()
                 && self.sessions.send(
                     session,
