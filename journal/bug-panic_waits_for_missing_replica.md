@@ -1,0 +1,10 @@
+# A command that panics stops its partition while a replica is missing
+
+Status: open
+
+- **Found by** the review of the manual's stated limits.
+- **Symptom.** With one standby killed, an injected panic in one instrument left another of its partition without an accepted order for the 15 s observed.
+- **Cause.** A skip record needs the vote of every voter.
+- **Why a majority is not safe.** A replica publishes a committed command's output as soon as it has applied it. Let A and B fail on a command while C is unreachable. In one run C is dead. In another, C has a binary without the defect, and has reported the command's trade. A and B observe the same in both, so a rule that skips in the first run loses a reported trade in the second. Nor can they postpone the command and continue with other instruments: report numbers, feed numbers and risk totals are per partition, and depend on its result.
+  A safe fix must therefore withhold all output until a majority has *applied* the command. That adds a round trip to every order and changes the replication protocol. It was not tried.
+- **Test.** The known-issue script `panic_waits_for_missing_replica.py`.
