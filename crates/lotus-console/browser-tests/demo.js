@@ -81,16 +81,31 @@ async function checkLayout(page) {
   }
 }
 
-/** @param {Page} page */
-async function checkUnknownOutcome(page) {
+/**
+ * Enters an order while every node is paused. Returns false if the session had already noticed the
+ * pause, and so did not send it.
+ * @param {Page} page
+ */
+async function submitDuringPause(page) {
   const nodes = [0, 1, 2];
   for (const node of nodes) {
     await clickButton(page, "Pause", selectNodeRow(node));
     await waitForText(page, "#notice", `Node ${node} is paused`);
   }
   await clickButton(page, "Buy MSFT");
-  await waitForText(page, "#notice", "outcome unknown");
+  await waitForText(page, "#notice", /outcome unknown|not sent|refused/);
+  const notice = await page.locator("#notice").innerText();
   for (const node of nodes) await clickButton(page, "Restore", selectNodeRow(node));
+  await waitForText(page, "#summary", "Healthy");
+  return notice.includes("outcome unknown");
+}
+
+/** @param {Page} page */
+async function checkUnknownOutcome(page) {
+  for (let attemptCount = 1; !(await submitDuringPause(page)); attemptCount++) {
+    console.log(`attempt ${attemptCount} sent no order`);
+    assert.ok(attemptCount < 8, "no order was in doubt");
+  }
   await waitForText(page, "#reports", /MSFT request \d+ is resolved/);
 }
 
