@@ -1,0 +1,75 @@
+#!/usr/bin/env python3
+"""A gateway that was stopped during a second forced recovery makes every replica `diverged` when it returns.
+
+The first recovery uses --majority-lost. The second starts from an older copy of a data directory.
+With --control, the first recovery is omitted.
+"""
+
+import shutil
+import time
+
+from support.cluster import Cluster, run_reproduction
+from support.procedures import (
+    force_recovery,
+    get_data_directory,
+    replace_data_directory,
+    wait_for_replicas,
+)
+
+
+def check_behavior(directory, is_control):
+    cluster = Cluster(directory / "cluster").initialize_directory(3, 1).start_nodes()
+    cluster.run_command(
+        "admin add-node --role gateway --host 127.0.0.1 --base-port", cluster.base_port + 30
+    )
+    cluster.start_nodes(3)
+    symbol = cluster.symbols[0][0]
+    cluster.execute_trade(symbol, 1)
+    cluster.stop_nodes(0)
+    shutil.copytree(get_data_directory(cluster, 0), directory / "copy")
+    cluster.start_nodes(0)
+    if not is_control:
+        cluster.kill_nodes(1, 2)
+        force_recovery(cluster, "--majority-lost")
+        for node in (1, 2):
+            replace_data_directory(cluster, node)
+        cluster.start_nodes(1, 2)
+        cluster.run_command("admin phase continuous")
+    cluster.execute_trade(symbol, 2)
+    time.sleep(2)
+    cluster.stop_nodes()
+
+    for node, source in enumerate([directory / "copy", None, None]):
+        replace_data_directory(cluster, node, source)
+    cluster.spawn_nodes(0, 1, 2)
+    time.sleep(3)
+    force_recovery(cluster)
+    wait_for_replicas(cluster)
+    cluster.run_command("admin phase continuous")
+    cluster.run_command("admin revoke-firm 3")
+    for quantity in range(100, 120):
+        cluster.execute_trade(symbol, quantity)
+    cluster.submit_order(4, f"sell {symbol} 5 10 --tif gtc")
+
+    cluster.spawn_nodes(3)
+    time.sleep(4)
+    print(cluster.run_command("status", check=False).output)
+    # No documented override helps, not even after the gateway is stopped and the replicas are restarted.
+    for options in ("", "--majority-lost"):
+        print(
+            cluster.run_command(
+                "admin force-recovery --accept-data-loss --timeout 3", options, check=False
+            ).output
+        )
+    time.sleep(1)
+    states = [replica["state"] for replica in cluster.fetch_status()["partitions"][0]["replicas"]]
+    orders = cluster.run_command("admin orders --timeout 1", check=False).output.splitlines()[-1]
+    cluster.stop_nodes()
+    replace_data_directory(cluster, 3)
+    cluster.spawn_nodes()
+    time.sleep(3)
+    print(cluster.run_command("status", check=False).output)
+    return orders == "1 of 1 open orders.", "the acknowledged order rests", f"{states}; {orders}"
+
+
+run_reproduction(check_behavior)
