@@ -1,0 +1,9 @@
+# Some clients need over a second to change gateways
+
+Status: open
+
+- **Found by** the benchmarks and the independent test of the timing promises.
+- **Symptom.** Stock QuickFIX needs 4.1 s after its gateway is paused. One Rust thread returns only 2,000 TLS sessions per second.
+- **Cause.** QuickFIX leaves a silent gateway only after missed heartbeats, and counts those and its reconnection delay in whole seconds.
+- **Not fixed.** No change was tried.
+- **Test.** The known-issue script `clients_fail_over_slowly.py`. It shows the QuickFIX case.
