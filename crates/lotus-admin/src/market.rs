@@ -22,6 +22,18 @@ pub struct MarketResponse {
     pub rejection: Option<String>,
 }
 
+/// The JSON body of `POST /market-commands`, which a command repeats while it waits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MarketSubmission {
+    /// Identifies the command. A partition remembers only recent ones.
+    pub command_id: u64,
+    /// What to do.
+    pub request: MarketRequest,
+    /// The partitions that have confirmed the command, and do not get it again.
+    pub confirmed_partitions: Vec<PartitionId>,
+}
+
 /// Returns the status of each partition that has a leader, in partition order.
 pub fn fetch_market_status(config: &ClusterConfig) -> Result<Vec<MarketStatus>> {
     merge_responses(call_nodes(config, None)?)
@@ -54,14 +66,26 @@ pub fn execute_market_request(
         None => (0..config.partition_count).collect(),
     };
     let (start, mut completed) = (Instant::now(), Vec::new());
-    let command = Some((request, getrandom::u64()?));
-    let mut responses = call_nodes(config, command)?;
+    let mut submission = MarketSubmission {
+        command_id: getrandom::u64()?,
+        request,
+        confirmed_partitions: Vec::new(),
+    };
+    let mut responses = call_nodes(config, Some(&submission))?;
     loop {
-        let mut is_reversed = false;
-        for status in merge_responses(responses)? {
-            is_reversed |= request.is_reversed(&status);
+        let statuses = merge_responses(responses)?;
+        let confirmed = statuses.iter().filter(|status| {
+            submission.confirmed_partitions.contains(&status.partition)
+                && status.listed_instrument_count > 0
+        });
+        let reversals = Vec::from_iter(confirmed.map(|status| request.is_reversed(status)));
+        // A resume by name can end every halt of one partition.
+        let is_reversed = reversals.contains(&true)
+            && (request != MarketRequest::HaltAll || !reversals.contains(&false));
+        for status in statuses {
             if pending.contains(&status.partition.0) && request.is_confirmed(&status) {
                 pending.retain(|&partition| partition != status.partition.0);
+                submission.confirmed_partitions.push(status.partition);
                 completed.push(MarketStatus { has_applied_request: false, ..status });
             }
         }
@@ -80,17 +104,17 @@ pub fn execute_market_request(
         }
         std::thread::sleep(POLL_INTERVAL);
         // The request may be partly applied, so a restart of all nodes must not abort it.
-        responses = call_nodes(config, command).unwrap_or_default();
+        responses = call_nodes(config, Some(&submission)).unwrap_or_default();
     }
 }
 
 /// Calls all nodes concurrently. Fails only if none answers.
 fn call_nodes(
     config: &ClusterConfig,
-    command: Option<(MarketRequest, u64)>,
+    submission: Option<&MarketSubmission>,
 ) -> Result<Vec<MarketResponse>> {
-    let call_node = |client: &AdminClient| match command {
-        Some((request, id)) => client.post_json(&format!("/market/{id}"), &request),
+    let call_node = |client: &AdminClient| match submission {
+        Some(submission) => client.post_json("/market-commands", submission),
         None => client.get_json("/market"),
     };
     Ok(call_all_nodes(config, NODE_TIMEOUT, call_node)?.into_values().collect())

@@ -98,11 +98,6 @@ impl Generations {
         self.generations.last().map_or(0, |last| last.start.fork_count) >= start.fork_count
     }
 
-    /// Returns whether the market is closed because no operator has set a phase in this generation.
-    pub fn is_market_held(&self) -> bool {
-        self.is_market_held
-    }
-
     /// Returns the number of the current generation.
     pub fn get_current_number(&self) -> u64 {
         self.generations.last().map_or(0, |generation| generation.number)

@@ -1,12 +1,12 @@
 //! The commands that change the [`TradingDay`](super::TradingDay). Repeating one is harmless.
 
 use super::day_end::DayEnd;
-use super::trading_day::{DayEnding, InstrumentStep, SettingsChange, TradingDay};
+use super::trading_day::{DayEnding, InstrumentStep, TradingDay};
 use super::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_book::{BookCommand, BookReply, ExpiryCursor, Preparation, format1};
 use lotus_types::{
-    BookControl, FeedEvent, Price, RequestId, Symbol, Timestamp, TradingPhase, TradingRules,
-    charge_reductions,
+    BookControl, FeedEvent, Price, RequestId, SettingsChange, Symbol, Timestamp, TradingPhase,
+    TradingRules, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -135,7 +135,8 @@ impl Ledger {
         match self.generations.restrict_command(command) {
             MarketCommand::StartSchedule { change_time, start_time, phase } => {
                 let schedule = &mut self.trading_day.schedule;
-                if schedule.change.take_if(|change| change.time == change_time).is_some() {
+                if schedule.changes.front().is_some_and(|change| change.time == change_time) {
+                    schedule.changes.pop_front();
                     (schedule.start_time, schedule.phase) = (start_time, phase);
                 }
             }
@@ -413,21 +414,35 @@ impl Ledger {
         Ok(is_skipped)
     }
 
-    /// Stores `settings`, which the operator changed at `time`.
-    pub(super) fn change_settings(&mut self, settings: Box<str>, time: Timestamp) {
-        if self.get_settings() != Some(&settings) {
-            let (replaced, day) =
-                (self.protection.settings.replace(settings), &mut self.trading_day);
-            let previous_settings =
-                day.schedule.change.take().map_or(replaced, |change| change.previous_settings);
-            day.schedule.change = Some(SettingsChange { previous_settings, time });
-            day.revision += 1;
+    /// Stores `settings`, and queues those of the `changes` that led to them that are new.
+    pub(super) fn change_settings(
+        &mut self,
+        settings: Box<str>,
+        mut changes: Vec<SettingsChange>,
+        now: Timestamp,
+    ) {
+        let is_changed = self.get_settings() != Some(&settings);
+        let (mut replaced, day) =
+            (self.protection.settings.replace(settings), &mut self.trading_day);
+        changes.retain(|change| change.time > day.schedule.last_change_time);
+        match changes.last() {
+            Some(change) => day.schedule.last_change_time = change.time,
+            None => changes.extend(
+                is_changed.then_some(SettingsChange { previous_settings: None, time: now }),
+            ),
         }
+        for SettingsChange { previous_settings, time } in changes {
+            let previous_settings = previous_settings.or(replaced.take());
+            day.schedule.changes.push_back(SettingsChange { previous_settings, time });
+        }
+        day.revision += 1;
     }
 
     fn record_scheduled_phase(&mut self, command: MarketCommand) {
         let day = &mut self.trading_day;
         if self.has_format_3_rules && command.get_scheduled_time() > day.last_scheduled_time {
+            day.schedule.has_ended_day =
+                matches!(command, MarketCommand::EndDay { .. } | MarketCommand::SkipDay(_));
             day.schedule.phase = match command {
                 // A close starts no day.
                 MarketCommand::SetPhase { phase: phase @ TradingPhase::Closed, .. } => {

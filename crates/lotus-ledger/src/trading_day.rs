@@ -7,8 +7,11 @@
 
 use super::InstrumentIndex;
 use lotus_book::{ExpiryCursor, format1};
-use lotus_types::{DayBoundary, Price, Symbol, Timestamp, TradingPhase, TradingRules};
+use lotus_types::{
+    DayBoundary, Price, SettingsChange, Symbol, Timestamp, TradingPhase, TradingRules,
+};
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 
 /// The logged rules, the phases and the boundaries of closed days.
 #[derive(Serialize, Deserialize)]
@@ -64,19 +67,14 @@ pub struct ScheduleState {
     pub start_time: Timestamp,
     /// The schedule's last phase, from the start of a scheduled day until its scheduled end.
     pub phase: Option<TradingPhase>,
-    /// Set from a change of the settings until the schedule follows the new ones.
-    pub change: Option<SettingsChange>,
+    /// Whether the last transition was an end of day.
+    pub has_ended_day: bool,
+    /// The changes that the schedule has yet to follow, oldest first.
+    pub changes: VecDeque<SettingsChange>,
+    /// The time of the last change that was copied from the control group.
+    pub last_change_time: Timestamp,
     /// The last day that passed without opening or ending, or 0.
     pub(super) skipped_day_number: u32,
-}
-
-/// A change of the settings, which may include the schedule.
-#[derive(Serialize, Deserialize)]
-pub struct SettingsChange {
-    /// The settings whose schedule applies before `time`.
-    pub previous_settings: Option<Box<str>>,
-    /// When the operator made the change.
-    pub time: Timestamp,
 }
 
 /// An end of day that has begun.

@@ -41,6 +41,8 @@ pub struct MarketPass {
     pub statuses: Vec<MarketStatus>,
     /// Why the request can never take effect.
     pub rejection: Option<MarketError>,
+    /// The partitions that do not get the request.
+    pub confirmed_partitions: Vec<PartitionId>,
     command_id: Option<u64>,
     next_id: u16,
 }
@@ -264,6 +266,7 @@ impl Node {
             }
             let mut has_applied_request = false;
             if let Some(request) = request
+                && !pass.confirmed_partitions.contains(&partition.id)
                 && (request.get_symbol())
                     .is_none_or(|symbol| symbol.get_partition(partition_count) == partition.id)
             {

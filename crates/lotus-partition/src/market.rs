@@ -64,6 +64,8 @@ pub(super) struct MarketController {
     /// Whether no command waits for reference data any more.
     has_reference: bool,
     has_proposed_phase: bool,
+    /// Whether every transition that was due at the last poll is applied.
+    pub is_schedule_current: bool,
     /// The logged settings at the last poll, and the rules that they define.
     rules: Option<(Box<str>, Rc<VenueRules>)>,
 }
@@ -134,7 +136,9 @@ impl MarketController {
         now: Time,
     ) -> Time {
         let day = &ledger.trading_day;
-        partition.peers.record_ended_day(day.get_ended_day_number());
+        let has_opened = !day.is_awaiting_open || day.is_ending();
+        let opened_day_number = if has_opened { day.get_day_number() } else { 0 };
+        partition.peers.record_days(opened_day_number, day.get_ended_day_number());
         if day.command_count < self.expected_command_count {
             return Time::MAX;
         } else if now < self.next_batch_time {
@@ -150,7 +154,8 @@ impl MarketController {
         }
         let mut batch =
             Vec::from_iter((day.rules != rules).then_some(MarketCommand::SetRules(rules)));
-        batch.extend(self.plan_schedule(day, options, partition));
+        let transitions = self.plan_schedule(day, options, partition);
+        batch.extend(&transitions);
         charge_reductions(day.instruments.len() / INSTRUMENTS_PER_REDUCTION);
         let count_orders =
             |index, count: OrderCounter| partition.owners.read_book(pool, index, count);
@@ -160,7 +165,10 @@ impl MarketController {
         if !self.check_reference(&batch, ledger, partition, now) {
             return now + EXPIRY_INTERVAL;
         }
-        self.has_proposed_phase |= day.schedule.change.is_none() || day.is_ending();
+        // While a day is ending, later transitions are not planned.
+        self.is_schedule_current =
+            transitions.is_empty() && (self.is_schedule_current || !day.is_ending());
+        self.has_proposed_phase |= day.schedule.changes.is_empty() || day.is_ending();
         if batch.is_empty() {
             batch = self.plan_imbalances(day, count_orders, now, options.imbalance_interval);
         }
@@ -190,22 +198,32 @@ impl MarketController {
     ) -> Vec<MarketCommand> {
         let (now, venue_ended_day_number) =
             (partition.get_wall_time(), partition.peers.get_ended_day_number());
-        let (calendar, change) = (options.calendar.as_deref(), day.schedule.change.as_ref());
+        let changes = &day.schedule.changes;
         if now < self.next_transition_time
-            && change.is_none()
+            && changes.is_empty()
             && venue_ended_day_number < day.get_day_number()
         {
             return Vec::new();
         }
-        let previous_rules = (change.and_then(|change| change.previous_settings.as_deref()))
-            .and_then(|settings| partition.rules_parser.parse_rules(settings).ok());
+        let [previous_rules, next_rules] = [0, 1].map(|index| {
+            partition.rules_parser.parse_rules(changes.get(index)?.previous_settings.as_ref()?).ok()
+        });
+        let calendar =
+            next_rules.as_ref().map_or(options, |rules| &rules.market).calendar.as_deref();
         let previous_calendar = match &previous_rules {
             Some(rules) => rules.market.calendar.as_deref(),
             // A log of format 1 has transitions, but not the settings behind them.
             None => calendar.filter(|_| day.last_scheduled_time.is_some()),
         };
-        let planner =
-            SchedulePlanner { day, calendar, previous_calendar, venue_ended_day_number, now };
+        let venue_opened_day_number = partition.peers.get_opened_day_number();
+        let planner = SchedulePlanner {
+            day,
+            calendar,
+            previous_calendar,
+            venue_ended_day_number,
+            venue_opened_day_number,
+            now,
+        };
         let commands;
         (commands, self.next_transition_time) = planner.plan_commands();
         commands

@@ -3,7 +3,7 @@
 use lotus_types::{PartitionId, Price, Symbol, TradingPhase};
 use serde::{Deserialize, Serialize};
 
-/// An operator's request, the JSON body of `POST /market`. At `/market/{command_id}`,
+/// An operator's request, the JSON body of `POST /market`. With a command id,
 /// its repetitions have no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
@@ -125,17 +125,17 @@ impl MarketRequest {
         }
     }
 
-    /// Returns whether a later request or transition has reversed this one for the whole market.
+    /// Returns whether a later request or transition has reversed this one in a partition that
+    /// has confirmed it.
     pub fn is_reversed(&self, status: &MarketStatus) -> bool {
-        status.has_applied_request
-            && match *self {
-                Self::SetPhase { phase } => status.phase != phase && !status.is_ending_day,
-                Self::HaltAll => {
-                    status.count_halted_with_all() == 0 && status.unhalted_instrument_count > 0
-                }
-                Self::ResumeAll { .. } => status.count_halted_with_all() > 0,
-                _ => false,
+        match *self {
+            Self::SetPhase { phase } => status.phase != phase && !status.is_ending_day,
+            Self::HaltAll => {
+                status.count_halted_with_all() == 0 && status.unhalted_instrument_count > 0
             }
+            Self::ResumeAll { .. } => status.count_halted_with_all() > 0,
+            _ => false,
+        }
     }
 
     /// Returns whether a partition that the request applies to shows its complete effect.

@@ -165,6 +165,15 @@ pub struct DayBoundary {
     pub report_count: u64,
 }
 
+/// A change of the settings, which may include the schedule. It is part of the journal format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SettingsChange {
+    /// The settings whose schedule applies before `time`, if they are known.
+    pub previous_settings: Option<Box<str>>,
+    /// When the operator made the change.
+    pub time: Timestamp,
+}
+
 /// What a schedule does at one time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Transition {
@@ -174,7 +183,8 @@ pub enum Transition {
     EndDay,
 }
 
-/// When the market opens and closes. It reads no clock and does no I/O.
+/// When the market opens and closes. It reads no clock and does no I/O. Calendars with equal
+/// `Debug` output must have equal transitions.
 pub trait TradingCalendar: fmt::Debug + Send + Sync {
     /// Returns the first transition whose time is later than `after`.
     fn find_next_transition(&self, after: Timestamp) -> Option<(Timestamp, Transition)>;

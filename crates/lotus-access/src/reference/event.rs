@@ -6,12 +6,14 @@
 
 use super::{RecordKey, Reference, ReferenceRecord, decode_value};
 use lotus_placement::RecordWrite;
-use lotus_types::{FirmId, SessionId, Symbol};
+use lotus_types::{FirmId, SessionId, SettingsChange, Symbol, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub(super) const EVENT_KEY_PREFIX: &str = "reference/event/";
-/// The wall time of the last change of the settings, from which on their schedule applies.
-const SETTINGS_TIME_KEY: &str = "settings-time";
+/// The recent changes of the schedule, which a partition that has missed them follows one by one.
+const SCHEDULE_CHANGES_KEY: &str = "schedule-changes";
+/// The bytes that those changes and the settings may take together. Overflow drops the oldest.
+const MAX_SCHEDULE_CHANGES_LENGTH: usize = 56 << 10;
 /// The secrets that are remembered for one login.
 const RETIRED_SECRET_COUNT: usize = 512;
 /// The most bytes that the change of one login adds to a commit.
@@ -80,9 +82,41 @@ fn get_fingerprint(record: &ReferenceRecord) -> Option<[u8; 8]> {
 }
 
 impl Reference {
-    /// Returns when the settings last changed, unless an earlier release changed them.
-    pub fn get_settings_time(&self) -> Option<lotus_types::Timestamp> {
-        Some(lotus_types::Timestamp(decode_value(&self.control.get_record(SETTINGS_TIME_KEY)?)))
+    /// Returns the retained changes of the schedule that are later than `after`, oldest first.
+    pub fn list_schedule_changes(&self, after: Timestamp) -> Vec<SettingsChange> {
+        let record = self.control.get_record(SCHEDULE_CHANGES_KEY);
+        let changes = record.iter().flat_map(decode_value::<Vec<SettingsChange>>);
+        changes.filter(|change| change.time > after).collect()
+    }
+
+    /// Returns the write that records a change of the schedule, if `settings` have one.
+    fn prepare_schedule_change(
+        &self,
+        current: Option<&ReferenceRecord>,
+        settings: &str,
+    ) -> Option<RecordWrite> {
+        let describe_calendar =
+            |text| Some(format!("{:?}", self.parser.parse_rules(text).ok()?.market.calendar));
+        let previous_settings = match current {
+            Some(ReferenceRecord::Settings(text))
+                if describe_calendar(settings) == describe_calendar(text) =>
+            {
+                return None;
+            }
+            Some(ReferenceRecord::Settings(text)) => Some(text.as_str().into()),
+            _ => None,
+        };
+        let mut changes = self.list_schedule_changes(Timestamp(0));
+        let earliest_time = changes.last().map_or(0, |change| change.time.0) + 1;
+        let time = Timestamp(self.control.get_wall_time().max(earliest_time));
+        changes.push(SettingsChange { previous_settings, time });
+        let mut length = settings.len();
+        let overflow_index = changes.iter().rposition(|change| {
+            length += size_of_val(change) + change.previous_settings.as_deref().map_or(0, str::len);
+            length > MAX_SCHEDULE_CHANGES_LENGTH
+        });
+        changes.drain(..overflow_index.map_or(0, |index| index + 1));
+        Some(self.create_write(SCHEDULE_CHANGES_KEY.to_owned(), &changes))
     }
 
     /// Returns the write for the event of replacing `current` with `new`, if there is one.
@@ -91,10 +125,8 @@ impl Reference {
         current: Option<&ReferenceRecord>,
         new: &ReferenceRecord,
     ) -> Option<RecordWrite> {
-        if matches!(new, ReferenceRecord::Settings(_)) && current != Some(new) {
-            return Some(
-                self.create_write(SETTINGS_TIME_KEY.to_owned(), &self.control.get_wall_time()),
-            );
+        if let ReferenceRecord::Settings(settings) = new {
+            return self.prepare_schedule_change(current, settings);
         }
         let event = ReferenceEvent::from_records(current, new)?;
         Some(self.create_write(event.format_stored_key(), &event))

@@ -83,8 +83,8 @@ pub enum ProtectionCommand {
     /// Breaks a trade of the current day, or else lets a later attempt do so.
     AttemptBreak(Box<BreakAttempt>),
     /// Stores the text of the venue settings, from which every leader derives the same rules and
-    /// schedule. That schedule applies from this time, or else from now.
-    ChangeSettings(Box<str>, Option<lotus_types::Timestamp>),
+    /// schedule. That schedule applies from the last of these changes, or else from now.
+    ChangeSettings(Box<str>, Vec<lotus_types::SettingsChange>),
     /// A part of an operator's market request. It has no effect after the request's last part.
     OperatorMarket {
         /// Identifies the request.
@@ -189,8 +189,8 @@ impl Ledger {
                 let sessions = sessions.skip(indexes.start as usize).take(indexes.len());
                 self.apply_protection_command(ProtectionCommand::Revoke(sessions.collect()), step)?;
             }
-            ProtectionCommand::ChangeSettings(settings, time) => {
-                self.change_settings(settings, time.unwrap_or(step.timestamp))
+            ProtectionCommand::ChangeSettings(settings, changes) => {
+                self.change_settings(settings, changes, step.timestamp)
             }
             ProtectionCommand::OperatorMarket { command_id, command, is_last } => {
                 charge_reductions(1);

@@ -202,7 +202,8 @@ impl PartitionUpdater {
                     add_command(ProtectionCommand::SetDefaultLimits(limits));
                     add_command(ProtectionCommand::ChangeSettings(
                         text.into(),
-                        reference.get_settings_time(),
+                        reference
+                            .list_schedule_changes(ledger.trading_day.schedule.last_change_time),
                     ));
                 }
                 ReferenceRecord::Instrument(_)

@@ -190,6 +190,10 @@ impl Applier {
         self.call_sequencer(|sequencer| sequencer.append_command(command));
     }
 
+    pub(super) fn is_schedule_current(&self) -> bool {
+        self.market.is_schedule_current
+    }
+
     /// A new partition accepts no gateway until its log has the instruments and the settings.
     fn is_trading(&self) -> bool {
         self.serving_term.is_some() && self.market.has_rules()

@@ -15,10 +15,16 @@ impl Partition {
         request: MarketRequest,
         command_id: Option<u64>,
     ) -> Result<bool, MarketError> {
+        // A transition that was due before the request must not follow it in the log.
+        let must_wait =
+            matches!(request, MarketRequest::SetPhase { .. } | MarketRequest::EndDay { .. })
+                && self.applier.borrow_state().is_none_or(|applier| !applier.is_schedule_current());
         let mut result = Ok(false);
         self.propose_commands(|_, ledger| {
             if command_id.is_some_and(|id| ledger.protection.find_operator_result(id).is_some()) {
                 result = Ok(true);
+                return Vec::new();
+            } else if must_wait {
                 return Vec::new();
             }
             let conversion = convert_request(request, ledger, self.peers.get_ended_day_number());
@@ -65,7 +71,7 @@ fn convert_request(
         MarketRequest::SetPhase { phase }
             if phase != TradingPhase::Closed
                 && current_number <= venue_ended_day_number
-                && (day.is_awaiting_open || ledger.generations.is_market_held()) =>
+                && starts_session(day.get_market_phase(), phase) =>
         {
             return Ok((vec![end_day], false));
         }
@@ -103,6 +109,16 @@ fn convert_request(
         }
     };
     Ok((vec![command], true))
+}
+
+/// Returns whether the open phase `next` starts trading anew, instead of continuing from `current`.
+fn starts_session(current: TradingPhase, next: TradingPhase) -> bool {
+    match current {
+        TradingPhase::Continuous | TradingPhase::ClosingAuction => {
+            next != TradingPhase::ClosingAuction
+        }
+        _ => current == TradingPhase::Closed,
+    }
 }
 
 fn take_batch(mut commands: impl Iterator<Item = MarketCommand>) -> (Vec<MarketCommand>, bool) {

@@ -23,6 +23,8 @@ pub(super) struct SchedulePlanner<'a> {
     pub previous_calendar: Option<&'a dyn TradingCalendar>,
     /// The highest day that any partition is known to have ended.
     pub venue_ended_day_number: u32,
+    /// The highest day that any partition is known to have opened. Its archive needs them all.
+    pub venue_opened_day_number: u32,
     pub now: Timestamp,
 }
 
@@ -32,7 +34,7 @@ impl SchedulePlanner<'_> {
     pub fn plan_commands(&self) -> (Vec<MarketCommand>, Timestamp) {
         let (day, calendar) = (self.day, self.calendar);
         let is_first_schedule = calendar.is_some() && day.last_scheduled_time.is_none();
-        let change_time = day.schedule.change.as_ref().map(|change| change.time);
+        let change_time = day.schedule.changes.front().map(|change| change.time);
         if day.is_ending() {
             return (Vec::new(), Timestamp(0));
         } else if let Some(time) = change_time.or(is_first_schedule.then_some(self.now)) {
@@ -99,7 +101,9 @@ impl SchedulePlanner<'_> {
 
     fn plan_day_end(&self, time: Timestamp, has_missed_open: bool) -> MarketCommand {
         let day_number = match (self.day.is_awaiting_open, has_missed_open) {
-            (true, true) if !self.has_venue_ended_day() => return MarketCommand::SkipDay(time),
+            (true, true) if self.venue_opened_day_number < self.day.get_day_number() => {
+                return MarketCommand::SkipDay(time);
+            }
             // After an operator's end of day this names that day again, which has no effect.
             (true, false) => self.day.get_day_number() - 1,
             _ => self.day.get_day_number(),
@@ -119,7 +123,10 @@ impl SchedulePlanner<'_> {
         let find_phase = |calendar: Option<_>| self.find_scheduled_phase(calendar?, time);
         let previous_phase = find_phase(self.previous_calendar);
         let latest = self.calendar.and_then(|calendar| find_todays_transition(calendar, time));
-        let phase = self.calendar.and(previous_phase.or_else(|| find_phase(self.calendar)));
+        let phase = match self.calendar {
+            Some(_) => previous_phase.or_else(|| find_phase(self.calendar)),
+            None => self.day.schedule.phase,
+        };
         let set_phase = |phase| MarketCommand::SetPhase { phase, scheduled_time: Some(time) };
         let difference = match (latest, phase) {
             (Some(Transition::EnterPhase(new)), None) => Some(set_phase(new)),
@@ -132,10 +139,15 @@ impl SchedulePlanner<'_> {
         };
         // The change stays pending until the last command, in case a failover loses that.
         let is_over = latest == Some(Transition::EndDay);
-        let phase = match difference {
-            Some(
-                MarketCommand::SetPhase { phase, .. } | MarketCommand::ContinueDay { phase, .. },
-            ) => latest.and(Some(phase)),
+        let phase = match (latest, phase) {
+            // A close starts no day.
+            (Some(Transition::EnterPhase(TradingPhase::Closed)), None) => None,
+            // Longer hours also take back a close, so that another change can repeat it.
+            (Some(Transition::EnterPhase(new)), _)
+                if difference.is_some() || get_rank(new) >= get_rank(TradingPhase::Continuous) =>
+            {
+                Some(new)
+            }
             _ => phase,
         };
         let start = MarketCommand::StartSchedule {
@@ -155,7 +167,9 @@ impl SchedulePlanner<'_> {
         let last_time =
             self.day.last_scheduled_time.filter(|&last| calendar.is_same_date(last, time))?;
         // Format 2 logs no phase, and longer hours can cover the time at which the day has ended.
-        self.day.schedule.phase.or_else(|| {
+        let schedule = &self.day.schedule;
+        schedule.phase.or_else(|| {
+            (schedule.has_ended_day || schedule.start_time == Timestamp(0)).then_some(())?;
             let mut later =
                 iterate_transitions(calendar, last_time).take_while(|next| next.0 < time);
             match find_todays_transition(calendar, last_time)? {

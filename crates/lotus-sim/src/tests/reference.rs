@@ -124,6 +124,38 @@ fn applies_the_changes_of_an_outage_before_any_transition_or_request() {
 }
 
 #[test]
+fn keeps_a_day_whose_end_was_suspended_between_two_changes_of_one_outage() {
+    let adjust_plan = |plan: &mut Plan| {
+        let later_phase = (6 * SECOND, Transition::EnterPhase(TradingPhase::Continuous));
+        plan.market.calendar =
+            Some(create_calendar([(5 * SECOND, Transition::EndDay), later_phase]));
+        plan.edited_rules.market.calendar = Some(create_calendar([]));
+    };
+    super::administration::run_cluster((6, 2), adjust_plan, |simulation| {
+        let voters =
+            simulation.refresh_layout().placement.get_voters(lotus_transport::GroupId(0)).to_vec();
+        let [survivor, stopped @ ..] = [0, 1, 2].map(|index| voters[index].get_index());
+        simulation.start_fault(&create_stop(stopped, None));
+        apply_edited_settings(simulation, survivor)?;
+        simulation.run_for(6 * SECOND)?;
+        let (previous, settings) = (EDITED_SETTINGS.to_owned(), String::new());
+        assert!(
+            simulation.change_reference(
+                survivor,
+                ReferenceChange::ReplaceSettings { previous, settings }
+            )
+        );
+        simulation.run_for(SECOND)?;
+
+        simulation.end_fault(&create_stop(stopped, None));
+        simulation.run_for(4 * SECOND)?;
+
+        assert_eq!(simulation.get_market_status(PartitionId(0)).unwrap().day_number, 1);
+        Ok(())
+    });
+}
+
+#[test]
 fn publishes_indicative_prices_at_a_shortened_interval_at_once() {
     let adjust_plan = |plan: &mut Plan| {
         plan.market.imbalance_interval = Duration::from_secs(60);

@@ -28,6 +28,7 @@ pub(crate) struct View {
     is_isolated: bool,
     is_stopping: bool,
     ended_day_number: u32,
+    opened_day_number: u32,
     suspicion_subscribers: Vec<Waker>,
     leader_subscribers: Vec<Waker>,
 }
@@ -47,6 +48,7 @@ impl View {
             is_isolated: false,
             is_stopping: false,
             ended_day_number: 0,
+            opened_day_number: 0,
             suspicion_subscribers: Vec::new(),
             leader_subscribers: Vec::new(),
         }
@@ -63,10 +65,17 @@ impl Peers {
         self.state.view.borrow().ended_day_number
     }
 
-    /// Records that a partition has ended `day_number`. Heartbeats spread the highest.
-    pub fn record_ended_day(&self, day_number: u32) {
+    /// Returns the highest trading day that any partition is known to have opened or ended.
+    pub fn get_opened_day_number(&self) -> u32 {
+        self.state.view.borrow().opened_day_number
+    }
+
+    /// Records that a partition has opened one day and ended another. Heartbeats spread the highest.
+    pub fn record_days(&self, opened_day_number: u32, ended_day_number: u32) {
         let mut view = self.state.view.borrow_mut();
-        view.ended_day_number = view.ended_day_number.max(day_number);
+        view.ended_day_number = view.ended_day_number.max(ended_day_number);
+        view.opened_day_number =
+            view.opened_day_number.max(opened_day_number).max(ended_day_number);
     }
 
     /// Returns whether `node` seems to have failed or to be cut off, in either direction. A peer is

@@ -75,7 +75,10 @@ impl Market {
         self.previous_calendar = std::mem::replace(&mut self.calendar, calendar);
         let command = ProtectionCommand::ChangeSettings(
             hour.to_string().into(),
-            Some(Timestamp(hour * HOUR)),
+            vec![lotus_types::SettingsChange {
+                previous_settings: None,
+                time: Timestamp(hour * HOUR),
+            }],
         );
         self.apply_command(Command::Protection(command));
     }
@@ -102,6 +105,7 @@ impl Market {
             calendar: self.calendar.as_ref().map(|calendar| calendar as _),
             previous_calendar: self.previous_calendar.as_ref().map(|calendar| calendar as _),
             venue_ended_day_number: self.venue_ended_day_number,
+            venue_opened_day_number: self.venue_ended_day_number,
             now: self.now,
         };
         let (mut batch, _) = planner.plan_commands();
@@ -270,4 +274,32 @@ fn uncrosses_at_the_end_of_the_day_only_if_that_is_on_time() {
 
         assert_eq!(market.has_traded(), end_hour == 18, "is_extended {is_extended}");
     }
+}
+
+#[test]
+fn opens_after_a_correction_of_a_first_schedule_that_has_opened_no_day() {
+    for hours in [[12, 13, 14, 16, 17, 18], [2, 3, 4, 5, 6, 18], [2, 3, 4, 5, 6, 7]] {
+        let (replay, now) = (TestLog::new().apply_entries(&mut ()), Timestamp(0));
+        let mut market = Market { replay, now, calendar: None, ..Market::new(REGULAR) };
+        market.set_calendar(8, Some(create_calendar(hours)));
+        assert_eq!(market.run_at(8), (1, Closed));
+
+        market.set_calendar(9, Some(REGULAR));
+
+        assert_eq!([9, 10].map(|hour| market.run_at(hour)), [(1, OpeningAuction), (1, Continuous)]);
+    }
+}
+
+#[test]
+fn closes_again_when_an_extension_after_the_close_is_taken_back() {
+    let (mut market, short) = (Market::open(), create_calendar([6, 8, 10, 12, 13, 18]));
+    market.set_calendar(13, Some(short));
+    assert_eq!(market.run_at(13), (1, Closed));
+    market.set_calendar(14, Some(REGULAR));
+    market.set_phase(Continuous);
+    assert_eq!(market.run_at(14), (1, Continuous));
+
+    market.set_calendar(15, Some(short));
+
+    assert_eq!(market.run_at(15), (1, Closed));
 }

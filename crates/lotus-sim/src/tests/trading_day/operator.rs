@@ -74,6 +74,7 @@ fn opens_and_ends_the_same_day_in_a_partition_that_has_missed_requests() {
             for (missed_requests, request, expected) in [
                 ([end_day(1), open], end_day(2), (3, Closed)),
                 ([open, end_day(3)], open, (4, Continuous)),
+                ([open, end_day(4)], open, (5, Continuous)),
             ] {
                 for missed_request in missed_requests {
                     simulation.nodes[leader].submit_market_request(missed_request, simulation.now);
@@ -87,6 +88,54 @@ fn opens_and_ends_the_same_day_in_a_partition_that_has_missed_requests() {
 
                 assert_eq!(list_states(simulation), [Some(expected); 2]);
             }
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn applies_a_waiting_request_after_the_transitions_that_an_outage_has_delayed() {
+    use Transition::{EndDay, EnterPhase};
+    for (transitions, request, expected) in [
+        ([EndDay, EnterPhase(Continuous)], MarketRequest::SetPhase { phase: Closed }, " closed"),
+        (
+            [EnterPhase(ClosingAuction), EndDay],
+            MarketRequest::EndDay { day_number: 1 },
+            "halted closed end",
+        ),
+    ] {
+        let set_calendar = |plan: &mut Plan| {
+            plan.market.calendar =
+                Some(create_calendar([SECOND, 3 * SECOND].into_iter().zip(transitions)));
+        };
+        assert_correct(0, set_calendar, |simulation, _| {
+            run_until(simulation, 2 * SECOND)?;
+            run_fault(simulation, &create_kill(&REPLICAS), 7 * SECOND)?;
+
+            (0..30).try_for_each(|_| poll_request(simulation, request, 1).map(drop))?;
+
+            let actual = describe_days(simulation);
+            assert!(actual.ends_with(expected), "{request:?}: {actual}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn sends_no_request_to_a_partition_that_has_confirmed_and_forgotten_it() {
+    assert_correct(
+        0,
+        |_| {},
+        |simulation, Roles { leader, .. }| {
+            let mut pass = lotus_node::MarketPass::new(Some(1));
+            pass.confirmed_partitions.push(PARTITION);
+
+            simulation.nodes[leader].access_venue(simulation.now, |node| {
+                assert!(node.continue_market_pass(&mut pass, Some(MarketRequest::HaltAll)));
+            });
+
+            simulation.run_for(SECOND)?;
+            assert_eq!((pass.statuses.len(), describe_days(simulation).as_str()), (1, ""));
             Ok(())
         },
     );

@@ -56,7 +56,7 @@ async fn take_sample(
         counters,
         stages: metrics.stages.into_iter().map(|(name, stage)| (name.into(), stage)).collect(),
         events: events.into_iter().map(Arc::unwrap_or_clone).collect(),
-        markets: super::market::run_market_pass(&api, None, None).await?.partitions,
+        markets: super::market::run_market_pass(&api, None, Default::default()).await?.partitions,
     }))
 }
 

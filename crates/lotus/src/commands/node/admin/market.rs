@@ -1,39 +1,49 @@
-//! `GET /market` and `POST /market`.
+//! `GET /market`, `POST /market` and `POST /market-commands`.
 
 use super::{Answer, Api, ApiError};
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use lotus_admin::MarketResponse;
+use lotus_admin::{MarketResponse, MarketSubmission};
 use lotus_node::MarketPass;
 use lotus_partition::MarketRequest;
 
 pub(super) fn create_routes() -> Router<Api> {
     Router::new()
         .route("/market", get(get_market).post(submit_request))
-        .route("/market/{command_id}", post(submit_request))
+        .route("/market-commands", post(submit_command))
 }
 
 async fn get_market(State(api): State<Api>) -> Answer<MarketResponse> {
-    run_market_pass(&api, None, None).await.map(Json)
+    run_market_pass(&api, None, MarketPass::default()).await.map(Json)
 }
 
 async fn submit_request(
     State(api): State<Api>,
-    command_id: Option<Path<u64>>,
     Json(request): Json<MarketRequest>,
 ) -> Answer<MarketResponse> {
     tracing::info!(?request, "an operator sent a market request");
-    run_market_pass(&api, Some(request), command_id.map(|Path(id)| id)).await.map(Json)
+    run_market_pass(&api, Some(request), MarketPass::default()).await.map(Json)
+}
+
+async fn submit_command(
+    State(api): State<Api>,
+    Json(submission): Json<MarketSubmission>,
+) -> Answer<MarketResponse> {
+    let MarketSubmission { command_id, request, confirmed_partitions } = submission;
+    tracing::info!(?request, command_id, "an operator sent a market request");
+    let mut pass = MarketPass::new(Some(command_id));
+    pass.confirmed_partitions = confirmed_partitions;
+    run_market_pass(&api, Some(request), pass).await.map(Json)
 }
 
 /// Submits `request`, if any, and returns the trading day of each partition that the node leads.
 pub(super) async fn run_market_pass(
     api: &Api,
     request: Option<MarketRequest>,
-    command_id: Option<u64>,
+    mut pass: MarketPass,
 ) -> Result<MarketResponse, ApiError> {
-    let (mut is_complete, mut pass) = (false, MarketPass::new(command_id));
+    let mut is_complete = false;
     while !is_complete {
         let step = api
             .execute(move |running| (running.node.continue_market_pass(&mut pass, request), pass));

@@ -113,7 +113,7 @@ async fn get_metrics(
     certificate_expiry: Option<u64>,
 ) -> Result<impl IntoResponse, ApiError> {
     let file_difference_count = api.file_report.borrow().difference_count as u64;
-    let markets = super::market::run_market_pass(&api, None, None).await?.partitions;
+    let markets = super::market::run_market_pass(&api, None, Default::default()).await?.partitions;
     let copy_values = move |running: &mut RunningNode| Scrape {
         file_difference_count,
         certificate_expiry,
