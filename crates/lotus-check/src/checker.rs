@@ -17,9 +17,11 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CheckOptions {
     /// The journal may hold requests of unrecorded sessions, and requests and reports of recorded
-    /// sessions from before the recording. It may also hold requests with the highest id, which
-    /// a recording omits because lower ids follow it.
+    /// sessions from before the recording.
     pub has_unrecorded_history: bool,
+    /// Recorded sessions may have sent request id `u64::MAX`, which a recording omits because lower
+    /// ids follow it.
+    pub omits_max_request_id: bool,
     /// Commands were poisoned on purpose, so `InternalError` is not a violation.
     pub has_poisoned_commands: bool,
     /// How far the log's clock may be ahead of the clock of the recorded expiries.
@@ -194,6 +196,7 @@ impl PartitionChecker {
     /// received more than it holds.
     pub fn finish_prefix(mut self) -> CheckResult {
         self.model.check_output_complete(&mut self.violations);
+        self.model.breaks.check_sides_complete(&mut self.violations);
         let violations = self.violations.into_messages();
         CheckResult { request_count: self.request_count, violations }
     }

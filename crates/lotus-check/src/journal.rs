@@ -5,6 +5,7 @@
 
 use crate::protection::ProtectionModel;
 use crate::reference_book::{ReferenceBook, ReferenceEvent};
+use crate::trade_break::BreakModel;
 use crate::trading_day::{DayModel, is_accepting_orders};
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
@@ -22,6 +23,7 @@ pub(crate) struct JournalModel {
     has_format_3_rules: bool,
     pub(crate) protection: ProtectionModel,
     pub(crate) day: DayModel,
+    pub(crate) breaks: BreakModel,
     pub(crate) output: ExpectedOutput,
 }
 
@@ -146,6 +148,7 @@ impl JournalModel {
         violations: &mut Violations,
     ) {
         self.protection.count_report(actual.0, &actual.1);
+        self.breaks.add_report(actual);
         let expected = self.output.reports.pop_front();
         if expected != Some(actual) {
             add_violation!(violations, "journal report {actual:?}, expected {expected:?}");
@@ -165,6 +168,10 @@ impl JournalModel {
         };
         let cause = self.day.check_control(symbol, control, book);
         if let Some(cause) = cause.or_else(|| self.protection.check_control(control, book)) {
+            add_violation!(violations, "{control:?} of {symbol} at {timestamp}: {cause}");
+        }
+        self.breaks.check_sides_complete(violations);
+        if let Some(cause) = self.breaks.check_control(symbol, control) {
             add_violation!(violations, "{control:?} of {symbol} at {timestamp}: {cause}");
         }
         if let BookControl::StartGeneration(generation) = control
@@ -206,6 +213,8 @@ impl JournalModel {
     ) {
         self.check_output_complete(violations);
         self.protection.end_day();
+        self.breaks.check_sides_complete(violations);
+        self.breaks = BreakModel::default();
         if let Some(cause) =
             self.day.check_boundary(boundary, self.output.last_feed_number, &self.books)
         {

@@ -31,6 +31,7 @@ mod recording;
 mod reference_book;
 mod session;
 mod subscriber;
+mod trade_break;
 mod trading_day;
 mod violations;
 

@@ -296,6 +296,7 @@ impl JournalModel {
                 });
             }
             ProtectionEvent::BrokenSide(symbol, session, execution) => {
+                self.breaks.check_side((symbol, session, execution), violations);
                 self.output.add_report(
                     timestamp,
                     symbol,

@@ -195,7 +195,9 @@ impl SessionHistory {
             let first = self.requests.first().map(|first| first.sent.request.request_id);
             let is_earlier = first.is_none_or(|first| request.request_id < first);
             let is_highest = request.request_id == RequestId(u64::MAX);
-            if !(options.has_unrecorded_history && (is_earlier || is_highest)) {
+            if !(options.has_unrecorded_history && is_earlier
+                || options.omits_max_request_id && is_highest)
+            {
                 add_violation!(violations, "journaled but never sent: {applied:?}");
             }
             return;

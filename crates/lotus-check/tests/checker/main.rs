@@ -6,4 +6,5 @@ mod protection;
 mod reference_book;
 mod session;
 mod subscriber;
+mod trade_break;
 mod trading_day;

@@ -220,6 +220,21 @@ fn lets_a_cancel_resolve_only_to_its_own_replace_chain() {
 }
 
 #[test]
+fn exempts_only_the_max_request_id_if_the_recording_omits_it() {
+    let mut history = History::with_trade();
+    let (request_id, action) = (RequestId(u64::MAX), create_cancel(2));
+    history.apply_request(MAKER, Request { request_id, symbol: SYMBOL, action });
+    history.assert_violation("journaled but never sent");
+    history.options.omits_max_request_id = true;
+    history.assert_correct();
+
+    history.session_events.retain(|(_, event)| !matches!(event, SessionEvent::Report(_)));
+    history.assert_violation("never received");
+    history.session_events.retain(|(session, _)| *session == MAKER);
+    history.assert_violation("journaled but never sent");
+}
+
+#[test]
 fn allows_unrecorded_history_only_before_the_recording() {
     let mut history = History::with_trade();
     history.session_events = vec![(MAKER, SessionEvent::CaughtUp)];
