@@ -543,6 +543,17 @@ fn stops_only_the_member_if_its_own_claim_is_beyond_the_log() {
 
 #[test]
 fn stops_a_partition_whose_log_ends_before_a_fix_position_in_other_partitions() {
+    // Every node restarts without its committed positions, so that only the session's stored
+    // position remains as evidence.
+    assert_loss_of_fix_report_is_proven(&Vec::from_iter(0..10));
+}
+
+#[test]
+fn stops_a_partition_that_lost_a_fix_report_while_other_nodes_keep_running() {
+    assert_loss_of_fix_report_is_proven(&[0, 1, 2, 9]);
+}
+
+fn assert_loss_of_fix_report_is_proven(restarted_nodes: &[usize]) {
     let adjust_plan = |plan: &mut Plan| {
         add_other_partitions(plan);
         plan.fix_garble_percent = Some(0);
@@ -558,14 +569,12 @@ fn stops_a_partition_whose_log_ends_before_a_fix_position_in_other_partitions() 
         // The member confirms the report.
         simulation.run_for(2 * SECOND)?;
 
-        // Every node restarts without its committed positions, so that only the session's stored
-        // position remains as evidence.
-        for node in 3..10 {
+        for &node in restarted_nodes.iter().filter(|node| !REPLICAS.contains(node)) {
             let path =
                 std::path::Path::new(crate::plan::DATA_DIRECTORY).join("committed-positions");
             simulation.nodes[node].corrupt_byte(&path, 20);
         }
-        roll_back_replicas(simulation, &Vec::from_iter(0..10))?;
+        roll_back_replicas(simulation, restarted_nodes)?;
 
         assert!(has_proven_loss(simulation, PARTITION));
         Ok(())

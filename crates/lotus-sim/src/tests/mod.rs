@@ -7,6 +7,7 @@ mod data_loss;
 mod disconnect;
 mod evidence;
 mod experience;
+mod failover;
 mod feed_thread;
 mod fix;
 mod fix_requests;

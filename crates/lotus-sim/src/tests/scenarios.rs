@@ -89,11 +89,19 @@ pub(super) fn get_status(simulation: &Simulation, node: HostIndex) -> GroupStatu
 
 /// Sends `action` for the first instrument, from the member that has no random traffic.
 pub(super) fn send_action(simulation: &mut Simulation, action: Action) -> Verdict {
+    send_action_and_wait(simulation, action, ROUND_TRIP)
+}
+
+pub(super) fn send_action_and_wait(
+    simulation: &mut Simulation,
+    action: Action,
+    duration: u64,
+) -> Verdict {
     let symbol = simulation.plan.instruments[0].symbol;
     simulation.access_member(simulation.plan.member_count, |member, context| {
         member.send_request(symbol, action, context);
     });
-    simulation.run_for(ROUND_TRIP)
+    simulation.run_for(duration)
 }
 
 /// Returns an order at a price that random traffic never reaches with a limit.
@@ -115,7 +123,7 @@ pub(super) fn list_reports(simulation: &Simulation) -> Vec<ReportKind> {
     reports.filter(|report| !report.symbol.is_reserved()).map(|report| report.kind).collect()
 }
 
-fn list_filled_makers(simulation: &Simulation) -> Vec<u64> {
+pub(super) fn list_filled_makers(simulation: &Simulation) -> Vec<u64> {
     let get_maker = |report| match report {
         ReportKind::Executed { order_id, liquidity: Liquidity::Maker, .. } => Some(order_id.0),
         _ => None,

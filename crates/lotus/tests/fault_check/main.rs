@@ -9,6 +9,7 @@ use clap::Parser;
 use lotus_fault_check::check::Rule;
 use lotus_fault_check::{Options, Summary, run_check};
 
+/// Tolerates a loaded host. The simulator's `failover` tests assert the bound of 1 s.
 const MAX_GAP_MS: u64 = 60_000;
 const FAULT_ARGUMENTS: &str = "--minutes 0.1 --faults kill-all,wipe,pause";
 
@@ -29,7 +30,7 @@ fn run_at_low_rate(arguments: &str, binary: &str) -> Summary {
 #[test]
 fn keeps_every_promise_to_independent_clients_under_faults() {
     assert_every_rule_holds(&SUMMARY);
-    // The default settings, without TLS.
+    // The same settings without TLS.
     assert_every_rule_holds(&run_at_low_rate(FAULT_ARGUMENTS, env!("CARGO_BIN_EXE_lotus")));
 }
 
