@@ -81,10 +81,11 @@ fn archives_a_closed_day_removes_it_and_says_that_it_has_expired() {
     assert!(text.contains("earlier archived day"), "{text}");
 }
 
-#[test]
-fn archives_and_removes_the_journal_before_a_cut_while_the_day_continues() {
+/// Starts a venue, trades 3 shares, and waits until a cut has removed that part of the day.
+fn start_venue_with_removed_part(adjust_settings: impl FnOnce(&mut Settings)) -> Venue {
     let venue = Venue::start_with(&[SYMBOL], |settings| {
-        (settings.archive_directory, settings.retained_days) = (Some("archive".into()), Some(0));
+        settings.retained_days = Some(0);
+        adjust_settings(settings);
     });
     venue.run_command("order new sell AAPL 100 99 --order-id 1", 0);
     venue.run_command("order new buy AAPL 3 99 --session 1", 0);
@@ -92,6 +93,27 @@ fn archives_and_removes_the_journal_before_a_cut_while_the_day_continues() {
     venue.run_operator_command("admin cut-journal", 0);
 
     venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 1);
+    venue
+}
+
+#[test]
+fn refuses_the_trade_file_of_a_day_whose_first_part_was_discarded() {
+    let venue = start_venue_with_removed_part(|settings| settings.discard_unarchived_days = true);
+    venue.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);
+    venue.run_command(&format!("order new buy AAPL 4 99 --session 1 {RETRIES}"), 0);
+    let path = venue.directory.path().join("trades.csv");
+
+    let text = venue.run_operator_command(&format!("admin trade-file {}", path.display()), 1);
+
+    assert!(text.contains("no longer retained"), "{text}");
+    assert!(!path.exists());
+}
+
+#[test]
+fn archives_and_removes_the_journal_before_a_cut_while_the_day_continues() {
+    let venue = start_venue_with_removed_part(|settings| {
+        settings.archive_directory = Some("archive".into())
+    });
     venue.cluster.stop().unwrap();
     assert!(list_trade_quantities(venue.directory.path()).is_empty());
     venue.cluster.wipe_node(1).unwrap();
@@ -103,6 +125,16 @@ fn archives_and_removes_the_journal_before_a_cut_while_the_day_continues() {
     let path = venue.directory.path().join("trades.csv");
     let text = venue.run_operator_command(&format!("admin trade-file {}", path.display()), 0);
     assert!(text.contains("Wrote 4 rows"), "{text}");
+    let text = fs::read_to_string(path).unwrap();
+    // Each row from `trade_id` to `liquidity`.
+    let rows = text.lines().skip(1).map(|line| Vec::from_iter(line.split(','))[2..8].join(","));
+    let expected_rows = [
+        "AAPL#3,AAPL,sell,3,99.00,maker",
+        "AAPL#3,AAPL,buy,3,99.00,taker",
+        "AAPL#5,AAPL,sell,4,99.00,maker",
+        "AAPL#5,AAPL,buy,4,99.00,taker",
+    ];
+    assert_eq!(Vec::from_iter(rows), expected_rows);
     venue.run_operator_command("admin end-day", 0);
     venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 2);
     let mut clusters = fs::read_dir(venue.directory.path().join("archive")).unwrap();
