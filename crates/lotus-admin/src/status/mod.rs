@@ -12,6 +12,7 @@ use anyhow::{Result, bail, ensure};
 use lotus_config::{ClusterConfig, NodeConfig};
 use lotus_node::NodeStatus;
 use lotus_placement::Layout;
+use lotus_replication::Readiness;
 use lotus_transport::{CONTROL_GROUP, NodeState};
 use lotus_types::NodeId;
 use partition::summarize_group;
@@ -182,6 +183,13 @@ impl ClusterStatus {
             self.iterate_answers().find(|(report, _)| Some(report.id) == self.control.leader);
         let mut links = leader.iter().flat_map(|(_, status)| &status.membership.links);
         links.any(|link| link.node == node && link.is_suspected)
+    }
+
+    /// Returns whether a replica on `node` reports that its disk is full or has stalled.
+    pub fn is_disk_stalled(&self, node: NodeId) -> bool {
+        let state = format_variant(Readiness::Stalled);
+        let mut replicas = self.iterate_groups().flat_map(|group| &group.replicas);
+        replicas.any(|replica| replica.node == node.0 && replica.state == state)
     }
 
     /// Fails while `node` may have sessions or lead a partition, or holds a replica that another

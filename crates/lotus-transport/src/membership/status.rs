@@ -42,6 +42,10 @@ pub struct LinkStatus {
     pub incarnation: Option<u64>,
     /// The node that forwards the link, unless it is direct.
     pub relay: Option<NodeId>,
+    /// Whether a relayed link could fall back to a direct path with a round trip below
+    /// `order_deadline`. Only the end that dials measures it, so the other reports false.
+    #[serde(default)]
+    pub has_direct_fallback: bool,
     /// The smoothed round trip in microseconds, if there is a link.
     pub round_trip_us: Option<u64>,
     /// The adaptive failure timeout in microseconds.
@@ -83,6 +87,7 @@ impl Peers {
                 .is_some_and(|link| link.activity.get_idle_declaration().is_some()),
             incarnation: peer.link.as_ref().map(|link| link.incarnation),
             relay: peer.link.as_ref().and_then(|link| link.request.relay),
+            has_direct_fallback: self.get_time() < peer.direct_path_expiry,
             round_trip_us: self.get_round_trip(node).map(|duration| duration.as_micros() as u64),
             timeout_us: self.get_failure_timeout(node).as_micros() as u64,
             output_length: self.get_output_length(node) + self.get_bulk_output_length(node),

@@ -168,7 +168,9 @@ impl Dialer {
             self.install_link(attempt, now);
             return true;
         }
-        if !is_relayed {
+        if is_relayed {
+            self.record_direct_path();
+        } else {
             self.dial_relay_if_due(now);
         }
         let interval = if is_relayed { RELAYED_REDIAL_INTERVAL } else { REDIAL_INTERVAL };
@@ -176,6 +178,20 @@ impl Dialer {
             self.direct.dial(&self.peers, self.node, None);
         }
         true
+    }
+
+    /// Publishes whether the direct attempt on probation answers within `order_deadline`.
+    fn record_direct_path(&self) {
+        for stage in &self.direct.attempts {
+            if let Stage::Calibrating(attempt) = stage
+                && attempt.is_calibrated()
+                && attempt.latest_round_trip < self.peers.state.detector.order_deadline
+            {
+                let timeout = attempt.latest_round_trip + self.peers.get_failure_timeout(self.node);
+                self.peers.get_peer(self.node).borrow_mut().direct_path_expiry =
+                    attempt.last_progress + timeout;
+            }
+        }
     }
 
     /// `round_trip` is the latest of the direct link. Returns whether a comparison is under way.

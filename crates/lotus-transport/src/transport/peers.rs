@@ -75,6 +75,8 @@ pub(crate) struct Peer {
     pub link_count: u64,
     /// Why the latest link or connection attempt failed.
     pub last_error: Option<LinkError>,
+    /// Until when the dialer's latest measurement shows that a direct link could carry orders.
+    pub direct_path_expiry: Time,
 }
 
 /// The wakers of the transport's processes.
@@ -133,6 +135,7 @@ impl Peers {
             is_gateway: false,
             link_count: 0,
             last_error: None,
+            direct_path_expiry: Time::ZERO,
         };
         let authenticator = Authenticator::new(cluster_id, digest, node, &secret, &random_seed);
         let state = Rc::new(State {

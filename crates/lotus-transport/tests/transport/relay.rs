@@ -210,6 +210,22 @@ fn relays_while_the_direct_path_is_too_slow_for_orders() {
 }
 
 #[test]
+fn reports_a_direct_fallback_only_while_its_round_trip_is_below_order_deadline() {
+    let mut fixture =
+        Fixture::start(3, |options| options.detector.order_deadline = milliseconds(10));
+    fixture.wait_until(milliseconds(400), Fixture::is_fully_connected);
+
+    for (delay, expected) in [(3, true), (25, false), (3, true), (60_000, false)] {
+        set_delay(&mut fixture, 0, 1, milliseconds(delay));
+        fixture.advance(Duration::from_secs(2));
+
+        assert_eq!(get_relay(&fixture, 0, 1), Some(2));
+        let links = [fixture.get_link_status(0, 1), fixture.get_link_status(1, 0)];
+        assert_eq!(links.iter().any(|link| link.has_direct_fallback), expected, "{delay} ms");
+    }
+}
+
+#[test]
 fn keeps_slow_links_direct_if_no_relay_is_faster() {
     for slow_node in 0..3 {
         let mut fixture = Fixture::start_connected(3);

@@ -62,8 +62,8 @@ fn start_proxy(
     address
 }
 
-#[test]
-fn restarts_no_node_while_another_is_cut_off_from_its_peers() {
+/// Starts a venue whose node 2 is cut off from its peers, so that its replicas are lagging.
+fn start_venue_with_isolated_node() -> Venue {
     let venue = start_venue(|_| {});
     venue.run_operator_command("fault cut:node=2", 0);
     let before = venue.wait_for_status(|status| {
@@ -76,6 +76,52 @@ fn restarts_no_node_while_another_is_cut_off_from_its_peers() {
                 .all(|it| it.state != "deposed")
     });
     assert!(!before.is_replicated());
+    venue
+}
+
+#[test]
+fn restarts_a_node_whose_own_replicas_are_lagging() {
+    let venue = start_venue_with_isolated_node();
+
+    venue.assert_output("admin rolling-restart --node 2", 0, "Restarted node 2");
+}
+
+/// Injects the fault `kind` into one link, and returns the node that then relays it.
+fn inject_link_fault(venue: &Venue, kind: &str) -> NodeId {
+    let output = venue.run_operator_command(&format!("fault {kind}:link={SYMBOL}"), 0);
+    let list = &output[output.find('[').unwrap()..=output.find(']').unwrap()];
+    let [first, second]: [u16; 2] = serde_json::from_str(list).unwrap();
+    venue.wait_for_status(|status| {
+        let answers = status.iterate_answers().filter(|(report, _)| report.id == first);
+        (answers.flat_map(|(_, view)| &view.membership.links))
+            .any(|link| link.node.0 == second && link.relay.is_some())
+    });
+    NodeId(3 - first - second)
+}
+
+#[test]
+fn restarts_the_relay_of_a_slow_link() {
+    let venue = start_venue(|settings| settings.set("order_deadline", "100ms").unwrap());
+    let relay = inject_link_fault(&venue, "delay=35");
+
+    let command = format!("admin rolling-restart --node {relay}");
+
+    venue.assert_output(&command, 0, "Restarted node");
+}
+
+#[test]
+fn does_not_restart_the_relay_of_a_cut_link() {
+    let venue = start_venue(|_| {});
+    let relay = inject_link_fault(&venue, "cut");
+
+    let command = format!("admin rolling-restart --node {relay} --timeout 0");
+
+    wait_until(|| venue.run_operator_command(&command, 1).contains("relays the link"));
+}
+
+#[test]
+fn restarts_no_node_while_another_is_cut_off_from_its_peers() {
+    let venue = start_venue_with_isolated_node();
 
     let output = venue.run_operator_command("admin rolling-restart --node 0 --timeout 0", 1);
 
@@ -106,9 +152,8 @@ fn restarts_a_node_whose_disk_is_critical_and_does_not_count_it_as_trading() {
     assert!(!status.is_trading);
 }
 
-#[test]
-fn is_neither_ready_nor_trading_with_stalled_disks() {
-    let venue = start_venue(|_| {});
+/// Hangs the disk of node 0, and sends orders until the node reports the stall.
+fn stall_first_disk(venue: &Venue) {
     let mut client = venue.connect_client(1, 1);
     let mut order_ids = 1..;
     venue.run_operator_command("fault slow-disk=600000:node=0", 0);
@@ -116,6 +161,37 @@ fn is_neither_ready_nor_trading_with_stalled_disks() {
         submit_action(&mut client, create_order(order_ids.next().unwrap(), Side::Buy, 1, "99"));
         venue.send_http(0, "GET /ready", &[]).body.contains("has stalled")
     });
+}
+
+#[test]
+fn refuses_a_drain_that_a_hung_disk_would_keep_from_finishing() {
+    let venue = start_venue(|_| {});
+    let _added_nodes = AddedNodes(&venue);
+    stall_first_disk(&venue);
+    venue.run_operator_command("admin add-node --zone 1", 0);
+
+    let output = venue.run_operator_command("admin drain 1 --timeout 0", 1);
+
+    assert!(output.contains("refusing to drain node 1"), "{output}");
+    assert!(output.contains("replace node 0 first"), "{output}");
+    venue.cluster.kill_nodes(&[0]).unwrap();
+}
+
+#[test]
+fn exits_after_its_removal_although_its_disk_hangs() {
+    let venue = start_venue(|_| {});
+    let _added_nodes = AddedNodes(&venue);
+    stall_first_disk(&venue);
+
+    venue.assert_output("admin replace 0", 0, "Node 0 is removed");
+
+    wait_until(|| venue.cluster.find_pid(0).unwrap().is_none());
+}
+
+#[test]
+fn is_neither_ready_nor_trading_with_stalled_disks() {
+    let venue = start_venue(|_| {});
+    stall_first_disk(&venue);
 
     venue.run_operator_command("fault slow-disk=600000:all", 0);
     wait_until(|| {

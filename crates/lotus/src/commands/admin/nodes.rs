@@ -180,12 +180,14 @@ fn check_answer(status: &ClusterStatus, id: u16) -> Result<()> {
     Ok(())
 }
 
-/// Fails if the replicas of `node` would move, but a node that is down prevents that from finishing.
-/// Their groups would keep four voters, and so need every running one.
+/// Fails if the replicas of `node` would move, but a node that is down or whose disk has stalled
+/// prevents that from finishing. Their groups would keep four voters, and so need every running one.
 fn check_destinations(status: &ClusterStatus, node: NodeId) -> Result<()> {
     let placement = &status.layout.placement;
     let is_usable = |&target: &NodeId| {
-        placement.get_node_state(target) == NodeState::Active && !status.is_node_down(target)
+        placement.get_node_state(target) == NodeState::Active
+            && !status.is_node_down(target)
+            && !status.is_disk_stalled(target)
     };
     let targets = Vec::from_iter(placement.iterate_nodes().filter(is_usable));
     if !placement.is_replaceable(node) {
@@ -195,7 +197,17 @@ fn check_destinations(status: &ClusterStatus, node: NodeId) -> Result<()> {
         for &voter in placement.get_voters(group) {
             let has_target =
                 targets.iter().any(|&target| placement.can_replace(group, voter, target));
-            ensure!(has_target || voter != node, "every node that could take its replicas is down");
+            ensure!(
+                has_target || voter != node,
+                "every node that could take its replicas is down or has a stalled disk"
+            );
+            // The planner replaces a dead voter during a move, but not a stalled one.
+            ensure!(
+                voter == node || !status.is_disk_stalled(voter),
+                "the disk of node {voter}, which shares partition {} with it, is full or has \
+                 stalled; repair or replace node {voter} first",
+                group.0
+            );
             ensure!(
                 has_target || !status.is_node_down(voter),
                 "node {voter}, which shares partition {} with it, is down; start node {voter}, or add a \

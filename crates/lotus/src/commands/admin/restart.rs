@@ -12,7 +12,7 @@ use std::process::Command;
 
 /// Restart the nodes one at a time, which also starts a newly installed binary
 ///
-/// A node restarts only while every replica of each of its groups is ready. Otherwise the group
+/// A node restarts only while every other replica of each of its groups is ready. Otherwise the group
 /// would lose its quorum, or the restarted replica would wait for a missing one.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,6 +30,13 @@ pub struct Arguments {
     timeout_seconds: u64,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// The node's own replicas may lag, because no quorum depends on them.
+    BeforeStop,
+    AfterStart,
+}
+
 pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) -> Result<()> {
     let mut cluster = open_cluster(&directory)?;
     let nodes = match nodes.is_empty() {
@@ -43,7 +50,9 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
     for node in &nodes {
         let id = node.id;
         check_redundancy(&cluster.status, id)?;
-        wait_until(&mut cluster, timeout_seconds, |status| check_readiness(status, id))?;
+        wait_until(&mut cluster, timeout_seconds, |status| {
+            check_readiness(status, id, Stage::BeforeStop)
+        })?;
         let get_incarnation = |status: &ClusterStatus| {
             Some(status.nodes.get(usize::from(id))?.parsed_status.as_ref()?.membership.incarnation)
         };
@@ -53,7 +62,7 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
         wait_until(&mut cluster, timeout_seconds, |status| {
             let is_new = get_incarnation(status).is_some_and(|actual| Some(actual) != incarnation);
             ensure!(is_new, "node {id} has not restarted");
-            check_readiness(status, id)
+            check_readiness(status, id, Stage::AfterStart)
         })?;
         // Otherwise leaderships accumulate on a few nodes. Going on without them is safe.
         let return_seconds = 2 * cluster.config.settings.leader_return_delay.as_secs() + 1;
@@ -105,15 +114,24 @@ fn check_redundancy(status: &ClusterStatus, node: u16) -> Result<()> {
     })
 }
 
-/// Fails if two other replicas of `group` reach each other only through `node`.
+/// Returns whether either end of the link between `nodes` reports that it needs no relay.
+fn has_direct_fallback(status: &ClusterStatus, nodes: [u16; 2]) -> bool {
+    let answers = status.iterate_answers().filter(|(report, _)| nodes.contains(&report.id));
+    (answers.flat_map(|(_, view)| &view.membership.links))
+        .any(|link| nodes.contains(&link.node.0) && link.has_direct_fallback)
+}
+
+/// Fails if two other replicas of `group` reach each other within `order_deadline` only through
+/// `node`.
 fn check_relays(status: &ClusterStatus, group: &PartitionSummary, node: u16) -> Result<()> {
     let is_replica = |id: u16| group.replicas.iter().any(|replica| replica.node == id);
     for (report, view) in status.iterate_answers().filter(|(report, _)| is_replica(report.id)) {
         for link in view.membership.links.iter().filter(|link| is_replica(link.node.0)) {
             let is_relayed = link.relay.is_some_and(|relay| relay.0 == node);
             ensure!(
-                !is_relayed,
-                "node {node} relays the link between nodes {} and {}",
+                !is_relayed || has_direct_fallback(status, [report.id, link.node.0]),
+                "node {node} relays the link between nodes {} and {}, whose direct path is cut or \
+                 slower than order_deadline",
                 report.id,
                 link.node
             );
@@ -122,9 +140,12 @@ fn check_relays(status: &ClusterStatus, group: &PartitionSummary, node: u16) -> 
     Ok(())
 }
 
-fn check_readiness(status: &ClusterStatus, node: u16) -> Result<()> {
+fn check_readiness(status: &ClusterStatus, node: u16, stage: Stage) -> Result<()> {
+    let is_ready = |replica: &ReplicaSummary| {
+        let may_lag = stage == Stage::BeforeStop && replica.node == node;
+        (replica.is_ready() || (may_lag && replica.state == "lagging")) && !replica.is_retiring
+    };
     iterate_groups(status, node).try_for_each(|group| {
-        let is_ready = |replica: &ReplicaSummary| replica.is_ready() && !replica.is_retiring;
         ensure!(
             group.leader.is_some() && group.replicas.iter().all(is_ready),
             group.describe_group()

@@ -5,6 +5,7 @@ mod exit_timer;
 mod feed_thread;
 pub(super) mod logging;
 mod options;
+mod removal_timer;
 mod restart;
 mod upgrade;
 
@@ -86,6 +87,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let restart_process = restart::prepare_restart()?;
     // An early return drops it before `running`.
     let exit_timer = exit_timer::ExitTimer::new()?;
+    let mut removal_timer = removal_timer::RemovalTimer::new();
     // After the background threads have started, because they would inherit the CPU.
     arguments.cpu.map(lotus_admin::pin_thread).transpose()?;
     while interrupt.check().is_ok() && !running.is_restart_requested {
@@ -98,6 +100,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 return running.feed.stop().with_context(|| format!("node {node_id} stopped"));
             }
             None => {}
+        }
+        if removal_timer.poll_expiry(running.node.get_control(), running.get_system().get_time()) {
+            tracing::warn!("stopping with the layout unsaved, because this node was removed");
+            return Ok(());
         }
         running.is_restart_requested |= running.node.get_control().needs_restart();
         if let Ok(request) = requests.try_recv() {
