@@ -21,8 +21,9 @@ the guard drops such orders [`IgnoreInterruption`]. It does not show the duplica
 fence: about 350 runs with bursts and a small `max_backlog_bytes` produced none without the guard.
 
 **Trade breaks.** The history checker copied their contents from the journal. It now derives both sides and the last price from the
-earlier reports, and rejects the break of a missing or broken trade. Its tests damage each in a constructed history; the simulator breaks
-no trades. Still unchecked: the reference price, the volatility anchor, the last price if no other trade of the day stands, and a trade
+earlier reports, and rejects the break of a missing or broken trade. Its tests damage each in a constructed history, and
+`breaks_a_trade_once_across_a_failover_or_restart` applies it to the venue's own breaks.
+Still unchecked: the reference price, the volatility anchor, the last price if no other trade of the day stands, and a trade
 that precedes a generation, the removal of a reference price or the partition's last 65,536 reports.
 
 **The bench's run with request id 2^64-1** also excused unrecorded sessions and missing reports. `omits_max_request_id` now excuses only
