@@ -12,3 +12,4 @@
 - **Group seeds**, for all changes to Recovery, transfers and membership in this release.
   - 900000000 to 900999999: four failures, none of safety. Three came from [expired gaps](bug-retention_of_one_node_deletes_everywhere.md). In 900539365, a restart of the replica process forgot that the write which removes the initial marker was pending. All four are fixed, and are tests.
   - 910000000 to 910999999, with those fixes and the restart tokens: no failure.
+  - 940000000 to 940999999, after the wider forced range and the detection of hung disks: no failure.

@@ -94,10 +94,10 @@ pub fn force_sole_voter(
     }
     update_majority_position(core);
     recovery.end_recovery(core);
-    recovery.loss.discard_evidence(core);
+    let witnessed = recovery.loss.discard_evidence(core).unwrap_or_default();
     transfers.cancel();
     core.persistence.markers = Markers::default();
-    core.become_follower(core.raft.get_term() + FORCED_TERM_INCREMENT);
+    core.become_follower(core.raft.get_term().max(witnessed.term) + FORCED_TERM_INCREMENT);
     let forced_index = core.raft.get_log().get_last_index() + 1;
     core.append_configuration(Configuration {
         forced_range: core.raft.get_log().compute_forced_range(forced_index),

@@ -121,7 +121,7 @@ impl Loss {
         }
         core.raft.get_log_mut().record_reported_commit(position);
         if core.raft.get_log().contradicts_commit(position) {
-            self.handle_contradiction(core, position, position.term);
+            self.handle_witnessed_contradiction(core, position);
         } else if position.index <= core.raft.get_log().hard_state.commit {
             self.request_lookup(core, position);
         } else if Some(position) > self.witnessed {
@@ -169,7 +169,7 @@ impl Loss {
             self.confirmed_positions.truncate(MAX_LOOKUP_COUNT - 1);
             self.confirmed_positions.push_front(position);
         } else if get_fork_count(position.term) >= get_fork_count(core.raft.get_term()) {
-            self.handle_contradiction(core, position, position.term);
+            self.handle_witnessed_contradiction(core, position);
         }
     }
 
@@ -180,7 +180,7 @@ impl Loss {
         if get_fork_count(position.term) < get_fork_count(core.raft.get_term()) {
             self.witnessed = None;
         } else if log.contradicts_commit(position) {
-            self.handle_contradiction(core, position, position.term);
+            self.handle_witnessed_contradiction(core, position);
         } else if position.index <= log.hard_state.commit {
             self.witnessed = None;
             self.request_lookup(core, position);
@@ -204,6 +204,15 @@ impl Loss {
             self.handle_contradiction(core, position, term);
         }
         is_consistent
+    }
+
+    /// Handles a reported `position` that contradicts the committed entries. Its fork count shows an
+    /// override of this log only once a member has passed that count on: it may instead be of a
+    /// history that a recovery from an older disk has discarded.
+    fn handle_witnessed_contradiction(&mut self, core: &mut Core, position: LogPosition) {
+        // The next override must exceed its fork count.
+        self.witnessed = self.witnessed.max(Some(position));
+        self.handle_contradiction(core, position, position.term.min(core.raft.get_term()));
     }
 
     /// Handles a `position` in the log of `term` that contradicts the committed entries.

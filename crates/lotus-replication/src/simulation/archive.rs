@@ -263,14 +263,14 @@ impl World {
     }
 
     /// Requires that the archive of `node` yields the state at its end, and has only gaps that
-    /// retention has removed somewhere and that no target voter can fill.
+    /// retention has removed somewhere and of which no target voter holds any entry.
     pub fn check_history(&self, node: usize) -> Result<(), Failure> {
         let archive = &self.nodes[node].disk.archive;
         let coverage = archive.get_coverage();
         let is_expired = |gap: &RangeInclusive<u64>| {
             let can_fill = |voter: &NodeId| {
                 let source = &self.nodes[voter.get_index()].disk.archive;
-                gap.clone().all(|index| source.entries.contains_key(&index))
+                gap.clone().any(|index| source.entries.contains_key(&index))
                     && (!archive.entries.contains_key(gap.end())
                         || source.snapshots.contains(gap.end()))
             };

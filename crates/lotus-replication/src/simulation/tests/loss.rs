@@ -274,3 +274,37 @@ fn known_issue_disk_lost_before_first_election() {
     scenario.inject(&[Start(2)]);
     scenario.wait_for_leader(0, 10 * ELECTION_TIMEOUT);
 }
+
+#[test]
+fn can_be_forced_after_evidence_from_an_override_that_its_disks_predate() {
+    for is_majority_lost in [false, true] {
+        let mut scenario = Scenario::start();
+        let term = 1000 * lotus_journal::get_next_fork_term(0);
+        let position = lotus_journal::LogPosition { term, index: 5 };
+        let report_position = |scenario: &mut Scenario| {
+            for node in 0..3 {
+                let world = &mut scenario.0;
+                world
+                    .apply_input(node, |it, now| it.handle_committed_position(now, position))
+                    .unwrap();
+            }
+        };
+        scenario.stop_load();
+
+        report_position(&mut scenario);
+        scenario.assert_waiting(&[0, 1, 2], RecoveryPhase::LossProven);
+
+        if is_majority_lost {
+            scenario.inject(&[Crash(1), Crash(2)]);
+            (1..3).for_each(|node| scenario.0.nodes[node].disk = Disk::default());
+            scenario.advance(ELECTION_TIMEOUT);
+            scenario.0.apply_input(0, |it, now| assert!(it.force_sole_voter(now))).unwrap();
+        } else {
+            scenario.force_recovery(1);
+        }
+        // The checker still requires every committed entry.
+        scenario.finish();
+        report_position(&mut scenario);
+        scenario.finish();
+    }
+}
