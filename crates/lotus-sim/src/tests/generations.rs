@@ -581,3 +581,30 @@ fn assert_loss_of_fix_report_is_proven(restarted_nodes: &[usize]) {
     });
     assert_eq!(violations, Vec::<String>::new());
 }
+
+#[test]
+fn continues_a_member_from_a_restarted_survivor_that_has_stored_the_commit() {
+    for seed in 0..4 {
+        let script = |simulation: &mut Simulation, Roles { leader, successor, third }| {
+            set_phase(simulation, TradingPhase::ClosingAuction)?;
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+            send_action(simulation, create_order(2, Side::Sell, 10))?;
+            let expected = get_status(simulation, leader).commit_index;
+            simulation.wait_until(SECOND, |simulation| {
+                let store = simulation.read_store(third).map_err(|error| error.to_string())?;
+                let commit = store.get_group(lotus_journal::GroupId(PARTITION.0)).hard_state.commit;
+                (commit >= expected).then_some(()).ok_or(format!("the stored commit is {commit}"))
+            })?;
+            let kill = create_kill(&[third, GATEWAY]);
+            simulation.start_fault(&kill);
+
+            let events = force_recovery(simulation, [leader, successor], &kill)?;
+
+            assert_eq!((events, count_fills(simulation)), (Vec::new(), 0));
+            set_phase(simulation, TradingPhase::Continuous)?;
+            assert_eq!(count_fills(simulation), 2);
+            Ok(())
+        };
+        assert_eq!(run_script(seed, |_| {}, script), Vec::<String>::new(), "seed {seed}");
+    }
+}
