@@ -81,6 +81,10 @@ impl FileSystem for SlowFileSystem {
         self.inner.rename_file(from, to)
     }
 
+    fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        self.inner.remove_directory(path)
+    }
+
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         self.inner.remove_file(path)
     }

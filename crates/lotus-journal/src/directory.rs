@@ -183,6 +183,17 @@ impl Directory {
         self.sync()
     }
 
+    /// Removes the directory, if it exists and is empty. The removal need not be durable.
+    pub fn remove_if_empty(&self) -> Result<()> {
+        use ErrorKind::{AlreadyExists, DirectoryNotEmpty, NotFound};
+        match self.file_system.remove_directory(&self.path) {
+            Err(error) if matches!(error.kind(), NotFound | DirectoryNotEmpty | AlreadyExists) => {
+                Ok(())
+            }
+            result => result.add_context("remove", &self.path),
+        }
+    }
+
     /// Durably removes a file, if it exists.
     pub fn remove_file(&self, name: &str) -> Result<()> {
         let path = self.path.join(name);

@@ -75,13 +75,15 @@ impl Retention {
         let (history, options) =
             (partition.capture_history()?, partition.retention_options.clone());
         self.handled_expiry = missed_expiry.or(self.handled_expiry);
-        Some(ClosedDays::new(
+        let mut days = ClosedDays::new(
             history,
             boundaries,
             partition.get_copy_name(),
             options,
             partition.options,
-        ))
+        );
+        days.lost_gaps = partition.group.list_lost_gaps();
+        Some(days)
     }
 }
 

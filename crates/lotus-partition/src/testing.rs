@@ -18,6 +18,9 @@ use std::sync::Arc;
 
 pub(crate) struct TestLog {
     pub archive: Archive,
+    pub disk: MemoryFileSystem,
+    /// The term of the next entry.
+    pub term: u64,
     request_count: u64,
     amendments: Amendments,
 }
@@ -28,11 +31,17 @@ impl TestLog {
     }
 
     fn create_empty() -> Self {
+        Self::create_on_disk(MemoryFileSystem::new(), "/data")
+    }
+
+    fn create_on_disk(disk: MemoryFileSystem, directory: &str) -> Self {
         let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: 0 };
-        let (disk, options) = (Arc::new(MemoryFileSystem::new()), StoreOptions::for_simulation());
-        let store = open_store(disk, "/data".as_ref(), identity, options).unwrap();
+        let (file_system, options) = (Arc::new(disk.clone()), StoreOptions::for_simulation());
+        let store = open_store(file_system, directory.as_ref(), identity, options).unwrap();
         Self {
             archive: store.get_archive(GroupId(0)),
+            disk,
+            term: 1,
             request_count: 0,
             amendments: Amendments::default(),
         }
@@ -44,6 +53,13 @@ impl TestLog {
         log.archive.write_snapshot(index, &self.archive.read_snapshot(index).unwrap()).unwrap();
         log.archive.append(&self.archive.read(index, 1).unwrap()).unwrap();
         log
+    }
+
+    /// Returns a log with the same entries, in `directory` of the same disk.
+    pub fn copy_to_directory(&self, directory: &str) -> Self {
+        let log = Self::create_on_disk(self.disk.clone(), directory);
+        log.archive.append(&self.archive.read(1, usize::MAX).unwrap()).unwrap();
+        Self { request_count: self.request_count, ..log }
     }
 
     /// Starts with `format_commands`.
@@ -78,7 +94,7 @@ impl TestLog {
         let (index, mut data) = (self.archive.get_last_position().index + 1, Vec::new());
         append_encoded(&mut data, &EntryHeader::Commands { timestamp: Timestamp(index) });
         commands.into_iter().for_each(|command| command.append_to(&mut data));
-        let entry = Entry { index, term: 1, data: data.into(), ..Entry::default() };
+        let entry = Entry { index, term: self.term, data: data.into(), ..Entry::default() };
         self.archive.append(&[entry]).unwrap();
     }
 

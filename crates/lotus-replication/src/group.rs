@@ -224,6 +224,12 @@ impl Group {
         self.get_consensus().find_missed_expiry()
     }
 
+    /// Returns the gaps of the archive that every other replica, running or retiring, has answered
+    /// that it has too. They still count as missing, and are still requested.
+    pub fn list_lost_gaps(&self) -> Vec<std::ops::RangeInclusive<u64>> {
+        self.get_consensus().list_lost_gaps()
+    }
+
     /// Archives the entries committed so far, without waiting for a full batch.
     pub fn request_archiving(&self) {
         self.call(|consensus, _| consensus.request_checkpoint());

@@ -24,22 +24,36 @@ pub enum CopyState {
     Superseded,
 }
 
-/// Reads a finished copy back, in steps.
+/// Reads a finished copy back, in steps, and compares it with its source.
 pub struct CopyCheck {
+    source: Archive,
     copy: Archive,
     indexes: RangeInclusive<u64>,
 }
 
 impl CopyCheck {
-    /// Reads the next part, and returns whether more remain. The error for a defect of the copy
-    /// [is unavailable](Error::is_unavailable).
-    pub fn check_part(&mut self) -> Result<bool> {
+    /// Reads the next part, and returns the state of the copy once that is known. The error for a
+    /// defect of the copy [is unavailable](Error::is_unavailable).
+    pub fn check_part(&mut self) -> Result<Option<CopyState>> {
         let (index, path) = (*self.indexes.start(), self.copy.0.directory.path.clone());
-        let last =
-            self.copy.read(index, STEP_BYTES)?.pop().ok_or(Error::Missing { path, index })?;
+        let entries = self.copy.read(index, STEP_BYTES)?;
+        let last = entries.last().ok_or(Error::Missing { path, index })?;
+        let expected = match self.source.read(index, STEP_BYTES) {
+            // The source was damaged or replaced after the copy, whose last entry it shares.
+            Err(error) if error.is_unavailable() => Vec::new(),
+            result => result?,
+        };
+        if !entries.iter().zip(&expected).all(|(actual, expected)| is_same_entry(actual, expected))
+        {
+            return Ok(Some(CopyState::Superseded));
+        }
         self.indexes = last.index + 1..=*self.indexes.end();
-        Ok(!self.indexes.is_empty())
+        Ok(self.indexes.is_empty().then_some(CopyState::Finished))
     }
+}
+
+fn is_same_entry(left: &Entry, right: &Entry) -> bool {
+    (left.term, &left.data) == (right.term, &right.data)
 }
 
 impl Archive {
@@ -56,8 +70,17 @@ impl Archive {
 
     /// Returns whether both archives have the same entry at `index`, and so the same history.
     pub fn shares_entry(&self, other: &Self, index: u64) -> Result<bool> {
-        let (own, other) = (self.read_entry(index)?, other.read_entry(index)?);
-        Ok((own.term, own.data) == (other.term, other.data))
+        Ok(is_same_entry(&self.read_entry(index)?, &other.read_entry(index)?))
+    }
+
+    /// Fails with [`Error::Missing`] if one of `indexes` is in a gap.
+    pub fn require_entries(&self, indexes: &RangeInclusive<u64>) -> Result<()> {
+        let index = match self.list_held_ranges(indexes).first() {
+            Some(range) if range == indexes => return Ok(()),
+            Some(range) if range.start() == indexes.start() => range.end() + 1,
+            _ => *indexes.start(),
+        };
+        Err(Error::Missing { path: self.0.directory.path.clone(), index })
     }
 
     /// Compares what `path` holds with a copy of `indexes`, without reading all of it.
@@ -75,10 +98,19 @@ impl Archive {
             Err(error) if error.is_damage() => return Ok(CopyState::Damaged),
             result => result?.groups.remove(&self.0.group).unwrap_or_default().base,
         };
-        let is_expected = end.index == *indexes.end()
-            && (get_fork_count(end.term) == get_fork_count(self.get_last_position().term)
-                || self.read_entry(end.index)?.term == end.term);
-        Ok(if is_expected { CopyState::Finished } else { CopyState::Superseded })
+        if end.index != *indexes.end() {
+            return Ok(CopyState::Superseded);
+        } else if get_fork_count(end.term.max(self.get_last_position().term)) == 0 {
+            return Ok(CopyState::Finished);
+        }
+        // Two forks from one data directory can have equal fork counts and terms.
+        let expected = self.read_entry(end.index)?;
+        match self.open_copy(&root).and_then(|copy| copy.read_entry(end.index)) {
+            Ok(entry) if is_same_entry(&entry, &expected) => Ok(CopyState::Finished),
+            Ok(_) => Ok(CopyState::Superseded),
+            Err(error) if error.is_unavailable() => Ok(CopyState::Damaged),
+            Err(error) => Err(error),
+        }
     }
 
     /// Starts to verify that the copy in `path` has `indexes`, and verifies its snapshot. It fails
@@ -90,7 +122,7 @@ impl Archive {
         } else if index > 1 {
             copy.verify_snapshot(index)?;
         }
-        Ok(CopyCheck { copy, indexes })
+        Ok(CopyCheck { source: self.clone(), copy, indexes })
     }
 
     /// Stores with the copy in `path` what later entries say about its own, unless it has that.
@@ -128,15 +160,23 @@ impl Archive {
     }
 
     /// Returns whether this archive shows that a fork has discarded the last entry of `copy`.
-    pub fn supersedes_copy(&self, copy: &Self) -> bool {
+    /// In this history, the day that names `copy` starts at `day_start_index`.
+    pub fn supersedes_copy(&self, copy: &Self, day_start_index: u64) -> bool {
         let (end, copy_end) = (self.get_last_position(), copy.get_last_position());
-        get_fork_count(copy_end.term) < get_fork_count(end.term)
+        get_fork_count(copy_end.term) <= get_fork_count(end.term)
             && copy_end.index > 0
-            && (copy_end.index > end.index
-                || matches!(self.shares_entry(copy, copy_end.index), Ok(false)))
+            && match self.shares_entry(copy, copy_end.index) {
+                Ok(is_shared) => !is_shared,
+                // With equal fork counts, the copy may come from a replica that is ahead.
+                Err(_) if copy_end.index > end.index => {
+                    get_fork_count(copy_end.term) < get_fork_count(end.term)
+                }
+                Err(_) => copy_end.index < day_start_index,
+            }
     }
 
     /// Moves the copy `DAY/NAME` to `PREFIX-K-DAY/NAME`, with the lowest K that is free.
+    /// Removes `DAY` if it is then empty.
     pub fn set_copy_aside(&self, path: &Path, prefix: &str) -> Result<()> {
         let get_name = |path: &Path| path.file_name().unwrap_or_default().display().to_string();
         let parent = self.0.directory.with_path(path.parent().unwrap_or(path));
@@ -155,6 +195,10 @@ impl Archive {
                 break;
             }
         }
-        parent.sync()
+        match parent.sync() {
+            // Another replica has removed it.
+            Err(error) if error.is_not_found() => Ok(()),
+            result => result.and_then(|()| parent.remove_if_empty()),
+        }
     }
 }

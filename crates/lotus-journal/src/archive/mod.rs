@@ -18,6 +18,7 @@ mod snapshots;
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -109,6 +110,16 @@ impl Archive {
         let contents = lock(&self.0.contents);
         let gap = contents.list_entry_gaps().into_iter().rfind(|gap| *gap.start() <= last_index);
         gap.map_or(contents.expired_index, |gap| *gap.end()) + 1
+    }
+
+    /// Returns the maximal ranges of `indexes` without a missing entry, in ascending order.
+    pub fn list_held_ranges(&self, indexes: &RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
+        let contents = lock(&self.0.contents);
+        (contents.files.chunk_by(|left, right| left.last_index + 1 == right.first_index))
+            .map(|files| (files[0].first_index, files[files.len() - 1].last_index))
+            .map(|(first, last)| first.max(*indexes.start())..=last.min(*indexes.end()))
+            .filter(|range| !range.is_empty())
+            .collect()
     }
 
     /// Returns which part of the history is present.

@@ -45,6 +45,8 @@ pub trait FileSystem: Send + Sync {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>>;
     /// Renames a file or directory, replacing any file at `to`.
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Removes a directory. Fails with `DirectoryNotEmpty` unless it is empty.
+    fn remove_directory(&self, path: &Path) -> io::Result<()>;
     /// Removes a file. Open handles stay usable.
     fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Returns an identifier, valid in a file name, that changes whenever the page cache is lost.

@@ -96,6 +96,10 @@ impl FileSystem for OsFileSystem {
         fs::rename(from, to)
     }
 
+    fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        fs::remove_dir(path)
+    }
+
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         fs::remove_file(path)
     }

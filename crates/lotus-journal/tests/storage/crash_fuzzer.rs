@@ -299,6 +299,10 @@ impl FileSystem for Faulty<MemoryFileSystem> {
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
         self.0.rename_file(from, to)
     }
+    fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        self.0.remove_directory(path)
+    }
+
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         self.0.remove_file(path)
     }

@@ -83,6 +83,23 @@ fn find_held_prefix(
     (prefix.start() < prefix.end() && !archive.is_range_expired(prefix.clone())).then_some(prefix)
 }
 
+/// Returns the held ranges of `indexes`, if some entries are missing, all of those are in
+/// `lost_gaps`, and a snapshot starts each range after a gap, so that every held entry can be copied.
+fn split_at_lost_gaps(
+    archive: &Archive,
+    indexes: &RangeInclusive<u64>,
+    lost_gaps: &[RangeInclusive<u64>],
+) -> Option<Vec<RangeInclusive<u64>>> {
+    let mut gaps = archive.get_coverage().gaps;
+    gaps.retain(|gap| gap.start() <= indexes.end() && gap.end() >= indexes.start());
+    let can_skip = |gap: &RangeInclusive<u64>| {
+        lost_gaps.contains(gap)
+            && !archive.contains_entry(*gap.end())
+            && (gap.end() >= indexes.end() || archive.list_snapshots().contains(&(gap.end() + 1)))
+    };
+    (!gaps.is_empty() && gaps.iter().all(can_skip)).then(|| archive.list_held_ranges(indexes))
+}
+
 /// The work for a partition's closed days, oldest first. It blocks, so it runs in jobs.
 pub(crate) struct ClosedDays {
     history: History,
@@ -92,6 +109,10 @@ pub(crate) struct ClosedDays {
     venue_options: VenueOptions,
     /// The number of `boundaries` for which nothing remains to be done.
     pub finished_count: usize,
+    /// The gaps whose entries no replica of the partition holds.
+    pub lost_gaps: Vec<RangeInclusive<u64>>,
+    /// The ranges of the current day whose copies are complete.
+    copied_ranges: Vec<RangeInclusive<u64>>,
     /// How far the copy of these indexes has got.
     copy: Option<(RangeInclusive<u64>, CopyStage)>,
     /// The index of a snapshot that the next step computes.
@@ -115,6 +136,8 @@ impl ClosedDays {
             options,
             venue_options,
             finished_count: 0,
+            lost_gaps: Vec::new(),
+            copied_ranges: Vec::new(),
             copy,
             missing_snapshot,
         }
@@ -157,7 +180,6 @@ impl ClosedDays {
         let Some((day, later_days)) = remaining_days.split_first() else { return Ok(()) };
         let period_start = earlier_days.last().map_or(1, |day| day.index);
         let start_index = period_start.max(first_retained_index);
-        let previous_index = (start_index > 1).then_some(start_index);
         let is_expired =
             self.options.retained_day_count.is_some_and(|count| later_days.len() >= count as usize);
 
@@ -167,17 +189,30 @@ impl ClosedDays {
         }
         let (indexes, end_index) = (start_index..=day.index, day.index);
         let has_expired_gap = archive.is_range_expired(indexes.clone());
-        let is_incomplete = has_expired_gap || start_index > period_start;
+        let split_ranges = split_at_lost_gaps(&archive, &indexes, &self.lost_gaps);
+        let has_lost_gap = split_ranges.is_some();
+        let is_incomplete = has_expired_gap || has_lost_gap || start_index > period_start;
         let name_prefix = if is_incomplete && !day.is_open { INCOMPLETE_PREFIX } else { "" };
-        let held_indexes =
-            if has_expired_gap { find_held_prefix(&archive, indexes) } else { Some(indexes) };
-        if let (Some(directory), Some(indexes)) = (&self.options.archive_directory, held_indexes) {
-            let path = directory.join(format!("{name_prefix}{}/{}", day.format_name(), self.name));
+        let held_ranges = match split_ranges {
+            Some(ranges) => ranges,
+            None if has_expired_gap => Vec::from_iter(find_held_prefix(&archive, indexes)),
+            None => vec![indexes],
+        };
+        let pending_range = held_ranges.iter().find(|range| !self.copied_ranges.contains(range));
+        if let (Some(directory), Some(indexes)) =
+            (&self.options.archive_directory, pending_range.cloned())
+        {
+            let suffix =
+                (*indexes.start() > start_index).then(|| format!("-from-{}", indexes.start()));
+            let day_name = day.format_name() + &suffix.unwrap_or_default();
+            let path = directory.join(format!("{name_prefix}{day_name}/{}", self.name));
+            let previous_day = earlier_days.iter().rfind(|end| end.day_number < day.day_number);
             let copy = DayCopy {
                 history: &self.history,
                 archive_directory: directory,
                 partition: self.name.partition,
                 day_number: day.day_number,
+                day_start_index: previous_day.map_or(1, |end| end.index),
                 path,
                 indexes: indexes.clone(),
                 needs_check: is_expired,
@@ -186,15 +221,23 @@ impl ClosedDays {
             let stage = copy.run_step(stage.map(|(_, stage)| stage).unwrap_or_default())?;
             if !matches!(stage, CopyStage::Complete) {
                 self.missing_snapshot =
-                    previous_index.filter(|_| matches!(stage, CopyStage::LacksSnapshot));
+                    matches!(stage, CopyStage::LacksSnapshot).then_some(*indexes.start());
                 self.copy = Some((indexes, stage));
+                return Ok(());
+            } else if held_ranges.last() != Some(&indexes) {
+                self.copied_ranges.push(indexes);
                 return Ok(());
             }
         }
-        if is_incomplete {
+        self.copied_ranges.clear();
+        if has_lost_gap {
+            tracing::error!(replica = %self.name, day = day.day_number, gaps = ?self.lost_gaps, "a closed day lacks entries that no replica holds");
+        } else if is_incomplete {
             tracing::warn!(replica = %self.name, day = day.day_number, "the peers removed a day before this replica received all of it");
         }
-        if archive.is_range_expired(day.index..=day.index) {
+        if archive.is_range_expired(day.index..=day.index)
+            || (has_lost_gap && !archive.contains_entry(day.index))
+        {
             // The history cannot start here, so the day is removed together with a later one.
             self.finished_count += 1;
             return Ok(());

@@ -41,6 +41,8 @@ pub(super) struct DayCopy<'a> {
     pub archive_directory: &'a Path,
     pub partition: PartitionId,
     pub day_number: u32,
+    /// The last index of the previous day, or 1.
+    pub day_start_index: u64,
     pub path: PathBuf,
     pub indexes: RangeInclusive<u64>,
     /// Whether the copy is about to replace the replica's entries, and so must be read back.
@@ -68,20 +70,28 @@ impl DayCopy<'_> {
             CopyState::Superseded => return self.set_aside(SUPERSEDED_PREFIX),
             state => state == CopyState::Finished,
         };
-        if let Some(amendments) = self.history.amendments.select_indexes(indexes) {
-            let mut bytes = Vec::new();
-            encode_value(&amendments, &mut bytes);
-            archive.write_copy_amendments(path, &bytes)?;
-        }
         if is_finished && self.needs_check {
             return self.continue_check(archive.start_copy_check(path, indexes.clone()));
         } else if is_finished {
-            return Ok(CopyStage::Complete);
-        } else if *indexes.start() > 1 && archive.verify_snapshot(*indexes.start()).is_err() {
+            return self.write_amendments().map(|()| CopyStage::Complete);
+        }
+        // A gap may never be filled, and nothing would remove the unfinished copy.
+        archive.require_entries(indexes)?;
+        if *indexes.start() > 1 && archive.verify_snapshot(*indexes.start()).is_err() {
             return Ok(CopyStage::LacksSnapshot);
         }
         self.set_superseded_copies_aside()?;
+        self.write_amendments()?;
         Ok(CopyStage::Copying(archive.start_copy(path, indexes.clone(), Vec::new())?.into()))
+    }
+
+    fn write_amendments(&self) -> lotus_journal::Result<()> {
+        let Some(amendments) = self.history.amendments.select_indexes(&self.indexes) else {
+            return Ok(());
+        };
+        let mut bytes = Vec::new();
+        encode_value(&amendments, &mut bytes);
+        self.history.log.archive.write_copy_amendments(&self.path, &bytes)
     }
 
     /// The nodes that archived a discarded history may never return to do this themselves.
@@ -93,7 +103,7 @@ impl DayCopy<'_> {
         let day_name = format_day_name(self.day_number);
         open_copies(archive, self.archive_directory, &day_name, self.partition)?
             .into_iter()
-            .filter(|(_, copy)| archive.supersedes_copy(copy))
+            .filter(|(_, copy)| archive.supersedes_copy(copy, self.day_start_index))
             .try_for_each(|(path, _)| archive.set_copy_aside(&path, SUPERSEDED_PREFIX))
     }
 
@@ -101,12 +111,17 @@ impl DayCopy<'_> {
         &self,
         check: lotus_journal::Result<CopyCheck>,
     ) -> lotus_journal::Result<CopyStage> {
-        match check.and_then(|mut check| Ok(check.check_part()?.then_some(check))) {
+        match check.and_then(|mut check| Ok((check.check_part()?, check))) {
             Err(error) if error.is_unavailable() => {
                 tracing::error!(%error, "found a damaged archived copy; writing it again");
                 self.set_aside(DAMAGED_PREFIX)
             }
-            result => Ok(result?.map_or(CopyStage::Complete, CopyStage::Checking)),
+            Err(error) => Err(error),
+            Ok((None, check)) => Ok(CopyStage::Checking(check)),
+            Ok((Some(CopyState::Finished), _)) => {
+                self.write_amendments().map(|()| CopyStage::Complete)
+            }
+            Ok((Some(_), _)) => self.set_aside(SUPERSEDED_PREFIX),
         }
     }
 

@@ -4,6 +4,8 @@
 //! pure function of the log, so rebuilds, snapshots, old replays and audits are all one `Replay`.
 
 mod archived_parts;
+#[cfg(test)]
+mod archiving_tests;
 mod break_search;
 mod closed_days;
 mod day_copy;

@@ -5,6 +5,7 @@
 //!
 //! Each node has its own retention, so a peer's expiry removes nothing here. A gap is *expired* if
 //! one peer has removed its entries and no other holds them. It does not make the replica incomplete.
+//! A gap is *lost* if every peer lacks its entries and none has removed them.
 
 use std::ops::RangeInclusive;
 
@@ -38,6 +39,8 @@ pub(super) struct Backfill {
     expired_gaps: Vec<ExpiredGap>,
     /// Whether the archive has yet to be told of a change of `expired_gaps`.
     has_expiry_changed: bool,
+    /// Gaps with the peers that had the same gap in the last transfer.
+    unfilled_gaps: Vec<(RangeInclusive<u64>, NodeSet)>,
     ticks_since_attempt: u32,
 }
 
@@ -64,6 +67,22 @@ impl Backfill {
             self.expired_gaps.push(ExpiredGap { indexes, sources });
             self.has_expiry_changed = true;
         }
+    }
+
+    /// Records that `sources` lack `indexes` without an expiry, unless those are only a part of a gap.
+    pub fn set_lacking_sources(&mut self, indexes: RangeInclusive<u64>, sources: NodeSet) {
+        self.unfilled_gaps.retain(|(gap, _)| *gap != indexes);
+        if !sources.is_empty() && self.coverage.gaps.contains(&indexes) {
+            self.unfilled_gaps.push((indexes, sources));
+        }
+    }
+
+    /// Returns the gaps that each of `required_sources` lacks without an expiry.
+    pub fn list_lost_gaps(&self, required_sources: NodeSet) -> Vec<RangeInclusive<u64>> {
+        (self.unfilled_gaps.iter())
+            .filter(|(_, sources)| (required_sources - *sources).is_empty())
+            .map(|(gap, _)| gap.clone())
+            .collect()
     }
 
     /// Makes each expired gap missing again that one of `required_sources` has not answered for.
@@ -106,6 +125,7 @@ impl Backfill {
         if coverage != self.coverage {
             let was_restoring = self.is_restoring();
             self.retain_expired_gaps(|gap| coverage.gaps.contains(&gap.indexes));
+            self.unfilled_gaps.retain(|(gap, _)| coverage.gaps.contains(gap));
             (self.coverage, self.attempt_count, self.is_waiting) = (coverage, 0, false);
             self.is_restoring = was_restoring && !self.is_complete();
         }

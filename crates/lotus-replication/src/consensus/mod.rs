@@ -501,6 +501,10 @@ impl Consensus {
         (is_full && index > self.get_log().hard_state.commit).then_some(index)
     }
 
+    pub fn list_lost_gaps(&self) -> Vec<std::ops::RangeInclusive<u64>> {
+        self.transfers.list_lost_gaps(&self.core)
+    }
+
     pub fn is_recovering(&self) -> bool {
         self.core.gate.is_recovering()
     }

@@ -138,6 +138,21 @@ impl Disk {
         Ok(())
     }
 
+    /// Like the rename of a directory, this is durable at once.
+    fn remove_directory(&mut self, path: &Path) -> io::Result<()> {
+        self.require_directory(path)?;
+        if self.names.keys().any(|child| child.parent() == Some(path)) {
+            return Err(ErrorKind::DirectoryNotEmpty.into());
+        }
+        self.count_operation()?;
+        for names in [&mut self.names, &mut self.durable_names] {
+            names.retain(|name, _| !name.starts_with(path));
+        }
+        let is_inside = |name: &PathBuf| name.starts_with(path);
+        self.unsynced_changes.retain(|change| !change.added.as_ref().is_some_and(is_inside));
+        Ok(())
+    }
+
     fn get_used_bytes(&self) -> u64 {
         self.inodes.values().map(|inode| inode.bytes.len() as u64).sum()
     }
@@ -340,6 +355,10 @@ impl FileSystem for MemoryFileSystem {
         }
         let inode = disk.find_file(from)?;
         disk.change_name(Node::File(inode), Some(from), Some(to))
+    }
+
+    fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        self.lock_disk().remove_directory(path)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {

@@ -1,5 +1,7 @@
 //! What the transfer for one gap concludes from sources that lack its entries.
 
+use std::ops::RangeInclusive;
+
 use lotus_transport::NodeSet;
 
 use super::{Purpose, Transfer, Transfers};
@@ -69,6 +71,8 @@ impl Transfers {
     pub(super) fn handle_unfilled_gap(&mut self, core: &mut Core, first_index: u64, fill: GapFill) {
         let GapFill { last_index, lacking_sources, retained_index } = fill;
         let have_answered = |nodes: NodeSet| (nodes - lacking_sources).is_empty();
+        let sources = if retained_index.is_none() { lacking_sources } else { NodeSet::default() };
+        self.backfill.set_lacking_sources(first_index..=last_index, sources);
         if retained_index.is_none() || !have_answered(select_required_sources(core)) {
             return;
         }
@@ -88,6 +92,14 @@ impl Transfers {
             }
             self.backfill.record_expiry(gap, lacking_sources);
         }
+    }
+
+    /// Returns the gaps that every possible holder lacks. Unlike an expiry, this awaits dead nodes.
+    pub fn list_lost_gaps(&self, core: &Core) -> Vec<RangeInclusive<u64>> {
+        let peers = &core.peers;
+        // With an outdated layout, a retiring node is still in the target set.
+        let nodes = peers.get_voters() | peers.get_target_set() | peers.get_retiring_nodes();
+        self.backfill.list_lost_gaps(nodes - core.env.node.into())
     }
 
     pub(super) fn update_expired_gaps(&mut self, core: &mut Core) {

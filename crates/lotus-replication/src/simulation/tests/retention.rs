@@ -65,3 +65,30 @@ fn catches_up_when_only_the_log_of_an_idle_peer_has_an_expired_entry() {
         assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
     }
 }
+
+#[test]
+fn reports_a_gap_as_lost_only_if_every_voter_and_retiring_node_lacks_it() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+    scenario.wait_until(20 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > 1700);
+    scenario.stop_load();
+    let list_lost_gaps =
+        |scenario: &Scenario| scenario.0.get_consensus(0).unwrap().list_lost_gaps();
+    let remove_entries = |scenario: &mut Scenario, node: usize| {
+        scenario.0.nodes[node].disk.archive.entries.retain(|&index, _| index >= 200);
+    };
+    scenario.inject(&[Crash(2)]);
+    for node in [0, 1] {
+        remove_entries(&mut scenario, node);
+        scenario.0.report_coverage(node);
+    }
+    scenario.advance(10 * ELECTION_TIMEOUT);
+    assert_eq!(list_lost_gaps(&scenario), []);
+
+    remove_entries(&mut scenario, 2);
+    scenario.inject(&[Start(2)]);
+    scenario.advance(10 * ELECTION_TIMEOUT);
+    assert_eq!(list_lost_gaps(&scenario), [1..=199]);
+
+    scenario.0.get_running(0).consensus.set_retiring_nodes(lotus_types::NodeId(3).into());
+    assert_eq!(list_lost_gaps(&scenario), []);
+}

@@ -1,0 +1,161 @@
+//! The archiving of closed days by replicas with a gap, or after a forced recovery.
+
+use super::*;
+use crate::journal_copy::CopyName;
+use crate::testing::{TestLog, create_order};
+use lotus_journal::{FileSystem, get_next_fork_term};
+use lotus_ledger::{Command, MarketCommand};
+use lotus_types::{PartitionId, Side};
+
+const ARCHIVE_DIRECTORY: &str = "/archive";
+
+fn append_order(log: &mut TestLog, quantity: u64) {
+    log.append_actions(1, [create_order(quantity, Side::Sell, quantity)]);
+}
+
+/// Returns the last index of the day.
+fn end_day(log: &mut TestLog, day_number: u32) -> u64 {
+    let end = MarketCommand::EndDay { day_number, scheduled_time: None };
+    log.append_commands(
+        [end].into_iter().chain([MarketCommand::Advance(0); 4]).map(Command::Market),
+    );
+    log.append_commands([Command::Market(MarketCommand::FinishDay)]);
+    log.get_history().get_last_index()
+}
+
+fn fork_log(log: &TestLog, directory: &str) -> TestLog {
+    let mut fork = log.copy_to_directory(directory);
+    fork.term = get_next_fork_term(log.term);
+    fork.append_generation(log.get_history().get_last_index() + 1);
+    fork
+}
+
+/// Runs the retention of `log`, the replica on `node`, for the closed days of `complete_log`.
+fn run_retention(log: &TestLog, node: u16, complete_log: &TestLog) -> Result<(), HistoryError> {
+    finish_days(create_closed_days(log, node, complete_log))
+}
+
+fn create_closed_days(log: &TestLog, node: u16, complete_log: &TestLog) -> ClosedDays {
+    let history = complete_log.get_history();
+    let mut replay = load_latest_state(&history.log, 1, |_| true).unwrap();
+    replay.ledger.set_amendments(&history.amendments).unwrap();
+    apply_log(&mut replay, &history.log, &mut (), |_, _| Ok(true)).unwrap();
+    ClosedDays::new(
+        log.get_history(),
+        list_period_ends(&replay.ledger.trading_day),
+        CopyName { partition: PartitionId(0), partition_count: 1, node },
+        RetentionOptions {
+            archive_directory: Some(ARCHIVE_DIRECTORY.into()),
+            retained_day_count: Some(0),
+        },
+        Default::default(),
+    )
+}
+
+fn finish_days(mut days: ClosedDays) -> Result<(), HistoryError> {
+    while days.get_next_queue().is_some() {
+        days.run_step()?;
+    }
+    Ok(())
+}
+
+fn list_archived_days(log: &TestLog) -> Vec<String> {
+    log.disk.list_directory(ARCHIVE_DIRECTORY.as_ref()).unwrap_or_default()
+}
+
+/// Returns a log with `day_count` closed days, and a replica of it with a gap in day 1.
+fn create_replica_with_gap(day_count: u32) -> (TestLog, TestLog) {
+    let mut log = TestLog::new();
+    let replica = log.copy_to_directory("/replica");
+    (1..=3).for_each(|quantity| append_order(&mut log, quantity));
+    let index = log.get_history().get_last_index();
+    replica.archive.write_snapshot(index, &log.apply_entries(&mut ()).encode_snapshot()).unwrap();
+    for day_number in 1..=day_count {
+        end_day(&mut log, day_number);
+    }
+    replica.archive.append(&log.archive.read(index, usize::MAX).unwrap()).unwrap();
+    (log, replica)
+}
+
+#[test]
+fn replaces_the_copy_of_another_history_with_the_same_last_position() {
+    for has_equal_last_entry in [false, true] {
+        let original = TestLog::new();
+        let [_, expected] = [1, 2].map(|quantity| {
+            let mut log = fork_log(&original, &format!("/fork-{quantity}"));
+            append_order(&mut log, quantity);
+            let cut = MarketCommand::CutJournal(0);
+            let padding_count = if has_equal_last_entry { 0 } else { quantity as usize };
+            let padding = std::iter::repeat_n(MarketCommand::Advance(0), padding_count);
+            log.append_commands(padding.chain([cut]).map(Command::Market));
+            run_retention(&log, 0, &log).unwrap();
+            log.archive.read(1, usize::MAX).unwrap()
+        });
+
+        let name = "day-000001-part-000001";
+        assert_eq!(list_archived_days(&original), [name, &format!("superseded-1-{name}")]);
+        let history = original.get_history();
+        let copies = history.open_archived_parts(ARCHIVE_DIRECTORY.as_ref(), PartitionId(0), 1);
+        assert_eq!(copies[0].read(1, usize::MAX).unwrap(), expected);
+    }
+}
+
+#[test]
+fn supersedes_the_copy_of_another_node_with_the_same_fork_count() {
+    let original = TestLog::new();
+    for node in [1, 2] {
+        let mut log = fork_log(&original, &format!("/fork-{node}"));
+        (1..=node).for_each(|quantity| append_order(&mut log, quantity.into()));
+        end_day(&mut log, 1);
+        run_retention(&log, node, &log).unwrap();
+    }
+
+    let names = original.disk.list_directory("/archive/day-000001".as_ref()).unwrap();
+    assert_eq!(names, ["partition-0-of-1-node-2"]);
+}
+
+#[test]
+fn supersedes_a_copy_that_ends_before_its_day_starts() {
+    let mut discarded = TestLog::new();
+    let mut log = fork_log(&discarded, "/fork");
+    let cut_index = end_day(&mut discarded, 1) + 1;
+    discarded.append_commands([Command::Market(MarketCommand::CutJournal(0))]);
+    run_retention(&discarded, 1, &discarded).unwrap();
+    (1..=2000).for_each(|quantity| append_order(&mut log, quantity));
+
+    for day_number in [1, 2] {
+        end_day(&mut log, day_number);
+        run_retention(&log, 0, &log).unwrap();
+        while log.archive.remove_expired_file().unwrap() {}
+        assert!(!log.archive.contains_entry(cut_index));
+    }
+
+    let superseded = ["superseded-1-day-000001", "superseded-1-day-000002-part-000001"];
+    assert_eq!(list_archived_days(&log), [["day-000001", "day-000002"], superseded].concat());
+}
+
+#[test]
+fn starts_no_copy_of_a_day_with_a_gap() {
+    let (log, replica) = create_replica_with_gap(1);
+
+    assert!(run_retention(&replica, 0, &log).unwrap_err().is_temporary());
+
+    assert_eq!(list_archived_days(&log), [""; 0]);
+}
+
+#[test]
+fn copies_every_held_entry_before_it_removes_a_day_with_a_lost_gap() {
+    let (log, replica) = create_replica_with_gap(2);
+    let mut days = create_closed_days(&replica, 0, &log);
+    days.lost_gaps = replica.archive.get_coverage().gaps;
+
+    finish_days(days).unwrap();
+
+    let expected = ["day-000002", "incomplete-day-000001", "incomplete-day-000001-from-5"];
+    assert_eq!(list_archived_days(&log), expected);
+    let copies =
+        day_copy::open_copies(&log.archive, ARCHIVE_DIRECTORY.as_ref(), "", PartitionId(0));
+    let ranges = copies.unwrap().into_iter().flat_map(|(_, copy)| copy.list_held_ranges(&(1..=9)));
+    assert_eq!(Vec::from_iter(ranges), [7..=9, 1..=2, 5..=7]);
+    assert_eq!(replica.archive.get_coverage().first_index, 9);
+}
