@@ -12,6 +12,16 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+/// Returns whether the archive's directory `name` can follow `previous_name`. A day has no parts,
+/// or at least two.
+fn is_next_period(previous_name: &str, name: &str) -> bool {
+    let mut numbers = previous_name.split('-').filter_map(|word| word.parse::<u32>().ok());
+    let (day_number, part_number) = (numbers.next().unwrap_or(0), numbers.next());
+    let next_day = format!("day-{:06}", day_number + 1);
+    part_number.is_some_and(|number| name == format!("day-{day_number:06}-part-{:06}", number + 1))
+        || (part_number != Some(1) && name.strip_suffix("-part-000001").unwrap_or(name) == next_day)
+}
+
 impl Simulation {
     /// Reads a copy of the disk of `node`.
     pub fn read_store(&self, node: usize) -> lotus_journal::Result<StoreContents> {
@@ -40,9 +50,16 @@ impl Simulation {
                 }
             }
         }
+        // The archive of a restored cluster can start with any day.
+        let mut previous_name = (indexes.start == 0).then(|| "day-000000".to_owned());
         while !indexes.is_empty() {
             let absence = format!("no archived day starts at index {}", indexes.start);
-            let (_, copies) = days.pop_first().ok_or(absence.clone())?;
+            let (name, copies) = days.pop_first().ok_or(absence.clone())?;
+            if let Some(previous_name) = previous_name.replace(name.clone())
+                && !is_next_period(&previous_name, &name)
+            {
+                return Err(format!("the archive has {name} after {previous_name}").into());
+            }
             let copies = copies.into_iter().map(|(node, store)| store.map(|store| (node, store)));
             let day = ClusterJournals::new(copies.collect::<Result<Vec<_>, _>>()?);
             if day.get_start_index(partition) != indexes.start {
