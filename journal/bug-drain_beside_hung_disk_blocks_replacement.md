@@ -7,7 +7,9 @@ Status: open
 - **Cause:** A voter leaves only once all remaining ones are complete, and the planner amends a move under way only for a dead
   voter. The check before a drain considered only nodes that are down.
 - **Fix:** `drain`, `remove` and `replace` refuse to start the drain while another voter of the node's partitions, or every possible
-  destination, reports a stalled disk. The node with that disk can then be replaced first.
-- **What remains:** The planner is unchanged. By its code, the same state follows if the stall is reported only after the drain has
-  started: the disk hangs during the move, or it was idle until then. Stopping the node with that disk should let healing amend the move.
-- **Test:** `refuses_a_drain_that_a_hung_disk_would_keep_from_finishing` in `crates/lotus/tests/members/node_commands.rs`.
+  destination, reports a stalled disk. The node with that disk can then be replaced first. That alone missed the hung disk of an
+  idle cluster, so the commands first make every node write. Cost: a drain starts two election timeouts later, by default 1 s.
+- **What remains:** The planner is unchanged. The same state follows if a disk starts to hang during the move.
+  Stopping the node with that disk should let healing amend the move.
+- **Test:** `refuses_a_drain_that_a_hung_disk_would_keep_from_finishing` and `detects_the_hang_of_an_idle_disk_with_a_probe` in
+  `crates/lotus/tests/members/node_commands.rs`.

@@ -4,7 +4,7 @@
 //! tools ask a node for the layout and [`merge_nodes`] the two.
 
 use crate::broadcast::{fetch_newest_layout, probe_nodes};
-use crate::{AdminClient, ClusterStatus};
+use crate::{AdminClient, ClusterStatus, map_concurrently};
 use anyhow::{Context, Result, ensure};
 use lotus_config::{ClusterConfig, ClusterFiles, NodeAddresses, NodeConfig, Role};
 use lotus_placement::Layout;
@@ -79,6 +79,18 @@ impl NodeAdministration {
         ensure!(status.layout.version >= version, "no node has sent layout version {version}");
         self.status = status;
         Ok(())
+    }
+
+    /// Makes every node with a partition write to its disk, and waits long enough for the next
+    /// status to show a stall. A node notices the hang of an idle disk only on demand.
+    pub fn probe_disks(&self) {
+        map_concurrently(self.status.iterate_answers(), |(node, status)| {
+            let client = AdminClient::for_cluster(&self.config, node.admin_address);
+            // The request starts the write, whatever its answer is.
+            let partition = status.partitions.first()?.partition;
+            client.with_timeout(STATUS_TIMEOUT).fetch_applied_index(partition).ok()
+        });
+        std::thread::sleep(2 * self.config.settings.election_timeout);
     }
 
     /// Returns every node, indexed by id.

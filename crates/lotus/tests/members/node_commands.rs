@@ -19,7 +19,11 @@ fn start_venue(adjust_settings: impl FnOnce(&mut Settings)) -> Venue {
         settings.set("leader_return_delay", "100ms").unwrap();
         adjust_settings(settings);
     });
-    venue.wait_for_status(ClusterStatus::is_replicated);
+    // A pending hand-over to the preferred leader would briefly leave a partition without one.
+    venue.wait_for_status(|status| {
+        status.is_replicated()
+            && status.partitions.iter().all(|group| group.leader == Some(group.replicas[0].node))
+    });
     venue
 }
 
@@ -175,6 +179,20 @@ fn refuses_a_drain_that_a_hung_disk_would_keep_from_finishing() {
     assert!(output.contains("refusing to drain node 1"), "{output}");
     assert!(output.contains("replace node 0 first"), "{output}");
     venue.cluster.kill_nodes(&[0]).unwrap();
+}
+
+#[test]
+fn detects_the_hang_of_an_idle_disk_with_a_probe() {
+    let venue = start_venue(|_| {});
+    venue.run_operator_command("fault slow-disk=600000:node=2", 0);
+
+    wait_until(|| {
+        let mut cluster = NodeAdministration::new(venue.cluster.get_config().clone());
+        cluster.probe_disks();
+        cluster.refresh().is_ok() && cluster.status.is_disk_stalled(NodeId(2))
+    });
+
+    venue.cluster.kill_nodes(&[2]).unwrap();
 }
 
 #[test]

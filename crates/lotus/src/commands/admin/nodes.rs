@@ -248,6 +248,10 @@ fn replace_node(old: &RemovalArguments, machine: MachineArguments) -> Result<()>
 }
 
 fn start_drain(cluster: &mut NodeAdministration, node: NodeId) -> Result<()> {
+    let placement = &cluster.status.layout.placement;
+    if placement.get_node_state(node) == NodeState::Active && placement.is_replaceable(node) {
+        cluster.probe_disks();
+    }
     wait_until(cluster, DOWN_TIMEOUT_SECONDS, |status| check_destinations(status, node))
         .with_context(|| format!("refusing to drain node {node}"))?;
     cluster.set_node_state(node.0, NodeState::Draining)
