@@ -151,11 +151,7 @@ fn check_fixture(path: &Path) {
 #[test]
 fn opens_the_stored_fixture_of_every_format_version() {
     let paths = list_files(&get_repository_path(FIXTURE_DIRECTORY));
-    assert_eq!(
-        paths.len(),
-        usize::from(FORMAT_VERSION - 1),
-        "each released version needs one fixture"
-    );
+    assert_eq!(paths.len(), usize::from(FORMAT_VERSION), "each released version needs one fixture");
     paths.iter().for_each(|path| check_fixture(path));
 }
 
