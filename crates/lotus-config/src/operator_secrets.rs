@@ -33,6 +33,19 @@ impl ClusterConfig {
         Ok(None)
     }
 
+    /// Fails if the logins file is a link without a target, so that commands use only the hashes.
+    pub fn check_logins_link(&self) -> Result<(), ConfigError> {
+        let Some(target) = self.logins_file.read_link().ok().filter(|_| !self.logins_file.exists())
+        else {
+            return Ok(());
+        };
+        let cause = format!(
+            "the link's target {} is missing, which is right only on a node's machine",
+            target.display()
+        );
+        Err(ConfigError::new(&self.logins_file, cause))
+    }
+
     fn move_files(&self, directory: &Path, secrets_directory: &Path) -> Result<(), ConfigError> {
         fs::set_permissions(secrets_directory, fs::Permissions::from_mode(0o700))
             .map_err(|error| ConfigError::new(secrets_directory, error))?;

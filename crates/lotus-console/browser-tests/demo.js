@@ -93,7 +93,7 @@ async function submitDuringPause(page) {
     await waitForText(page, "#notice", `Node ${node} is paused`);
   }
   await clickButton(page, "Buy MSFT");
-  await waitForText(page, "#notice", /outcome unknown|not sent|refused/);
+  await waitForText(page, "#notice", /outcome unknown|not sent/);
   const notice = await page.locator("#notice").innerText();
   for (const node of nodes) await clickButton(page, "Restore", selectNodeRow(node));
   await waitForText(page, "#summary", "Healthy");

@@ -19,14 +19,14 @@ fn listener_recovers_from_descriptor_exhaustion_while_connections_keep_working()
     assert!(getrlimit(Resource::Nofile).current > Some(64), "the driver raises the limit");
     let (mut remote, socket) = fixture.connect_client();
     let _waiting = TcpStream::connect(fixture.port.address).unwrap();
-    set_limit(64).unwrap();
-    let duplicates: Vec<_> = std::iter::from_fn(|| remote.try_clone().ok()).collect();
+    // Only the standard streams fit, so no descriptor that a starting thread closes can be reused.
+    set_limit(3).unwrap();
 
     remote.write_all(b"x").unwrap();
     fixture.run_until(|| socket.get_input_length() == 1);
     fixture.run_briefly();
     assert!(fixture.listener.accept().is_none());
 
-    drop(duplicates);
+    set_limit(64).unwrap();
     assert!(fixture.accept_socket().is_connected());
 }

@@ -133,14 +133,16 @@ impl Reference {
     }
 
     /// Returns the write that remembers the secret of `current`, if `new` ends it. Fails if a retired
-    /// secret would replace it, as from an outdated logins file.
+    /// secret would replace it or end a revocation, as from an outdated logins file.
     pub(super) fn retire_secret(
         &self,
         current: Option<&ReferenceRecord>,
         new: &ReferenceRecord,
     ) -> Result<Option<RecordWrite>, String> {
-        let ended_secret = current.filter(|&current| current != new).and_then(get_fingerprint);
-        let (Some(ended_secret), RecordKey::Login(session)) = (ended_secret, new.get_key()) else {
+        let changed_record =
+            current.filter(|&current| get_fingerprint(current) != get_fingerprint(new));
+        let (Some(changed_record), RecordKey::Login(session)) = (changed_record, new.get_key())
+        else {
             return Ok(None);
         };
         let key = RecordKey::RetiredSecrets(session);
@@ -153,6 +155,7 @@ impl Reference {
                 "the new secret of session {session} was replaced or revoked earlier"
             ));
         }
+        let Some(ended_secret) = get_fingerprint(changed_record) else { return Ok(None) };
         let record = merge_retired_secrets(session, vec![ended_secret], retired_secrets);
         Ok(Some(self.create_write(key.format_stored_key(), &record)))
     }

@@ -354,7 +354,8 @@ impl ReferenceFiles {
             .take_if(|rows| has_same_prices && Some(&*rows) == original.instruments.as_ref());
         files.firms.take_if(|rows| Some(&*rows) == original.firms.as_ref());
         files.logins.take_if(|rows| Some(&*rows) == original.logins.as_ref());
-        files.update_files(config)
+        files.update_files(config)?;
+        Ok(new_secret.map_or(Ok(()), |_| config.check_logins_link())?)
     }
 }
 

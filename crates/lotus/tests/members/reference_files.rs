@@ -136,3 +136,35 @@ fn adds_joined_nodes_to_a_rewritten_cluster_file_and_reports_a_file_without_its_
         capture_output(check.current_dir(&venue.directory), 0);
     }
 }
+
+#[test]
+fn refuses_a_replaced_secret_from_an_export_for_a_revoked_login() {
+    let venue = Venue::start();
+    let directory = venue.directory.path().display();
+    fs::write(format!("{directory}/export.json"), venue.run_command("admin export-reference", 0))
+        .unwrap();
+    venue.run_command(&format!("admin replace-secret 3 --secret-file {directory}/new.secret"), 0);
+    venue.run_command("admin revoke-login 3", 0);
+
+    venue.assert_output(
+        &format!("admin import-reference {directory}/export.json"),
+        1,
+        "replaced or revoked earlier",
+    );
+
+    venue.assert_output("admin logins", 0, "\n3,3,revoked\n");
+}
+
+#[test]
+fn names_a_logins_file_that_is_a_link_without_a_target() {
+    let venue = Venue::start();
+    let path = &venue.cluster.get_config().logins_file;
+    fs::remove_file(path).unwrap();
+    std::os::unix::fs::symlink("../moved/logins.csv", path).unwrap();
+    let replacement = format!("admin replace-secret 3 --secret-file {}.secret", path.display());
+
+    for command in [&replacement, "admin apply-files"] {
+        let output = venue.run_operator_command(command, 0);
+        assert!(output.contains("../moved/logins.csv is missing"), "{output}");
+    }
+}

@@ -90,6 +90,9 @@ fn apply_files(target: &Target, is_confirmed: bool) -> Result<()> {
     let config = target.load_config()?;
     let directory = Directory::fetch_with_logins(&config)?;
     let files = ReferenceFiles::load_with_new_secrets(&config, &directory)?;
+    if let Err(error) = config.check_logins_link() {
+        eprintln!("warning: {error}");
+    }
     let lacks_secrets = files.logins.is_some() && config.load_login_rows(None, |_| None).is_err();
     let differences = files.list_differences(&config, &directory)?;
     let lines = Vec::from_iter(differences.iter().map(describe_effect));
