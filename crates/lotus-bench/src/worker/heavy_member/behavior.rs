@@ -189,7 +189,7 @@ impl Behavior {
                 let stages = vec![
                     Stage::RestartBystander(Some(RequestId(u64::MAX - 1))),
                     create_stage(BYSTANDER_SESSION, 1, |_| Action::Cancel {
-                        order_id: OrderId(2),
+                        order_id: OrderId(3),
                         side: Side::Buy,
                     }),
                     Stage::RestartBystander(None),
