@@ -13,3 +13,4 @@
   - 900000000 to 900999999: four failures, none of safety. Three came from [expired gaps](bug-retention_of_one_node_deletes_everywhere.md). In 900539365, a restart of the replica process forgot that the write which removes the initial marker was pending. All four are fixed, and are tests.
   - 910000000 to 910999999, with those fixes and the restart tokens: no failure.
   - 940000000 to 940999999, after the wider forced range and the detection of hung disks: no failure.
+  - 950000000 to 950999999, with [the last change to the proof of loss](bug-returning_gateway_diverges_all_replicas.md): [one failure of progress](bug-group_seed_promotes_learner_late.md).

@@ -309,3 +309,9 @@ fn known_issue_zone_failure_during_replica_move() {
     let gap = scenario.measure_longest_gap(10 * ELECTION_TIMEOUT);
     assert!(gap < 2 * ELECTION_TIMEOUT, "two healthy voters commit nothing for {gap:?}");
 }
+
+#[test]
+#[should_panic(expected = "NoProgress")]
+fn known_issue_group_seed_promotes_learner_late() {
+    assert_eq!(run_seed(950_942_917, SimulationOptions::default()).err(), None);
+}
