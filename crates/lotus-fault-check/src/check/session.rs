@@ -96,6 +96,12 @@ impl SessionChecker {
             SessionEvent::LoggedIn { last_report_number, offline_duration } => {
                 self.check_abandoned_requests(time.saturating_sub(offline_duration), findings);
                 self.login_index += 1;
+                // A FIX engine resends these, which makes them requests of the new connection too.
+                for (&id, entry) in self.outstanding.iter().filter(|_| is_fix_session(session)) {
+                    if let Action::Replace { order_id, .. } = entry.request.action {
+                        self.replaces.insert(id, (order_id, self.login_index));
+                    }
+                }
                 self.is_replaying = !is_fix_session(session);
                 self.has_exceeded_grace_period |= offline_duration >= GRACE_PERIOD;
                 self.position = self.find_position(last_report_number).unwrap_or_default();
@@ -359,7 +365,7 @@ impl SessionChecker {
                 // A cancel also finds its order through this connection's failed replaces.
                 let mut chain = successors(Some(order_id), |&id| {
                     let (old_id, login_index) = self.replaces.get(id)?;
-                    (login_index == entry.login_index).then_some(old_id)
+                    (login_index >= entry.login_index).then_some(old_id)
                 });
                 let expected_id = chain.find(|&id| self.live_orders.contains(&(symbol, id)));
                 findings.check_rule(
