@@ -87,7 +87,11 @@ impl Peers {
                 .is_some_and(|link| link.activity.get_idle_declaration().is_some()),
             incarnation: peer.link.as_ref().map(|link| link.incarnation),
             relay: peer.link.as_ref().and_then(|link| link.request.relay),
-            has_direct_fallback: self.get_time() < peer.direct_path_expiry,
+            has_direct_fallback: peer
+                .link
+                .as_ref()
+                .is_some_and(|link| link.request.relay.is_some())
+                && self.get_time() < peer.direct_path_expiry,
             round_trip_us: self.get_round_trip(node).map(|duration| duration.as_micros() as u64),
             timeout_us: self.get_failure_timeout(node).as_micros() as u64,
             output_length: self.get_output_length(node) + self.get_bulk_output_length(node),
