@@ -17,8 +17,13 @@ impl Partition {
     ) -> Result<bool, MarketError> {
         // A transition that was due before the request must not follow it in the log.
         let must_wait =
-            matches!(request, MarketRequest::SetPhase { .. } | MarketRequest::EndDay { .. })
-                && self.applier.borrow_state().is_none_or(|applier| !applier.is_schedule_current());
+            matches!(
+                request,
+                MarketRequest::SetPhase { .. }
+                    | MarketRequest::EndDay { .. }
+                    | MarketRequest::Resume { .. }
+                    | MarketRequest::ResumeAll { .. }
+            ) && self.applier.borrow_state().is_none_or(|applier| !applier.is_schedule_current());
         let mut result = Ok(false);
         self.propose_commands(|_, ledger| {
             if command_id.is_some_and(|id| ledger.protection.find_operator_result(id).is_some()) {

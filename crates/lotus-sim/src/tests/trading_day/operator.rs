@@ -140,3 +140,27 @@ fn sends_no_request_to_a_partition_that_has_confirmed_and_forgotten_it() {
         },
     );
 }
+
+#[test]
+fn applies_a_waiting_resume_after_a_close_that_an_outage_has_delayed() {
+    let set_calendar = |plan: &mut Plan| {
+        let transitions = [Continuous, Closed].map(Transition::EnterPhase);
+        plan.market.calendar =
+            Some(create_calendar([SECOND, 5 * SECOND].into_iter().zip(transitions)));
+    };
+    assert_correct(0, set_calendar, |simulation, _| {
+        let symbol = simulation.plan.instruments[0].symbol;
+        run_until(simulation, 2 * SECOND)?;
+        (0..3).try_for_each(|_| {
+            poll_request(simulation, MarketRequest::Halt { symbol }, 1).map(drop)
+        })?;
+        run_fault(simulation, &create_kill(&REPLICAS), 7 * SECOND)?;
+
+        let request = MarketRequest::Resume { symbol, auction_ms: None };
+        (0..30).try_for_each(|_| poll_request(simulation, request, 2).map(drop))?;
+
+        let actual = describe_days(simulation);
+        assert!(actual.ends_with("halted closed"), "{actual}");
+        Ok(())
+    });
+}
