@@ -4,9 +4,12 @@
 //! alias, by showing that one of the two ids names an order of its own. Until that outcome, a cancel
 //! that depends on it is ambiguous and must not be sent.
 
+mod recent_ids;
+
 use lotus_types::{
     Action, OrderId, RejectReason, ReportKind, Request, RequestId, Symbol, charge_reductions,
 };
+use recent_ids::{RECENT_ID_COUNT, RecentIds};
 use std::collections::{BTreeMap, VecDeque};
 
 /// Failed replaces remembered per connection. Overflow forgets the oldest.
@@ -15,8 +18,6 @@ const FAILED_CAPACITY: usize = 4096;
 const MAX_CHAIN_LENGTH: usize = 1024;
 /// The same for a replace, whose earlier ids only find the order's state for a FIX rejection.
 const MAX_REPLACE_CHAIN_LENGTH: usize = 8;
-/// The ids by which a connection recognizes that a replace may duplicate a live one.
-const RECENT_ID_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
@@ -66,10 +67,9 @@ pub(super) struct Renames {
     failed: VecDeque<Key>,
     /// No replace has had a higher id, so a member whose ids increase needs no lookup for an order.
     highest_order_id: OrderId,
-    /// A direct-mapped cache of the tags of recently used ids. Empty before the first.
-    recent_tags: Vec<u16>,
-    /// Each replace pays for one id in a cancel's chain.
-    id_credit: usize,
+    recent_ids: RecentIds,
+    /// The first cancel whose chain has included each key of `creations`.
+    first_cancel_ids: BTreeMap<Key, RequestId>,
 }
 
 impl Renames {
@@ -90,22 +90,24 @@ impl Renames {
         if self.may_contain(created) || matches!(request.action, Action::Replace { .. }) {
             self.record_creation((request.symbol, created, request.request_id), &request.action);
         }
-        self.recent_tags.resize(RECENT_ID_COUNT, 0);
-        for (index, tag) in [created, request.action.get_order_id()].map(compute_tag) {
-            self.recent_tags[index] = tag;
-        }
+        self.recent_ids.insert_ids(request.symbol, [created, request.action.get_order_id()]);
     }
 
-    /// Returns how many of the `id_count` ids of a cancel's chain no replace has paid for.
+    /// Records a cancel. Returns how many of the `id_count` ids of its chain an earlier cancel had.
     #[inline]
-    pub fn spend_credit(&mut self, id_count: usize) -> usize {
-        let paid_count = id_count.min(self.id_credit);
-        self.id_credit -= paid_count;
-        id_count - paid_count
+    pub fn record_cancel(&mut self, request: &Request, id_count: usize) -> usize {
+        if id_count == 0 {
+            return 0;
+        }
+        let keys = self.iterate_creations(request).map_while(|(key, link)| link.map(|_| key));
+        let new_keys = Vec::from_iter(keys.filter(|key| !self.first_cancel_ids.contains_key(key)));
+        charge_reductions(id_count);
+        self.first_cancel_ids.extend(new_keys.iter().map(|&key| (key, request.request_id)));
+        id_count.saturating_sub(new_keys.len())
     }
 
     #[inline(never)]
-    fn record_creation(&mut self, key @ (_, created, _): Key, action: &Action) {
+    fn record_creation(&mut self, key @ (symbol, created, _): Key, action: &Action) {
         let previous = get_replaced_id(action);
         let is_relevant = match previous {
             Some(previous) => previous != created,
@@ -117,12 +119,10 @@ impl Renames {
         if is_relevant {
             self.highest_order_id = self.highest_order_id.max(created).max(action.get_order_id());
             self.insert_creation(key, previous.map(|previous| (previous, key.2)));
-            let (index, tag) = compute_tag(created);
             // Such an id may be that of an earlier connection's order.
             let is_just_below = (1..RECENT_ID_COUNT as u64)
                 .contains(&action.get_order_id().0.wrapping_sub(created.0));
-            self.pending.insert(key, self.recent_tags.get(index) == Some(&tag) || is_just_below);
-            self.id_credit = (self.id_credit + 1).min(2 * FAILED_CAPACITY);
+            self.pending.insert(key, self.recent_ids.may_contain(symbol, created) || is_just_below);
         }
     }
 
@@ -226,6 +226,10 @@ impl Renames {
             // A failure for any reason can hide a duplicate, which a later replace would reveal.
             let may_be_duplicate = self.pending.get(&key).copied();
             chain.is_ambiguous |= may_be_duplicate.unwrap_or(has_pending_replace);
+            // If the id is a duplicate, an earlier cancel removes the order at which the chain stops.
+            chain.is_ambiguous |= may_be_duplicate.is_some()
+                && !request.action.is_status_request()
+                && self.first_cancel_ids.get(&key).is_some_and(|&id| id < request.request_id);
             has_pending_replace |= may_be_duplicate.is_some();
             chain.order_ids.truncate(MAX_CHAIN_LENGTH - 1);
             chain.order_ids.push(previous);
@@ -284,12 +288,8 @@ impl Renames {
         self.insert_creation(key, None);
         self.creations.remove(&key);
         self.pending.remove(&key);
+        self.first_cancel_ids.remove(&key);
     }
-}
-
-/// Returns the index of `order_id` in `Renames::recent_tags`, and its nonzero tag.
-fn compute_tag(OrderId(id): OrderId) -> (usize, u16) {
-    (id as usize % RECENT_ID_COUNT, (id / RECENT_ID_COUNT as u64 % u64::from(u16::MAX)) as u16 + 1)
 }
 
 fn get_earlier_keys(key @ (symbol, order_id, _): Key) -> std::ops::Range<Key> {

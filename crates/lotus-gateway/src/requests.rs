@@ -12,8 +12,8 @@ use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
 use lotus_types::{
-    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, Request, RequestId, Symbol,
-    charge_reductions,
+    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, Request, RequestId, Side,
+    Symbol, charge_reductions,
 };
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -57,6 +57,19 @@ fn must_precede_cancels(action: &Action) -> bool {
 fn spans_instruments(symbol: Symbol, action: &Action) -> bool {
     symbol.get_wildcard_partition().is_some()
         || matches!(action, Action::Protection(ProtectionAction::KillSwitch { .. }))
+}
+
+/// Returns the indices of the sides that `action` may affect. Those of a cancel are not narrowed.
+fn get_side_indices(action: &Action) -> std::ops::Range<usize> {
+    match *action {
+        Action::New { side, .. }
+        | Action::Replace { side, .. }
+        | Action::Protection(ProtectionAction::MassCancel { side: Some(side), .. }) => match side {
+            Side::Buy => 0..1,
+            Side::Sell => 1..2,
+        },
+        _ => 0..2,
+    }
 }
 
 /// A request that has no outcome yet.
@@ -167,7 +180,7 @@ impl Member {
         }
         let chain = self.renames.find_chain(request);
         let id_count = match request.action {
-            Action::Cancel { .. } => self.renames.spend_credit(chain.order_ids.len()),
+            Action::Cancel { .. } => self.renames.record_cancel(request, chain.order_ids.len()),
             _ => chain.order_ids.len(),
         };
         if let Some(throttle) = &self.throttle
@@ -327,7 +340,7 @@ impl Member {
     }
 
     /// Sends the cancels that were never sent, while the other requests wait for missing reports.
-    /// Earlier held orders in a cancel's instruments are refused first, or it would miss them.
+    /// Earlier held orders in a cancel's instruments and sides are refused first, or it would miss them.
     pub fn forward_held_cancels(&mut self, partition: PartitionId, stream: Stream) {
         if !self.get_attachment(partition).has_held_cancel {
             return;
@@ -337,15 +350,20 @@ impl Member {
         self.get_attachment(partition).remove_answered_requests();
         let Attachment { in_flight, first_held_id, .. } = self.get_attachment(partition);
         let start = in_flight.partition_point(|entry| entry.request.request_id < *first_held_id);
-        let (mut symbols, mut selects_all) = (BTreeSet::new(), false);
+        let mut selections = [(BTreeSet::new(), false), (BTreeSet::new(), false)];
         for entry in in_flight.range_mut(start..).rev().filter(|entry| entry.sent.is_none()) {
             let Request { request_id, symbol, action } = entry.request;
             *first_held_id = request_id;
+            let selections = &mut selections[get_side_indices(&action)];
             if removes_orders(&action) {
-                symbols.insert(symbol);
-                selects_all |= spans_instruments(symbol, &action);
+                for (symbols, selects_all) in selections {
+                    symbols.insert(symbol);
+                    *selects_all |= spans_instruments(symbol, &action);
+                }
             } else if !action.is_status_request() {
-                entry.is_overtaken |= selects_all || symbols.contains(&symbol);
+                for &(ref symbols, selects_all) in &*selections {
+                    entry.is_overtaken |= selects_all || symbols.contains(&symbol);
+                }
             }
         }
         let is_complete = self.retain_requests(partition, start, |member, entry| {

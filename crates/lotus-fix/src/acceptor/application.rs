@@ -161,6 +161,8 @@ impl Application {
                 if let Some(position) = candidate.take_if(|next| Some(next.outbound_number) == id) {
                     self.report_log.drop_entries_before(position.outbound_number);
                     self.confirmed_number = position.outbound_number;
+                    let restart_time = &mut self.checkpoint.epochs.restart_time;
+                    *restart_time = self.confirmation.candidate_request_time.max(*restart_time);
                     (self.checkpoint.confirmed, self.has_new_position) = (position, true);
                 }
             }
@@ -252,6 +254,8 @@ impl Application {
         let is_duplicate = message.get_flag(tag::POSS_DUP_FLAG)?;
         let original_time =
             if is_duplicate { message.get_field(tag::ORIG_SENDING_TIME)? } else { sending_time };
+        let highest_time = &mut self.confirmation.highest_request_time;
+        *highest_time = original_time.0.min(sending_time.0).max(*highest_time);
         let refusal = symbol.map(|symbol| Effect::RecordRefusal(symbol, action));
         if message.get_flag(tag::POSS_RESEND)? && !action.is_cancel() {
             // Finished orders are not kept, so only the member can know whether this is a copy.

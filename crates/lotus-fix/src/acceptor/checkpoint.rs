@@ -61,7 +61,8 @@ pub(super) struct Epochs {
     /// The highest login epoch that is known to have held the session, in any protocol.
     pub highest_login: u64,
     /// A request with an earlier `SendingTime`, in nanoseconds, may precede the last restart of the
-    /// numbers. Its report can then be missing from the replay, so it is never refused.
+    /// numbers or the confirmed position. Its report can then be missing from the replay, so it is
+    /// never refused. No confirmed request has a later `SendingTime`.
     pub restart_time: u64,
 }
 
@@ -91,7 +92,8 @@ impl Checkpoint {
         let mut restarted = Self::new(today, checkpoint.confirmed.report_numbers);
         // A standby with stale numbers looks the same, and its primary can have another clock.
         let skew = if logon.number == 1 { 0 } else { MAX_MEMBER_SKEW };
-        restarted.epochs.restart_time = logon.sending_time.0 + skew;
+        restarted.epochs.restart_time =
+            (logon.sending_time.0 + skew).max(checkpoint.epochs.restart_time + 1);
         restarted.epochs.highest_login = checkpoint.epochs.highest_login;
         Ok(restarted)
     }
@@ -135,6 +137,10 @@ pub(super) struct Confirmation {
     /// Its `outbound_number` is that of its first `TestRequest`, or 0 before there is one.
     pub candidate: Option<Position>,
     test_request_time: u64,
+    /// The highest original `SendingTime` of the connection's requests, in nanoseconds.
+    pub highest_request_time: u64,
+    /// `highest_request_time` when `candidate` was noted.
+    pub candidate_request_time: u64,
 }
 
 impl Confirmation {
@@ -167,6 +173,7 @@ impl Confirmation {
 
     pub fn start(&mut self, now: u64, inbound_number: u32, report_numbers: Vec<u64>) {
         self.candidate = Some(Position { inbound_number, outbound_number: 0, report_numbers });
+        self.candidate_request_time = self.highest_request_time;
         // An unused slot is kept, so that a session never holds two.
         self.start_time.take_if(|start_time| *start_time <= now);
         (self.unconfirmed_count, self.test_request_time) = (0, 0);

@@ -483,3 +483,25 @@ fn known_issue_request_gets_second_outcome_after_failover() {
 
     gateway.expect_messages(&["379=a|380=4"]);
 }
+
+#[test]
+fn refuses_no_confirmed_order_after_restarts_by_a_slower_clock() {
+    for restart_count in [1, 2] {
+        let (mut gateway, time) = (Gateway::start(), "20270115-08:00:05.000");
+        gateway.send(&format!("{}|52={time}", create_order(2, "a")));
+        let request = gateway.take_requests()[0];
+        gateway.accept_order(&request, 1);
+        gateway.confirm_position(3);
+        (0..restart_count).for_each(|_| gateway.log_on("34=1|141=Y"));
+
+        let later_time = "20270115-08:00:05.001";
+        gateway.log_on(&format!("34=4|52={later_time}"));
+        gateway.complete_replay(1);
+        gateway.take_messages();
+        gateway.resend("35=4|34=1|123=Y|36=2");
+        gateway.send(&format!("{}|52={later_time}|43=Y|122={time}", create_order(2, "a")));
+        gateway.send(&format!("{}|52={later_time}|43=Y|122={later_time}", create_order(3, "b")));
+
+        gateway.expect_messages(&["379=a|380=0", "379=b|380=4"]);
+    }
+}

@@ -110,3 +110,33 @@ fn holds_no_cancel_for_unused_ids_that_do_not_increase() {
         Some(&[9 << 40]),
     );
 }
+
+#[test]
+fn holds_a_cancel_only_in_the_instruments_that_have_used_its_id() {
+    let (side, price, quantity) = (Side::Buy, Price(1), Quantity(1));
+    let (order_id, new_order_id) = (OrderId(1), OrderId(2));
+    let replace = Action::Replace { order_id, new_order_id, side, price, quantity };
+    let mut renames = Renames::default();
+    for (id, (name, expected)) in (1..).zip([("A", false), ("B", false), ("A", true), ("B", true)])
+    {
+        let symbol = name.parse().unwrap();
+        renames.handle_request(&Request { symbol, ..create_request(id, replace) });
+
+        let cancel = create_request(u64::MAX, Action::Cancel { order_id: new_order_id, side });
+        assert_eq!(renames.find_chain(&Request { symbol, ..cancel }).is_ambiguous, expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "instrument 48")]
+fn known_issue_ids_per_instrument_serialize_cancels() {
+    let mut recent_ids = RecentIds::default();
+    for index in 0..100 {
+        let symbol = format!("S{index}").parse().unwrap();
+        assert!(
+            !recent_ids.may_contain(symbol, OrderId(1)),
+            "id 1 is unused in instrument {index}"
+        );
+        recent_ids.insert_ids(symbol, [OrderId(1); 2]);
+    }
+}

@@ -409,3 +409,73 @@ fn admits_the_cancels_of_long_chains_of_throttled_replaces() {
     });
     assert_eq!(violations, Vec::<String>::new());
 }
+
+#[test]
+fn cancels_no_other_order_when_the_cancel_of_a_duplicated_id_is_repeated() {
+    // The third id evicts the second from the connection's recent ids.
+    let orders = [1, 2, 1026].map(|id| create_order(id, SIDE, 10));
+    let actions = [create_replace(1, 2, 10), create_cancel(2), create_cancel(2)];
+    assert_canceled_ids(&[orders, actions].concat(), &[2]);
+}
+
+#[test]
+fn admits_a_first_cancel_after_repeated_cancels_of_other_orders() {
+    let limit_rate = |plan: &mut crate::plan::Plan| plan.protection.rate_limits.session_rate = 1;
+    let violations = run_script_with_plan(0, limit_rate, |simulation| {
+        let (mut connection, symbol) =
+            (Connection::log_in(simulation, GATEWAYS[0], 1), simulation.plan.probe_symbols[0]);
+        connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        let first_ids = [100, 200, 300, 400];
+        for first_id in first_ids {
+            let replaces = (first_id..first_id + 40).map(|id| create_replace(id, id + 1, 10));
+            connection.send_requests(simulation, first_id, replaces.map(|action| (symbol, action)));
+            connection.receive_messages(simulation, ROUND_TRIP)?;
+        }
+        for first_id in first_ids {
+            let (request_id, cancel) = (1000 + first_id, (symbol, create_cancel(first_id + 40)));
+            connection.send_requests(simulation, request_id, std::iter::repeat_n(cancel, 10));
+
+            let messages = describe_messages(&connection.receive_messages(simulation, ROUND_TRIP)?);
+            assert!(messages.contains(&format!("Report {request_id}")), "{messages:?}");
+        }
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn refuses_an_order_behind_a_waiting_cancel_only_for_a_mass_cancel_of_its_side() {
+    assert_held_order_outcome(&[], Some(Side::Buy), "Report 5");
+    assert_held_order_outcome(&[], Some(SIDE), "Refused 5");
+    assert_held_order_outcome(&[], None, "Refused 5");
+}
+
+#[test]
+#[should_panic(expected = "Refused 5")]
+fn known_issue_mass_cancel_refuses_unrelated_order() {
+    assert_held_order_outcome(&[create_cancel(9)], Some(Side::Buy), "Report 5");
+}
+
+/// Sends an order as request 5 behind a waiting cancel, then `later_actions` and a mass cancel of `side`.
+fn assert_held_order_outcome(later_actions: &[Action], side: Option<Side>, expected: &str) {
+    run_connected(set_default_limits, |simulation, mut connection| {
+        let (symbol, scope) = (simulation.plan.probe_symbols[0], lotus_types::CancelScope::Session);
+        let [first, second] = [1, 3].map(|id| create_order(id, SIDE, 10));
+        let mut actions = vec![first, create_replace(1, 2, 0), first, create_cancel(2), second];
+        actions.extend(later_actions);
+        actions.push(Action::Protection(ProtectionAction::MassCancel { scope, side }));
+        connection.send_requests(simulation, 1, actions.iter().map(|&action| (symbol, action)));
+
+        let messages = describe_messages(&connection.receive_messages(simulation, 2 * ROUND_TRIP)?);
+        assert!(messages.contains(&expected.to_owned()), "{messages:?}");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "with batch_length 6")]
+fn known_issue_cancel_removes_wrong_order_after_login() {
+    let orders = [1, 2, 1026].map(|id| create_order(id, SIDE, 10));
+    let actions = [create_replace(1, 2, 10), create_replace(2, 3, 10), create_cancel(2)];
+    assert_canceled_ids(&[orders, actions].concat(), &[]);
+}
