@@ -805,7 +805,10 @@ fn cancels_orders_for_a_revocation_or_delisting_that_was_reversed_while_the_part
                 let cases = [
                     [
                         SetSecret(ADDED_SESSION, None),
-                        SetSecret(ADDED_SESSION, Some(SecretHashes::compute(&SECRET))),
+                        SetSecret(
+                            ADDED_SESSION,
+                            Some(SecretHashes::compute(&lotus_types::Secret([9; 32]))),
+                        ),
                     ],
                     [SetFirmRevoked(firm, true), SetFirmRevoked(firm, false)],
                     [DelistInstrument(symbol), ListInstrument(instrument)],
