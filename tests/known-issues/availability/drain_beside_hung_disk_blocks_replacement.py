@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A drain beside a node with a hung disk never finishes, and then that node cannot be replaced.
+"""A drain during which another node's disk hangs never finishes, and then that node cannot be replaced.
 
 With --control, the drain is omitted.
 """
@@ -18,10 +18,13 @@ def check_behavior(directory, is_control):
         .start_nodes()
     )
     start_load(cluster, node=2)
+    # A slow destination keeps the move under way until the disk of node 1 has stalled.
+    cluster.run_command("fault slow-disk=300:node=3")
+    if not is_control:
+        cluster.run_command("admin drain 0 --timeout 0", check=False)
     cluster.run_command("fault slow-disk=60000:node=1")
     time.sleep(2)
-    if not is_control:
-        cluster.run_command("admin drain 0 --timeout 4", check=False)
+    cluster.run_command("fault slow-disk=1:node=3")
     result = replace_node(cluster, 1, 4, timeout=18)
     got = (result.stderr if result.returncode else result.stdout).splitlines()[-1]
     return result.returncode == 0, "node 1 is replaced", got

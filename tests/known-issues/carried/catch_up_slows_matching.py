@@ -6,15 +6,17 @@ The result depends on the host: `--control` passes only with a release build on 
 from support.bench import check_each_second, run_bench
 from support.cluster import run_case
 
-RESTART_SECOND = 6
+RESTART_SECOND = 5
 
 
 def check_case(directory, is_control):
-    faults = [] if is_control else [f"{RESTART_SECOND - 2}:wipe:standby=S0000:2"]
+    faults = [] if is_control else [f"{RESTART_SECOND - 1}:wipe:standby=S0000:1"]
     report = run_bench(
-        directory, "--scenario steady --scale 0.1875 --sessions 600 --seconds 10", faults
+        directory,
+        "--scenario steady --rate 100000 --burst-size 20 --sessions 600 --seconds 8",
+        faults,
     )
-    return check_each_second(report | {"seconds": report["seconds"][RESTART_SECOND:]})
+    return check_each_second(report, RESTART_SECOND)
 
 
 run_case(check_case)

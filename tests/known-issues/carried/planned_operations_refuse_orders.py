@@ -1,6 +1,7 @@
 """Restarts each node in turn with SIGTERM, under load. `--control` restarts none.
 
-The result depends on the host: `--control` passes only with a release build on idle CPUs.
+The result depends on the host: `--control` passes only with a release build on idle CPUs. There
+the restarts of three nodes miss nothing; the miss was measured on 16.
 """
 
 from support.bench import check_each_second, run_bench

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A gateway that was stopped during a second forced recovery makes every replica `diverged` when it returns.
+"""A gateway that was stopped during a second forced recovery undoes a later revocation when it returns.
 
 The first recovery uses --majority-lost. The second starts from an older copy of a data directory.
 With --control, the first recovery is omitted.
@@ -51,25 +51,17 @@ def check_behavior(directory, is_control):
         cluster.execute_trade(symbol, quantity)
     cluster.submit_order(4, f"sell {symbol} 5 10 --tif gtc")
 
+    expected = cluster.run_command("admin firms --json").stdout
     cluster.spawn_nodes(3)
     time.sleep(4)
-    print(cluster.run_command("status", check=False).output)
-    # No documented override helps, not even after the gateway is stopped and the replicas are restarted.
-    for options in ("", "--majority-lost"):
-        print(
-            cluster.run_command(
-                "admin force-recovery --accept-data-loss --timeout 3", options, check=False
-            ).output
-        )
-    time.sleep(1)
-    states = [replica["state"] for replica in cluster.fetch_status()["partitions"][0]["replicas"]]
-    orders = cluster.run_command("admin orders --timeout 1", check=False).output.splitlines()[-1]
-    cluster.stop_nodes()
-    replace_data_directory(cluster, 3)
-    cluster.spawn_nodes()
-    time.sleep(3)
-    print(cluster.run_command("status", check=False).output)
-    return orders == "1 of 1 open orders.", "the acknowledged order rests", f"{states}; {orders}"
+    cluster.run_command("admin force-recovery --accept-data-loss --timeout 10", check=False)
+    time.sleep(2)
+    actual = cluster.run_command("admin firms --json").stdout
+    return (
+        actual == expected,
+        "firm 3 stays revoked",
+        f"{actual.count('revoked')} of {expected.count('revoked')} revocations",
+    )
 
 
 run_reproduction(check_behavior)

@@ -41,11 +41,11 @@ def run_bench(directory, options, faults=(), timeout=120):
     return json.loads(report_path.read_text())
 
 
-def check_each_second(report):
+def check_each_second(report, first_second=1):
     """Returns the result for `run_case`. A p99 of None has fallen on a refused or unanswered
     request.
     """
-    values = [second["p99_ms"] for second in report["seconds"]]
+    values = [second["p99_ms"] for second in report["seconds"][first_second:]]
     is_correct = all(value is not None and value < DEADLINE_MS for value in values)
     actual = f"p99 {values} ms, {report['refused']} of {report['offered']} requests refused"
-    return is_correct, f"a p99 below {DEADLINE_MS} ms in each second", actual
+    return is_correct, f"a p99 below {DEADLINE_MS} ms from second {first_second}", actual

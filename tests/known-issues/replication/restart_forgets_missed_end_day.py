@@ -1,10 +1,12 @@
-"""R18, C4: a closed partition that has missed `end-day` reopens the previous day, and trades its day orders.
+"""R18, C4: after a restart of all nodes, a partition that has missed `end-day` reopens the previous day, and trades its day orders.
 
 Its replicas are cut off while `end-day` times out.
-With --control, `end-day` is repeated after the partition's return.
+Later, they start before the other nodes, while `phase continuous` waits. With --control, all nodes start first.
 """
 
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from support.venue import (
     BUY,
@@ -19,7 +21,7 @@ from support.venue import (
     wait_until,
 )
 
-PARTITION_COUNT = 4
+PARTITION_COUNT = 2
 
 
 def check_missed_end_of_day():
@@ -45,9 +47,18 @@ def check_missed_end_of_day():
         require_condition(wait_until(cluster.is_ready, 20), "the cluster is not ready after 20 s")
         day_numbers = {status["day_number"] for status in cluster.fetch_market()}
         require_condition(2 in day_numbers, "no partition has ended day 1")
+        cluster.kill_nodes(signal_number=signal.SIGTERM)
+        other_nodes = set(range(cluster.node_count)) - nodes
+        cluster.start_nodes(*nodes, wait=False)
         if IS_CONTROL:
-            cluster.run_admin("end-day")
-        print(cluster.run_admin("phase", "continuous"))
+            cluster.start_nodes(*other_nodes)
+        time.sleep(1)
+        with ThreadPoolExecutor() as executor:
+            command = executor.submit(cluster.run_admin, "phase", "continuous")
+            if not IS_CONTROL:
+                time.sleep(12)
+                cluster.start_nodes(*other_nodes)
+            print(command.result())
         seller = Session(cluster, 2)
         seller.enter_order(SELL, 10, "100.00")
         trade_count = len(seller.collect_messages(messages.Executed))
