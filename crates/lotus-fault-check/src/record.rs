@@ -230,6 +230,11 @@ pub enum SessionEvent {
         request: Request,
         deadline: Option<u64>,
     },
+    /// A FIX engine has sent this replace again, with or without an outcome.
+    ReplaceResent {
+        request_id: u64,
+        order_id: u64,
+    },
     Refused {
         request_id: u64,
         reason: &'static str,

@@ -62,7 +62,7 @@ pub struct SessionChecker {
     outstanding: HashMap<u64, Outstanding>,
     /// Refused and voided request ids. An effect of an evicted one violates [`Rule::Outcome`].
     refused_ids: RecentMap<()>,
-    /// The old order id and the login index of each replace, by its new order id.
+    /// The old order id and the last login index of each replace, by its new order id.
     replaces: RecentMap<(u64, u32), 1024>,
     live_orders: HashSet<(Symbol, u64)>,
     /// The highest id of a sequenced order, replace or mass cancel.
@@ -96,12 +96,6 @@ impl SessionChecker {
             SessionEvent::LoggedIn { last_report_number, offline_duration } => {
                 self.check_abandoned_requests(time.saturating_sub(offline_duration), findings);
                 self.login_index += 1;
-                // A FIX engine resends these, which makes them requests of the new connection too.
-                for (&id, entry) in self.outstanding.iter().filter(|_| is_fix_session(session)) {
-                    if let Action::Replace { order_id, .. } = entry.request.action {
-                        self.replaces.insert(id, (order_id, self.login_index));
-                    }
-                }
                 self.is_replaying = !is_fix_session(session);
                 self.has_exceeded_grace_period |= offline_duration >= GRACE_PERIOD;
                 self.position = self.find_position(last_report_number).unwrap_or_default();
@@ -124,6 +118,9 @@ impl SessionChecker {
                     is_canceled: false,
                 };
                 self.outstanding.insert(request.id, entry);
+            }
+            SessionEvent::ReplaceResent { request_id, order_id } => {
+                self.replaces.insert(request_id, (order_id, self.login_index));
             }
             SessionEvent::Refused { request_id, reason } => {
                 // FIX may repeat a refusal.
@@ -406,5 +403,52 @@ impl SessionChecker {
             return None;
         };
         Some((rule, format!("session {}: {problem}", self.session)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::{Side, Totals};
+
+    /// Checks a cancel of id 2 after a new logon. The replace of order 1 by 2 was refused earlier.
+    fn count_cancel_violations(is_resent: bool, removes_order: bool) -> u64 {
+        let symbol = Symbol::parse(b"A").unwrap();
+        let mut checker = SessionChecker::new((1..).find(|&id| is_fix_session(id)).unwrap());
+        checker.live_orders.insert((symbol, 1));
+        let login = SessionEvent::LoggedIn { last_report_number: 0, offline_duration: 0 };
+        let create_send = |id, action| SessionEvent::Sent {
+            request: Request { id, symbol, side: Side::Buy, action },
+            deadline: None,
+        };
+        let totals = Totals { executed_quantity: 0, average_price: 0 };
+        let reason = CancelReason::Requested;
+        let (order_id, body) = match removes_order {
+            true => (1, ReportBody::Canceled { side: Side::Buy, quantity: 1, totals, reason }),
+            false => (2, ReportBody::Rejected { reason: RejectReason::UnknownOrder }),
+        };
+        let events = [
+            Some(login),
+            Some(create_send(2, Action::Replace { order_id: 1, price: 1, quantity: 1 })),
+            Some(SessionEvent::Refused { request_id: 2, reason: "Unavailable" }),
+            Some(login),
+            is_resent.then_some(SessionEvent::ReplaceResent { request_id: 2, order_id: 1 }),
+            Some(create_send(3, Action::Cancel { order_id: 2 })),
+            Some(SessionEvent::Reported {
+                header: ReportHeader::Fix { exec_id_hash: 1, is_possible_duplicate: false },
+                report: Report { symbol, sequence: 1, request_id: 3, order_id, body },
+            }),
+        ];
+        let (mut journal, mut findings) = Default::default();
+        for event in events.into_iter().flatten() {
+            checker.check_event(0, event, &mut journal, &mut findings);
+        }
+        findings.get_tally(Rule::Cancel).violation_count
+    }
+
+    #[test]
+    fn expects_a_cancel_to_follow_a_refused_replace_only_if_its_connection_has_resent_it() {
+        assert_eq!([true, false].map(|removes| count_cancel_violations(true, removes)), [0, 1]);
+        assert_eq!([true, false].map(|removes| count_cancel_violations(false, removes)), [1, 0]);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::fix_codec::{self, Message, format_request, format_time};
 use super::{Context, Credentials, Disconnect, Protocol, REFUSE_REASONS};
-use crate::record::{ReportHeader, Request, SessionEvent, compute_hash};
+use crate::record::{Action, ReportHeader, Request, SessionEvent, compute_hash};
 use crate::workload::{Workload, get_request_partition};
 
 /// Far above the 4,096 messages after which the venue asks for a confirmation.
@@ -68,7 +68,8 @@ impl FixSession {
             0 => next_number..self.next_outbound_number,
             last_number => next_number..self.next_outbound_number.min(last_number + 1),
         };
-        for stored in self.stored_requests.iter().filter(|stored| range.contains(&stored.number)) {
+        let requests = self.stored_requests.iter().filter(|stored| range.contains(&stored.number));
+        for stored in requests.clone() {
             if next_number < stored.number {
                 resend(next_number, now, format_gap_fill(stored.number));
             }
@@ -81,6 +82,14 @@ impl FixSession {
         }
         if next_number < range.end {
             resend(next_number, now, format_gap_fill(range.end));
+        }
+        for StoredRequest { request, .. } in requests {
+            if let Action::Replace { order_id, .. } = request.action {
+                let partition =
+                    get_request_partition(request.id, context.recorder.get_partition_count());
+                let event = SessionEvent::ReplaceResent { request_id: request.id, order_id };
+                context.record_event(partition, self.credentials.session, event);
+            }
         }
         Some(())
     }
