@@ -11,7 +11,7 @@ stream, and any missing heartbeat, were then behind the unread input.
 **Fix.** While it delays reading, the session probes its gateway over another connection once per `response_timeout`. If
 that fails or the connection has ended, it reads the rest at once and fails over as usual. Ending the delay at each
 overdue heartbeat was rejected, because a healthy gateway's reply is overdue too. Cost: those probes, only during a
-backlog of 65,536 events.
+backlog of 65,536 events. [A later fix](bug-python_backlog_misses_silent_connection.md) replaced the probes.
 
 **Test.** `test_leaves_a_silent_gateway_while_the_application_works_through_a_backlog` in
 `python/tests/test_requests.py`.

@@ -18,10 +18,12 @@ from lotus_exchange import (
     Disconnected,
     InDoubtError,
     LoggedIn,
+    LoggedOutError,
     NotConnectedError,
     Session,
     SessionPosition,
     Side,
+    connection,
     failover,
     messages,
 )
@@ -34,7 +36,7 @@ class RecordingGateway(MockGateway):
 
     def __init__(self):
         super().__init__()
-        self.requests, self.heartbeat_count = [], 0
+        self.requests, self.heartbeat_count, self.is_answering_heartbeats = [], 0, True
         self.is_accepting = asyncio.Event()
         self.is_accepting.set()
 
@@ -44,6 +46,8 @@ class RecordingGateway(MockGateway):
 
     def list_answers(self, message, writer):
         self.heartbeat_count += isinstance(message, messages.HeartbeatRequest)
+        if isinstance(message, messages.HeartbeatRequest) and not self.is_answering_heartbeats:
+            return []
         if not hasattr(message, "request_id"):
             return super().list_answers(message, writer)
         self.requests.append(message)
@@ -147,6 +151,22 @@ async def test_counts_a_slow_login_against_the_lifetime_of_a_held_order():
         assert 0 < gateway.requests[0].expiry <= 49.5e9
 
 
+async def test_adds_no_slow_login_to_the_lifetime_of_the_next_order():
+    async with start_session(order_lifetime=50) as (gateway, session):
+        await gateway.start_outage(session)
+        gateway.is_answering_heartbeats = False
+        await asyncio.sleep(0.5)
+        accept_time = time.monotonic()
+        gateway.is_accepting.set()
+        await receive_matching(session, LoggedIn)
+
+        await enter_order(session)
+
+        # The gateway's clock is 0 when it accepts the login.
+        max_expiry = 50.05 + time.monotonic() - accept_time
+        assert 50e9 < gateway.requests[0].expiry <= max_expiry * 1e9
+
+
 @pytest.mark.parametrize("has_request", [False, True])
 async def test_leaves_a_gateway_that_sends_reports_but_answers_nothing(has_request):
     async with start_session(response_timeout=1) as (gateway, session):
@@ -200,6 +220,63 @@ async def test_leaves_a_silent_gateway_while_the_application_works_through_a_bac
                 time.sleep(0.01)
 
         assert gateway.writers[0].is_closing()
+
+
+async def receive_slowly(session, expected_class):
+    """Returns the report numbers before an event of `expected_class`, like a blocking handler."""
+    numbers = []
+    while not isinstance(event := await session.receive_event(), expected_class):
+        numbers += [event.number] if isinstance(event, messages.Report) else []
+        time.sleep(0.003)
+    return numbers
+
+
+async def test_leaves_a_silent_connection_to_a_live_gateway_during_a_backlog(monkeypatch):
+    monkeypatch.setattr(failover, "BACKLOG_LENGTH", 10)
+    async with start_session(response_timeout=0.5) as (gateway, session):
+        gateway.send_reports(range(1, 11))
+        await session.receive_event()
+        gateway.send_reports(range(11, 3001))
+        gateway.writers[0].write = lambda _: None
+        time.sleep(0.003)
+
+        numbers = await receive_slowly(session, Disconnected)
+
+        assert numbers == list(range(2, len(numbers) + 2))
+        assert len(numbers) < 2999
+
+
+async def test_logs_in_again_after_the_reports_that_fit_into_the_backlog(monkeypatch):
+    monkeypatch.setattr(failover, "BACKLOG_LENGTH", 10)
+    monkeypatch.setattr(connection, "_MAX_DEFERRED_BYTES", 2000)
+    async with start_session() as (gateway, session):
+        gateway.send_reports(range(1, 11))
+        await session.receive_event()
+        gateway.send_reports(range(11, 401))
+        time.sleep(0.003)
+
+        numbers = await receive_slowly(session, LoggedIn)
+
+        assert numbers == list(range(2, len(numbers) + 2))
+        assert 10 < len(numbers) < 399
+
+
+async def test_delivers_the_backlog_before_a_final_logout(monkeypatch):
+    monkeypatch.setattr(failover, "BACKLOG_LENGTH", 10)
+    async with start_session() as (gateway, session):
+        gateway.send_reports(range(1, 11))
+        await session.receive_event()
+        gateway.send_reports(range(11, 201))
+        logout = messages.Logout(value=1, reason=messages.LogoutReason.SUPERSEDED, text="")
+        gateway.writers[0].write(encode_message(logout))
+        gateway.writers[0].close()
+
+        for number in range(2, 201):
+            time.sleep(0.003)
+            assert (await session.receive_event()).number == number
+
+        with pytest.raises(LoggedOutError):
+            await session.receive_event()
 
 
 async def test_stops_at_a_logout_that_precedes_a_write_error():

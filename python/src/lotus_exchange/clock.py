@@ -3,6 +3,9 @@
 import time
 
 _MAX_DRIFT_PPM = 200
+# How much of a login's duration may lengthen an order's life. A single exchange does not show
+# whether the network or only that login was slow.
+_MAX_LOGIN_UNCERTAINTY_NS = 50_000_000
 
 
 class GatewayClock:
@@ -10,10 +13,11 @@ class GatewayClock:
 
     def __init__(self, send_time_ns: int, gateway_time_ns: int) -> None:
         self._send_time_ns, self._gateway_time_ns = send_time_ns, gateway_time_ns
-        self._receive_time_ns = time.monotonic_ns()
+        self._receive_time_ns, self._is_first_sample = time.monotonic_ns(), True
 
     def add_sample(self, send_time_ns: int, gateway_time_ns: int) -> None:
         """Records the gateway's time in its reply to a message sent at `send_time_ns`."""
+        self._is_first_sample = False
         # A time above the present bound means that this machine's clock was suspended.
         if not self.convert_time(send_time_ns) <= gateway_time_ns <= self.get_time_ns():
             self._send_time_ns, self._gateway_time_ns = send_time_ns, gateway_time_ns
@@ -27,6 +31,13 @@ class GatewayClock:
         """Returns the latest time that the gateway's clock can show at `local_time_ns`."""
         elapsed_ns = local_time_ns - self._send_time_ns
         return self._gateway_time_ns + elapsed_ns + elapsed_ns * _MAX_DRIFT_PPM // 1_000_000
+
+    def convert_expiry(self, local_time_ns: int) -> int:
+        """Returns the gateway's time for a lifetime that ends at `local_time_ns`."""
+        latest_time_ns = self.convert_time(local_time_ns)
+        if not self._is_first_sample:
+            return latest_time_ns
+        return min(latest_time_ns, self.convert_deadline(local_time_ns) + _MAX_LOGIN_UNCERTAINTY_NS)
 
     def convert_deadline(self, local_time_ns: int) -> int:
         """Returns the earliest time that the gateway's clock can show at `local_time_ns`."""

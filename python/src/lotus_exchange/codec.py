@@ -32,8 +32,8 @@ def encode_message(message: Message) -> bytes:
     return _HEADER.pack(*lengths, message.TEMPLATE_ID, SCHEMA_ID, PROTOCOL_VERSION) + body
 
 
-def take_message(buffer: bytearray) -> Message | None:
-    """Removes and decodes the first frame of `buffer`, or returns `None` if it is incomplete."""
+def take_frame(buffer: bytearray) -> bytearray | None:
+    """Removes and returns the first frame of `buffer`, or returns `None` if it is incomplete."""
     if len(buffer) < _LENGTH.size:
         return None
     (frame_length,) = _LENGTH.unpack_from(buffer)
@@ -41,10 +41,26 @@ def take_message(buffer: bytearray) -> Message | None:
         raise ProtocolError(f"the frame length {frame_length} is out of range")
     if len(buffer) < frame_length:
         return None
-    frame = BytesIO(buffer[:frame_length])
+    frame = buffer[:frame_length]
     del buffer[:frame_length]
+    return frame
+
+
+def get_template_id(frame: bytearray) -> int:
+    """Returns the `TEMPLATE_ID` of the message in `frame`, without decoding it."""
+    return int(_HEADER.unpack_from(frame)[2])
+
+
+def take_message(buffer: bytearray) -> Message | None:
+    """Removes and decodes the first frame of `buffer`, or returns `None` if it is incomplete."""
+    frame = take_frame(buffer)
+    return None if frame is None else decode_message(frame)
+
+
+def decode_message(frame: bytearray) -> Message:
+    """Returns the message in `frame`. Raises `ProtocolError` if it is malformed."""
     try:
-        return _decode_frame(frame)
+        return _decode_frame(BytesIO(frame))
     except (struct.error, ValueError) as error:
         raise ProtocolError(f"malformed frame: {error}") from error
 

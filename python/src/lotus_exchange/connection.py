@@ -7,20 +7,29 @@ import random
 import ssl
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Self, TypeVar
 
-from .codec import Message, encode_message, take_message
+from .codec import (
+    Message,
+    decode_message,
+    encode_message,
+    get_template_id,
+    take_frame,
+    take_message,
+)
 from .errors import LoggedOutError, ProtocolError
 from .messages import (
     ChannelInfoEntry,
+    GatewayList,
     GatewayListEntry,
     Heartbeat,
     HeartbeatRequest,
     Logout,
     LogoutReason,
+    MoveRequest,
 )
 from .stream import Stream
 
@@ -28,6 +37,12 @@ ExpectedMessage = TypeVar("ExpectedMessage")
 
 _TIMEOUT_STEP_COUNT = 4
 _TEMPORARY_REASONS = {LogoutReason.IDLE_TIMEOUT, LogoutReason.SLOW_CONSUMER, LogoutReason.MOVE}
+# These concern the connection itself, and so pass deferred messages.
+_CONTROL_TEMPLATE_IDS = {kind.TEMPLATE_ID for kind in (GatewayList, Heartbeat, Logout, MoveRequest)}
+_MAX_DEFERRED_BYTES = 256 << 20
+# The number of deferred messages that are decoded between two reads.
+_DEFERRED_BATCH_LENGTH = 1024
+_DEFERRAL_POLL_INTERVAL = 0.01
 
 
 @dataclass(frozen=True)
@@ -132,6 +147,10 @@ class Connection:
     def __init__(self, stream: Stream) -> None:
         self._stream = stream
         self._input = bytearray()
+        self._deferred_frames = bytearray()
+        self._has_discarded_frames = False
+        self._remaining_batch_length = 0
+        self._final_error: LoggedOutError | None = None
         self._heartbeat_task: asyncio.Task[None] | None = None
         self._has_sent_since_heartbeat = False
         # The `client_time` of each heartbeat that has no reply yet.
@@ -151,10 +170,6 @@ class Connection:
             self._heartbeat_task.cancel()
         self._stream.close()
 
-    def is_open(self) -> bool:
-        """Returns false once the connection has ended, even if its input is still unread."""
-        return self._stream.is_open()
-
     def fail(self, error: Exception) -> None:
         """Makes `receive_message` raise `error`."""
         self._stream.fail(error)
@@ -169,27 +184,81 @@ class Connection:
 
     def has_unread_input(self) -> bool:
         """Returns whether the reader is behind, so that a response may have arrived unnoticed."""
-        return not self._is_reading or self._stream.has_unread_input()
+        return (
+            bool(self._deferred_frames)
+            or self._has_discarded_frames
+            or not self._is_reading
+            or self._stream.has_unread_input()
+        )
 
     def send_message(self, message: Message) -> None:
         """Sends `message` without waiting. `receive_message` reports a failure."""
         self._stream.write(encode_message(message))
         self._has_sent_since_heartbeat = True
 
-    async def receive_message(self) -> Message:
-        """Returns the next message. A `Logout` raises `LoggedOutError`."""
-        while (message := take_message(self._input)) is None:
-            self._is_reading = True
-            data = await self._stream.read()
-            self._is_reading, self._silent_step_count = False, 0
-            if not data:
-                raise ConnectionError("the node closed the connection")
-            self._input += data
+    async def receive_message(self, should_defer: Callable[[], bool] = lambda: False) -> Message:
+        """Returns the next message. A `Logout` raises `LoggedOutError`.
+
+        While `should_defer`, it returns only control messages and keeps the others undecoded.
+        Reading never pauses, because unread input would hide a failure. A temporary failure drops
+        the deferred messages, so the caller must log in again from its own position.
+        """
+        while True:
+            if (frame := take_frame(self._input)) is not None:
+                is_deferred = self._deferred_frames or self._has_discarded_frames or should_defer()
+                if is_deferred and get_template_id(frame) not in _CONTROL_TEMPLATE_IDS:
+                    self._defer_frame(frame)
+                elif (message := self._handle_frame(frame)) is not None:
+                    return message
+            elif not self._deferred_frames:
+                if self._final_error is not None:
+                    raise self._final_error
+                if self._has_discarded_frames:
+                    raise ConnectionError(f"the backlog exceeded {_MAX_DEFERRED_BYTES} bytes")
+                await self._read_input()
+            elif should_defer() and self._final_error is None:
+                await self._poll_input(_DEFERRAL_POLL_INTERVAL)
+            elif self._remaining_batch_length == 0:
+                await (self._poll_input(0) if self._final_error is None else asyncio.sleep(0))
+                self._remaining_batch_length = _DEFERRED_BATCH_LENGTH
+            elif (message := take_message(self._deferred_frames)) is not None:
+                self._remaining_batch_length -= 1
+                return message
+
+    def _defer_frame(self, frame: bytearray) -> None:
+        self._has_discarded_frames |= len(self._deferred_frames) > _MAX_DEFERRED_BYTES
+        if not self._has_discarded_frames:
+            self._deferred_frames += frame
+
+    def _handle_frame(self, frame: bytearray) -> Message | None:
+        message = decode_message(frame)
         if isinstance(message, Logout):
-            raise LoggedOutError(message)
+            error = LoggedOutError(message)
+            if is_temporary(error):
+                raise error
+            # No later login will replay the deferred messages, so they precede the error.
+            self._final_error = error
+            return None
         if isinstance(message, Heartbeat) and self._heartbeat_times:
             self._heartbeat_times.popleft()
         return message
+
+    async def _read_input(self) -> None:
+        self._is_reading = True
+        data = await self._stream.read()
+        self._is_reading, self._silent_step_count = False, 0
+        if not data:
+            raise ConnectionError("the node closed the connection")
+        self._input += data
+
+    async def _poll_input(self, seconds: float) -> None:
+        try:
+            async with asyncio.timeout(seconds) as timeout:
+                await self._read_input()
+        except TimeoutError:
+            # A silent connection fails with this class too.
+            if not timeout.expired():
+                raise
 
     async def expect_message(self, expected_class: type[ExpectedMessage]) -> ExpectedMessage:
         """Returns the next message, which must be of `expected_class`."""

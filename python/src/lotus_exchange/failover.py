@@ -110,7 +110,7 @@ class FailoverSession(Client[SessionEvent]):
         if request_class in (NewOrder, Replace):
             lifetime_ns = self._order_lifetime_ns or 2 * self._order_deadline_ns
             batch.expiry_ns = time.monotonic_ns() + lifetime_ns
-            expiry = max(self._clock.convert_time(batch.expiry_ns), 1)
+            expiry = max(self._clock.convert_expiry(batch.expiry_ns), 1)
         for symbol in symbols:
             request_id = self._ledger.last_request_id = self._ledger.last_request_id + 1
             request = request_class(request_id=request_id, symbol=symbol, expiry=expiry, **values)
@@ -255,15 +255,7 @@ class FailoverSession(Client[SessionEvent]):
                 monitor.schedule_return(self._get_first_gateway())
             self._queue_event(LoggedIn(gateway.address, accepted.firm, accepted.partition_count))
             while len(self._events) < _MAX_QUEUED_EVENTS:
-                # An application that is taking events sets the pace of a long replay. Any other
-                # may be waiting for an outcome, so reading continues.
-                while (
-                    len(self._events) >= BACKLOG_LENGTH
-                    and self._yielding_call_count
-                    and monitor.can_pace_reading()
-                ):
-                    await asyncio.sleep(0)
-                message = await connection.receive_message()
+                message = await connection.receive_message(self._should_defer_events)
                 monitor.handle_message(message)
                 if isinstance(message, Heartbeat):
                     self._clock.add_sample(message.client_time, message.gateway_time)
@@ -272,6 +264,11 @@ class FailoverSession(Client[SessionEvent]):
                 elif (event := self._ledger.handle_message(message)) is not None:
                     self._queue_event(event)
             raise LotusError(f"{len(self._events)} events are queued; call receive_event")
+
+    def _should_defer_events(self) -> bool:
+        # An application that is taking events sets the pace of a long replay. Any other may be
+        # waiting for an outcome, so decoding continues.
+        return len(self._events) >= BACKLOG_LENGTH and self._yielding_call_count > 0
 
     async def _log_in(self, connection: Connection) -> LoginAccepted:
         partitions, send_time_ns = self._ledger.begin_login(), time.monotonic_ns()

@@ -68,7 +68,6 @@ class GatewayMonitor:
     ) -> None:
         self.is_leaving = False
         """New requests must wait for the next connection."""
-        self._is_pacing_safe, self._last_check_time = True, time.monotonic()
         self._options, self._directory, self._gateway = options, directory, gateway
         self._connection, self._ledger = connection, ledger
         self._order_deadline, self._round_trip = order_deadline, round_trip
@@ -95,19 +94,6 @@ class GatewayMonitor:
         """Detects silence for as long as a request has no outcome."""
         self._start_task(self._detect_silence)
         self._start_task(self._detect_missing_response)
-
-    def can_pace_reading(self) -> bool:
-        """Returns whether input may stay unread. That hides a failure, so this tests for one."""
-        if time.monotonic() - self._last_check_time > self._options.response_timeout:
-            self._start_task(self._check_gateway)
-        return self._is_pacing_safe and not self.is_leaving and self._connection.is_open()
-
-    async def _check_gateway(self) -> None:
-        timeout = self._options.login_timeout / 2
-        connection = await probe_gateway(self._options, self._gateway, timeout)
-        if connection is not None:
-            connection.close()
-        self._is_pacing_safe, self._last_check_time = connection is not None, time.monotonic()
 
     def handle_message(self, message: Message) -> None:
         """Records what `message` shows about the gateways."""
