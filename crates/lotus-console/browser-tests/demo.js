@@ -102,11 +102,17 @@ async function submitDuringPause(page) {
 
 /** @param {Page} page */
 async function checkUnknownOutcome(page) {
-  for (let attemptCount = 1; !(await submitDuringPause(page)); attemptCount++) {
-    console.log(`attempt ${attemptCount} sent no order`);
-    assert.ok(attemptCount < 8, "no order was in doubt");
+  // Each attempt has its own limit price, which is below the market.
+  const unsentPrices = [];
+  for (let price = 11; ; price++) {
+    await page.getByLabel("Limit price").fill(`${price}`);
+    if (await submitDuringPause(page)) break;
+    unsentPrices.push(price);
+    assert.ok(unsentPrices.length < 8, "no order was in doubt");
   }
   await waitForText(page, "#reports", /MSFT request \d+ is resolved/);
+  const reports = await page.locator("#reports").innerText();
+  for (const price of unsentPrices) assert.doesNotMatch(reports, new RegExp(` ${price}\\.00`));
 }
 
 /** @param {Page} page */
