@@ -152,7 +152,9 @@ async def test_counts_a_slow_login_against_the_lifetime_of_a_held_order():
 
 
 async def test_adds_no_slow_login_to_the_lifetime_of_the_next_order():
+    start_time = time.monotonic()
     async with start_session(order_lifetime=50) as (gateway, session):
+        first_login_seconds = time.monotonic() - start_time
         await gateway.start_outage(session)
         gateway.is_answering_heartbeats = False
         await asyncio.sleep(0.5)
@@ -163,7 +165,7 @@ async def test_adds_no_slow_login_to_the_lifetime_of_the_next_order():
         await enter_order(session)
 
         # The gateway's clock is 0 when it accepts the login.
-        max_expiry = 50.05 + time.monotonic() - accept_time
+        max_expiry = 50.05 + first_login_seconds + time.monotonic() - accept_time
         assert 50e9 < gateway.requests[0].expiry <= max_expiry * 1e9
 
 

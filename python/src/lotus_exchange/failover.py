@@ -1,6 +1,7 @@
 """Keeps an order session logged in at some gateway."""
 
 import asyncio
+import sys
 import time
 from collections.abc import Callable, Iterable
 from contextlib import AsyncExitStack, closing, suppress
@@ -70,7 +71,8 @@ class FailoverSession(Client[SessionEvent]):
         self._held = HeldRequests(options.connect_timeout, self._create_timeout_error)
         self._has_waiting_request = asyncio.Event()
         self._attempt: Attempt | None = None
-        self._clock = GatewayClock(0, 0)
+        self._clock = GatewayClock(0, 0, 0)
+        self._shortest_login_ns = sys.maxsize
         self._order_deadline_ns = 0
         self._has_raised_epoch = False
         self._is_logging_out = False
@@ -285,7 +287,8 @@ class FailoverSession(Client[SessionEvent]):
         connection.send_message(login)
         accepted = await connection.expect_message(LoginAccepted)
         self._ledger.accept_login(accepted.partition_count)
-        self._clock = GatewayClock(send_time_ns, accepted.gateway_time)
+        self._shortest_login_ns = min(self._shortest_login_ns, time.monotonic_ns() - send_time_ns)
+        self._clock = GatewayClock(send_time_ns, accepted.gateway_time, self._shortest_login_ns)
         self._order_deadline_ns = accepted.order_deadline_ns
         interval = min(accepted.heartbeat_interval_ms / 2000, _MAX_HEARTBEAT_INTERVAL)
         connection.start_heartbeats(interval, self._options.response_timeout)

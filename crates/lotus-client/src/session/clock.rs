@@ -6,9 +6,9 @@
 //! still applies. The lower bound tells how late on the client's clock an expiry can fall. Both
 //! bounds widen with age at the maximum drift rate.
 
-/// How much of a login's duration may lengthen an order's life. A single exchange does not show
-/// whether the network or only that login was slow.
-const MAX_LOGIN_UNCERTAINTY_NS: u64 = 50_000_000;
+/// How much longer than the session's shortest login another one may take and still count as the
+/// network's delay.
+const LOGIN_TOLERANCE_NS: u64 = 50_000_000;
 
 /// An interval that contains the offset of one gateway's clock.
 #[derive(Clone, Copy, Debug)]
@@ -18,7 +18,8 @@ pub(super) struct ClockOffset {
     /// Client time at which the bounds hold without widening.
     sample_time: u64,
     max_drift_ppm: u32,
-    is_first_sample: bool,
+    /// How far above the lower bound an expiry may be.
+    max_width: u64,
 }
 
 impl ClockOffset {
@@ -31,8 +32,13 @@ impl ClockOffset {
             upper_bound: gateway_time - i128::from(send_time) + drift,
             sample_time: now,
             max_drift_ppm,
-            is_first_sample: true,
+            max_width: u64::MAX,
         }
+    }
+
+    /// Keeps a login that an outage has slowed from lengthening expiries, until the next exchange.
+    pub fn limit_expiries(self, shortest_login_ns: u64) -> Self {
+        Self { max_width: shortest_login_ns.saturating_add(LOGIN_TOLERANCE_NS), ..self }
     }
 
     /// Intersects the bounds with those from another exchange.
@@ -44,7 +50,6 @@ impl ClockOffset {
         // Disjoint intervals mean that a clock was suspended or drifts faster than assumed.
         let is_consistent = lower_bound <= upper_bound;
         *self = if is_consistent { Self { lower_bound, upper_bound, ..sample } } else { sample };
-        self.is_first_sample = false;
     }
 
     /// Returns the width of the interval at the time of the last exchange.
@@ -52,12 +57,11 @@ impl ClockOffset {
         saturate(self.upper_bound - self.lower_bound)
     }
 
-    /// Returns a gateway time that is reached no earlier than the client time `time`, except after
-    /// a slow login, and the latest client time at which it is reached.
+    /// Returns a gateway time that is reached no earlier than the client time `time`, unless expiries
+    /// are limited, and the latest client time at which it is reached.
     pub fn convert_expiry(&self, time: u64) -> (u64, u64) {
         let drift = self.get_drift(time);
-        let max_width = if self.is_first_sample { MAX_LOGIN_UNCERTAINTY_NS } else { u64::MAX };
-        let width = self.get_uncertainty().min(max_width);
+        let width = self.get_uncertainty().min(self.max_width);
         let offset = self.lower_bound + i128::from(width) + drift;
         let expiry = saturate(i128::from(time) + offset).max(1);
         let uncertainty = width.saturating_add(saturate(2 * drift));
@@ -82,20 +86,4 @@ fn compute_drift(duration_ns: u64, max_drift_ppm: u32) -> i128 {
 
 fn saturate(value: i128) -> u64 {
     value.clamp(0, u64::MAX.into()) as u64
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const MILLISECOND: u64 = 1_000_000;
-
-    #[test]
-    fn limits_the_expiry_after_a_slow_login_until_a_heartbeat_is_as_slow() {
-        let mut clock = ClockOffset::new(0, 0, 400 * MILLISECOND, 0);
-        assert_eq!(clock.convert_expiry(420 * MILLISECOND), (70 * MILLISECOND, 470 * MILLISECOND));
-
-        clock.add_sample(400 * MILLISECOND, 400 * MILLISECOND, 800 * MILLISECOND);
-        assert_eq!(clock.convert_expiry(820 * MILLISECOND).0, 820 * MILLISECOND);
-    }
 }

@@ -73,6 +73,7 @@ pub struct SessionState {
     has_raised_epoch: bool,
     /// The venue's order deadline at the last login.
     order_deadline_ns: u64,
+    shortest_login_ns: u64,
     /// The last value given out as [`SentRequest::connection`], and that of the current connection.
     last_connection_number: u32,
     connection_number: u32,
@@ -114,6 +115,7 @@ impl SessionState {
             wall_time_offset: wall_time.0.wrapping_sub(now),
             has_raised_epoch: false,
             order_deadline_ns: 0,
+            shortest_login_ns: u64::MAX,
             last_connection_number: 0,
             connection_number: 0,
             random,

@@ -37,6 +37,20 @@ fn lengthens_expiries_after_a_slow_login_and_refines_them_promptly() {
 }
 
 #[test]
+fn adds_no_login_that_an_outage_has_slowed_to_the_lifetime() {
+    let mut harness = Harness::log_in();
+    harness.close();
+    harness.wait_for_login();
+    harness.advance_time(400 * MILLISECOND);
+    harness.deliver(create_login_accepted(harness.now));
+
+    let (expiry, latest_expiry) = stamp_order(&mut harness);
+
+    assert_eq!((expiry - harness.now).div_ceil(MILLISECOND), 60);
+    assert_eq!((latest_expiry - harness.now) / MILLISECOND, 60);
+}
+
+#[test]
 fn restarts_the_offset_after_the_clients_clock_was_suspended() {
     const SUSPENSION: u64 = 60_000 * MILLISECOND;
     let mut harness = Harness::log_in();
