@@ -1,10 +1,15 @@
 //! The requests and responses with which the web console reads a node.
 
+use crate::broadcast::call_all_nodes;
+use lotus_config::ClusterConfig;
 use lotus_partition::MarketStatus;
 use lotus_runtime::{HistogramSnapshot, Time, TimelineEvent};
-use lotus_types::TradingPhase;
+use lotus_types::{Symbol, TradingPhase};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Duration;
+
+const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The most trades in an [`InstrumentView`].
 pub const MAX_RECENT_TRADE_COUNT: usize = 20;
@@ -68,6 +73,18 @@ pub struct InstrumentView {
     pub trades: Vec<TradeView>,
     /// The trades that were broken after the query's `after_feed_number`.
     pub broken_sequences: Vec<lotus_types::Sequence>,
+}
+
+/// Returns whether the newest replica that answers has a trade in `symbol`.
+pub fn has_traded(config: &ClusterConfig, symbol: Symbol) -> bool {
+    let query = InstrumentQuery { symbol: symbol.to_string(), after_feed_number: u64::MAX };
+    let views =
+        call_all_nodes(config, NODE_TIMEOUT, |client| client.post_json("/instrument", &query));
+    let newest = views
+        .unwrap_or_default()
+        .into_values()
+        .max_by_key(|view: &InstrumentView| view.feed_number);
+    newest.is_some_and(|view| view.last_price.is_some())
 }
 
 /// A trade that stands.

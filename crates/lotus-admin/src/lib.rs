@@ -36,6 +36,7 @@ pub use day_parts::DayParts;
 pub use fault::{CrashTarget, NodeFault, PeerDelay};
 pub use inspection::{
     InstrumentQuery, InstrumentView, MAX_RECENT_TRADE_COUNT, NodeSample, SampleCursor, TradeView,
+    has_traded,
 };
 pub use interrupt::Interrupt;
 pub use journals::{OpenedJournals, open_journal_copies, open_journals};

@@ -384,6 +384,19 @@ fn keeps_the_price_band_at_a_new_tick_size_and_under_an_operators_equal_price() 
 }
 
 #[test]
+fn changes_the_tick_size_of_a_traded_instrument_whatever_its_listed_price() {
+    let venue = Venue::start();
+    let list = "admin list-instrument AAPL --lot-size 1 --tick-size";
+    venue.run_command(&format!("{list} 0.01 --reference-price 10.01"), 0);
+    venue.run_command("order new buy AAPL 1 10.50 --session 1", 0);
+    venue.assert_output("order new sell AAPL 1 10.50 --session 2", 0, "executed");
+
+    venue.assert_output(&format!("{list} 0.05"), 0, "tick_size from 0.01 to 0.05");
+
+    venue.assert_output("order new buy AAPL 1 100", 3, "band");
+}
+
+#[test]
 fn commits_no_change_of_the_files_while_another_command_has_the_directory() {
     let venue = Venue::start();
     let version = fetch_version(&venue);

@@ -9,7 +9,7 @@ use lotus_access::{
 };
 use lotus_admin::{
     Directory, ReferenceFiles, UnconfirmedCommand, commit_changes_since, fetch_reference_version,
-    read_json, wait_for_reference_version,
+    has_traded, read_json, wait_for_reference_version,
 };
 use lotus_config::{ClusterConfig, generate_secret, read_secret, write_secret};
 use lotus_types::{FirmId, Instrument, Price, Quantity, Secret, SessionId, Symbol};
@@ -174,6 +174,9 @@ pub fn run(command: Command) -> Result<()> {
                 instrument.check_reference_price(price, max_price).map_err(anyhow::Error::msg)?;
                 let listing = ListingRecord { instrument, is_delisted: false, reference_price };
                 (target, ReferenceChange::Import(ReferenceRecord::Listing(listing)))
+            } else if is_price_off_tick(&directory, instrument) && has_traded(&config, symbol) {
+                // The listed price has had no effect since the first trade.
+                (target, ReferenceChange::Import(instrument.into()))
             } else {
                 (target, ReferenceChange::ListInstrument(instrument))
             }
@@ -223,6 +226,15 @@ pub fn run(command: Command) -> Result<()> {
         }
     };
     apply_changes(&target, base_version, &[change], new_secret, notice)
+}
+
+/// Returns whether the listed reference price is no multiple of the tick size of `new`.
+fn is_price_off_tick(directory: &Directory, new: Instrument) -> bool {
+    matches!(
+        directory.find_record(RecordKey::Instrument(new.symbol)),
+        Some(&ReferenceRecord::Listing(ListingRecord { reference_price: Some(price), .. }))
+            if new.check_reference_price(price, Price::MAX).is_err()
+    )
 }
 
 /// Describes what listing `new` does to an instrument that exists.
