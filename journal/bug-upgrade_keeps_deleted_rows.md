@@ -10,5 +10,11 @@ Status: open
   row. Two 0.1.0 clusters were compared: one with `replace-secret` and a deleted row, and one with `add-login`. Their logins files
   and stored records were identical, byte for byte, so any rule that revokes the first also revokes every added login. 0.1.0
   itself still accepted an order of the deleted login. The order of a partition's log could decide some cases, but not after
-  retention or for a login that had not connected. Use `revoke-login` or `delist-instrument` for these.
+  retention or for a login that had not connected.
+
+  Refusing the first start, or the use of these records, until the operator has settled each was rejected too. It must hit every added
+  login and instrument for the same reason. The released fixture of format 1 has both (`NEW` and session 70, without rows), so released
+  data would no longer open, or its members no longer trade. The upgrade grants no access that 0.1.0 did not grant when it stopped.
+  `apply-files` names these records after the upgrade, and with `--confirm` revokes or delists those that still have no row
+  (`names_and_removes_the_stored_records_of_release_0_1_0_that_have_no_row`).
 - **Test:** `known_issue_upgrade_keeps_deleted_rows` in `lotus` opens such a cluster of 0.1.0, and is expected to fail.

@@ -174,3 +174,43 @@ fn logs_out_version_1_at_a_live_break_and_logs_its_replays_once() {
     let log = std::fs::read_to_string(venue.cluster.get_log_file(0)).unwrap();
     assert_eq!(log.matches("trade=AAPL#3 firm=1").count(), 2, "{log}");
 }
+
+#[test]
+fn completes_a_break_whose_leader_is_killed_or_paused_before_it_answers() {
+    for is_killed in [true, false] {
+        let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
+        for (session, side) in [(0, Side::Buy), (1, Side::Sell)] {
+            submit_action(&mut venue.connect_client(session, 0), create_order(1, side, 2, "100"));
+        }
+        let partition = usize::from(SYMBOL.get_partition(PARTITION_COUNT).0);
+        let leader = venue.wait_until_replicated().partitions[partition].leader.unwrap();
+        let set_standby_sync_delay = |delay_us| {
+            for node in venue.cluster.get_node_ids().filter(|&node| node != leader) {
+                let fault = lotus_admin::NodeFault::SetSyncDelay { delay_us };
+                venue.cluster.get_admin_client(node).inject_fault(&fault).unwrap();
+            }
+        };
+        set_standby_sync_delay(500_000);
+
+        let text = std::thread::scope(|scope| {
+            let command = scope.spawn(|| venue.run_operator_command("admin break-trade AAPL 3", 0));
+            lotus_testing::retry_until_ok(|| {
+                let log = std::fs::read_to_string(venue.cluster.get_log_file(leader)).unwrap();
+                (log.contains("an operator breaks a trade") || command.is_finished())
+                    .then_some(())
+                    .ok_or(log)
+            });
+            match is_killed {
+                true => venue.cluster.kill_nodes(&[leader]).unwrap(),
+                false => venue.cluster.pause_nodes(&[leader]).unwrap(),
+            }
+            set_standby_sync_delay(0);
+            command.join().unwrap()
+        });
+
+        assert!(text.contains("2 at 100.00 between sessions 0 and 1"), "{text}");
+        let trace = venue.run_operator_command("admin trace 1 --session 0", 0);
+        assert_eq!(trace.matches("trade 3 broken").count(), 1, "{trace}");
+        venue.cluster.kill_nodes(&[leader]).unwrap();
+    }
+}

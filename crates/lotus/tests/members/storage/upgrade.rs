@@ -76,6 +76,18 @@ fn refuses_to_restart_a_running_node_of_an_incompatible_release() {
     assert!(error.contains("stop every node"), "{error}");
 }
 
+#[test]
+fn names_and_removes_the_stored_records_of_release_0_1_0_that_have_no_row() {
+    let venue =
+        Venue::open(extract_cluster("crates/lotus/tests/histories/format-1-deleted-rows.tar.gz"));
+
+    let text = venue.run_operator_command("admin apply-files --confirm", 0);
+
+    assert!(text.contains("session 3") && text.contains("instrument OLD"), "{text}");
+    let text = venue.run_operator_command("admin orders", 0);
+    assert!(text.contains("0 of 0 open orders"), "{text}");
+}
+
 /// Release 0.1.0 replaced the secret of session 3 and changed the tick size of `OLD`. Each has one
 /// resting order, and their rows were deleted from the files after the stop.
 #[test]
