@@ -3,7 +3,7 @@
 use crate::dispatch::Dispatcher;
 use crate::options::NodeOptions;
 use crate::presence::{Presence, PresenceOptions};
-use crate::reference::{Follower, load_reference};
+use crate::reference::{Follower, OutageTracker, load_reference};
 use crate::status::{GatewayStatus, NodeStatus};
 use lotus_access::Reference;
 use lotus_feed::{FeedLink, FeedOptions, FeedPublisher};
@@ -116,10 +116,11 @@ impl Node {
             feed_waker,
             (peers.clone(), control.clone(), logins, partitions.clone()),
         );
-        let shared_reference = reference.clone();
+        let outages = Rc::new(OutageTracker::new(peers.clone(), reference.clone()));
+        let shared_outages = outages.clone();
         let options = PartitionOptions {
-            is_reference_current: Rc::new(move |ledger| {
-                crate::reference::is_reflected(&shared_reference, ledger)
+            is_reference_current: Rc::new(move |partition, term, ledger| {
+                shared_outages.check_ledger(partition, term, ledger)
             }),
             peers: peers.clone(),
             venue,
@@ -158,7 +159,7 @@ impl Node {
         let dispatcher =
             Rc::new(Dispatcher { partitions, gateway, presence, reference: reference.clone() });
         let follower =
-            Follower::start(root, reference.clone(), dispatcher.clone(), partition_count, importer);
+            Follower::start(root, reference.clone(), dispatcher.clone(), outages, importer);
         peers.register(Service::Application, dispatcher.clone());
         let node = Self {
             root: root.clone(),

@@ -84,6 +84,10 @@ fn register_trade_counter(system: &System) -> Counter {
     system.get_metrics().register_counter(&TRADES, "leader")
 }
 
+/// Returns whether the ledger of a partition's leader, in the given term, reflects what the venue
+/// has decided before that term and during the partition's last outage.
+pub type ReferenceCheck = Rc<dyn Fn(PartitionId, u64, &lotus_ledger::Ledger) -> bool>;
+
 /// What all partitions of a node have in common.
 #[derive(Clone)]
 pub struct PartitionOptions {
@@ -93,8 +97,8 @@ pub struct PartitionOptions {
     pub venue: VenueOptions,
     /// Derives the trading rules and the schedule from the logged settings.
     pub rules_parser: Rc<RulesParser>,
-    /// Returns whether a ledger reflects all reference data that the node and its peers have.
-    pub is_reference_current: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
+    /// Decides when a leader may propose transitions and accept gateways.
+    pub is_reference_current: ReferenceCheck,
     /// What happens to the journal of closed days.
     pub retention: RetentionOptions,
     /// Where market data and drop copies leave the scheduler thread.
@@ -120,7 +124,7 @@ pub struct Partition {
     /// Deadlines and limits of trading.
     pub options: VenueOptions,
     rules_parser: Rc<RulesParser>,
-    is_reference_current: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
+    is_reference_current: ReferenceCheck,
     retention: Address<Retention>,
     retention_options: RetentionOptions,
     hash_seed: u64,

@@ -17,6 +17,7 @@ use lotus_ledger::{
 };
 use lotus_options::{MarketOptions, VenueRules};
 use lotus_runtime::{ExitReason, Time};
+use lotus_transport::VenueDays;
 use lotus_types::{Timestamp, TradingPhase, charge_reductions};
 use requests::iterate_unhalted_instruments;
 use schedule::{SchedulePlanner, add_duration};
@@ -32,9 +33,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
 /// Timers are monotonic, so this bounds how late a step of the wall clock is noticed.
 const MAX_TIMER: Duration = Duration::from_secs(1);
-/// How long a new leader waits for reference data that its log lacks.
-const REFERENCE_TIMEOUT: Duration = Duration::from_secs(5);
-/// After an outage, the node may need this long to learn the settings and the other partitions' day.
+/// After an outage, the nodes beyond the first majority get this long to connect.
 const GOSSIP_DELAY: Duration = Duration::from_millis(500);
 /// A transition that is overdue by this much shows such an outage.
 const OUTAGE_LATENESS: Duration = Duration::from_secs(2);
@@ -44,9 +43,9 @@ const INSTRUMENTS_PER_REDUCTION: usize = 10;
 
 type OrderCounter = fn(BookRef) -> usize;
 
-/// The default is the state at the start of a term.
 #[derive(Default)]
 pub(super) struct MarketController {
+    term: u64,
     /// [`TradingDay::revision`] at the last poll.
     revision: u64,
     /// [`TradingDay::command_count`] once everything proposed has been applied.
@@ -59,13 +58,14 @@ pub(super) struct MarketController {
     /// The instrument at which the current round of imbalance messages continues.
     imbalance_cursor: Option<InstrumentIndex>,
     has_logged_range: bool,
-    /// When the term first had settings.
+    /// When the term first had current reference data.
     start_time: Option<Time>,
-    /// Whether no command waits for reference data any more.
-    has_reference: bool,
+    has_passed_gossip_delay: bool,
     has_proposed_phase: bool,
     /// Whether every transition that was due at the last poll is applied.
-    pub is_schedule_current: bool,
+    is_schedule_current: bool,
+    /// The input of the last plan of the schedule.
+    venue_days: VenueDays,
     /// The logged settings at the last poll, and the rules that they define.
     rules: Option<(Box<str>, Rc<VenueRules>)>,
 }
@@ -81,6 +81,11 @@ impl Partition {
         Timestamp(self.peers.get_bounded_wall_time())
     }
 
+    /// Makes a leader plan again, after a change of the venue's days or an outage.
+    pub fn request_market_poll(&self) {
+        let _ = self.applier.call(|applier, _| applier.request_market_poll());
+    }
+
     /// Returns `None` unless this replica serves.
     pub fn get_market_status(&self) -> Option<MarketStatus> {
         self.read_serving_ledger(|ledger| create_status(ledger, self))
@@ -88,6 +93,20 @@ impl Partition {
 }
 
 impl MarketController {
+    pub fn new(term: u64) -> Self {
+        Self { term, ..Self::default() }
+    }
+
+    pub fn request_poll(&mut self) {
+        self.next_poll_time = Time::ZERO;
+    }
+
+    /// Returns whether the last poll has found no transition due, and has known of `venue_days`.
+    pub fn is_schedule_current(&self, venue_days: VenueDays) -> bool {
+        self.is_schedule_current
+            && self.venue_days.operator_ended_day_number == venue_days.operator_ended_day_number
+    }
+
     /// Returns whether the log has settings, and the rules and phase that they define are proposed.
     #[inline]
     pub fn has_rules(&self) -> bool {
@@ -138,7 +157,9 @@ impl MarketController {
         let day = &ledger.trading_day;
         let has_opened = !day.is_awaiting_open || day.is_ending();
         let opened_day_number = if has_opened { day.get_day_number() } else { 0 };
-        partition.peers.record_days(opened_day_number, day.get_ended_day_number());
+        let ended_day_number = day.get_ended_day_number();
+        let days = VenueDays { opened_day_number, ended_day_number, ..VenueDays::default() };
+        partition.peers.record_days(days);
         if day.command_count < self.expected_command_count {
             return Time::MAX;
         } else if now < self.next_batch_time {
@@ -154,6 +175,11 @@ impl MarketController {
         }
         let mut batch =
             Vec::from_iter((day.rules != rules).then_some(MarketCommand::SetRules(rules)));
+        // The check precedes the plan, because it can change the venue's days.
+        if !(partition.is_reference_current)(partition.id, self.term, ledger) {
+            (self.has_proposed_phase, self.is_schedule_current) = (false, false);
+            return now + EXPIRY_INTERVAL;
+        }
         let transitions = self.plan_schedule(day, options, partition);
         batch.extend(&transitions);
         charge_reductions(day.instruments.len() / INSTRUMENTS_PER_REDUCTION);
@@ -162,7 +188,7 @@ impl MarketController {
         if batch.is_empty() {
             batch = plan_steps(day, count_orders, log_time);
         }
-        if !self.check_reference(&batch, ledger, partition, now) {
+        if !self.check_gossip_delay(&batch, partition, now) {
             return now + EXPIRY_INTERVAL;
         }
         // While a day is ending, later transitions are not planned.
@@ -196,12 +222,13 @@ impl MarketController {
         options: &MarketOptions,
         partition: &Partition,
     ) -> Vec<MarketCommand> {
-        let (now, venue_ended_day_number) =
-            (partition.get_wall_time(), partition.peers.get_ended_day_number());
+        let (now, venue_days) = (partition.get_wall_time(), partition.peers.get_days());
+        self.venue_days = venue_days;
         let changes = &day.schedule.changes;
         if now < self.next_transition_time
             && changes.is_empty()
-            && venue_ended_day_number < day.get_day_number()
+            && venue_days.ended_day_number.max(venue_days.operator_ended_day_number)
+                < day.get_day_number()
         {
             return Vec::new();
         }
@@ -215,40 +242,25 @@ impl MarketController {
             // A log of format 1 has transitions, but not the settings behind them.
             None => calendar.filter(|_| day.last_scheduled_time.is_some()),
         };
-        let venue_opened_day_number = partition.peers.get_opened_day_number();
-        let planner = SchedulePlanner {
-            day,
-            calendar,
-            previous_calendar,
-            venue_ended_day_number,
-            venue_opened_day_number,
-            now,
-        };
+        let planner = SchedulePlanner { day, calendar, previous_calendar, venue_days, now };
         let commands;
         (commands, self.next_transition_time) = planner.plan_commands();
         commands
     }
 
-    /// Returns whether `batch` may be proposed, and orders accepted. Both must follow the changes
-    /// that were made while the partition had no leader, such as a longer day or a revocation.
-    fn check_reference(
+    /// Returns whether `batch` may be proposed, and orders accepted.
+    fn check_gossip_delay(
         &mut self,
         batch: &[MarketCommand],
-        ledger: &Ledger,
         partition: &Partition,
         now: Time,
     ) -> bool {
-        if self.has_reference {
-            return true;
-        }
         let (start_time, wall_time) =
             (*self.start_time.get_or_insert(now), partition.get_wall_time());
         let follows_outage = (batch.iter().filter_map(MarketCommand::get_scheduled_time))
             .any(|time| add_duration(time, OUTAGE_LATENESS) < wall_time);
-        self.has_reference = now >= start_time + REFERENCE_TIMEOUT
-            || (partition.is_reference_current)(ledger)
-                && (!follows_outage || now >= start_time + GOSSIP_DELAY);
-        self.has_reference
+        self.has_passed_gossip_delay |= !follows_outage || now >= start_time + GOSSIP_DELAY;
+        self.has_passed_gossip_delay
     }
 
     fn plan_imbalances(

@@ -9,6 +9,7 @@ use super::process::{ControlProcess, Handler};
 use super::records::{RESERVED_PREFIX, RecordList, Records};
 use super::storage::Storage;
 use super::submission::Submitter;
+use super::synchronization::Synchronization;
 use super::{Change, Layout, Record, Submission};
 use lotus_journal::StoreContents;
 use lotus_replication::{Group, GroupStatus, Replicas};
@@ -91,6 +92,7 @@ pub(super) struct ControlState {
     merge_job: RefCell<Option<Job<(Records, RecordList)>>>,
     pub storage: RefCell<Storage>,
     pub submitter: RefCell<Submitter>,
+    pub synchronization: RefCell<Synchronization>,
     pub placement_address: Address<PlacementProcess>,
     group: RefCell<Option<Group>>,
     address: Address<ControlProcess>,
@@ -125,6 +127,7 @@ impl Control {
             merge_job: RefCell::default(),
             storage: RefCell::new(storage),
             submitter: RefCell::default(),
+            synchronization: RefCell::default(),
             placement_address: system.create_address("placement", process_options),
             group: RefCell::default(),
             address: address.clone(),

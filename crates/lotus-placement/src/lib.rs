@@ -24,6 +24,7 @@ mod process;
 mod records;
 mod storage;
 mod submission;
+mod synchronization;
 mod voter;
 
 pub use change::{Change, ChangeError, MAX_CHANGE_LENGTH, RecordWrite};

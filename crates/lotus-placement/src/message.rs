@@ -4,7 +4,7 @@ use super::Change;
 use super::planner::Report;
 use super::records::RecordList;
 use bytes::Bytes;
-use lotus_transport::{Peers, Service, wire};
+use lotus_transport::{Peers, Service, VenueDays, wire};
 use lotus_types::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,15 @@ pub(super) enum Message {
     Report(Report),
     /// Asks for a `Version`.
     VersionRequest,
+    /// Asks for a `StateAnswer`, which repeats `query_time` to show that it is not an earlier one.
+    StateQuery {
+        query_time: u64,
+    },
+    StateAnswer {
+        query_time: u64,
+        version: u64,
+        days: VenueDays,
+    },
 }
 
 impl Message {

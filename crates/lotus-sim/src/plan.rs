@@ -21,7 +21,6 @@ use std::time::Duration;
 pub(crate) const DATA_DIRECTORY: &str = "/data";
 pub(crate) const ARCHIVE_DIRECTORY: &str = "/archive";
 const MIN_CATCH_UP_BYTES_PER_SECOND: u64 = 400_000;
-const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 pub(crate) const SECRET: Secret = Secret([2; 32]);
 
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +63,8 @@ pub(crate) struct Plan {
     pub edited_rules: VenueRules,
     /// The nodes whose files have those settings and one more instrument.
     pub edited_nodes: Vec<HostIndex>,
+    /// A restore changes it.
+    pub cluster_id: ClusterId,
     /// Further logins of the probing firm, which never connect.
     pub idle_login_count: usize,
     pub retention: RetentionOptions,
@@ -120,6 +121,7 @@ impl Plan {
             protection: ProtectionOptions::default(),
             edited_rules: VenueRules::default(),
             edited_nodes: Vec::new(),
+            cluster_id: ClusterId([1; 16]),
             idle_login_count: 0,
             retention: RetentionOptions::default(),
             has_market_features: false,
@@ -217,7 +219,7 @@ impl Plan {
     }
 
     pub fn get_identity(&self, node: HostIndex) -> Identity {
-        Identity { cluster_id: CLUSTER_ID, node_id: node as u16 }
+        Identity { cluster_id: self.cluster_id, node_id: node as u16 }
     }
 
     pub fn get_founder_count(&self) -> usize {
@@ -251,7 +253,7 @@ impl Plan {
         NodeOptions {
             cluster: ClusterOptions {
                 node: NodeId(node as u16),
-                cluster_id: CLUSTER_ID,
+                cluster_id: self.cluster_id,
                 secret: SECRET.0,
                 random_seed: std::array::from_fn(|_| random.generate_seed() as u8),
                 addresses: list_addresses(Service::Peer),

@@ -1,12 +1,17 @@
 //! The process that applies the control group's reference data to this node, to its sessions and to
 //! the partitions that it leads. Each activation does one bounded piece of that.
 
+mod days;
+mod outages;
 mod partitions;
 mod sessions;
+
+pub(crate) use outages::OutageTracker;
 
 use crate::Node;
 use crate::dispatch::Dispatcher;
 use crate::options::RecordLoader;
+use days::DayUpdater;
 use lotus_access::{
     AffectedLogins, ChangeRequest, Importer, PreparedChange, Reference, ReferenceError,
 };
@@ -34,6 +39,8 @@ pub(crate) struct Follower {
     importer: Rc<RefCell<Option<Importer>>>,
     sessions: SessionUpdater,
     partitions: PartitionUpdater,
+    outages: Rc<OutageTracker>,
+    days: DayUpdater,
 }
 
 impl Follower {
@@ -41,10 +48,11 @@ impl Follower {
         parent: &Supervisor,
         reference: Rc<Reference>,
         dispatcher: Rc<Dispatcher>,
-        partition_count: u16,
+        outages: Rc<OutageTracker>,
         importer: Option<Importer>,
     ) -> Address<Self> {
         let system = parent.get_system();
+        let partition_count = outages.peers.get_placement().get_group_count() as u16;
         let importer = Rc::new(RefCell::new(importer));
         let options = ProcessOptions::with_class(Class::Background);
         let address = system.create_address("reference", options);
@@ -54,6 +62,8 @@ impl Follower {
             importer: importer.clone(),
             sessions: SessionUpdater::new(),
             partitions: PartitionUpdater::new(partition_count),
+            outages: outages.clone(),
+            days: DayUpdater::default(),
         });
         address
     }
@@ -62,6 +72,12 @@ impl Follower {
     fn advance_work(&mut self, context: &Context<Self>) -> Result<Duration, String> {
         let (reference, now) = (&*self.reference, context.get_time());
         let Dispatcher { gateway, partitions, .. } = &*self.dispatcher;
+        let has_new_days = self.days.update_days(&reference.control, &self.outages.peers);
+        for partition in partitions.list_partitions() {
+            if self.outages.poll_partition(partition.id) || has_new_days {
+                partition.request_market_poll();
+            }
+        }
         if reference.apply_next_version(&mut self.sessions.affected)? {
             return Ok(Duration::ZERO);
         } else if !reference.is_imported() {
@@ -92,14 +108,6 @@ pub(crate) fn load_reference(
 ) -> Result<Option<Importer>, String> {
     while reference.apply_next_version(&mut AffectedLogins::default())? {}
     if reference.is_imported() { Ok(None) } else { Ok(load_records()?.map(Importer::new)) }
-}
-
-/// Returns whether `ledger` reflects the node's records, and those include its peers' at its start.
-pub(crate) fn is_reflected(reference: &Reference, ledger: &lotus_ledger::Ledger) -> bool {
-    let version = reference.get_version();
-    reference.control.get_status().has_synchronized_layout
-        && ledger.protection.get_reference_version(reference.cluster_id) >= version
-        && reference.control.list_changes(version, 1).is_empty()
 }
 
 impl Process for Follower {

@@ -191,7 +191,14 @@ impl Applier {
     }
 
     pub(super) fn is_schedule_current(&self) -> bool {
-        self.market.is_schedule_current
+        self.market.is_schedule_current(self.partition.peers.get_days())
+    }
+
+    pub(super) fn request_market_poll(&mut self) {
+        if self.serving_term.is_some() {
+            self.market.request_poll();
+            self.partition.applier.wake();
+        }
     }
 
     /// A new partition accepts no gateway until its log has the instruments and the settings.
@@ -248,7 +255,7 @@ impl Applier {
             self.streams.generation = ledger.generations.get_current_number();
             self.serving_term = term;
             // No order is sequenced before the rules and a phase that is overdue.
-            self.market = MarketController::default();
+            self.market = MarketController::new(term.unwrap_or_default());
             self.poll_market(now);
         }
         Ok(())
@@ -263,6 +270,10 @@ impl Applier {
         let deadline = self.market.poll(state, &self.partition, now);
         if !had_rules {
             self.propose_fences();
+        } else if !self.market.has_rules() {
+            // The term has outlasted an outage, as when all replicas were paused.
+            self.stop_serving();
+            self.partition.applier.wake();
         }
         deadline
     }

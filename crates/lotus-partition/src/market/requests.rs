@@ -2,6 +2,7 @@
 
 use crate::{MarketError, MarketRequest, Partition};
 use lotus_ledger::{Command, InstrumentIndex, Ledger, MarketCommand, ProtectionCommand};
+use lotus_transport::VenueDays;
 use lotus_types::{TradingPhase, charge_reductions};
 
 /// One repetition of a request for all instruments covers this many.
@@ -26,13 +27,28 @@ impl Partition {
             ) && self.applier.borrow_state().is_none_or(|applier| !applier.is_schedule_current());
         let mut result = Ok(false);
         self.propose_commands(|_, ledger| {
+            // Once one partition has committed the end, the others follow without the request.
+            if let MarketRequest::EndDay { day_number } = request
+                && let day = &ledger.trading_day
+                && day_number
+                    == if day.is_ending() {
+                        day.get_day_number()
+                    } else {
+                        day.get_ended_day_number()
+                    }
+            {
+                let days =
+                    VenueDays { operator_ended_day_number: day_number, ..Default::default() };
+                self.peers.record_days(days);
+            }
             if command_id.is_some_and(|id| ledger.protection.find_operator_result(id).is_some()) {
                 result = Ok(true);
                 return Vec::new();
             } else if must_wait {
                 return Vec::new();
             }
-            let conversion = convert_request(request, ledger, self.peers.get_ended_day_number());
+            let conversion =
+                convert_request(request, ledger, self.peers.get_days().ended_day_number);
             let (commands, is_final) =
                 conversion.map_err(|error| result = Err(error)).unwrap_or_default();
             charge_reductions(commands.len() / 2);

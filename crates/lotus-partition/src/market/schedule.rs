@@ -7,11 +7,14 @@
 mod tests;
 
 use lotus_ledger::{MarketCommand, TradingDay};
+use lotus_transport::VenueDays;
 use lotus_types::{Timestamp, TradingCalendar, TradingPhase, Transition};
 use std::time::Duration;
 
 /// Transitions that are older than this are not looked for.
 const SCHEDULE_LOOKBACK: Duration = Duration::from_hours(31 * 24);
+/// The clocks of two leaders reach a transition less than this far apart.
+const MAX_TRANSITION_SKEW: Duration = Duration::from_secs(5);
 /// The longest local day, including a change of the clocks.
 const MAX_DAY_LENGTH: Duration = Duration::from_hours(26);
 
@@ -21,10 +24,7 @@ pub(super) struct SchedulePlanner<'a> {
     pub calendar: Option<&'a dyn TradingCalendar>,
     /// The calendar before the day's pending change of the settings, if it has both.
     pub previous_calendar: Option<&'a dyn TradingCalendar>,
-    /// The highest day that any partition is known to have ended.
-    pub venue_ended_day_number: u32,
-    /// The highest day that any partition is known to have opened. Its archive needs them all.
-    pub venue_opened_day_number: u32,
+    pub venue_days: VenueDays,
     pub now: Timestamp,
 }
 
@@ -41,24 +41,30 @@ impl SchedulePlanner<'_> {
             return (self.plan_change(time), Timestamp(0));
         }
         let (mut commands, next) = self.plan_transitions(calendar, self.now);
+        let is_end_due = |limit| {
+            next.is_some_and(|(time, transition)| transition == Transition::EndDay && time <= limit)
+        };
+        let (day_number, venue) = (day.get_day_number(), self.venue_days);
         // Another partition's clock may have reached an end of day that this one is about to count.
-        let is_end_near = next.is_some_and(|(time, transition)| {
-            transition == Transition::EndDay
-                && time < add_duration(self.now, Duration::from_secs(5))
-        });
-        if day.is_awaiting_open && self.has_venue_ended_day() && !is_end_near {
-            commands = vec![MarketCommand::EndDay {
-                day_number: day.get_day_number(),
-                scheduled_time: None,
-            }];
+        let has_missed_end = day.is_awaiting_open
+            && venue.ended_day_number >= day_number
+            && !is_end_due(add_duration(self.now, MAX_TRANSITION_SKEW));
+        // Only an operator's end applies to an open day, because release 0.2.0 can have left
+        // different day numbers within one session.
+        if has_missed_end || venue.operator_ended_day_number >= day_number && !is_end_due(self.now)
+        {
+            // Overdue transitions that have opened no later day elsewhere precede the operator's end.
+            let is_overdue = |time| add_duration(time, MAX_TRANSITION_SKEW) < self.now;
+            commands.retain(|command| {
+                venue.operator_ended_day_number == day_number
+                    && venue.opened_day_number == day_number
+                    && command.get_scheduled_time().is_some_and(is_overdue)
+            });
+            commands.push(MarketCommand::EndDay { day_number, scheduled_time: None });
         }
         let next_time = next.map_or(Timestamp(u64::MAX), |(time, _)| time);
         let next_time = if commands.is_empty() { next_time } else { Timestamp(0) };
         (commands, next_time)
-    }
-
-    fn has_venue_ended_day(&self) -> bool {
-        self.venue_ended_day_number >= self.day.get_day_number()
     }
 
     /// Returns the first end of day that is due at `end_time`, or else the last phase. It also
@@ -101,7 +107,8 @@ impl SchedulePlanner<'_> {
 
     fn plan_day_end(&self, time: Timestamp, has_missed_open: bool) -> MarketCommand {
         let day_number = match (self.day.is_awaiting_open, has_missed_open) {
-            (true, true) if self.venue_opened_day_number < self.day.get_day_number() => {
+            // The archive of a day that any partition has opened needs them all.
+            (true, true) if self.venue_days.opened_day_number < self.day.get_day_number() => {
                 return MarketCommand::SkipDay(time);
             }
             // After an operator's end of day this names that day again, which has no effect.

@@ -336,10 +336,19 @@ fn serves_neither_the_previous_day_nor_its_books_after_a_stall() {
         }
         receive_input(simulation, &mut readers, SECOND)?;
 
-        let is_rejected = readers.map(|mut reader| {
-            matches!(reader.take_messages().last(), Some(ServerMessage::SubscribeRejected { .. }))
-        });
-        assert_eq!(is_rejected, [true; 2]);
+        // A replica that has caught up by its first report starts the subscription in the new day.
+        let records = simulation.read_journals().unwrap().remove(0);
+        let is_feed = |record: &&_| matches!(record, lotus_types::JournalRecord::Feed(_));
+        let day_start_number = records.iter().filter(is_feed).count() as u64 + 1;
+        for mut reader in readers {
+            let messages = reader.take_messages();
+            let is_expected = |message: &_| match *message {
+                ServerMessage::Subscribed { next_number, .. } => next_number == day_start_number,
+                ServerMessage::SubscribeRejected { .. } => Some(message) == messages.last(),
+                _ => false,
+            };
+            assert!(messages.iter().any(is_expected), "{messages:?}");
+        }
         Ok(())
     });
 }

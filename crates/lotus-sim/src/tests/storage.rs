@@ -172,6 +172,8 @@ pub(super) fn restore_backup(simulation: &mut Simulation, backup: &StoreContents
     let power_loss = Fault::Stop { nodes, is_power_loss: true, damage: None };
     simulation.start_fault(&power_loss);
     let Simulation { plan, nodes, .. } = simulation;
+    // `lotus restore` refuses a target with the backup's cluster id.
+    plan.cluster_id.0[0] += 1;
     let archives = [(GroupId(PARTITION.0), backup.get_archive(GroupId(PARTITION.0)))].into();
     for (host, node) in nodes.iter_mut().enumerate() {
         let (files, identity) = (Arc::new(MemoryFileSystem::new()), plan.get_identity(host));

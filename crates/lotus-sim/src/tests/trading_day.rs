@@ -3,6 +3,7 @@
 mod early_close;
 mod limits;
 mod operator;
+mod outages;
 
 use super::scenarios::*;
 use crate::clock::WALL_TIME_ORIGIN;

@@ -6,6 +6,7 @@
 
 mod activity;
 mod clock;
+mod days;
 mod detector;
 mod heartbeat;
 mod lateness;
@@ -17,6 +18,7 @@ mod wall_time;
 
 pub(crate) use activity::LinkActivity;
 pub(crate) use clock::RemoteClock;
+pub use days::VenueDays;
 pub use detector::DetectorOptions;
 pub(crate) use detector::RoundTrip;
 pub(crate) use heartbeat::MembershipProcess;

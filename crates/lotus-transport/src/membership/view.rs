@@ -27,8 +27,7 @@ pub(crate) struct View {
     leaders: Vec<Option<(NodeId, u64)>>,
     is_isolated: bool,
     is_stopping: bool,
-    ended_day_number: u32,
-    opened_day_number: u32,
+    pub(super) days: super::VenueDays,
     suspicion_subscribers: Vec<Waker>,
     leader_subscribers: Vec<Waker>,
 }
@@ -47,8 +46,7 @@ impl View {
             leaders: Vec::new(),
             is_isolated: false,
             is_stopping: false,
-            ended_day_number: 0,
-            opened_day_number: 0,
+            days: super::VenueDays::default(),
             suspicion_subscribers: Vec::new(),
             leader_subscribers: Vec::new(),
         }
@@ -60,24 +58,6 @@ fn find_claim(claims: &Claims, group: GroupId) -> Result<usize, usize> {
 }
 
 impl Peers {
-    /// Returns the highest trading day that any partition is known to have ended.
-    pub fn get_ended_day_number(&self) -> u32 {
-        self.state.view.borrow().ended_day_number
-    }
-
-    /// Returns the highest trading day that any partition is known to have opened or ended.
-    pub fn get_opened_day_number(&self) -> u32 {
-        self.state.view.borrow().opened_day_number
-    }
-
-    /// Records that a partition has opened one day and ended another. Heartbeats spread the highest.
-    pub fn record_days(&self, opened_day_number: u32, ended_day_number: u32) {
-        let mut view = self.state.view.borrow_mut();
-        view.ended_day_number = view.ended_day_number.max(ended_day_number);
-        view.opened_day_number =
-            view.opened_day_number.max(opened_day_number).max(ended_day_number);
-    }
-
     /// Returns whether `node` seems to have failed or to be cut off, in either direction. A peer is
     /// suspected until its first link. The local node never is.
     pub fn is_suspected(&self, node: NodeId) -> bool {

@@ -39,6 +39,7 @@ struct Market {
     calendar: Option<DailyCalendar>,
     previous_calendar: Option<DailyCalendar>,
     venue_ended_day_number: u32,
+    operator_ended_day_number: u32,
     now: Timestamp,
 }
 
@@ -51,6 +52,7 @@ impl Market {
             calendar: None,
             previous_calendar: None,
             venue_ended_day_number: 0,
+            operator_ended_day_number: 0,
             now,
         };
         market.set_calendar(1, Some(calendar));
@@ -104,8 +106,11 @@ impl Market {
             day,
             calendar: self.calendar.as_ref().map(|calendar| calendar as _),
             previous_calendar: self.previous_calendar.as_ref().map(|calendar| calendar as _),
-            venue_ended_day_number: self.venue_ended_day_number,
-            venue_opened_day_number: self.venue_ended_day_number,
+            venue_days: VenueDays {
+                opened_day_number: self.venue_ended_day_number,
+                ended_day_number: self.venue_ended_day_number,
+                operator_ended_day_number: self.operator_ended_day_number,
+            },
             now: self.now,
         };
         let (mut batch, _) = planner.plan_commands();
@@ -173,6 +178,22 @@ fn adopts_the_day_number_of_the_other_partitions_before_it_opens() {
     let mut market = Market { venue_ended_day_number: 3, ..Market::open() };
 
     assert_eq!([12, 24 + 11].map(|hour| market.run_at(hour)), [(1, Continuous), (4, Continuous)]);
+}
+
+#[test]
+fn stays_closed_for_the_rest_of_a_day_whose_end_by_an_operator_it_has_missed() {
+    for (stop_hour, day_number) in [(5, 1), (7, 1), (11, 1), (11, 2), (19, 2), (24 + 7, 2)] {
+        let mut market = Market::new(REGULAR);
+        (1..=stop_hour).for_each(|hour| _ = market.run_at(hour));
+        (market.venue_ended_day_number, market.operator_ended_day_number) =
+            (day_number, day_number);
+
+        let start_hour = 24 * u64::from(day_number - 1);
+        let actual = [12, 19, 24 + 11].map(|hour| market.run_at(start_hour + hour));
+
+        let expected = [Closed, Closed, Continuous].map(|phase| (day_number + 1, phase));
+        assert_eq!(actual, expected, "stop_hour: {stop_hour}");
+    }
 }
 
 #[test]

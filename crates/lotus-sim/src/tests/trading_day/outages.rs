@@ -1,0 +1,232 @@
+//! What a partition must know of the rest of the venue before it acts after an outage.
+
+use super::*;
+use crate::fault::list_two_way_links;
+use crate::tests::administration::run_cluster;
+use lotus_access::ReferenceChange;
+use lotus_transport::{CONTROL_GROUP, GroupId};
+
+fn list_voters(simulation: &Simulation, group: GroupId) -> Vec<usize> {
+    simulation.layout.placement.get_voters(group).iter().map(|voter| voter.get_index()).collect()
+}
+
+fn list_other_nodes(simulation: &Simulation, nodes: &[usize]) -> Vec<usize> {
+    (0..simulation.plan.nodes.len()).filter(|node| !nodes.contains(node)).collect()
+}
+
+fn get_day_and_phase(simulation: &Simulation, partition: PartitionId) -> (u32, TradingPhase) {
+    let status = simulation.get_market_status(partition).expect("the partition has a leader");
+    (status.day_number, status.phase)
+}
+
+fn repeat_request(simulation: &mut Simulation, request: MarketRequest) -> Verdict {
+    (0..10).try_for_each(|_| {
+        simulation.submit_market_request(request);
+        simulation.run_for(50 * MILLISECOND)
+    })
+}
+
+/// Returns the partition whose replicas include the fewest voters of the control group.
+fn find_remote_partition(simulation: &Simulation) -> PartitionId {
+    let control_voters = list_voters(simulation, CONTROL_GROUP);
+    let count_shared_nodes = |partition: &PartitionId| {
+        let voters = list_voters(simulation, GroupId(partition.0));
+        voters.iter().filter(|voter| control_voters.contains(voter)).count()
+    };
+    simulation.plan.iterate_partitions().min_by_key(count_shared_nodes).unwrap()
+}
+
+#[test]
+fn uncrosses_no_order_of_a_firm_that_was_revoked_during_an_outage() {
+    let schedule_close = |plan: &mut Plan| {
+        let transitions = [(3, ClosingAuction), (7, Closed)]
+            .map(|(second, phase)| (second * SECOND, Transition::EnterPhase(phase)));
+        plan.market.calendar = Some(create_calendar(transitions));
+        plan.market.rules = TradingRules {
+            self_trade_prevention: SelfTradePrevention::Off,
+            ..TradingRules::default()
+        };
+        plan.venue.order_deadline = Duration::from_millis(100);
+    };
+    for is_restarted in [false, true] {
+        run_cluster((6, 1), schedule_close, |simulation| {
+            simulation.set_trading(false);
+            run_until(simulation, 3 * SECOND + 200 * MILLISECOND)?;
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+            send_action(simulation, create_order(2, Side::Sell, 10))?;
+            assert!(matches!(
+                list_reports(simulation)[..],
+                [ReportKind::Accepted { .. }, ReportKind::Accepted { .. }]
+            ));
+            let nodes = list_voters(simulation, GroupId(0))[1..].to_vec();
+            let others = list_other_nodes(simulation, &nodes);
+            let cut = Fault::Cut { links: list_two_way_links(&nodes, &others) };
+            let outage = match is_restarted {
+                true => create_kill(&nodes),
+                false => Fault::Cut { links: list_two_way_links(&nodes[..1], &nodes[1..]) },
+            };
+            let member = simulation.plan.member_count;
+            simulation.access_member(member, crate::client::Member::disconnect);
+            simulation.start_fault(&cut);
+            simulation.start_fault(&outage);
+            simulation.run_for(SECOND)?;
+            let firm = simulation.plan.get_firm(member);
+            for is_revoked in [true, false] {
+                let change = ReferenceChange::SetFirmRevoked(firm, is_revoked);
+                assert!(simulation.change_reference(others[0], change));
+                simulation.run_for(SECOND)?;
+            }
+            run_until(simulation, 8 * SECOND)?;
+
+            simulation.end_fault(&outage);
+            simulation.run_for(7 * SECOND)?;
+            simulation.end_fault(&cut);
+            simulation.run_for(3 * SECOND)?;
+
+            let records = simulation.read_journals().unwrap().remove(0);
+            let is_execution = |record: &&JournalRecord| {
+                matches!(record, JournalRecord::Report(session, Report { kind: ReportKind::Executed { .. }, .. })
+                    if session.0 as usize == member)
+            };
+            assert_eq!(records.iter().find(is_execution), None, "is_restarted: {is_restarted}");
+            assert_eq!(get_day_and_phase(simulation, PARTITION), (1, Closed));
+            simulation.access_member(member, |member, context| member.reconnect(false, context));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn fails_over_without_a_majority_of_the_nodes_or_of_the_control_group() {
+    run_cluster(
+        (6, 1),
+        |_| {},
+        |simulation| {
+            let leader = simulation.find_leader(PARTITION).unwrap();
+            let mut standbys = list_voters(simulation, GroupId(0));
+            standbys.retain(|&node| node != leader);
+            let mut others = list_other_nodes(simulation, &standbys);
+            others.retain(|&node| node != leader);
+            let faults = [create_kill(&others), create_kill(&[leader])];
+            simulation.start_fault(&faults[0]);
+            simulation.run_for(3 * SECOND)?;
+
+            simulation.start_fault(&faults[1]);
+            repeat_request(simulation, MarketRequest::SetPhase { phase: ClosingAuction })?;
+
+            assert_eq!(get_day_and_phase(simulation, PARTITION), (1, ClosingAuction));
+            faults.iter().for_each(|fault| simulation.end_fault(fault));
+            repeat_request(simulation, MarketRequest::SetPhase { phase: Continuous })
+        },
+    );
+}
+
+#[test]
+fn ends_a_day_that_an_operator_has_ended_during_an_outage() {
+    for (phase, restarts_all) in [(PreOpen, false), (Continuous, false), (Closed, true)] {
+        run_cluster(
+            (6, 2),
+            |_| {},
+            |simulation| {
+                repeat_request(simulation, MarketRequest::SetPhase { phase })?;
+                let partition = find_remote_partition(simulation);
+                let nodes = list_voters(simulation, GroupId(partition.0));
+                let others = list_other_nodes(simulation, &nodes);
+                simulation.start_fault(&create_kill(&nodes));
+                simulation.run_for(SECOND)?;
+                repeat_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
+                simulation.run_for(SECOND)?;
+                if restarts_all {
+                    // One node with the record completes the majority, but leads no partition.
+                    simulation.start_fault(&create_kill(&others[..1]));
+                    simulation.start_fault(&create_kill(&others[1..]));
+                    simulation.end_fault(&create_kill(&others[..1]));
+                }
+
+                simulation.end_fault(&create_kill(&nodes));
+                simulation.run_for(3 * SECOND)?;
+
+                assert_eq!(get_day_and_phase(simulation, partition), (2, Closed), "{phase}");
+                if restarts_all {
+                    simulation.end_fault(&create_kill(&others[1..]));
+                }
+                simulation.run_for(2 * SECOND)?;
+                repeat_request(simulation, MarketRequest::SetPhase { phase: Continuous })
+            },
+        );
+    }
+}
+
+#[test]
+fn ends_a_missed_day_that_another_partition_has_opened_before_a_restart_of_all_nodes() {
+    let schedule_days = |plan: &mut Plan| {
+        let open = Transition::EnterPhase(Continuous);
+        let transitions = [(3, Transition::EndDay), (5, open), (7, Transition::EndDay), (14, open)];
+        plan.market.calendar =
+            Some(create_calendar(transitions.map(|(second, next)| (second * SECOND, next))));
+    };
+    run_cluster((6, 2), schedule_days, |simulation| {
+        let partition = find_remote_partition(simulation);
+        let nodes = list_voters(simulation, GroupId(partition.0));
+        let others = list_other_nodes(simulation, &nodes);
+        run_until(simulation, 4 * SECOND)?;
+        simulation.start_fault(&create_kill(&nodes));
+        run_until(simulation, 6 * SECOND)?;
+        let stops = [create_kill(&others[..1]), create_kill(&others[1..])];
+        stops.iter().for_each(|stop| simulation.start_fault(stop));
+        run_until(simulation, 8 * SECOND)?;
+
+        simulation.end_fault(&stops[0]);
+        simulation.end_fault(&create_kill(&nodes));
+        run_until(simulation, 12 * SECOND)?;
+
+        let status = simulation.get_market_status(partition).unwrap();
+        assert_eq!((status.ended_day_number, status.day_number), (2, 3));
+        simulation.end_fault(&stops[1]);
+        run_until(simulation, 15 * SECOND)
+    });
+}
+
+/// The three nodes that run cannot tell two fast clocks from one slow clock.
+#[test]
+#[should_panic(expected = "two fast clocks among six nodes have ended the day")]
+fn known_issue_fast_clocks_end_day_after_restart() {
+    let schedule_end = |plan: &mut Plan| {
+        plan.market.calendar = Some(create_calendar([(20 * SECOND, Transition::EndDay)]));
+    };
+    run_cluster((6, 1), schedule_end, |simulation| {
+        let nodes = list_voters(simulation, GroupId(0));
+        simulation.start_fault(&create_kill(&list_other_nodes(simulation, &nodes)));
+        simulation.start_fault(&create_kill(&nodes));
+        simulation.end_fault(&create_kill(&nodes));
+        for &node in &nodes[..2] {
+            simulation.start_fault(&Fault::StepClock { node, offset: 86_400 * SECOND as i64 });
+        }
+        simulation.run_for(6 * SECOND)?;
+
+        let (day_number, _) = get_day_and_phase(simulation, PARTITION);
+        assert_eq!(day_number, 1, "two fast clocks among six nodes have ended the day");
+        Ok(())
+    });
+}
+
+#[test]
+fn skips_a_command_that_panics_once_healing_has_replaced_the_missing_replica() {
+    run_cluster(
+        (6, 1),
+        |_| {},
+        |simulation| {
+            let leader = simulation.find_leader(PARTITION).unwrap();
+            let voters = list_voters(simulation, GroupId(0));
+            let standby = voters.into_iter().rfind(|&node| node != leader).unwrap();
+            let symbol = simulation.plan.instruments[0].symbol;
+            simulation.start_fault(&Fault::Poison { symbol });
+
+            simulation.lose_node(standby)?;
+
+            let status = simulation.get_market_status(PARTITION).unwrap();
+            assert!(status.interruptions.iter().any(|halt| halt.symbol == symbol), "{status:?}");
+            Ok(())
+        },
+    );
+}
