@@ -19,7 +19,7 @@ use lotus_options::{MarketOptions, VenueRules};
 use lotus_runtime::{ExitReason, Time};
 use lotus_transport::VenueDays;
 use lotus_types::{Timestamp, TradingPhase, charge_reductions};
-use requests::iterate_unhalted_instruments;
+use requests::{RequestIndexes, iterate_unhalted_instruments};
 use schedule::{SchedulePlanner, add_duration};
 use std::rc::Rc;
 use std::time::Duration;
@@ -46,6 +46,7 @@ type OrderCounter = fn(BookRef) -> usize;
 #[derive(Default)]
 pub(super) struct MarketController {
     term: u64,
+    requests: RequestIndexes,
     /// [`TradingDay::revision`] at the last poll.
     revision: u64,
     /// [`TradingDay::command_count`] once everything proposed has been applied.
@@ -64,6 +65,8 @@ pub(super) struct MarketController {
     has_proposed_phase: bool,
     /// Whether every transition that was due at the last poll is applied.
     is_schedule_current: bool,
+    /// The last `next_transition_time` from outside an end of day.
+    schedule_expiry_time: Timestamp,
     /// The input of the last plan of the schedule.
     venue_days: VenueDays,
     /// The logged settings at the last poll, and the rules that they define.
@@ -93,18 +96,23 @@ impl Partition {
 }
 
 impl MarketController {
-    pub fn new(term: u64) -> Self {
-        Self { term, ..Self::default() }
+    /// The entries up to `last_index` can have requests from before an interruption of `term`.
+    pub fn new(term: u64, last_index: u64) -> Self {
+        let requests = RequestIndexes { request_index: last_index, resume_index: last_index };
+        Self { term, requests, ..Self::default() }
     }
 
     pub fn request_poll(&mut self) {
         self.next_poll_time = Time::ZERO;
     }
 
-    /// Returns whether the last poll has found no transition due, and has known of `venue_days`.
-    pub fn is_schedule_current(&self, venue_days: VenueDays) -> bool {
+    /// Returns whether every transition that is due now is applied. The last poll can be old,
+    /// because none plans while a command is in flight.
+    fn is_schedule_current(&self, partition: &Partition) -> bool {
         self.is_schedule_current
-            && self.venue_days.operator_ended_day_number == venue_days.operator_ended_day_number
+            && partition.get_wall_time() < self.schedule_expiry_time
+            && self.venue_days.operator_ended_day_number
+                == partition.peers.get_days().operator_ended_day_number
     }
 
     /// Returns whether the log has settings, and the rules and phase that they define are proposed.
@@ -194,6 +202,9 @@ impl MarketController {
         // While a day is ending, later transitions are not planned.
         self.is_schedule_current =
             transitions.is_empty() && (self.is_schedule_current || !day.is_ending());
+        if !day.is_ending() {
+            self.schedule_expiry_time = self.next_transition_time;
+        }
         self.has_proposed_phase |= day.schedule.changes.is_empty() || day.is_ending();
         if batch.is_empty() {
             batch = self.plan_imbalances(day, count_orders, now, options.imbalance_interval);

@@ -342,9 +342,14 @@ impl Sequencer {
     pub fn append_command(&mut self, command: &Command) {
         self.append_with(|batch| command.append_to(batch));
         // Retention removes a day's last entry, which must have no output of the next day.
-        if matches!(command, Command::Market(lotus_ledger::MarketCommand::FinishDay))
-            && !self.batch.is_empty()
-        {
+        if matches!(command, Command::Market(lotus_ledger::MarketCommand::FinishDay)) {
+            self.flush_batch();
+        }
+    }
+
+    /// Proposes the appended commands without waiting for the end of the turn.
+    pub fn flush_batch(&mut self) {
+        if !self.batch.is_empty() {
             self.propose_batch();
         }
     }
@@ -438,9 +443,7 @@ impl Process for Sequencer {
     type Message = Infallible;
 
     fn handle_wakeup(&mut self, _: &mut Context<Self>) -> Outcome {
-        if !self.batch.is_empty() {
-            self.propose_batch();
-        }
+        self.flush_batch();
         Ok(())
     }
 }

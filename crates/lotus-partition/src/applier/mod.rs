@@ -59,7 +59,7 @@ pub struct Applier {
     streams: Streams,
     replays: Replays,
     skip_votes: SkipVotes,
-    market: MarketController,
+    pub(super) market: MarketController,
 }
 
 impl Partition {
@@ -190,10 +190,6 @@ impl Applier {
         self.call_sequencer(|sequencer| sequencer.append_command(command));
     }
 
-    pub(super) fn is_schedule_current(&self) -> bool {
-        self.market.is_schedule_current(self.partition.peers.get_days())
-    }
-
     pub(super) fn request_market_poll(&mut self) {
         if self.serving_term.is_some() {
             self.market.request_poll();
@@ -255,7 +251,10 @@ impl Applier {
             self.streams.generation = ledger.generations.get_current_number();
             self.serving_term = term;
             // No order is sequenced before the rules and a phase that is overdue.
-            self.market = MarketController::new(term.unwrap_or_default());
+            self.market = MarketController::new(
+                term.unwrap_or_default(),
+                self.partition.group.get_last_index(),
+            );
             self.poll_market(now);
         }
         Ok(())

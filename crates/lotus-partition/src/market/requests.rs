@@ -8,6 +8,15 @@ use lotus_types::{TradingPhase, charge_reductions};
 /// One repetition of a request for all instruments covers this many.
 const MAX_INSTRUMENTS_PER_REQUEST: usize = 2048;
 
+/// Upper bounds on the log indexes of a leader's last proposals for an operator.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RequestIndexes {
+    /// For any request.
+    pub request_index: u64,
+    /// For a request that can end a halt.
+    pub resume_index: u64,
+}
+
 impl Partition {
     /// Does nothing unless this replica serves. A request with a `command_id` takes effect once,
     /// however often it is submitted. Returns whether that has happened.
@@ -16,16 +25,14 @@ impl Partition {
         request: MarketRequest,
         command_id: Option<u64>,
     ) -> Result<bool, MarketError> {
-        // A transition that was due before the request must not follow it in the log.
-        let must_wait =
-            matches!(
-                request,
-                MarketRequest::SetPhase { .. }
-                    | MarketRequest::EndDay { .. }
-                    | MarketRequest::Resume { .. }
-                    | MarketRequest::ResumeAll { .. }
-            ) && self.applier.borrow_state().is_none_or(|applier| !applier.is_schedule_current());
-        let mut result = Ok(false);
+        let (indexes, is_schedule_current) = (self.applier.borrow_state())
+            .map(|applier| (applier.market.requests, applier.market.is_schedule_current(self)))
+            .unwrap_or_default();
+        let is_resume =
+            matches!(request, MarketRequest::Resume { .. } | MarketRequest::ResumeAll { .. });
+        let can_wait = is_resume
+            || matches!(request, MarketRequest::SetPhase { .. } | MarketRequest::EndDay { .. });
+        let (mut result, mut has_commands) = (Ok(false), false);
         self.propose_commands(|_, ledger| {
             // Once one partition has committed the end, the others follow without the request.
             if let MarketRequest::EndDay { day_number } = request
@@ -41,17 +48,27 @@ impl Partition {
                     VenueDays { operator_ended_day_number: day_number, ..Default::default() };
                 self.peers.record_days(days);
             }
+            // A transition that was due before the request must not follow it in the log, and the
+            // state from which its commands derive must reflect the earlier requests.
+            let must_wait =
+                can_wait && (!is_schedule_current || ledger.applied_index < indexes.request_index);
             if command_id.is_some_and(|id| ledger.protection.find_operator_result(id).is_some()) {
                 result = Ok(true);
                 return Vec::new();
             } else if must_wait {
                 return Vec::new();
             }
-            let conversion =
-                convert_request(request, ledger, self.peers.get_days().ended_day_number);
+            let has_pending_resume = ledger.applied_index < indexes.resume_index;
+            let conversion = convert_request(
+                request,
+                ledger,
+                self.peers.get_days().ended_day_number,
+                has_pending_resume,
+            );
             let (commands, is_final) =
                 conversion.map_err(|error| result = Err(error)).unwrap_or_default();
             charge_reductions(commands.len() / 2);
+            has_commands = !commands.is_empty();
             let Some(command_id) = command_id else {
                 return commands.into_iter().map(Command::Market).collect();
             };
@@ -67,6 +84,14 @@ impl Partition {
             };
             (0..count).map(create_command).collect()
         });
+        if has_commands {
+            let _ = self.sequencer.call(|sequencer, _| sequencer.flush_batch());
+            let request_index = self.group.get_last_index();
+            let resume_index = if is_resume { request_index } else { indexes.resume_index };
+            let _ = self.applier.call(|applier, _| {
+                applier.market.requests = RequestIndexes { request_index, resume_index };
+            });
+        }
         result
     }
 }
@@ -77,6 +102,7 @@ fn convert_request(
     request: MarketRequest,
     ledger: &Ledger,
     venue_ended_day_number: u32,
+    has_pending_resume: bool,
 ) -> Result<(Vec<MarketCommand>, bool), MarketError> {
     let (day, current_number) = (&ledger.trading_day, ledger.trading_day.get_day_number());
     let find = |symbol| {
@@ -109,6 +135,12 @@ fn convert_request(
         MarketRequest::Halt { symbol } => MarketCommand::Halt(find(symbol)?),
         MarketRequest::Resume { symbol, auction_ms } => {
             MarketCommand::Resume { instrument: find(symbol)?, auction_ms }
+        }
+        // A halt never waits, so it includes the instruments that may be about to resume.
+        MarketRequest::HaltAll if has_pending_resume => {
+            let tradable = (0..).zip(ledger.get_instruments());
+            let tradable = tradable.filter(|(_, instrument)| !instrument.symbol.is_reserved());
+            return Ok(take_batch(tradable.map(|(index, _)| MarketCommand::HaltWithAll(index))));
         }
         MarketRequest::HaltAll => {
             return Ok(take_batch(

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::tests::administration::run_cluster;
+use lotus_journal::Durability;
 
 /// Sends `request` to every node, waits for its effect, and returns the statuses from before it.
 fn poll_request(
@@ -158,6 +159,62 @@ fn applies_a_waiting_resume_after_a_close_that_an_outage_has_delayed() {
 
         let request = MarketRequest::Resume { symbol, auction_ms: None };
         (0..30).try_for_each(|_| poll_request(simulation, request, 2).map(drop))?;
+
+        let actual = describe_days(simulation);
+        assert!(actual.ends_with("halted closed"), "{actual}");
+        Ok(())
+    });
+}
+
+/// Delays each commit by `delay`, while the leader keeps serving.
+fn slow_down_disks(simulation: &mut Simulation, delay: u64) -> [Fault; 3] {
+    let faults = REPLICAS.map(|node| Fault::SlowDisk { node, delay });
+    faults.iter().for_each(|fault| simulation.start_fault(fault));
+    faults
+}
+
+#[test]
+fn orders_a_request_for_all_instruments_after_an_earlier_one_that_is_uncommitted() {
+    let resume = MarketRequest::ResumeAll { auction_ms: Some(60_000) };
+    for (first, second) in [(resume, MarketRequest::HaltAll), (MarketRequest::HaltAll, resume)] {
+        let set_durability = |plan: &mut Plan| plan.store.durability = Durability::Synced;
+        assert_correct(0, set_durability, |simulation, _| {
+            execute_request(simulation, second)?;
+            let faults = slow_down_disks(simulation, 250 * MILLISECOND);
+            poll_request(simulation, first, 1)?;
+            let statuses = poll_request(simulation, second, 2)?;
+            assert!(second.is_complete(&statuses[0]), "{first:?} has committed");
+            faults.iter().for_each(|fault| simulation.end_fault(fault));
+
+            (0..10).try_for_each(|_| poll_request(simulation, second, 2).map(drop))?;
+
+            let status = simulation.get_market_status(PARTITION).unwrap();
+            assert!(second.is_complete(&status), "{second:?}: {status:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn applies_a_resume_after_a_close_that_an_uncommitted_command_has_delayed() {
+    let set_calendar = |plan: &mut Plan| {
+        let transitions = [ClosingAuction, Closed].map(Transition::EnterPhase);
+        plan.market.calendar =
+            Some(create_calendar([SECOND, 3 * SECOND].into_iter().zip(transitions)));
+        plan.market.imbalance_interval = Duration::from_millis(10);
+        plan.store.durability = Durability::Synced;
+    };
+    assert_correct(0, set_calendar, |simulation, _| {
+        let symbol = simulation.plan.instruments[0].symbol;
+        run_until(simulation, 2 * SECOND)?;
+        execute_request(simulation, MarketRequest::Halt { symbol })?;
+        run_until(simulation, 2900 * MILLISECOND)?;
+        let faults = slow_down_disks(simulation, 400 * MILLISECOND);
+        run_until(simulation, 3100 * MILLISECOND)?;
+        faults.iter().for_each(|fault| simulation.end_fault(fault));
+
+        let request = MarketRequest::Resume { symbol, auction_ms: None };
+        (0..20).try_for_each(|_| poll_request(simulation, request, 1).map(drop))?;
 
         let actual = describe_days(simulation);
         assert!(actual.ends_with("halted closed"), "{actual}");
