@@ -48,6 +48,7 @@ pub use store::{
 };
 pub use types::{
     ClusterId, Configuration, Durability, Entry, ForcedRange, GroupId, HardState, Identity,
-    LogPosition, StoredGroup, Ticket, get_fork_count, get_next_fork_term,
+    LogPosition, StoredGroup, Ticket, compute_override_term, get_fork_count, get_min_fork_time_us,
+    get_next_fork_term,
 };
 pub use version::read_format_version;

@@ -131,6 +131,36 @@ pub const fn get_next_fork_term(term: u64) -> u64 {
     (get_fork_count(term) + 1) << FORK_SHIFT
 }
 
+/// The Unix time in seconds from which an override's fork count is measured: the start of 2026.
+const FORK_EPOCH_SECONDS: u64 = 1_767_225_600;
+/// The highest fork count that a clock selects, in 2059. Valid terms leave room above it.
+const MAX_CLOCK_FORK_COUNT: u64 = (1 << 30) - (1 << 24);
+/// How far a fork count can be ahead of a correct clock, because each replica is forced separately.
+const MAX_FORK_LEAD: u64 = 16;
+
+/// Returns the term of an override that follows `term`, at the Unix time `wall_time_ns`.
+///
+/// Its fork count is the time in seconds, so it also exceeds those of earlier overrides that no
+/// surviving disk shows. If the clock is provably behind, the count increases by `fallback_increment`.
+pub fn compute_override_term(term: u64, wall_time_ns: u64, fallback_increment: u64) -> u64 {
+    let fork_count = get_fork_count(term);
+    let seconds = (wall_time_ns / 1_000_000_000).saturating_sub(FORK_EPOCH_SECONDS);
+    let clock_count = seconds.min(MAX_CLOCK_FORK_COUNT);
+    let is_clock_behind = clock_count == 0 || fork_count >= clock_count + MAX_FORK_LEAD;
+    let increment = if is_clock_behind { fallback_increment } else { 1 };
+    clock_count.max(fork_count + increment) << FORK_SHIFT
+}
+
+/// Returns a Unix time in microseconds that the clock of some override up to `term` has exceeded.
+pub fn get_min_fork_time_us(term: u64) -> u64 {
+    // Restores and earlier releases count without a clock, and stay far below this.
+    const MIN_CLOCK_FORK_COUNT: u64 = 1 << 20;
+    match get_fork_count(term) {
+        ..MIN_CLOCK_FORK_COUNT => 0,
+        fork_count => (FORK_EPOCH_SECONDS + fork_count - MAX_FORK_LEAD) * 1_000_000,
+    }
+}
+
 /// A position in a log, ordered by term and then index. The default precedes the first entry.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

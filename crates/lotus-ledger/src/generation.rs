@@ -137,11 +137,11 @@ impl Ledger {
     }
 
     /// Returns the [`GenerationStart::wall_time_us`] for a leader whose clock shows `wall_time_us`.
-    /// A clock that is behind the log or its numbers gives no number above the lost ones, so whole
-    /// steps are added. The remainder still distinguishes two restores of one backup.
-    pub fn select_generation_time(&self, wall_time_us: u64) -> u64 {
+    /// A clock that is behind the log, its numbers or `min_time_us` gives no number above the lost
+    /// ones, so whole steps are added. The remainder still distinguishes two restores of one backup.
+    pub fn select_generation_time(&self, wall_time_us: u64, min_time_us: u64) -> u64 {
         let last_number = self.feed_number + self.sessions.get_report_count();
-        let lower_bound = last_number.max(self.get_log_time().0 / 1000);
+        let lower_bound = last_number.max(self.get_log_time().0 / 1000).max(min_time_us);
         match wall_time_us > lower_bound {
             true => wall_time_us,
             false => {

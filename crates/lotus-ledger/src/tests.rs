@@ -348,7 +348,7 @@ fn applies_a_changed_initial_price_until_the_first_trade_and_an_operators_price_
 /// Restores the same backup each time, with clocks that show `wall_time_us`.
 fn restore_backup(wall_time_us: u64) -> Replay {
     let mut replay = create_empty_book();
-    let wall_time_us = replay.ledger.select_generation_time(wall_time_us);
+    let wall_time_us = replay.ledger.select_generation_time(wall_time_us, 0);
     let start = GenerationStart { fork_count: 1, wall_time_us, first_index: None };
     apply_commands(&mut replay, [Command::StartGeneration(start)]);
     replay

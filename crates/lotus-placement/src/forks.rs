@@ -1,6 +1,6 @@
 //! Keeps the records of a history that a forced recovery has discarded from spreading.
 //!
-//! The first entry after a forced recovery raises the version to the term's fork count times 2^32,
+//! The first entry after a forced recovery raises the version to the term's fork count times 2^23,
 //! and records the versions that it skips. So no version is used twice, and the surviving history
 //! is always the newer. A node with a skipped version replaces all its records.
 
@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 /// It is not reserved, so that the application's version follows the fork too.
 pub(super) const FORKS_KEY: &str = "forks";
-const FORK_SHIFT: u32 = 32;
+/// Fork counts are below 2^30, so versions stay below 2^53, which JSON readers represent exactly.
+const FORK_SHIFT: u32 = 23;
 
 /// Returns the lowest version that a leader may write in `term`.
 pub(super) fn get_first_version(term: u64) -> u64 {

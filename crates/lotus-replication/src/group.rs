@@ -260,7 +260,9 @@ impl Group {
     /// Acknowledged entries that only those voters held are lost. Returns false, and changes
     /// nothing, unless [`GroupStatus::can_force_recovery`].
     pub fn force_recovery(&self) -> bool {
-        self.call(|consensus, now| consensus.force_recovery(now)) == Some(true)
+        self.apply_override(|consensus, now, wall_time_ns| {
+            consensus.force_recovery(now, wall_time_ns)
+        })
     }
 
     /// An operator's override after the permanent loss of a majority: makes this replica the only
@@ -268,7 +270,16 @@ impl Group {
     /// other target voters have joined. Returns false, and changes nothing, unless
     /// [`GroupStatus::can_force_sole_voter`].
     pub fn force_sole_voter(&self) -> bool {
-        self.call(|consensus, now| consensus.force_sole_voter(now)) == Some(true)
+        self.apply_override(|consensus, now, wall_time_ns| {
+            consensus.force_sole_voter(now, wall_time_ns)
+        })
+    }
+
+    fn apply_override(&self, function: impl FnOnce(&mut Replica, Time, u64) -> bool) -> bool {
+        let Ok(wall_time_ns) = self.address.call(|process, _| process.get_wall_time()) else {
+            return false;
+        };
+        self.call(|consensus, now| function(consensus, now, wall_time_ns)) == Some(true)
     }
 
     /// Returns the state of this replica, for operators.

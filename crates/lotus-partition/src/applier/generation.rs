@@ -2,7 +2,7 @@
 
 use super::Applier;
 use crate::history::{HistoryError, LogView, RETRY_DELAY};
-use lotus_journal::{ForcedRange, get_fork_count};
+use lotus_journal::{ForcedRange, get_fork_count, get_min_fork_time_us};
 use lotus_ledger::encoding::{Item, append_encoded};
 use lotus_ledger::{Command, EntryHeader, GenerationStart, Ledger};
 use lotus_runtime::{Context, Job, JobQueue, Outcome, Time};
@@ -73,7 +73,10 @@ impl Applier {
     fn append_generation(&self, term: u64, first_index: Option<u64>) -> Option<Proposal> {
         let (timestamp, mut entry) = (self.partition.get_wall_time(), Vec::new());
         let fork_count = get_fork_count(term);
-        let wall_time_us = self.get_ledger()?.select_generation_time(timestamp.0 / 1000);
+        // The term exceeds that of every lost override that a reachable node knows of.
+        let min_time_us = get_min_fork_time_us(term);
+        let wall_time_us =
+            self.get_ledger()?.select_generation_time(timestamp.0 / 1000, min_time_us);
         append_encoded(&mut entry, &EntryHeader::Commands { timestamp });
         Command::StartGeneration(GenerationStart { fork_count, wall_time_us, first_index })
             .append_to(&mut entry);

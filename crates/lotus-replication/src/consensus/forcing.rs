@@ -1,7 +1,7 @@
 //! The operator's overrides. Each can lose acknowledged entries, so each raises the term's
 //! [fork count](lotus_journal::get_fork_count), from which the application learns of it.
 
-use lotus_journal::{Configuration, get_next_fork_term};
+use lotus_journal::{Configuration, compute_override_term};
 use lotus_types::NodeId;
 
 use super::core::Core;
@@ -11,8 +11,9 @@ use crate::configuration::{ConfigurationExt, create_configuration};
 use crate::message::Message;
 use crate::raft_adapter::get_raft_id;
 
-/// Makes a forced log more up to date than any that the lost voters can have written meanwhile.
-const FORCED_TERM_INCREMENT: u64 = 256 * get_next_fork_term(0);
+/// Makes a sole voter's log more up to date than any that the lost voters can have written
+/// meanwhile, if the clock is too far behind to do that.
+const SOLE_VOTER_FORK_INCREMENT: u64 = 256;
 
 /// Records which entries keep their numbers after an override although their commit is unknown.
 ///
@@ -58,7 +59,7 @@ pub fn can_force_recovery(core: &Core, recovery: &Recovery) -> bool {
 /// Completes the current round with the answers received so far, and returns true, if
 /// [`can_force_recovery`](Self::can_force_recovery). This loses the acknowledged entries that
 /// only the missing or emptied voters had.
-pub fn force_recovery(core: &mut Core, recovery: &mut Recovery) -> bool {
+pub fn force_recovery(core: &mut Core, recovery: &mut Recovery, wall_time_ns: u64) -> bool {
     let summary =
         recovery.prober.summarize_round(core).filter(|_| can_force_recovery(core, recovery));
     let Some(summary) = summary else { return false };
@@ -68,7 +69,8 @@ pub fn force_recovery(core: &mut Core, recovery: &mut Recovery) -> bool {
     }
     recovery.complete_round(core, &summary);
     let witnessed = recovery.loss.discard_evidence(core).unwrap_or_default();
-    core.become_follower(get_next_fork_term(core.raft.get_term().max(witnessed.term)));
+    let term = core.raft.get_term().max(witnessed.term);
+    core.become_follower(compute_override_term(term, wall_time_ns, 1));
     true
 }
 
@@ -88,6 +90,7 @@ pub fn force_sole_voter(
     core: &mut Core,
     recovery: &mut Recovery,
     transfers: &mut Transfers,
+    wall_time_ns: u64,
 ) -> bool {
     if !can_force_sole_voter(core, transfers, recovery) {
         return false;
@@ -97,7 +100,8 @@ pub fn force_sole_voter(
     let witnessed = recovery.loss.discard_evidence(core).unwrap_or_default();
     transfers.cancel();
     core.persistence.markers = Markers::default();
-    core.become_follower(core.raft.get_term().max(witnessed.term) + FORCED_TERM_INCREMENT);
+    let term = core.raft.get_term().max(witnessed.term);
+    core.become_follower(compute_override_term(term, wall_time_ns, SOLE_VOTER_FORK_INCREMENT));
     let forced_index = core.raft.get_log().get_last_index() + 1;
     core.append_configuration(Configuration {
         forced_range: core.raft.get_log().compute_forced_range(forced_index),

@@ -618,13 +618,18 @@ impl Consensus {
         self.run_required_steps();
     }
 
-    pub fn force_recovery(&mut self, now: Time) -> bool {
+    pub fn force_recovery(&mut self, now: Time, wall_time_ns: u64) -> bool {
         self.core.env.now = now;
-        forcing::force_recovery(&mut self.core, &mut self.recovery)
+        forcing::force_recovery(&mut self.core, &mut self.recovery, wall_time_ns)
     }
 
-    pub fn force_sole_voter(&mut self, now: Time) -> bool {
+    pub fn force_sole_voter(&mut self, now: Time, wall_time_ns: u64) -> bool {
         self.core.env.now = now;
-        forcing::force_sole_voter(&mut self.core, &mut self.recovery, &mut self.transfers)
+        forcing::force_sole_voter(
+            &mut self.core,
+            &mut self.recovery,
+            &mut self.transfers,
+            wall_time_ns,
+        )
     }
 }

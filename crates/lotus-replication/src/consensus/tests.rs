@@ -366,7 +366,7 @@ fn waits_for_operator_when_majority_has_lost_data() {
     let answer = fixture.create_answer(0, LogPosition::default());
     fixture.receive(FIRST, Message::ProbeAnswer(answer));
     // A reachable voter has yet to answer.
-    assert!(!fixture.consensus.force_recovery(fixture.now));
+    assert!(!fixture.consensus.force_recovery(fixture.now, 0));
     fixture.receive(SECOND, Message::ProbeAnswer(ProbeAnswer { has_lost_data: true, ..answer }));
     fixture.request_vote(1, LogPosition::default());
     let status = fixture.consensus.get_status();
@@ -374,7 +374,7 @@ fn waits_for_operator_when_majority_has_lost_data() {
     assert_eq!(status.waiting_for, [SECOND, LOCAL]);
     assert!(!fixture.has_granted_vote());
 
-    assert!(fixture.consensus.force_recovery(fixture.now));
+    assert!(fixture.consensus.force_recovery(fixture.now, 0));
     fixture.request_vote(1, LogPosition::default());
     assert!(!fixture.has_granted_vote(), "a leader of that term would not know of the fork");
     fixture.request_vote(lotus_journal::get_next_fork_term(0) + 1, LogPosition::default());

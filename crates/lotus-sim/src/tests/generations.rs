@@ -465,7 +465,7 @@ fn stops_a_partition_whose_log_ends_before_the_position_of_a_gateway() {
 }
 
 /// Adds two partitions on six more nodes.
-fn add_other_partitions(plan: &mut Plan) {
+pub(super) fn add_other_partitions(plan: &mut Plan) {
     let create_node = |id: u16| crate::plan::NodePlan {
         zone: id % 3,
         is_matching: id < 9,

@@ -11,6 +11,7 @@ mod failover;
 mod feed_thread;
 mod fix;
 mod fix_requests;
+mod forks;
 mod gateway_moves;
 mod generations;
 mod handover;

@@ -37,7 +37,7 @@ impl Scenario {
     }
 
     fn force_recovery(&mut self, node: usize) {
-        self.0.apply_input(node, |replica, now| assert!(replica.force_recovery(now))).unwrap();
+        self.0.apply_input(node, |replica, now| assert!(replica.force_recovery(now, 0))).unwrap();
     }
 }
 
@@ -298,13 +298,48 @@ fn can_be_forced_after_evidence_from_an_override_that_its_disks_predate() {
             scenario.inject(&[Crash(1), Crash(2)]);
             (1..3).for_each(|node| scenario.0.nodes[node].disk = Disk::default());
             scenario.advance(ELECTION_TIMEOUT);
-            scenario.0.apply_input(0, |it, now| assert!(it.force_sole_voter(now))).unwrap();
+            scenario.0.apply_input(0, |it, now| assert!(it.force_sole_voter(now, 0))).unwrap();
         } else {
             scenario.force_recovery(1);
         }
         // The checker still requires every committed entry.
         scenario.finish();
         report_position(&mut scenario);
+        scenario.finish();
+    }
+}
+
+#[test]
+fn ignores_evidence_from_an_earlier_override_that_its_disks_predate() {
+    const EARLIER_TIME_NS: u64 = 1_800_000_000_000_000_000;
+    const LATER_TIME_NS: u64 = EARLIER_TIME_NS + 1_000_000_000;
+    for is_majority_lost in [false, true] {
+        let mut scenario = Scenario::start();
+        let term = lotus_journal::compute_override_term(0, EARLIER_TIME_NS, 1) + 1;
+        let position = lotus_journal::LogPosition { term, index: 5 };
+        scenario.stop_load();
+        scenario.advance(ELECTION_TIMEOUT);
+        scenario.inject(&[Crash(1), Crash(2)]);
+        (1..3).for_each(|node| scenario.0.nodes[node].disk = Disk::default());
+        if !is_majority_lost {
+            scenario.inject(&[Start(1), Start(2)]);
+        }
+        scenario.advance(5 * ELECTION_TIMEOUT);
+        let mut is_forced = false;
+        let force = |replica: &mut crate::consensus::Consensus, now| match is_majority_lost {
+            true => replica.force_sole_voter(now, LATER_TIME_NS),
+            false => replica.force_recovery(now, LATER_TIME_NS),
+        };
+        let node = usize::from(!is_majority_lost);
+        scenario.0.apply_input(node, |replica, now| is_forced = force(replica, now)).unwrap();
+        assert!(is_forced);
+        scenario.finish();
+
+        for node in 0..3 {
+            let world = &mut scenario.0;
+            world.apply_input(node, |it, now| it.handle_committed_position(now, position)).unwrap();
+        }
+
         scenario.finish();
     }
 }

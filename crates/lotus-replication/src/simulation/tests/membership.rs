@@ -36,7 +36,9 @@ impl Scenario {
 
     fn force_sole_voter(&mut self, node: usize) -> bool {
         let mut is_forced = false;
-        self.0.apply_input(node, |replica, now| is_forced = replica.force_sole_voter(now)).unwrap();
+        self.0
+            .apply_input(node, |replica, now| is_forced = replica.force_sole_voter(now, 0))
+            .unwrap();
         is_forced
     }
 }

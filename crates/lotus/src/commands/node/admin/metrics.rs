@@ -49,7 +49,10 @@ const PARTITION_GAUGES: [Gauge<PartitionStatus>; 10] = [
     ("partition_trading", "Whether this replica accepts orders", |status| {
         Some((status.phase == PartitionPhase::Trading).into())
     }),
-    ("partition_term", "The replica's term", |status| Some(status.replica.term)),
+    // A sample is a float, which would round the term after a forced recovery.
+    ("partition_term", "The lower 32 bits of the replica's term", |status| {
+        Some(status.replica.term % (1 << 32))
+    }),
     ("partition_commit_index", "The last committed log index", |status| {
         Some(status.replica.commit_index)
     }),

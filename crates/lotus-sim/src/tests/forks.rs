@@ -1,0 +1,164 @@
+//! Nodes that return with a history that a forced recovery has discarded.
+
+use super::generations::add_other_partitions;
+use super::scenarios::*;
+use crate::fault::Fault;
+use crate::node::Damage;
+use crate::plan::Plan;
+use crate::random::SECOND;
+use crate::reference::EDITED_SETTINGS;
+use crate::simulation::Simulation;
+use lotus_access::{RecordKey, ReferenceChange, ReferenceRecord};
+use lotus_placement::Control;
+use lotus_transport::{CONTROL_GROUP, GroupId};
+use lotus_types::{FirmId, JournalRecord, PartitionId, ProtectionEvent};
+
+/// Runs for `duration`, and ignores the clients that report a lost history.
+fn run_without_clients(simulation: &mut Simulation, duration: u64) {
+    let end_time = simulation.now + duration;
+    while simulation.now < end_time {
+        let _client_events = simulation.run_for(end_time - simulation.now);
+    }
+}
+
+/// Restarts `voters`, all but the first with empty disks, and forces the control group and partition 0.
+fn force_groups(simulation: &mut Simulation, voters: &[usize]) {
+    simulation.start_fault(&create_kill(voters));
+    voters[1..].iter().for_each(|&node| simulation.nodes[node].damage_disk(Damage::Wipe));
+    simulation.end_fault(&create_kill(voters));
+    run_without_clients(simulation, 4 * SECOND);
+    for &node in voters {
+        simulation.nodes[node].access_venue(simulation.now, |node| {
+            node.get_control().get_group().expect("it is a voter").force_recovery();
+            node.force_recovery(PARTITION);
+        });
+        simulation.network.wake_host(node, simulation.now);
+    }
+    run_without_clients(simulation, 3 * SECOND);
+}
+
+/// Ends the stop of `nodes`, and restarts those that replace their records, as `lotus node` does.
+fn start_nodes(simulation: &mut Simulation, nodes: &[usize]) {
+    simulation.end_fault(&create_kill(nodes));
+    run_without_clients(simulation, 3 * SECOND);
+    for node in 0..simulation.nodes.len() {
+        if simulation.nodes[node].get_control().is_some_and(Control::needs_restart) {
+            simulation.start_fault(&create_kill(&[node]));
+            simulation.end_fault(&create_kill(&[node]));
+        }
+    }
+    run_without_clients(simulation, 5 * SECOND);
+}
+
+#[test]
+fn keeps_a_revocation_and_serves_when_a_gateway_returns_from_an_earlier_override() {
+    let script = |simulation: &mut Simulation, _| {
+        const FIRM: FirmId = FirmId(2);
+        simulation.run_for(SECOND)?;
+        simulation.nodes[0].back_up_disk();
+        force_groups(simulation, &REPLICAS);
+        force_groups(simulation, &REPLICAS);
+        assert!(simulation.change_reference(0, ReferenceChange::SetFirmRevoked(FIRM, false)));
+        run_without_clients(simulation, 2 * SECOND);
+        simulation.start_fault(&create_kill(&[0, 1, 2, GATEWAY]));
+        simulation.nodes[0].damage_disk(Damage::Rollback);
+        simulation.end_fault(&create_kill(&REPLICAS));
+        force_groups(simulation, &REPLICAS);
+        assert!(simulation.change_reference(0, ReferenceChange::SetFirmRevoked(FIRM, true)));
+        run_without_clients(simulation, SECOND);
+
+        start_nodes(simulation, &[GATEWAY]);
+
+        for node in 0..4 {
+            let record = simulation.nodes[node].access_venue(simulation.now, |node| {
+                node.get_reference().find_record(RecordKey::Firm(FIRM))
+            });
+            assert!(
+                matches!(&record, Some(Some(ReferenceRecord::Firm(_, firm))) if firm.is_revoked),
+                "node {node} has {record:?}"
+            );
+        }
+        assert!(simulation.find_leader(PARTITION).is_some());
+        Ok(())
+    };
+    assert_eq!(run_script(0, |_| {}, script), Vec::<String>::new());
+}
+
+#[test]
+fn exceeds_the_numbers_of_a_lost_generation_that_a_gateway_knows_after_the_clocks_go_back() {
+    let script = |simulation: &mut Simulation, _| {
+        let get_feed_number = |simulation: &Simulation| {
+            simulation.nodes[0].get_status().expect("it is running").partitions[0].feed_number
+        };
+        let set_clock_offsets = |simulation: &mut Simulation, seconds: i64| {
+            let offset = seconds * SECOND as i64;
+            (0..4).for_each(|node| simulation.start_fault(&Fault::StepClock { node, offset }));
+        };
+        simulation.run_for(SECOND)?;
+        simulation.nodes[0].back_up_disk();
+        set_clock_offsets(simulation, 3600);
+        force_groups(simulation, &REPLICAS);
+        run_without_clients(simulation, 3 * SECOND);
+        let lost_number = get_feed_number(simulation);
+        simulation.start_fault(&create_kill(&REPLICAS));
+        simulation.nodes[0].damage_disk(Damage::Rollback);
+        set_clock_offsets(simulation, 1800);
+        simulation.end_fault(&create_kill(&REPLICAS));
+
+        force_groups(simulation, &REPLICAS);
+
+        let number = get_feed_number(simulation);
+        assert!(number > lost_number, "feed number {number} is not above the lost {lost_number}");
+        Ok(())
+    };
+    assert_eq!(run_script(0, |_| {}, script), Vec::<String>::new());
+}
+
+#[test]
+fn copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones() {
+    let adjust_plan = |plan: &mut Plan| {
+        add_other_partitions(plan);
+        plan.edited_rules.protection.risk_limits.max_order_quantity = 5;
+    };
+    let violations = run_script(0, adjust_plan, |simulation, _| {
+        let placement = simulation.refresh_layout().placement.clone();
+        let get_voters =
+            |group| Vec::from_iter(placement.get_voters(group).iter().map(|node| node.get_index()));
+        let voters = get_voters(CONTROL_GROUP);
+        let is_separate = |id: &u16| get_voters(GroupId(*id)).iter().all(|n| !voters.contains(n));
+        let partition = PartitionId((0..3).find(is_separate).expect("a partition is separate"));
+        let get_quantity_limit = |simulation: &mut Simulation| {
+            let journal = simulation.read_journals().unwrap().remove(partition.0.into());
+            journal.iter().rev().find_map(|record| match record {
+                JournalRecord::Protection(_, ProtectionEvent::DefaultLimits(limits)) => {
+                    Some(limits.max_order_quantity)
+                }
+                _ => None,
+            })
+        };
+        simulation.run_for(SECOND)?;
+        let expected = get_quantity_limit(simulation);
+        simulation.start_fault(&create_kill(&voters[..1]));
+        let (previous, settings) = (String::new(), EDITED_SETTINGS.to_owned());
+        let change = ReferenceChange::ReplaceSettings { previous, settings };
+        assert!(simulation.change_reference(voters[1], change));
+        simulation.run_for(3 * SECOND)?;
+        assert_eq!(get_quantity_limit(simulation), Some(5));
+        let others = Vec::from_iter((0..10).filter(|node| !voters.contains(node)));
+        simulation.start_fault(&create_kill(&others));
+        simulation.end_fault(&create_kill(&voters[..1]));
+        force_groups(simulation, &voters);
+
+        start_nodes(simulation, &others);
+
+        assert_eq!(get_quantity_limit(simulation), expected);
+        let leader = simulation.find_leader(partition).expect("the partition has a leader");
+        let versions = simulation.nodes[leader].access_venue(simulation.now, |node| {
+            (node.list_reference_versions(), node.get_reference().get_version())
+        });
+        let (ledger_versions, version) = versions.expect("the leader is running");
+        assert!(ledger_versions.contains(&(partition, version)), "{ledger_versions:?}, {version}");
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
