@@ -28,9 +28,10 @@
 //! | 32 | 8 | replay position: recovery needs nothing before it (0 in an archive) |
 //!
 //! The log's payloads form one stream of records, each with a group, a kind, an optional hard state
-//! and entries. An archive's payloads are whole entries.
+//! and entries. From format 3 on, no frame of a segment crosses a 512-byte sector boundary. An archive's
+//! payloads are whole entries.
 
-mod invalid_frame;
+mod sectors;
 
 use std::borrow::Cow;
 use std::path::Path;
@@ -40,7 +41,7 @@ use crc_fast::CrcAlgorithm;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::invalid_frame::InvalidFrame;
+pub(crate) use self::sectors::{SECTOR_SIZE, compute_framed_length, compute_payload_capacity};
 use crate::{
     ClusterId, Configuration, Entry, Error, GroupId, HardState, Identity, LogPosition, Result,
 };

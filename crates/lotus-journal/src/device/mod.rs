@@ -51,7 +51,7 @@ impl AlignedBuffer {
     }
 }
 
-/// One frame on its way to a segment.
+/// Consecutive frames on their way to a segment.
 pub(crate) struct LogWrite {
     pub file: Arc<OpenFile>,
     pub offset: u64,

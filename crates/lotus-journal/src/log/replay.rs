@@ -1,7 +1,7 @@
 //! Rebuilds the state of every group from the manifest and the segments. Changes no file.
 //!
 //! The stream ends at its first gap. The gap is a torn tail unless a valid frame or the end marker
-//! states that a later position had been synced, one inverted bit explains it, or a segment is
+//! states that a later position had been synced, the next frame is corrupt, or a segment is
 //! missing, truncated, unreadable or misnamed; then it is damage.
 
 use std::collections::BTreeSet;
@@ -13,9 +13,7 @@ use super::segments::{
     INITIAL_SEGMENT_COUNT, get_segment_label, get_segment_name, list_generations, verify_segment,
 };
 use crate::directory::Directory;
-use crate::format::{
-    FILE_HEADER_SIZE, FrameCodec, FrameHeader, InvalidFrame, Record, RecordKind, decode_value,
-};
+use crate::format::{FILE_HEADER_SIZE, FrameCodec, FrameHeader, Record, RecordKind, decode_value};
 use crate::{ArchiveEnd, Error, GroupId, Result, StoredGroup};
 
 pub(crate) struct LogReplay {
@@ -126,18 +124,11 @@ fn collect_frames(
     let (mut end_offset, mut result) = (2 * FILE_HEADER_SIZE as u64, Ok(()));
     for frame in codec.scan_frames(bytes, 0).map(Some).chain([None]) {
         let position = get_end_position(frames);
-        if frame.is_none_or(|frame| frame.header.position != position) {
-            let invalid_bytes = &bytes[..frame.map_or(bytes.len(), |frame| frame.offset as usize)];
-            match codec.find_invalid_frame(invalid_bytes, end_offset, position) {
-                Some(InvalidFrame::InvertedBit) => {
-                    let detail = format!("the write at position {position} has an inverted bit");
-                    result = result.and(Err(Error::new_damage(path, detail)));
-                }
-                Some(InvalidFrame::Torn) => {
-                    tracing::info!(path = %path.display(), position, "ignoring an incomplete write");
-                }
-                None => {}
-            }
+        if frame.is_none_or(|frame| frame.header.position != position)
+            && let Some(offset) = codec.find_corrupt_frame(bytes, end_offset)
+        {
+            let detail = format!("the frame at offset {offset} is corrupt");
+            result = result.and(Err(Error::new_damage(path, detail)));
         }
         if let Some(frame) = frame {
             end_offset = frame.get_end_offset();
@@ -188,6 +179,7 @@ fn join_frames(
     stream: &mut Vec<u8>,
 ) -> Result<(), String> {
     let mut end_position = replay_position;
+    let written_position = get_end_position(&frames);
     for (header, payload) in frames {
         synced_position = header.synced_position.max(synced_position);
         let skipped_length = end_position.checked_sub(header.position);
@@ -200,6 +192,8 @@ fn join_frames(
         return Err(format!(
             "position {end_position} is unreadable, but the log was synced up to {synced_position}"
         ));
+    } else if end_position < written_position {
+        tracing::info!(position = end_position, "ignoring an incomplete write");
     }
     Ok(())
 }
@@ -208,10 +202,13 @@ fn apply_records(mut stream: &[u8], manifest: &mut Manifest) -> Result<(), Strin
     // An `Append` that continues a recycled record is skipped; a checkpoint must supersede it.
     let mut complete_groups = BTreeSet::<GroupId>::new();
     let mut incomplete_groups = BTreeSet::new();
-    loop {
+    while !stream.is_empty() {
         let record: Record = match decode_value(&mut stream) {
             Ok(record) => record,
-            Err(postcard::Error::DeserializeUnexpectedEnd) => break,
+            Err(postcard::Error::DeserializeUnexpectedEnd) => {
+                tracing::info!("ignoring an incomplete last record");
+                break;
+            }
             Err(error) => return Err(format!("a record is malformed: {error}")),
         };
         if record.kind == RecordKind::Append && !complete_groups.contains(&record.group) {

@@ -145,9 +145,12 @@ impl SegmentFactory {
                 self.directory.quarantine_file(&name)?;
             } else if old_generation < first_generation {
                 let file = self.directory.open_file(&name, OpenMode::Read)?;
-                let is_reusable = file.get_length()? == self.options.segment_size
-                    && file.read_range(0, header.len() as u64)? == header;
-                if is_reusable && segments.len() < INITIAL_SEGMENT_COUNT {
+                let codec = FrameCodec::new(get_segment_label(&self.directory), old_generation);
+                if segments.len() < INITIAL_SEGMENT_COUNT
+                    && file.get_length()? == self.options.segment_size
+                    && file.read_range(0, header.len() as u64)? == header
+                    && !codec.has_corrupt_sector(&file.read_range(0, self.options.segment_size)?)
+                {
                     let generation = first_generation + segments.len() as u64;
                     segments.push(
                         self.recycle_segment(self.open_segment(old_generation)?, generation)?,

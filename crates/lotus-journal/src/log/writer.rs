@@ -16,7 +16,10 @@ use super::end_marker::EndMarker;
 use super::manifest::Manifest;
 use super::segments::{INITIAL_SEGMENT_COUNT, PrepareTask, Segment, SegmentFactory, SyncTask};
 use crate::device::{AlignedBuffer, LogWrite};
-use crate::format::{FRAME_ALIGNMENT, FRAME_HEADER_SIZE, FrameHeader, RecordKind, encode_record};
+use crate::format::{
+    FRAME_ALIGNMENT, FrameHeader, RecordKind, SECTOR_SIZE, compute_framed_length,
+    compute_payload_capacity, encode_record,
+};
 use crate::open_file::OpenFile;
 use crate::types::assert_consecutive;
 use crate::{
@@ -212,11 +215,12 @@ impl LogWriter {
         let mut buffer = self.free_buffers.pop()?;
         let offset = self.write_offset;
         let capacity = buffer.get_capacity().min((segment_size - offset) as usize);
-        let payload_length = self.get_queued_length().min(capacity - FRAME_HEADER_SIZE);
-        // Unsynced blocks may be shared, so `Written` does not pad each frame to a block.
+        let payload_length =
+            self.get_queued_length().min(compute_payload_capacity(offset, capacity));
+        // Unsynced blocks may be shared, so `Written` does not pad each write to a block.
         let alignment = if durability == Durability::Synced { block_size } else { FRAME_ALIGNMENT };
         let get_write_length =
-            |length: usize| (FRAME_HEADER_SIZE + length).next_multiple_of(alignment);
+            |length: usize| compute_framed_length(offset, length).next_multiple_of(alignment);
         let write_length = get_write_length(payload_length);
 
         let header = FrameHeader {
@@ -225,12 +229,10 @@ impl LogWriter {
             replay_position: self.schedule.get_replay_position(),
         };
         let active = self.used_segments.back_mut().expect("a segment is active");
-        let (frame, padding) =
-            buffer.resize(write_length).split_at_mut(FRAME_HEADER_SIZE + payload_length);
-        frame[FRAME_HEADER_SIZE..]
-            .copy_from_slice(&self.queue[self.queue_offset..][..payload_length]);
-        padding.fill(0);
-        active.segment.codec.seal_frame(frame, offset, header);
+        let sector_end = (offset + write_length as u64).next_multiple_of(SECTOR_SIZE as u64);
+        let output = buffer.resize((sector_end - offset) as usize);
+        let payload = &self.queue[self.queue_offset..][..payload_length];
+        active.segment.codec.encode_sectors(output, offset, header, payload);
 
         self.write_offset += write_length as u64;
         self.submitted_position += payload_length as u64;

@@ -37,31 +37,24 @@ pub fn assert_damaged_with_prefix(disk: &MemoryFileSystem, expected: &[Entry]) {
     assert!(!find_files(disk, "damaged").is_empty());
 }
 
-#[test]
-fn drops_a_corrupt_last_frame_as_a_torn_tail() {
-    let entries = create_entries(1..=5, 1);
-    let disk = create_log(&entries);
-    disk.corrupt_byte(&find_files(&disk, "segment")[0], 5 * BLOCK_SIZE + 50).unwrap();
-
-    let stored = open(&disk).unwrap().get_group(GROUP);
-
-    assert_eq!((stored.is_damaged, &stored.entries[..]), (false, &entries[..4]));
-    assert!(find_files(&disk, "damaged").is_empty());
+/// Gives a block of the first segment the zeros that it had before any write.
+fn revert_block(disk: &MemoryFileSystem, index: u64) {
+    let file = disk.open_file(&find_files(disk, "segment")[0], OpenMode::Write).unwrap();
+    file.write_at(&[0; BLOCK_SIZE as usize], index * BLOCK_SIZE).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "a synced entry is lost without a report of damage")]
-fn known_issue_corrupt_last_write_loses_trade() {
-    let disk = create_log(&create_entries([1], 1));
-    assert_eq!(read(&disk).unwrap().get_group(GROUP).entries.len(), 1);
-    disk.corrupt_byte(&find_files(&disk, "segment")[0], BLOCK_SIZE + 50).unwrap();
+fn drops_a_last_write_that_lacks_a_sector_as_a_torn_tail() {
+    let entries = [create_entries(1..=4, 1), vec![create_entry(5, 1, 1200)]].concat();
+    for block_index in 5..8 {
+        let disk = create_log(&entries);
+        revert_block(&disk, block_index);
 
-    let stored = open(&disk).unwrap().get_group(GROUP);
+        let stored = open(&disk).unwrap().get_group(GROUP);
 
-    assert!(
-        stored.is_damaged || stored.entries.len() == 1,
-        "a synced entry is lost without a report of damage"
-    );
+        assert_eq!((stored.is_damaged, &stored.entries[..]), (false, &entries[..4]));
+        assert!(find_files(&disk, "damaged").is_empty());
+    }
 }
 
 #[test]
@@ -76,7 +69,7 @@ fn never_revives_an_intact_frame_beyond_a_torn_one() {
         node.run_turn(WRITE_LATENCY);
     }
     disk.crash_process();
-    disk.corrupt_byte(&find_files(&disk, "segment")[0], BLOCK_SIZE + 50).unwrap();
+    revert_block(&disk, 1);
 
     // A record of the same length would make the old second frame contiguous again.
     let expected = create_entries([1], 2);

@@ -55,7 +55,7 @@ fn reports_a_zeroed_tail_that_was_synced_100_ms_before_a_crash() {
 #[test]
 fn reports_missing_last_segments_of_a_grown_log() {
     // Each entry takes most of a segment, so the log grows before any position is recorded.
-    let entries = Vec::from_iter((1..=6).map(|index| create_entry(index, 1, 15_500)));
+    let entries = Vec::from_iter((1..=6).map(|index| create_entry(index, 1, 14_300)));
     for kept_count in [4, 5] {
         let disk = create_log(&entries);
         for path in &find_files(&disk, "segment")[kept_count..] {
@@ -84,18 +84,78 @@ fn reports_each_inverted_bit_of_the_last_write() {
 }
 
 #[test]
-fn drops_a_torn_write_that_differs_from_the_whole_one_in_one_bit() {
-    for (length, old_byte) in (440..480).flat_map(|length| [(length, 0), (length, 3)]) {
-        let data = [vec![0; length], vec![1]].concat().into();
-        let disk = create_log(&[Entry { data, ..create_entry(1, 1, 0) }]);
-        let (file, mut sector) = (open_segment(&disk, 0), [0; BLOCK_SIZE as usize]);
-        file.read_at(&mut sector, 2 * BLOCK_SIZE).unwrap();
-        file.write_at(&[&[old_byte], &[0; 511][..]].concat(), 2 * BLOCK_SIZE).unwrap();
+fn reports_corruption_of_any_length_in_each_sector_of_the_last_write() {
+    let entries = [create_entry(1, 1, 100), create_entry(2, 1, 1500)];
+    for durability in [Durability::Synced, Durability::Written] {
+        let original = create_disk();
+        let options = StoreOptions { durability, ..StoreOptions::for_simulation() };
+        Node::with_options(&original, options).append_each(&entries);
+        original.crash_process();
+        // These offsets are in the last write under both alignments.
+        for offset in (2 * BLOCK_SIZE..4 * BLOCK_SIZE).step_by(7) {
+            for length in [1, 8, 100, 512, 2000] {
+                let disk = original.copy_disk();
+                let (file, mut bytes) = (open_segment(&disk, 0), vec![0; length]);
+                file.read_at(&mut bytes, offset).unwrap();
+                bytes.iter_mut().for_each(|byte| *byte ^= 0x5a);
+                file.write_at(&bytes, offset).unwrap();
+
+                let is_damaged = read(&disk).is_err_and(|error| error.is_damage());
+
+                assert!(is_damaged, "{durability:?}, offset {offset}, length {length}");
+            }
+        }
+    }
+}
+
+#[test]
+fn reports_no_damage_for_any_subset_of_a_write_to_a_recycled_segment() {
+    // The sectors that the write of the last entry changes held frames of another length.
+    let disk = create_log(&[create_entry(1, 1, 10_000)]);
+    let mut node = Node::with_disk(&disk);
+    node.append_each(&[create_entry(2, 1, 100)]);
+    let old_file = open_segment(&disk.copy_disk(), 0);
+    node.append_each(&[create_entry(3, 1, 1500)]);
+    for old_sectors in 0..16 {
+        let disk = disk.copy_disk();
+        for index in (0..4).filter(|index| old_sectors >> index & 1 == 1) {
+            let (offset, mut sector) = ((2 + index) * BLOCK_SIZE, [0; BLOCK_SIZE as usize]);
+            old_file.read_at(&mut sector, offset).unwrap();
+            assert_ne!(sector, [0; BLOCK_SIZE as usize]);
+            open_segment(&disk, 0).write_at(&sector, offset).unwrap();
+        }
 
         let entry_count = read(&disk).unwrap().get_group(GROUP).entries.len();
 
-        assert_eq!(entry_count == 0, sector.contains(&1), "length {length}");
+        assert_eq!(entry_count, if old_sectors == 0 { 3 } else { 2 }, "{old_sectors:04b}");
     }
+}
+
+#[test]
+fn reuses_no_segment_with_a_corrupt_unused_sector() {
+    let disk = create_log(&create_entries([1], 1));
+    disk.corrupt_byte(&find_files(&disk, "segment")[0], 7 * BLOCK_SIZE).unwrap();
+
+    // The next write of this log would go to that sector.
+    Node::with_disk(&disk).append_each(&create_entries(2..=7, 1));
+
+    assert_eq!(read(&disk.copy_disk()).unwrap().get_group(GROUP).entries.len(), 7);
+}
+
+/// The disk then equals that of a power loss just before the write.
+#[test]
+#[should_panic(expected = "a synced entry is lost without a report of damage")]
+fn known_issue_corrupt_last_write_loses_trade() {
+    let disk = create_log(&create_entries([1], 1));
+    assert_eq!(read(&disk).unwrap().get_group(GROUP).entries.len(), 1);
+    zero_first_segment_from(&disk, BLOCK_SIZE);
+
+    let stored = open(&disk).unwrap().get_group(GROUP);
+
+    assert!(
+        stored.is_damaged || stored.entries.len() == 1,
+        "a synced entry is lost without a report of damage"
+    );
 }
 
 #[test]
