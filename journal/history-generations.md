@@ -38,7 +38,8 @@ minute. Starting the sequence numbers at the generation's number breaks the rule
 A changed cluster id was the first idea. It misses a restore into a copy of the original `lotus init` directory, and
 says nothing about a forced recovery. A flag on the forced replica is lost in a crash, and another replica may lead.
 The term has neither fault: it is durable, and every later leader has one at least as high. Its upper 32 bits now count
-the overrides, and a leader whose ledger has seen fewer logs a generation before it serves.
+the overrides, and a leader whose ledger has seen fewer logs a generation before it serves. A forced recovery later came to
+[set them to the time](bug-returning_gateway_diverges_all_replicas.md).
 
 Starting a generation visits every session and order. Instead of a continuation, whose half-finished state every reader
 would have to handle, the live applier declines the command and rebuilds in the background. That also resets its rings and
