@@ -1,6 +1,7 @@
 //! The cluster file and the node file.
 
 use crate::files::{parse_toml, read_secret, read_text};
+use crate::operator_secrets::{read_secrets_directory, resolve_secret_file};
 use crate::validation::{Location, validate_cluster};
 use crate::{ConfigError, ReferenceData, Settings, reference};
 use lotus_types::Secret;
@@ -116,6 +117,10 @@ pub struct ClusterConfig {
     pub firms_file: PathBuf,
     /// CSV file with the columns `session`, `firm` and `secret`.
     pub logins_file: PathBuf,
+    /// The copy of `logins_file` that has only hashes.
+    pub login_hashes_file: PathBuf,
+    /// Where `lotus init` has put the secrets that no node needs. It exists only on that machine.
+    pub secrets_directory: Option<PathBuf>,
     /// Tunable values.
     pub settings: Settings,
     /// The nodes, indexed by id.
@@ -236,6 +241,8 @@ impl ClusterConfig {
             }
             read_secret(&path.with_file_name(value.get_ref()))
         };
+        let secrets_directory = read_secrets_directory(&path)?;
+        let logins_file = path.with_file_name(file.logins_file);
         Ok(Self {
             cluster_id,
             partition_count,
@@ -243,7 +250,9 @@ impl ClusterConfig {
             admin_secret: load_secret(&file.admin_secret_file)?,
             instruments_file: path.with_file_name(file.instruments_file),
             firms_file: path.with_file_name(file.firms_file),
-            logins_file: path.with_file_name(file.logins_file),
+            login_hashes_file: logins_file.with_extension("hashes.csv"),
+            logins_file: resolve_secret_file(logins_file, secrets_directory.as_deref()),
+            secrets_directory,
             settings,
             nodes,
             path,

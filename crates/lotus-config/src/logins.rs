@@ -128,7 +128,7 @@ fn format_row(LoginRow { session, firm, credential }: &LoginRow) -> [String; 4] 
 impl ClusterConfig {
     /// Returns the path of the copy of the logins file that has only hashes, for nodes' machines.
     pub fn get_login_hashes_file(&self) -> PathBuf {
-        self.logins_file.with_extension("hashes.csv")
+        self.login_hashes_file.clone()
     }
 
     /// Returns the logins file or, on a machine that has only that, its copy with hashes.

@@ -1,12 +1,33 @@
 //! The secrets that no node needs: those of the members, and the key of the certificate authority.
 //!
-//! Operators copy a cluster directory to every node, so it has only symbolic links to these files.
-//! On another machine the links lead nowhere, which counts as a missing file.
+//! Operators copy a cluster directory to every node, and some tools follow symbolic links. So the
+//! directory has only a text file with the path of these secrets. On another machine that path does
+//! not exist, and the files count as missing.
 
+use crate::files::read_text;
 use crate::{ClusterConfig, ConfigError, Transaction, WriteMode, write_file};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
+
+/// Holds the path of the secrets directory, absolute or relative to the cluster directory.
+const SECRETS_PATH_FILE_NAME: &str = "secrets.path";
+
+/// Returns the secrets directory of `cluster_file`, if it has one. The directory may not exist.
+pub(crate) fn read_secrets_directory(cluster_file: &Path) -> Result<Option<PathBuf>, ConfigError> {
+    let path = cluster_file.with_file_name(SECRETS_PATH_FILE_NAME);
+    let text = path.exists().then(|| read_text(&path)).transpose()?;
+    Ok(text.map(|text| path.with_file_name(text.trim_end_matches(['\r', '\n']))))
+}
+
+/// Returns `path` if it exists or there is no `secrets_directory`, and else its file name there.
+pub(crate) fn resolve_secret_file(path: PathBuf, secrets_directory: Option<&Path>) -> PathBuf {
+    match secrets_directory.zip(path.file_name()) {
+        Some((directory, name)) if path.symlink_metadata().is_err() => directory.join(name),
+        _ => path,
+    }
+}
 
 impl ClusterConfig {
     /// Moves the operator's secrets of the new cluster directory `DIR` into `DIR.secrets/CLUSTER_ID`
@@ -26,6 +47,7 @@ impl ClusterConfig {
             if !root.starts_with(&directory)
                 && crate::create_directories(&secrets_directory).is_ok()
             {
+                transaction.track_new_paths([directory.join(SECRETS_PATH_FILE_NAME)])?;
                 self.move_files(&directory, &secrets_directory)?;
                 return Ok(Some(secrets_directory));
             }
@@ -33,43 +55,49 @@ impl ClusterConfig {
         Ok(None)
     }
 
-    /// Fails if the logins file is a link without a target, so that commands use only the hashes.
+    /// Fails if the logins file is kept elsewhere and is missing, so that commands use only the hashes.
     pub fn check_logins_link(&self) -> Result<(), ConfigError> {
-        let Some(target) = self.logins_file.read_link().ok().filter(|_| !self.logins_file.exists())
-        else {
+        let external_file = self.secrets_directory.as_ref().map(|_| self.logins_file.clone());
+        let target = self.logins_file.read_link().ok().or(external_file);
+        let Some(target) = target.filter(|_| !self.logins_file.exists()) else {
             return Ok(());
         };
         let cause = format!(
-            "the link's target {} is missing, which is right only on a node's machine",
+            "the logins file {} is missing, which is right only on a node's machine",
             target.display()
         );
-        Err(ConfigError::new(&self.logins_file, cause))
+        Err(ConfigError::new(&self.path, cause))
     }
 
     fn move_files(&self, directory: &Path, secrets_directory: &Path) -> Result<(), ConfigError> {
         fs::set_permissions(secrets_directory, fs::Permissions::from_mode(0o700))
             .map_err(|error| ConfigError::new(secrets_directory, error))?;
-        let files =
-            [(self.logins_file.clone(), ".."), (self.get_ca_file().with_extension("key"), "../..")];
-        for (path, relative_parent) in files {
+        // A relative path survives a move of both directories.
+        let stored_path = match secrets_directory.strip_prefix(directory.with_file_name("")) {
+            Ok(suffix) => Path::new("..").join(suffix),
+            Err(_) => secrets_directory.to_owned(),
+        };
+        let text = [stored_path.as_os_str().as_bytes(), b"\n"].concat();
+        write_file(&directory.join(SECRETS_PATH_FILE_NAME), &text, WriteMode::Create)?;
+        // A cluster in plain text on loopback is for development, and has no other machine.
+        let keeps_link = self.is_local() && !self.settings.force_tls;
+        for path in [&self.logins_file, &self.get_ca_key_file()] {
             if let Some(name) = path.file_name().filter(|_| path.exists()) {
-                let (target, convert_error) =
-                    (secrets_directory.join(name), |error| ConfigError::new(&path, error));
-                write_file(&target, &fs::read(&path).map_err(convert_error)?, WriteMode::Create)?;
-                // A relative link survives a move of both directories.
-                let link = match target.strip_prefix(directory.with_file_name("")) {
-                    Ok(suffix) => Path::new(relative_parent).join(suffix),
-                    Err(_) => target,
-                };
-                replace_with_link(&path, &link).map_err(convert_error)?;
+                let convert_error = |error| ConfigError::new(path, error);
+                let contents = fs::read(path).map_err(convert_error)?;
+                write_file(&secrets_directory.join(name), &contents, WriteMode::Create)?;
+                let link =
+                    (keeps_link && *path == self.logins_file).then(|| stored_path.join(name));
+                remove_or_link_file(path, link.as_deref()).map_err(convert_error)?;
             }
         }
         Ok(())
     }
 }
 
-fn replace_with_link(path: &Path, target: &Path) -> io::Result<()> {
+/// Durably removes `path`, and replaces it with a symbolic link if there is a `target`.
+fn remove_or_link_file(path: &Path, target: Option<&Path>) -> io::Result<()> {
     fs::remove_file(path)?;
-    symlink(target, path)?;
+    target.map_or(Ok(()), |target| symlink(target, path))?;
     fs::File::open(path.with_file_name("."))?.sync_all()
 }

@@ -1,6 +1,7 @@
 //! The TLS policy of a cluster, and the certificates in the directory `tls` beside its file.
 
 use crate::files::{WriteMode, check_permissions, read_text, write_file};
+use crate::operator_secrets::resolve_secret_file;
 use crate::{ClusterConfig, ConfigError, NodeConfig};
 use lotus_tls::{Authority, IssuedCertificate, TlsOptions, TlsScope, TlsServer};
 use std::collections::BTreeSet;
@@ -13,6 +14,13 @@ impl ClusterConfig {
     /// Returns the PEM file of the authorities that nodes and clients trust.
     pub fn get_ca_file(&self) -> PathBuf {
         self.path.with_file_name("tls/ca.pem")
+    }
+
+    /// Returns the key file of the generated authority: `tls/ca.key` if that exists or this machine
+    /// has no secrets directory, and else `ca.key` in the secrets directory.
+    pub(crate) fn get_ca_key_file(&self) -> PathBuf {
+        let secrets_directory = self.secrets_directory.as_deref().filter(|path| path.is_dir());
+        resolve_secret_file(get_key_file(&self.get_ca_file()), secrets_directory)
     }
 
     /// Returns the certificate file of a node. Its key has the extension `key`.
@@ -74,10 +82,9 @@ impl ClusterConfig {
 
     /// Returns whether this directory has the certificate of a node or can issue it.
     pub fn can_provide_certificate(&self, node_id: u16) -> bool {
-        let ca_file = self.get_ca_file();
         self.get_certificate_file(node_id).exists()
-            || get_key_file(&ca_file).exists()
-            || !ca_file.exists()
+            || self.get_ca_key_file().exists()
+            || !self.get_ca_file().exists()
     }
 
     /// Issues a certificate if `node` needs one and has none. It need not be in the cluster file.
@@ -89,7 +96,7 @@ impl ClusterConfig {
         self.issue_certificate(node.id, &hosts.collect(), &[])
     }
 
-    /// Writes a new key and certificate for a node, signed with `tls/ca.key`. Creates that
+    /// Writes a new key and certificate for a node, signed with `ca.key`. Creates that
     /// authority if there is no CA file. The hosts of a certificate that it replaces stay.
     pub fn issue_certificate(
         &self,
@@ -117,7 +124,7 @@ impl ClusterConfig {
 
     fn open_authority(&self) -> Result<Authority, ConfigError> {
         let name = format!("Lotus Exchange CA {}", hex::encode(self.cluster_id));
-        let (ca_file, key_file) = (self.get_ca_file(), get_key_file(&self.get_ca_file()));
+        let (ca_file, key_file) = (self.get_ca_file(), self.get_ca_key_file());
         let convert_error = |error| ConfigError::new(&key_file, error);
         if !key_file.exists() {
             if ca_file.exists() {
@@ -125,7 +132,9 @@ impl ClusterConfig {
                     "the authority's key is missing; issue the certificate where it is kept";
                 return Err(ConfigError::new(&key_file, cause));
             }
-            write_certificate(&ca_file, &Authority::generate(&name).map_err(convert_error)?)?;
+            let issued = Authority::generate(&name).map_err(convert_error)?;
+            write_file(&key_file, issued.key.as_bytes(), WriteMode::Replace)?;
+            write_file(&ca_file, issued.certificate.as_bytes(), WriteMode::Replace)?;
         }
         check_permissions(&key_file)?;
         let authority = Authority::load(&read_text(&ca_file)?, &read_text(&key_file)?);

@@ -117,7 +117,10 @@ impl Cluster {
 
         let status = cluster.wait_for_status()?;
         (cluster.nodes, cluster.partition_count) = (status.nodes, status.partitions.len());
-        for row in csv::Reader::from_path(cluster.directory.join("logins.csv"))?.deserialize() {
+        // `lotus init` keeps the secrets outside the cluster directory.
+        let secrets_path = fs::read_to_string(cluster.directory.join("secrets.path"));
+        let secrets_directory = cluster.directory.join(secrets_path.unwrap_or_default().trim_end());
+        for row in csv::Reader::from_path(secrets_directory.join("logins.csv"))?.deserialize() {
             let LoginRow { session, secret } = row?;
             let secret = FromHex::from_hex(secret).context("logins.csv has an invalid secret")?;
             cluster.logins.push(Credentials { session, secret });

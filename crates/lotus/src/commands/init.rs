@@ -56,10 +56,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     print_json(json!({ "partition_count": config.partition_count, "nodes": config.nodes }))?;
     let mut output = open_text_output();
     let directory = arguments.directory.display();
-    writeln!(
-        output,
-        "Created {directory}. Copy it to each machine once, with `rsync -a` or `tar`, and run:"
-    )?;
+    writeln!(output, "Created {directory}. Copy it to each machine once, and run:")?;
     for (node, host) in config.nodes.iter().zip(&arguments.hosts) {
         let node_file = get_node_file(&arguments.directory, node.id);
         writeln!(
@@ -71,10 +68,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     if let Some(path) = secrets_directory {
         writeln!(output, "Keep {} here: it has the secrets that no node needs.", path.display())?;
-        writeln!(
-            output,
-            "{directory} has links to them, so do not use `scp -r`, which follows links."
-        )?;
     } else {
         eprintln!(
             "warning: neither the parent of {directory} nor the home directory is writable, so \

@@ -48,19 +48,44 @@ impl Venue {
     }
 }
 
+fn find_logins_file(workspace: &Workspace, directory: &str) -> std::path::PathBuf {
+    let config = lotus_admin::load_cluster_config(&workspace.get_path(directory)).unwrap();
+    config.logins_file.canonicalize().unwrap()
+}
+
+/// Writes `copy.tar` from the directory `cluster`, following links, and searches it for secrets.
+#[track_caller]
+fn assert_copy_has_no_secrets(workspace: &Workspace) {
+    let logins_file = find_logins_file(workspace, "cluster");
+    let secrets = [logins_file.with_file_name("ca.key"), logins_file].map(|path| {
+        let text = fs::read_to_string(path).unwrap();
+        text.lines().nth(2).unwrap().rsplit(',').next().unwrap().to_owned()
+    });
+
+    run_shell(&workspace.get_path(""), "tar --dereference -cf copy.tar cluster");
+
+    let archive = fs::read(workspace.get_path("copy.tar")).unwrap();
+    assert!(secrets.iter().all(|text| memchr::memmem::find(&archive, text.as_bytes()).is_none()));
+}
+
+#[test]
+fn keeps_the_key_of_an_authority_created_after_init_out_of_a_copied_directory() {
+    let workspace = Workspace::new();
+    let hosts = "192.0.2.1,192.0.2.2,192.0.2.3";
+    workspace.run_command(&format!("init --dir cluster --host {hosts} --set private_network=true"));
+
+    workspace.run_command("certificate --dir cluster --node 0");
+
+    assert_copy_has_no_secrets(&workspace);
+}
+
 #[test]
 fn keeps_the_secrets_of_members_and_the_authority_out_of_a_copied_directory() {
     let workspace = Workspace::new();
     workspace.run_command(INIT);
-    let secrets = ["cluster/logins.csv", "cluster/tls/ca.key"].map(|name| {
-        let text = fs::read_to_string(workspace.get_path(name)).unwrap();
-        text.lines().nth(2).unwrap().rsplit(',').next().unwrap().to_owned()
-    });
 
-    run_shell(&workspace.get_path(""), "tar -cf copy.tar cluster");
+    assert_copy_has_no_secrets(&workspace);
 
-    let archive = fs::read(workspace.get_path("copy.tar")).unwrap();
-    assert!(secrets.iter().all(|text| memchr::memmem::find(&archive, text.as_bytes()).is_none()));
     workspace.run_command("certificate --dir cluster --node 0");
     run_shell(&workspace.get_path(""), "rm -r cluster cluster.secrets; tar -xf copy.tar");
     workspace.run_command("node --check --config cluster/node-0/node.toml");
@@ -194,6 +219,7 @@ fn issues_a_certificate_with_the_authority_of_an_earlier_cluster() {
     workspace.run_command(INIT);
     workspace.run_command(&INIT.replace("cluster", "restored"));
     run_shell(&workspace.get_path(""), "rm -r restored/tls; cp -a cluster/tls restored");
+    run_shell(&workspace.get_path(""), "cp cluster.secrets/*/ca.key restored.secrets/*/");
 
     workspace.run_command("certificate --dir restored --node 0");
 
@@ -206,7 +232,7 @@ fn refuses_a_certificate_only_if_its_own_authority_has_expired() {
     workspace.run_command(INIT);
     let config = workspace.open_cluster().get_config().clone();
     let (ca_file, check) = (config.get_ca_file(), "check --config cluster/cluster.toml");
-    let key = fs::read_to_string(ca_file.with_extension("key")).unwrap();
+    let key = fs::read_to_string(config.logins_file.with_file_name("ca.key")).unwrap();
     let mut parameters = rcgen::CertificateParams::default();
     let name = format!("Lotus Exchange CA {}", hex::encode(config.cluster_id));
     parameters.distinguished_name.push(rcgen::DnType::CommonName, name);
@@ -248,7 +274,7 @@ fn finds_the_secrets_after_both_directories_have_moved() {
     run_shell(&workspace.get_path(""), "mkdir moved; mv cluster* moved");
 
     workspace.run_command("certificate --dir moved/cluster --node 0");
-    assert!(workspace.get_path("moved/cluster/logins.csv").exists());
+    assert!(find_logins_file(&workspace, "moved/cluster").ends_with("logins.csv"));
 }
 
 #[test]
@@ -260,13 +286,7 @@ fn initializes_a_directory_whose_parent_is_not_writable() {
 
     capture_output(workspace.create_command(INIT).env("HOME", &home_directory), 0);
 
-    assert!(
-        workspace
-            .get_path("cluster/logins.csv")
-            .canonicalize()
-            .unwrap()
-            .starts_with(home_directory)
-    );
+    assert!(find_logins_file(&workspace, "cluster").starts_with(home_directory));
 }
 
 #[test]

@@ -186,7 +186,7 @@ class Deployment:
         """Writes the secret of `session` to a file, as a member would keep it, and returns the path."""
         rows = (
             line.split(",")
-            for line in (self.operator_directory / "logins.csv").read_text().splitlines()
+            for line in next(self.root.rglob("logins.csv")).read_text().splitlines()
         )
         path = self.root / f"session-{session}.secret"
         write_private_file(path, next(row[2] for row in rows if row[0] == str(session)))

@@ -58,7 +58,7 @@ class Cluster:
                 "init", "--host", hosts, "--base-port", BASE_PORT, *options, *self.init_arguments
             )
             require_condition(result.returncode == 0, f"lotus init failed: {result.stderr}")
-            rows = csv.DictReader((self.directory / "logins.csv").read_text().splitlines())
+            rows = csv.DictReader(next(self.root.rglob("logins.csv")).read_text().splitlines())
             self.secrets = {int(row["session"]): row["secret"] for row in rows}
             for node in range(self.node_count):
                 self.start_node(node)
