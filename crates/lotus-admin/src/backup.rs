@@ -104,8 +104,7 @@ fn write_backup(
         logins_file: Some(config.logins_file.clone()),
         fingerprints: compute_fingerprints(directory, &copies)?,
     };
-    let text = serde_json::to_vec_pretty(&description)?;
-    write_file(&directory.join(DESCRIPTION_FILE), &text, WriteMode::Create)?;
+    write_file(&directory.join(DESCRIPTION_FILE), &description.format_file()?, WriteMode::Create)?;
     check_backup(directory)
 }
 

@@ -7,12 +7,18 @@ use crate::reference::{BACKUP_FILES, BackupReference};
 use anyhow::{Context, Result, ensure};
 use lotus_config::Settings;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 pub(super) const DESCRIPTION_FILE: &str = "backup.json";
+/// The key of the hash of all other values of the description.
+const CHECKSUM_KEY: &str = "checksum";
+/// The first `format_version` with a checksum and fingerprints.
+const FIRST_CHECKSUM_VERSION: u16 = 3;
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct BackupDescription {
     pub format_version: u16,
     pub node_count: u16,
@@ -24,6 +30,22 @@ pub(super) struct BackupDescription {
     /// The result of [`compute_fingerprints`]. Formats 1 and 2 have none.
     #[serde(default)]
     pub fingerprints: BTreeMap<String, String>,
+}
+
+impl BackupDescription {
+    /// Returns the contents of the description file, with the checksum.
+    pub fn format_file(&self) -> Result<Vec<u8>> {
+        let mut value = serde_json::to_value(self)?;
+        value[CHECKSUM_KEY] = compute_checksum(&value).into();
+        Ok(serde_json::to_vec_pretty(&value)?)
+    }
+}
+
+/// Returns the BLAKE3 hash of `value` as compact JSON with sorted keys.
+fn compute_checksum(value: &Value) -> String {
+    let mut value = value.clone();
+    value.sort_all_objects();
+    blake3::hash(value.to_string().as_bytes()).to_string()
 }
 
 /// Returns the BLAKE3 hash of each file of reference data, and the last index of each journal copy.
@@ -95,11 +117,18 @@ pub(crate) fn check_backup(directory: &Path) -> Result<()> {
 
 fn read_description(backup_directory: &Path) -> Result<BackupDescription> {
     let path = backup_directory.join(DESCRIPTION_FILE);
-    let value: serde_json::Value = read_json(&path).context("this is no complete backup")?;
+    let mut value: Value = read_json(&path).context("this is no complete backup")?;
     let (version, path) = (&value["format_version"], path.display());
     ensure!(
         (1..=BACKUP_FORMAT_VERSION).any(|supported| *version == supported),
         "{path} has format version {version}; this build reads versions 1 to {BACKUP_FORMAT_VERSION}"
+    );
+    let needs_checksum = version.as_u64() >= Some(FIRST_CHECKSUM_VERSION.into());
+    let checksum = value.as_object_mut().and_then(|object| object.remove(CHECKSUM_KEY));
+    // A checksum is verified in every version, because format_version itself can be damaged.
+    ensure!(
+        checksum.map_or(!needs_checksum, |checksum| checksum == compute_checksum(&value)),
+        "{path} is damaged or edited: its {CHECKSUM_KEY} is missing or does not match"
     );
     serde_json::from_value(value).with_context(|| format!("cannot read {path}"))
 }

@@ -50,9 +50,15 @@ fn assert_backup_refused(backup: &Path, expected: &str) {
     }
 }
 
+/// Also converts the description to format 2, which has no checksum and no fingerprints.
 fn edit_description(backup: &Path, edit: impl FnOnce(&mut Value)) {
     let path = backup.join("backup.json");
-    let mut description = lotus_admin::read_json(&path).unwrap();
+    let mut description: Value = lotus_admin::read_json(&path).unwrap();
+    description["format_version"] = 2.into();
+    description
+        .as_object_mut()
+        .unwrap()
+        .retain(|key, _| key != "checksum" && key != "fingerprints");
     edit(&mut description);
     fs::write(path, description.to_string()).unwrap();
 }
@@ -115,6 +121,32 @@ fn refuses_a_backup_with_a_missing_or_truncated_file() {
 }
 
 #[test]
+fn refuses_a_backup_with_a_flipped_bit_in_its_description() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        settings.set("session_rate", "54321").unwrap();
+    });
+    let backup = venue.write_backup("backup");
+    let path = backup.join("backup.json");
+    let text = fs::read_to_string(&path).unwrap();
+    for (original, damaged) in [
+        (": 54321", ": 14321"),
+        ("\"node_count\": 3", "\"node_count\": 7"),
+        ("\"format_version\": 3", "\"format_version\": 2"),
+        ("\"format_version\": 3", "\"format_version\": 1"),
+        ("\"fingerprints\"", "\"gingerprints\""),
+        ("\"logins_file\"", "\"mogins_file\""),
+        ("\"checksum\"", "\"bhecksum\""),
+    ] {
+        assert!(text.contains(original), "expected {original} in {text}");
+        fs::write(&path, text.replace(original, damaged)).unwrap();
+
+        assert_backup_refused(&backup, "backup.json is damaged");
+    }
+    fs::write(&path, text.replace('\n', "\r\n")).unwrap();
+    run_lotus("journal verify", &backup, 0);
+}
+
+#[test]
 fn restores_the_venue_settings_into_an_initialized_directory() {
     let venue = Venue::start_with(&[SYMBOL], |settings| settings.extended_range = true);
     venue.run_command("admin set max_order_quantity=900", 0);
@@ -155,7 +187,7 @@ fn restores_a_login_without_a_firm_as_revoked() {
     let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
     let backup = venue.write_backup("backup");
     // Release 0.2.0 wrote this after an upgrade from 0.1.0 with a deleted firm.
-    edit_description(&backup, |value| drop(value.as_object_mut().unwrap().remove("fingerprints")));
+    edit_description(&backup, |_| {});
     fs::write(backup.join("firms.csv"), "firm,name\n0,A\n1,B\n2,C\n").unwrap();
 
     restore_backup(&backup, restored.path(), 0);
