@@ -6,11 +6,29 @@ use lotus_types::{FirmId, SessionId};
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-/// The warnings that were logged. Only an operator's break adds to them, however often it is replayed.
+/// What this node has told about breaks. Only an operator's break adds to it, however often that is replayed.
 #[derive(Default)]
-pub struct BreakLog(RefCell<BTreeSet<(BrokenTrade, FirmId, Option<SessionId>)>>);
+pub struct BreakLog {
+    warnings: RefCell<BTreeSet<(BrokenTrade, FirmId, Option<SessionId>)>>,
+    /// The flag distinguishes the drop copy of a login.
+    logouts: RefCell<BTreeSet<(BrokenTrade, SessionId, bool)>>,
+}
 
 impl BreakLog {
+    /// Returns whether a connection of `session` must be logged out after the placeholder of `trade`,
+    /// and records that logout. A replay causes only the first one, so that a client which always
+    /// starts at one number can stay.
+    #[cold]
+    pub fn claim_logout(
+        &self,
+        trade: BrokenTrade,
+        session: SessionId,
+        is_drop_copy: bool,
+        is_live: bool,
+    ) -> bool {
+        self.logouts.borrow_mut().insert((trade, session, is_drop_copy)) || is_live
+    }
+
     /// Warns the operator, once, that `session` gets a placeholder instead of the break of `trade`.
     /// Without a `session`, `connection` is a drop copy.
     #[cold]
@@ -21,7 +39,7 @@ impl BreakLog {
         firm: FirmId,
         session: Option<SessionId>,
     ) {
-        if self.0.borrow_mut().insert((trade, firm, session)) {
+        if self.warnings.borrow_mut().insert((trade, firm, session)) {
             tracing::warn!(
                 %trade,
                 firm = firm.0,

@@ -42,6 +42,7 @@ pub(super) struct Subscriber {
     connection: Rc<Connection>,
     /// `None` before the login.
     grant: Option<Grant>,
+    session: SessionId,
     firm: FirmId,
     encoding: Encoding,
     /// `None` before the login.
@@ -65,6 +66,7 @@ impl Subscriber {
             )),
             server,
             grant: None,
+            session: SessionId(0),
             firm: FirmId(0),
             encoding: Encoding::Native,
             protocol_version: 0,
@@ -158,7 +160,7 @@ impl Subscriber {
         self.firm = authenticate_with_table(logins.as_deref(), protocol_version, session, secret)?;
         self.connection.socket.set_authenticated(session.0);
         self.grant = logins.map(|logins| logins.create_grant(session));
-        self.protocol_version = protocol_version;
+        (self.session, self.protocol_version) = (session, protocol_version);
         self.accept_login();
         Ok(())
     }
@@ -223,8 +225,12 @@ impl Subscriber {
         let mut is_awaiting_task =
             self.subscriptions.values().any(|subscription| subscription.cursor.is_awaiting_task());
         for subscription in self.subscriptions.values_mut() {
-            let wait =
-                subscription.send_messages(&self.connection, self.firm, &self.server.break_log)?;
+            let wait = subscription.send_messages(
+                &self.connection,
+                self.session,
+                self.firm,
+                &self.server.break_log,
+            )?;
             has_more |= wait == Wait::Nothing;
             if wait == Wait::History && !std::mem::replace(&mut is_awaiting_task, true) {
                 subscription.cursor.request_history(Some(self.firm));

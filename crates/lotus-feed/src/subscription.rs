@@ -3,7 +3,7 @@
 use super::cursor::{Cursor, Encoding, Wait};
 use lotus_access::{BreakLog, Connection, Logout};
 use lotus_protocol::{ServerMessage, SubscribeRejectReason};
-use lotus_types::FirmId;
+use lotus_types::{FirmId, SessionId};
 
 pub(super) struct Subscription {
     pub cursor: Cursor,
@@ -18,10 +18,11 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
-    /// Sends the next messages to a subscriber of `firm`.
+    /// Sends the next messages to a subscriber that is logged in as `session` of `firm`.
     pub fn send_messages(
         &mut self,
         connection: &Connection,
+        session: SessionId,
         firm: FirmId,
         break_log: &BreakLog,
     ) -> Result<Wait, Logout> {
@@ -38,11 +39,12 @@ impl Subscription {
             connection.socket.write_with(append).is_ok()
         });
         if let Some(trade) = broken_trade {
-            if self.cursor.encoding != Encoding::Native {
+            let is_drop_copy = self.cursor.encoding != Encoding::Native;
+            if is_drop_copy {
                 break_log.log_unreported_break(connection, trade, firm, None);
             }
-            // A logout in a replay would be repeated for a client that always starts at one number.
-            if self.cursor.position > self.first_live_number {
+            let is_live = self.cursor.position > self.first_live_number;
+            if break_log.claim_logout(trade, session, is_drop_copy, is_live) {
                 return Err(trade.into());
             }
         }

@@ -409,7 +409,8 @@ impl Member {
             if has_capacity && report.number == attachment.delivered + 1 {
                 attachment.delivered = report.number;
                 if let Some(trade) = self.send_report(report, labels)
-                    && report.number > initial_number
+                    && let is_live = report.number > initial_number
+                    && self.gateway.break_log.claim_logout(trade, self.session, false, is_live)
                 {
                     return Err(trade.into());
                 }

@@ -214,3 +214,36 @@ fn completes_a_break_whose_leader_is_killed_or_paused_before_it_answers() {
         venue.cluster.kill_nodes(&[leader]).unwrap();
     }
 }
+
+#[test]
+fn logs_out_version_1_once_for_each_break_while_it_was_disconnected() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        settings.session_heartbeat_interval = std::time::Duration::from_secs(60)
+    });
+    for (session, side) in [(0, Side::Buy), (1, Side::Sell)] {
+        let mut client = venue.connect_client(session, 0);
+        for order_id in [1, 2] {
+            submit_action(&mut client, create_order(order_id, side, 2, "100"));
+        }
+    }
+    for sequence in [4, 6] {
+        venue.run_operator_command(&format!("admin break-trade AAPL {sequence}"), 0);
+    }
+    venue.wait_until_replicated();
+
+    for trade in ["AAPL#4", "AAPL#6"] {
+        for stream in &open_streams(&venue, 1) {
+            exchange_until(
+                stream,
+                &[],
+                |message| matches!(message, ServerMessage::Logout { text, .. } if text.contains(trade)),
+            );
+        }
+    }
+    for (stream, last_number) in open_streams(&venue, 1).iter().zip([8, 6, 6]) {
+        read_message_name(stream, &[], last_number);
+        exchange_until(stream, &[ClientMessage::Heartbeat { client_time: 7 }], |message| {
+            matches!(message, ServerMessage::Heartbeat { client_time: 7, .. })
+        });
+    }
+}
