@@ -1,7 +1,5 @@
 # A drain beside a hung disk blocked the replacement of that node
 
-Status: open
-
 - **Found by:** the independent test of the availability area.
 - **Symptom:** The drain never finished, and then neither did `replace` for the node with the hung disk. Trading continued.
 - **Cause:** A voter leaves only once all remaining ones are complete, and the planner amends a move under way only for a dead
@@ -9,7 +7,8 @@ Status: open
 - **Fix:** `drain`, `remove` and `replace` refuse to start the drain while another voter of the node's partitions, or every possible
   destination, reports a stalled disk. The node with that disk can then be replaced first. That alone missed the hung disk of an
   idle cluster, so the commands first make every node write. Cost: a drain starts two election timeouts later, by default 1 s.
-- **What remains:** The planner is unchanged. The same state follows if a disk starts to hang during the move.
-  Stopping the node with that disk should let healing amend the move.
-- **Test:** `refuses_a_drain_that_a_hung_disk_would_keep_from_finishing` and `detects_the_hang_of_an_idle_disk_with_a_probe` in
+  If the disk starts to hang during the move, `replace` now works too: the planner amends a move for a draining voter that is not
+  ready. The first drain ends with that replacement.
+- **Test:** `replaces_a_node_whose_disk_starts_to_hang_during_the_drain_of_another`,
+  `refuses_a_drain_that_a_hung_disk_would_keep_from_finishing` and `detects_the_hang_of_an_idle_disk_with_a_probe` in
   `crates/lotus/tests/members/node_commands.rs`.

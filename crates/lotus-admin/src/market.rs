@@ -1,8 +1,8 @@
 //! Reads and changes the trading day of a whole cluster through the admin API.
 
-use crate::AdminClient;
-use crate::broadcast::call_all_nodes;
-use anyhow::{Result, bail, ensure};
+use crate::broadcast::{call_all_nodes, list_responsive_nodes};
+use crate::{AdminClient, ClusterStatus, PartitionSummary};
+use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
 use lotus_partition::{MarketRequest, MarketStatus};
 use lotus_types::PartitionId;
@@ -52,6 +52,26 @@ pub fn wait_for_market_status(
         statuses = fetch_market_status(config).unwrap_or_default();
     }
     Ok(statuses)
+}
+
+/// Lets the full disks on which a partition's quorum depends use a part of their reserve, so that
+/// the partition can commit a cut of its journal.
+pub fn release_disk_reserves(config: &ClusterConfig) -> Result<()> {
+    let responsive_nodes = list_responsive_nodes(config)?;
+    let is_responsive = |id| responsive_nodes.iter().any(|node| node.id == id);
+    let status = ClusterStatus::fetch_nodes(config, NODE_TIMEOUT, is_responsive);
+    for node in status.nodes.iter().filter(|node| status.is_disk_full(node.id)) {
+        let needs_node = |group: &PartitionSummary| {
+            group.replicas.iter().any(|replica| replica.node == node.id)
+                && status.depends_on_full_disks(group)
+        };
+        if status.partitions.iter().any(needs_node) {
+            (AdminClient::for_cluster(config, node.admin_address))
+                .post_json::<()>("/release-reserve", &())
+                .with_context(|| format!("cannot release the disk reserve of node {}", node.id))?;
+        }
+    }
+    Ok(())
 }
 
 /// Repeats `request` until every partition that it applies to has committed its complete effect,

@@ -38,6 +38,10 @@ pub struct DiskStatus {
     pub level: DiskLevel,
     /// `None` until it has been measured.
     pub available_bytes: Option<u64>,
+    /// Whether [`release_reserve`](crate::Journal::release_reserve) was called since the disk
+    /// became [`Full`](DiskLevel::Full).
+    #[serde(default)]
+    pub is_reserve_released: bool,
 }
 
 /// A level ends an eighth above its threshold, so that it does not oscillate.
@@ -81,9 +85,13 @@ impl DiskMonitor {
     }
 
     fn update_status(&self, available_bytes: u64) {
-        let old_level = self.status.get().level;
+        let DiskStatus { level: old_level, is_reserve_released, .. } = self.status.get();
         let level = compute_level(available_bytes, old_level, &self.options);
-        self.status.set(DiskStatus { level, available_bytes: Some(available_bytes) });
+        self.status.set(DiskStatus {
+            level,
+            available_bytes: Some(available_bytes),
+            is_reserve_released: is_reserve_released && level == DiskLevel::Full,
+        });
         let directory = self.directory.path.display();
         if level > old_level {
             tracing::error!(%directory, available_bytes, ?level, "the disk is filling up");

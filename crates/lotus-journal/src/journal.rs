@@ -35,6 +35,8 @@ pub struct Journal {
     address: Address<JournalProcess>,
     system: System,
     disk_status: Rc<Cell<DiskStatus>>,
+    /// The available bytes below which a released reserve admits no more writes.
+    min_reserve_size: u64,
 }
 
 struct PendingAppend {
@@ -112,7 +114,8 @@ impl Journal {
         });
         let (directory, options) = store.get_root();
         let disk_status = DiskMonitor::start(supervisor, directory, options);
-        Self { state, address, system: system.clone(), disk_status }
+        let min_reserve_size = options.disk_reserve_size / 8;
+        Self { state, address, system: system.clone(), disk_status, min_reserve_size }
     }
 
     /// Atomically appends a new hard state, if any, and consecutive `entries`. An entry at index
@@ -184,11 +187,24 @@ impl Journal {
 
     /// Returns the disk's level, or [`DiskLevel::Full`] while late checkpoints have let the log grow
     /// to half of its limit. Writers must then pause, because the node stops at that limit.
+    /// A full disk counts as critical while its released reserve lasts.
     pub fn get_admission_level(&self) -> DiskLevel {
-        match self.state.borrow().writer.is_awaiting_checkpoints() {
-            true => DiskLevel::Full,
-            false => self.get_disk_status().level,
+        let DiskStatus { level, available_bytes, is_reserve_released } = self.get_disk_status();
+        if self.state.borrow().writer.is_awaiting_checkpoints() {
+            DiskLevel::Full
+        } else if is_reserve_released && available_bytes >= Some(self.min_reserve_size) {
+            DiskLevel::Critical
+        } else {
+            level
         }
+    }
+
+    /// Lets a full disk take writes down to an eighth of `disk_reserve_size`, until it leaves that
+    /// level, so that its groups can commit an entry that frees space.
+    pub fn release_reserve(&self) {
+        let status = self.get_disk_status();
+        let is_reserve_released = status.level == DiskLevel::Full;
+        self.disk_status.set(DiskStatus { is_reserve_released, ..status });
     }
 
     /// Syncs the completed appends and records a clean stop, so that a later reboot does not count

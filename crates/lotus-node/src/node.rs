@@ -227,6 +227,11 @@ impl Node {
         &self.control
     }
 
+    /// Calls [`Journal::release_reserve`].
+    pub fn release_disk_reserve(&self) {
+        self.journal.release_reserve();
+    }
+
     /// Returns the state of the node, for operators.
     pub fn get_status(&self) -> NodeStatus {
         NodeStatus {

@@ -192,6 +192,20 @@ impl ClusterStatus {
         replicas.any(|replica| replica.node == node.0 && replica.state == state)
     }
 
+    /// Returns whether `node` has answered that its disk is at level `full`.
+    pub fn is_disk_full(&self, node: u16) -> bool {
+        let status = self.nodes.get(usize::from(node)).and_then(|node| node.parsed_status.as_ref());
+        status.is_some_and(|status| status.disk.level == lotus_journal::DiskLevel::Full)
+    }
+
+    /// Returns whether `group` has a replica on a full disk, and no quorum without those.
+    pub fn depends_on_full_disks(&self, group: &PartitionSummary) -> bool {
+        let (full, others): (Vec<_>, Vec<_>) =
+            group.replicas.iter().partition(|replica| self.is_disk_full(replica.node));
+        let working_count = others.iter().filter(|replica| replica.state != "unreachable").count();
+        !full.is_empty() && 2 * working_count <= group.replicas.len()
+    }
+
     /// Fails while `node` may have sessions or lead a partition, or holds a replica that another
     /// node can take.
     pub fn check_drained(&self, node: NodeId) -> Result<()> {

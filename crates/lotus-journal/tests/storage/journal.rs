@@ -172,6 +172,32 @@ fn grows_without_checkpoints_and_stops_the_node_at_the_limit() {
 }
 
 #[test]
+fn admits_writes_from_a_released_reserve_down_to_its_last_eighth() {
+    use DiskLevel::{Critical, Full};
+    let disk = create_disk();
+    let mut node = Node::with_disk(&disk);
+    node.run_until_idle();
+    let sixteenth = StoreOptions::for_simulation().disk_reserve_size / 16;
+    for (sixteenth_count, releases_reserve, expected) in [
+        (3, false, Full),
+        (3, true, Critical),
+        (1, false, Full),
+        (1, true, Full),
+        (8, true, Critical),
+        (3, false, Full),
+    ] {
+        disk.set_capacity(Some(disk.get_used_bytes() + sixteenth_count * sixteenth));
+        node.advance_time(Duration::from_secs(1));
+        node.run_until_idle();
+        if releases_reserve {
+            node.journal.release_reserve();
+        }
+        let actual = node.journal.get_admission_level();
+        assert_eq!(actual, expected, "sixteenth_count {sixteenth_count}");
+    }
+}
+
+#[test]
 fn resumes_writing_when_a_full_disk_has_space_again() {
     let disk = create_disk();
     let mut node = Node::with_disk(&disk);

@@ -36,10 +36,12 @@ impl Draft<'_> {
     /// Returns the voter of `group` to replace now, and which of `nodes` replaces it.
     fn find_replacement(&self, group: GroupId, nodes: &[NodeId]) -> Option<(NodeId, NodeId)> {
         let get_health = |node: NodeId| self.observation.health[node.get_index()];
-        // A move under way is amended only for a death, which may be that of its new replica.
-        let is_settled = self.observation.groups[&group].is_settled;
+        // A move under way is amended only for a voter that keeps it from finishing: a dead one,
+        // or a draining one that is not ready. Either may be its new replica.
+        let view = &self.observation.groups[&group];
         let sources = self.get_voters(group).iter().copied().filter(|&node| {
-            get_health(node) == Health::Dead || (is_settled && !self.is_usable(node, Health::Down))
+            let may_move = view.is_settled || !view.ready_nodes.contains(node);
+            get_health(node) == Health::Dead || (may_move && !self.is_usable(node, Health::Down))
         });
         let pairs = sources.flat_map(|source| nodes.iter().map(move |&target| (source, target)));
         let pair = pairs

@@ -2,7 +2,7 @@
 
 use super::*;
 use lotus_runtime::Time;
-use lotus_transport::{NodeSet, Placement, PlacementNode};
+use lotus_transport::{Placement, PlacementNode};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ struct Model {
     now: Time,
     down_nodes: BTreeSet<u16>,
     old_nodes: BTreeSet<u16>,
+    /// The running nodes whose replicas are never ready, because their disks hang or are critical.
+    impaired_nodes: BTreeSet<u16>,
     disk_levels: BTreeMap<u16, DiskLevel>,
     loads: BTreeMap<u16, u32>,
     /// When each replica that is being built will be ready.
@@ -37,6 +39,7 @@ impl Model {
             now: Time::ZERO,
             down_nodes: BTreeSet::new(),
             old_nodes: (0..node_count).collect(),
+            impaired_nodes: BTreeSet::new(),
             disk_levels: BTreeMap::new(),
             loads: BTreeMap::new(),
             builds: BTreeMap::new(),
@@ -50,12 +53,15 @@ impl Model {
         let hosts = self.layout.iterate_hosts(group).filter(is_built);
         let ready_nodes = Vec::from_iter(hosts.filter(|host| !self.down_nodes.contains(&host.0)));
         let voters = self.layout.placement.get_voters(group);
+        let is_healthy = |host: &NodeId| !self.impaired_nodes.contains(&host.0);
+        let is_moving = self.layout.iterate_retiring_nodes(group).next().is_some();
         (ready_nodes.len() > voters.len() / 2 && ready_nodes[0] == node).then(|| GroupReport {
             group: group.0,
             term: 1,
             load: self.loads.get(&group.0).copied().unwrap_or(1000),
-            is_settled: voters.iter().all(is_built),
-            ready_nodes: NodeSet::from_iter(ready_nodes),
+            is_settled: voters.iter().all(is_built)
+                && (!is_moving || voters.iter().all(is_healthy)),
+            ready_nodes: ready_nodes.into_iter().filter(is_healthy).collect(),
         })
     }
 
@@ -408,4 +414,18 @@ fn refuses_the_second_of_two_drains_that_each_counted_on_the_other_gateway() {
         layout.apply_change(create_drain(2), 2).unwrap_err(),
         "node 2 is the last active gateway"
     );
+}
+
+#[test]
+fn amends_a_move_for_a_draining_voter_that_keeps_it_from_finishing() {
+    let mut model = Model::new(3, 3);
+    model.impaired_nodes.insert(1);
+    for node in [0, 1] {
+        model.add_node(node);
+        model.layout.placement.set_node_state(NodeId(node), NodeState::Draining);
+        model.run_for(60);
+    }
+
+    assert_eq!([0, 1, 3, 4].map(|node| model.list_groups(node).len()), [0, 0, 12, 12]);
+    assert_eq!(model.layout.retiring_replicas, BTreeSet::new());
 }

@@ -28,7 +28,7 @@ fn start_venue(adjust_settings: impl FnOnce(&mut Settings)) -> Venue {
 }
 
 /// Also stops the nodes that a command has added to the venue's directory.
-struct AddedNodes<'a>(&'a Venue);
+pub(crate) struct AddedNodes<'a>(pub &'a Venue);
 
 impl Drop for AddedNodes<'_> {
     fn drop(&mut self) {
@@ -124,6 +124,21 @@ fn does_not_restart_the_relay_of_a_cut_link() {
 }
 
 #[test]
+fn does_not_restart_the_relay_of_a_link_that_is_slower_than_the_order_deadline() {
+    let venue = start_venue(|settings| settings.set("order_deadline", "20ms").unwrap());
+    let relay = inject_link_fault(&venue, "delay=35");
+    // A measurement from before the fault counts until it expires.
+    venue.wait_for_status(|status| {
+        let mut links = status.iterate_answers().flat_map(|(_, view)| &view.membership.links);
+        links.all(|link| !link.has_direct_fallback)
+    });
+
+    let command = format!("admin rolling-restart --node {relay} --timeout 0");
+
+    wait_until(|| venue.run_operator_command(&command, 1).contains("relays the link"));
+}
+
+#[test]
 fn restarts_no_node_while_another_is_cut_off_from_its_peers() {
     let venue = start_venue_with_isolated_node();
 
@@ -132,20 +147,59 @@ fn restarts_no_node_while_another_is_cut_off_from_its_peers() {
     assert!(output.contains("node 2 lagging"), "{output}");
 }
 
-#[test]
-fn restarts_a_node_whose_disk_is_critical_and_does_not_count_it_as_trading() {
-    let venue = start_venue(|_| {});
-    venue.cluster.stop().unwrap();
+/// Restarts `nodes` with a `disk_reserve_size` of `factor` times the available space. The cluster
+/// file keeps that value.
+fn restart_with_reserve(venue: &Venue, nodes: &[u16], factor: u64) {
+    venue.cluster.stop_nodes(nodes).unwrap();
     let mut settings = venue.cluster.get_config().settings.clone();
     let available_size = lotus_journal::FileSystem::read_available_bytes(
         &lotus_journal::OsFileSystem,
         venue.directory.path(),
     );
     for key in ["disk_warning_size", "disk_reserve_size"] {
-        settings.set(key, &(2 * available_size.as_ref().unwrap()).to_string()).unwrap();
+        settings.set(key, &(factor * available_size.as_ref().unwrap()).to_string()).unwrap();
     }
     lotus_config::update_settings(venue.cluster.get_config(), &settings).unwrap();
-    venue.cluster.start().unwrap();
+    nodes.iter().for_each(|&node| venue.cluster.start_node(node).unwrap());
+}
+
+/// Makes the available space a sixth of the reserve, which is `full` but above its last eighth.
+const FULL_DISK_FACTOR: u64 = 6;
+
+#[test]
+fn restarts_nodes_and_cuts_the_journal_although_most_disks_are_full() {
+    let venue = start_venue(|settings| {
+        (settings.retained_days, settings.discard_unarchived_days) = (Some(0), true);
+    });
+    submit_action(&mut venue.connect_client(1, 0), create_order(1, Side::Buy, 1, "99"));
+    restart_with_reserve(&venue, &[1, 2], FULL_DISK_FACTOR);
+    venue.wait_for_status(|status| status.is_disk_full(1) && status.is_disk_full(2));
+
+    venue.assert_output("admin rolling-restart", 0, "Restarted node 0");
+    venue.assert_output("admin cut-journal", 0, "The journal is cut");
+
+    venue.wait_for_status(|status| {
+        let replicas = status.iterate_answers().flat_map(|(_, node)| &node.partitions);
+        let cut_replicas = replicas.filter(|it| it.replica.history.first_index > 1);
+        cut_replicas.count() == 3 * usize::from(PARTITION_COUNT)
+    });
+}
+
+#[test]
+fn restarts_the_only_node_with_a_full_disk_but_no_node_of_the_remaining_quorum() {
+    let venue = start_venue(|_| {});
+    restart_with_reserve(&venue, &[2], FULL_DISK_FACTOR);
+    venue.wait_for_status(|status| status.is_disk_full(2) && status.is_disk_stalled(NodeId(2)));
+
+    venue.assert_output("admin rolling-restart --node 2", 0, "Restarted node 2");
+    let output = venue.run_operator_command("admin rolling-restart --node 0 --timeout 0", 1);
+    assert!(!output.contains("Restarted"), "{output}");
+}
+
+#[test]
+fn restarts_a_node_whose_disk_is_critical_and_does_not_count_it_as_trading() {
+    let venue = start_venue(|_| {});
+    restart_with_reserve(&venue, &[0, 1, 2], 2);
     let status = venue.wait_for_status(|status| {
         let mut replicas = status.iterate_groups().flat_map(|group| &group.replicas);
         status.check_trading().is_ok()
@@ -179,6 +233,22 @@ fn refuses_a_drain_that_a_hung_disk_would_keep_from_finishing() {
     assert!(output.contains("refusing to drain node 1"), "{output}");
     assert!(output.contains("replace node 0 first"), "{output}");
     venue.cluster.kill_nodes(&[0]).unwrap();
+}
+
+#[test]
+fn replaces_a_node_whose_disk_starts_to_hang_during_the_drain_of_another() {
+    let venue = start_venue(|_| {});
+    let _added_nodes = AddedNodes(&venue);
+    stall_first_disk(&venue);
+    venue.run_operator_command("admin add-node --zone 1", 0);
+    // `admin drain` would refuse, so this stands for a drain that started just before the hang.
+    let mut cluster = NodeAdministration::new(venue.cluster.get_config().clone());
+    cluster.set_node_state(1, NodeState::Draining).unwrap();
+    venue.wait_for_status(|status| !status.layout.retiring_replicas.is_empty());
+
+    venue.assert_output("admin replace 0", 0, "Node 0 is removed");
+
+    venue.assert_output("admin drain 1", 0, "Node 1 is drained");
 }
 
 #[test]

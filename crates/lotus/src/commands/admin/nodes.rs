@@ -201,7 +201,7 @@ fn check_destinations(status: &ClusterStatus, node: NodeId) -> Result<()> {
                 has_target || voter != node,
                 "every node that could take its replicas is down or has a stalled disk"
             );
-            // The planner replaces a dead voter during a move, but not a stalled one.
+            // The planner replaces a dead voter by itself, but a stalled one only once it drains.
             ensure!(
                 voter == node || !status.is_disk_stalled(voter),
                 "the disk of node {voter}, which shares partition {} with it, is full or has \

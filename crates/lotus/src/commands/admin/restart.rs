@@ -39,10 +39,12 @@ enum Stage {
 
 pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) -> Result<()> {
     let mut cluster = open_cluster(&directory)?;
-    let nodes = match nodes.is_empty() {
+    let mut nodes: Vec<_> = match nodes.is_empty() {
         true => cluster.list_nodes().into_iter().filter(|node| !node.removed).collect(),
         false => nodes.iter().map(|&id| find_member(&cluster, id)).collect::<Result<Vec<_>>>()?,
     };
+    // A restart can free a full disk, for which the other nodes would wait.
+    nodes.sort_by_key(|node| !cluster.status.is_disk_full(node.id));
     for node in &nodes {
         check_redundancy(&cluster.status, node.id)?;
     }
@@ -67,8 +69,10 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
         // Otherwise leaderships accumulate on a few nodes. Going on without them is safe.
         let return_seconds = 2 * cluster.config.settings.leader_return_delay.as_secs() + 1;
         let _ = wait_until(&mut cluster, return_seconds.min(timeout_seconds), |status| {
-            let is_displaced =
-                |it: &PartitionSummary| it.replicas[0].node == id && it.leader != Some(id);
+            let is_displaced = |it: &PartitionSummary| {
+                let can_lead = !status.is_disk_full(id) && !status.depends_on_full_disks(it);
+                it.replicas[0].node == id && it.leader != Some(id) && can_lead
+            };
             ensure!(!status.partitions.iter().any(is_displaced), "node {id} does not lead yet");
             Ok(())
         });
@@ -143,9 +147,15 @@ fn check_relays(status: &ClusterStatus, group: &PartitionSummary, node: u16) -> 
 fn check_readiness(status: &ClusterStatus, node: u16, stage: Stage) -> Result<()> {
     let is_ready = |replica: &ReplicaSummary| {
         let may_lag = stage == Stage::BeforeStop && replica.node == node;
-        (replica.is_ready() || (may_lag && replica.state == "lagging")) && !replica.is_retiring
+        let is_full = replica.node == node && status.is_disk_full(node);
+        (replica.is_ready() || is_full || (may_lag && replica.state == "lagging"))
+            && !replica.is_retiring
     };
     iterate_groups(status, node).try_for_each(|group| {
+        // Such a group has stopped already, and only a restart can apply `retained_days`.
+        if status.depends_on_full_disks(group) {
+            return Ok(());
+        }
         ensure!(
             group.leader.is_some() && group.replicas.iter().all(is_ready),
             group.describe_group()

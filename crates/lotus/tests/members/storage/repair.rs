@@ -166,3 +166,46 @@ fn fails_verification_on_a_missing_or_truncated_file_of_the_control_state() {
     }
     run_lotus("journal verify", directory, 0);
 }
+
+#[test]
+fn removes_the_possible_last_holder_of_history_only_if_the_operator_accepts_the_loss() {
+    let venue = start_with_closed_day();
+    let _added_nodes = crate::node_commands::AddedNodes(&venue);
+    let partition = usize::from(SYMBOL.get_partition(PARTITION_COUNT).0);
+    let nodes = venue.cluster.get_config().nodes.iter();
+    let archives =
+        Vec::from_iter(nodes.map(|node| node.data_directory.join(format!("group-{partition}"))));
+    // A repair puts the first entries into a file of their own, whose loss is only a gap.
+    for archive in &archives {
+        venue.cluster.stop().unwrap();
+        let path = find_file(archive, "entries").unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[4096 + 40] ^= 0xff;
+        fs::write(&path, bytes).unwrap();
+        venue.cluster.start().unwrap();
+        venue.wait_for_status(|_| find_file(archive, "damaged-1-entries").is_some());
+        wait_until_recovered(&venue);
+    }
+    venue.cluster.stop().unwrap();
+    for archive in &archives {
+        fs::remove_file(find_file(archive, "entries").unwrap()).unwrap();
+    }
+    venue.cluster.start().unwrap();
+    venue.wait_for_status(|status| {
+        let replicas = &status.partitions[partition].replicas;
+        status.check_trading().is_ok()
+            && replicas.iter().all(|it| it.missing_entry_count > 0 && it.waiting_for.is_empty())
+    });
+    venue.run_operator_command("admin add-node --zone 0", 0);
+
+    lotus_testing::wait_until(|| {
+        let output = venue.run_operator_command("admin remove 0 --timeout 0", 1);
+        output.contains("`lotus admin remove 0 --accept-data-loss`")
+    });
+    venue.assert_output("admin remove 0 --accept-data-loss", 0, "Node 0 is removed");
+
+    let status = venue.wait_for_status(|status| status.check_trading().is_ok());
+    assert!(status.iterate_groups().flat_map(|group| &group.replicas).all(|it| it.node != 0));
+    let remaining_quantity = 1000 - (1..=TRADE_COUNT).sum::<u64>();
+    venue.assert_output("book AAPL", 0, &remaining_quantity.to_string());
+}

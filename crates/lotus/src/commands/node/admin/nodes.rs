@@ -1,6 +1,6 @@
 //! The node directory: `GET /layout`, `GET /cluster-files`, `POST /nodes`,
 //! `GET /nodes/{node}/has-certificate`, `POST /nodes/{node}/state`,
-//! `POST /nodes/{node}/discard-replicas` and `/restart`.
+//! `POST /nodes/{node}/discard-replicas`, `POST /release-reserve` and `/restart`.
 
 use super::{Answer, Api, ApiError};
 use axum::extract::{Path, State};
@@ -23,6 +23,7 @@ pub(super) fn create_routes(config: &ClusterConfig) -> Router<Api> {
         .route("/nodes", post(add_node))
         .route("/nodes/{node}/state", post(set_node_state))
         .route("/nodes/{node}/discard-replicas", post(discard_replicas))
+        .route("/release-reserve", post(release_reserve))
         .route("/restart", get(check_restart).post(restart_node))
         .route("/nodes/{node}/has-certificate", get(has_certificate))
         .layer(Extension(Arc::new(config.clone())))
@@ -104,6 +105,15 @@ async fn discard_replicas(State(api): State<Api>, Path(id): Path<u16>) -> Answer
     tracing::warn!(node = id, "an operator discards the retiring replicas of a node");
     api.submit_change(Change::Layout(LayoutChange::DiscardRetiringReplicas(NodeId(id)))).await?;
     get_layout(State(api)).await
+}
+
+/// Does nothing without `retained_days`, because a cut then frees no space on this node.
+async fn release_reserve(State(api): State<Api>, Extension(config): Config) -> Answer<()> {
+    if config.settings.retained_days.is_some() {
+        tracing::warn!("an operator releases the reserve of a full disk for a cut of the journal");
+        api.execute(|running| running.node.release_disk_reserve()).await?;
+    }
+    Ok(Json(()))
 }
 
 async fn check_restart() -> Answer<()> {
