@@ -87,6 +87,8 @@ struct ClusterFile {
     instruments_file: PathBuf,
     firms_file: PathBuf,
     logins_file: PathBuf,
+    #[serde(default)]
+    restored: bool,
     settings: Option<Spanned<Settings>>,
     nodes: Vec<Spanned<NodeConfig>>,
 }
@@ -121,6 +123,8 @@ pub struct ClusterConfig {
     pub login_hashes_file: PathBuf,
     /// Where `lotus init` has put the secrets that no node needs. It exists only on that machine.
     pub secrets_directory: Option<PathBuf>,
+    /// Whether `lotus restore` has filled the cluster, so that its first start needs the restored records.
+    pub is_restored: bool,
     /// Tunable values.
     pub settings: Settings,
     /// The nodes, indexed by id.
@@ -253,6 +257,7 @@ impl ClusterConfig {
             login_hashes_file: logins_file.with_extension("hashes.csv"),
             logins_file: resolve_secret_file(logins_file, secrets_directory.as_deref()),
             secrets_directory,
+            is_restored: file.restored,
             settings,
             nodes,
             path,

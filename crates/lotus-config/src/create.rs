@@ -155,6 +155,13 @@ pub fn replace_settings(
 }
 
 impl ClusterConfig {
+    /// Sets [`is_restored`](Self::is_restored) in the cluster file.
+    pub fn mark_restored(&self) -> Result<(), ConfigError> {
+        let mut document = read_document(&self.path)?;
+        document["restored"] = toml_edit::value(true);
+        write_file(&self.path, document.to_string().as_bytes(), WriteMode::Replace)
+    }
+
     /// Fails if [`update_settings`] would refuse `settings`.
     pub fn check_settings(&self, settings: &Settings) -> Result<(), ConfigError> {
         if settings.extended_range != self.settings.extended_range {

@@ -43,7 +43,9 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
         return Transaction::run(directory, |transaction| {
             let config = transaction.load_cluster_config()?;
             restore(&config, transaction)?;
-            restore_venue_settings(&config, &settings, transaction)
+            transaction.track_files(&[&config.path])?;
+            config.mark_restored()?;
+            restore_venue_settings(&config, &settings)
         });
     }
     let destinations = settings.remove_unreachable_destinations(Ipv4Addr::LOCALHOST.into());
@@ -53,7 +55,7 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
         settings,
         reference_data: ReferenceData::default(),
     };
-    LocalCluster::create_with(directory, &options, restore)?;
+    LocalCluster::create_with(directory, &options, restore)?.get_config().mark_restored()?;
     let describe = |address| {
         format!(
             "the MoldUDP64 destination {address} is removed, because a local cluster cannot reach it"
@@ -65,10 +67,8 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
 fn restore_venue_settings(
     config: &ClusterConfig,
     backup_settings: &Settings,
-    transaction: &mut Transaction,
 ) -> Result<Vec<String>> {
     let settings = config.settings.with_venue_settings(&backup_settings.format_venue_settings())?;
-    transaction.track_files(&[&config.path])?;
     lotus_config::replace_settings(config, &settings)?;
     let describe = |[key, old, new]: [String; 3]| {
         format!("{key} is {new} as in the backup, instead of {old} from `lotus init`")

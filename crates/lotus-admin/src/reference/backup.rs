@@ -5,8 +5,8 @@
 
 use super::{Directory, ReferenceFiles};
 use crate::read_json;
-use anyhow::Result;
-use lotus_access::ReferenceRecord;
+use anyhow::{Result, ensure};
+use lotus_access::{RecordKey, ReferenceRecord};
 use lotus_config::{
     ClusterConfig, Settings, Transaction, WriteMode, read_firms, read_instruments, read_login_rows,
     write_file,
@@ -64,6 +64,15 @@ impl BackupReference {
         };
         files.update_rows(records.iter());
         records.extend(files.add_missing_firms());
+        // An outdated logins file at the first start must not reinstate a retired secret.
+        let directory = files.create_directory();
+        let logins = records.iter().filter_map(|record| match record {
+            ReferenceRecord::RetiredSecrets(session, _) => {
+                directory.find_record(RecordKey::Login(*session)).cloned()
+            }
+            _ => None,
+        });
+        records.extend(Vec::from_iter(logins));
         if let Some(path) = original_logins_file {
             // No node needs the secrets, so a damaged file must not prevent the restore.
             let _ = files.insert_secrets_from(path);
@@ -100,6 +109,12 @@ pub fn load_initial_records(config: &ClusterConfig) -> Result<Option<Vec<Referen
     }
     let path = config.path.with_file_name(RESTORED_RECORDS_FILE);
     let is_restored = path.exists();
+    ensure!(
+        is_restored || !config.is_restored,
+        "{} is missing, but the first start after a restore needs its revocations and limits; copy \
+         it from the restored directory",
+        path.display()
+    );
     let instruments = files.instruments.as_deref().unwrap_or_default();
     lotus_config::check_totals_row(&config.instruments_file, instruments, |_| is_restored)?;
     let mut records = if is_restored { read_json(&path)? } else { Vec::new() };

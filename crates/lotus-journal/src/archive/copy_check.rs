@@ -56,6 +56,10 @@ fn is_same_entry(left: &Entry, right: &Entry) -> bool {
     (left.term, &left.data) == (right.term, &right.data)
 }
 
+fn get_name(path: &Path) -> String {
+    path.file_name().unwrap_or_default().display().to_string()
+}
+
 impl Archive {
     fn open_copy(&self, root: &Directory) -> Result<Self> {
         let directory = get_group_directory(root, self.0.group);
@@ -175,10 +179,27 @@ impl Archive {
             }
     }
 
+    /// Returns where the copy `DAY/NAME` is written until it is finished: `unfinished-DAY-NAME`, or
+    /// `path` itself if that has files already, as an earlier release leaves them.
+    pub fn select_staging_path(&self, path: &Path) -> Result<PathBuf> {
+        if !self.0.directory.with_path(path).list_names()?.is_empty() {
+            return Ok(path.to_owned());
+        }
+        let parent = path.parent().unwrap_or(path);
+        Ok(parent.with_file_name(format!("unfinished-{}-{}", get_name(parent), get_name(path))))
+    }
+
+    /// Durably moves the copy in `staging_path` to `path`.
+    pub fn publish_copy(&self, staging_path: &Path, path: &Path) -> Result<()> {
+        let parent = self.0.directory.with_path(path.parent().unwrap_or(path));
+        parent.create()?;
+        parent.rename_path(staging_path, &get_name(path))?;
+        parent.with_path(staging_path.parent().unwrap_or(staging_path)).sync()
+    }
+
     /// Moves the copy `DAY/NAME` to `PREFIX-K-DAY/NAME`, with the lowest K that is free.
     /// Removes `DAY` if it is then empty.
     pub fn set_copy_aside(&self, path: &Path, prefix: &str) -> Result<()> {
-        let get_name = |path: &Path| path.file_name().unwrap_or_default().display().to_string();
         let parent = self.0.directory.with_path(path.parent().unwrap_or(path));
         let (name, parent_name) = (get_name(path), get_name(&parent.path));
         for number in 1_u64.. {

@@ -135,6 +135,30 @@ fn supersedes_a_copy_that_ends_before_its_day_starts() {
 }
 
 #[test]
+fn leaves_no_unfinished_copy_in_the_directory_of_a_day_and_resumes_after_any_step() {
+    for step_count in 1.. {
+        let mut log = TestLog::new();
+        append_order(&mut log, 1);
+        end_day(&mut log, 1);
+        let mut days = create_closed_days(&log, 0, &log);
+        for _ in 0..step_count {
+            if days.get_next_queue().is_none() {
+                return;
+            }
+            days.run_step().unwrap();
+        }
+        let list_names = |path: &str| log.disk.list_directory(path.as_ref()).unwrap_or_default();
+
+        for name in list_names("/archive/day-000001") {
+            let names = list_names(&format!("/archive/day-000001/{name}/log"));
+            assert_eq!(names, ["manifest"], "step_count {step_count}");
+        }
+        run_retention(&log, 0, &log).unwrap();
+        assert_eq!(list_archived_days(&log), ["day-000001"]);
+    }
+}
+
+#[test]
 fn starts_no_copy_of_a_day_with_a_gap() {
     let (log, replica) = create_replica_with_gap(1);
 

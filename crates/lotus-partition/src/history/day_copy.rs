@@ -73,7 +73,12 @@ impl DayCopy<'_> {
         if is_finished && self.needs_check {
             return self.continue_check(archive.start_copy_check(path, indexes.clone()));
         } else if is_finished {
-            return self.write_amendments().map(|()| CopyStage::Complete);
+            return self.write_amendments(path).map(|()| CopyStage::Complete);
+        }
+        // A replica can fail for good, so the day's directory gets only finished copies.
+        let staging_path = &archive.select_staging_path(path)?;
+        if archive.inspect_copy(staging_path, indexes)? != CopyState::Unfinished {
+            return archive.publish_copy(staging_path, path).map(|()| CopyStage::Inspecting);
         }
         // A gap may never be filled, and nothing would remove the unfinished copy.
         archive.require_entries(indexes)?;
@@ -81,17 +86,19 @@ impl DayCopy<'_> {
             return Ok(CopyStage::LacksSnapshot);
         }
         self.set_superseded_copies_aside()?;
-        self.write_amendments()?;
-        Ok(CopyStage::Copying(archive.start_copy(path, indexes.clone(), Vec::new())?.into()))
+        self.write_amendments(staging_path)?;
+        Ok(CopyStage::Copying(
+            archive.start_copy(staging_path, indexes.clone(), Vec::new())?.into(),
+        ))
     }
 
-    fn write_amendments(&self) -> lotus_journal::Result<()> {
+    fn write_amendments(&self, path: &Path) -> lotus_journal::Result<()> {
         let Some(amendments) = self.history.amendments.select_indexes(&self.indexes) else {
             return Ok(());
         };
         let mut bytes = Vec::new();
         encode_value(&amendments, &mut bytes);
-        self.history.log.archive.write_copy_amendments(&self.path, &bytes)
+        self.history.log.archive.write_copy_amendments(path, &bytes)
     }
 
     /// The nodes that archived a discarded history may never return to do this themselves.
@@ -119,7 +126,7 @@ impl DayCopy<'_> {
             Err(error) => Err(error),
             Ok((None, check)) => Ok(CopyStage::Checking(check)),
             Ok((Some(CopyState::Finished), _)) => {
-                self.write_amendments().map(|()| CopyStage::Complete)
+                self.write_amendments(&self.path).map(|()| CopyStage::Complete)
             }
             Ok((Some(_), _)) => self.set_aside(SUPERSEDED_PREFIX),
         }

@@ -324,3 +324,37 @@ fn refuses_to_restore_into_a_cluster_file_with_a_joined_node() {
 
     assert!(output.contains("lists joined nodes"), "{output}");
 }
+
+#[test]
+fn imports_nothing_after_a_restore_without_the_restored_records() {
+    let venue = Venue::start();
+    let backup = venue.write_backup("backup");
+    let [created, initialized] = ["created", "initialized"].map(|name| backup.with_file_name(name));
+    run_lotus(INIT, &initialized, 0);
+    for directory in [created, initialized] {
+        restore_backup(&backup, &directory, 0);
+        let config = lotus_admin::load_cluster_config(&directory).unwrap();
+        assert!(lotus_admin::load_initial_records(&config).unwrap().is_some());
+
+        fs::remove_file(directory.join("restored-reference.json")).unwrap();
+
+        let error = lotus_admin::load_initial_records(&config).err().unwrap().to_string();
+        assert!(error.contains("restored-reference.json is missing"), "{error}");
+    }
+}
+
+#[test]
+fn keeps_a_replaced_secret_out_of_the_first_start_after_a_restore() {
+    let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    let outdated_file = fs::read(&venue.cluster.get_config().logins_file).unwrap();
+    let secret_file = venue.directory.path().join("new.secret");
+    venue
+        .run_command(&format!("admin replace-secret 1 --secret-file {}", secret_file.display()), 0);
+    restore_backup(&venue.write_backup("backup"), restored.path(), 0);
+    drop(venue);
+
+    fs::write(restored.path().join("logins.csv"), outdated_file).unwrap();
+
+    let output = Venue::open(restored).run_operator_command("admin apply-files --confirm", 1);
+    assert!(output.contains("session 1 was replaced or revoked earlier"), "{output}");
+}
