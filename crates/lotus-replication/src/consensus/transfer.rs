@@ -342,6 +342,14 @@ impl Transfers {
             | (Purpose::Backfill(_), ChunkContent::Nothing, Some(_)) => {
                 return self.handle_absent_range(core, retained_index);
             }
+            // A retiring replica that has lost its disk gets no entries, so it stays empty.
+            (Purpose::Backfill(_), ChunkContent::Nothing, None)
+                if header.archived_index == 0
+                    && (core.peers.get_retiring_nodes() - core.peers.get_voters())
+                        .contains(source) =>
+            {
+                return self.handle_absent_range(core, None);
+            }
             _ => {}
         }
         // Pieces are lost if the link changes between them.

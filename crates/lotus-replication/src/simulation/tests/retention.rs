@@ -92,3 +92,19 @@ fn reports_a_gap_as_lost_only_if_every_voter_and_retiring_node_lacks_it() {
     scenario.0.get_running(0).consensus.set_retiring_nodes(lotus_types::NodeId(3).into());
     assert_eq!(list_lost_gaps(&scenario), []);
 }
+
+#[test]
+fn expires_a_gap_although_a_retiring_replica_is_empty() {
+    let mut scenario = Scenario::start_with(|parameters| {
+        (parameters.snapshot_interval, parameters.spare_count) = (200, 1);
+    });
+    scenario.wait_until(20 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > 1700);
+    [0, 2].into_iter().for_each(|node| scenario.0.expire_entries(node, 1200));
+    scenario.inject(&[Wipe(3), Start(3), Wipe(1), Start(1)]);
+    scenario.0.get_running(1).consensus.set_retiring_nodes(lotus_types::NodeId(3).into());
+
+    scenario.advance(10 * ELECTION_TIMEOUT);
+
+    let status = scenario.get_status(1);
+    assert_eq!((status.readiness, status.history.first_index), (Readiness::Ready, 1200));
+}
