@@ -81,16 +81,23 @@ impl NodeAdministration {
         Ok(())
     }
 
-    /// Makes every node with a partition write to its disk, and waits long enough for the next
-    /// status to show a stall. A node notices the hang of an idle disk only on demand.
-    pub fn probe_disks(&self) {
-        map_concurrently(self.status.iterate_answers(), |(node, status)| {
+    /// Makes every node write to its disk, and waits long enough for the next status to show a stall
+    /// of a replica. A node notices the hang of an idle disk only on demand. Returns the nodes
+    /// without a partition whose write has failed or timed out, which no status shows.
+    pub fn probe_disks(&self) -> Vec<NodeId> {
+        let stall_timeout = 2 * self.config.settings.election_timeout;
+        let results = map_concurrently(self.status.iterate_answers(), |(node, status)| {
             let client = AdminClient::for_cluster(&self.config, node.admin_address);
+            let Some(replica) = status.partitions.first() else {
+                let client = client.with_timeout(STATUS_TIMEOUT + stall_timeout);
+                return client.post_json::<()>("/disk-probe", &()).err().map(|_| NodeId(node.id));
+            };
             // The request starts the write, whatever its answer is.
-            let partition = status.partitions.first()?.partition;
-            client.with_timeout(STATUS_TIMEOUT).fetch_applied_index(partition).ok()
+            let _ = client.with_timeout(STATUS_TIMEOUT).fetch_applied_index(replica.partition);
+            None
         });
-        std::thread::sleep(2 * self.config.settings.election_timeout);
+        std::thread::sleep(stall_timeout);
+        results.into_iter().flatten().collect()
     }
 
     /// Returns every node, indexed by id.

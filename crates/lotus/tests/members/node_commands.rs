@@ -252,6 +252,27 @@ fn replaces_a_node_whose_disk_starts_to_hang_during_the_drain_of_another() {
 }
 
 #[test]
+fn refuses_a_drain_whose_only_destination_has_a_hung_disk_and_no_partition() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = lotus_admin::LocalClusterOptions {
+        node_count: 4,
+        partition_count: Some(1),
+        settings: Settings { fault_injection: true, ..create_test_settings() },
+        reference_data: Default::default(),
+    };
+    let _ports = LocalCluster::create(directory.path(), &options).unwrap();
+    let venue = Venue::open(directory);
+    let replicas = venue.wait_until_replicated().partitions.remove(0).replicas;
+    let (source, spare) = if replicas.iter().any(|it| it.node == 0) { (0, 3) } else { (3, 0) };
+    venue.run_operator_command(&format!("fault slow-disk=600000:node={spare}"), 0);
+
+    let output = venue.run_operator_command(&format!("admin drain {source} --timeout 0"), 1);
+
+    assert!(output.contains("refusing to drain") && output.contains("stalled disk"), "{output}");
+    venue.cluster.kill_nodes(&[spare]).unwrap();
+}
+
+#[test]
 fn detects_the_hang_of_an_idle_disk_with_a_probe() {
     let venue = start_venue(|_| {});
     venue.run_operator_command("fault slow-disk=600000:node=2", 0);

@@ -182,12 +182,18 @@ fn check_answer(status: &ClusterStatus, id: u16) -> Result<()> {
 
 /// Fails if the replicas of `node` would move, but a node that is down or whose disk has stalled
 /// prevents that from finishing. Their groups would keep four voters, and so need every running one.
-fn check_destinations(status: &ClusterStatus, node: NodeId) -> Result<()> {
+/// `stalled_nodes` adds to those that `status` shows.
+fn check_destinations(
+    status: &ClusterStatus,
+    node: NodeId,
+    stalled_nodes: &[NodeId],
+) -> Result<()> {
     let placement = &status.layout.placement;
     let is_usable = |&target: &NodeId| {
         placement.get_node_state(target) == NodeState::Active
             && !status.is_node_down(target)
             && !status.is_disk_stalled(target)
+            && !stalled_nodes.contains(&target)
     };
     let targets = Vec::from_iter(placement.iterate_nodes().filter(is_usable));
     if !placement.is_replaceable(node) {
@@ -249,11 +255,13 @@ fn replace_node(old: &RemovalArguments, machine: MachineArguments) -> Result<()>
 
 fn start_drain(cluster: &mut NodeAdministration, node: NodeId) -> Result<()> {
     let placement = &cluster.status.layout.placement;
-    if placement.get_node_state(node) == NodeState::Active && placement.is_replaceable(node) {
-        cluster.probe_disks();
-    }
-    wait_until(cluster, DOWN_TIMEOUT_SECONDS, |status| check_destinations(status, node))
-        .with_context(|| format!("refusing to drain node {node}"))?;
+    let starts_moves =
+        placement.get_node_state(node) == NodeState::Active && placement.is_replaceable(node);
+    let stalled_nodes = if starts_moves { cluster.probe_disks() } else { Vec::new() };
+    wait_until(cluster, DOWN_TIMEOUT_SECONDS, |status| {
+        check_destinations(status, node, &stalled_nodes)
+    })
+    .with_context(|| format!("refusing to drain node {node}"))?;
     cluster.set_node_state(node.0, NodeState::Draining)
 }
 

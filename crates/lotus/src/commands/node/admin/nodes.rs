@@ -1,6 +1,6 @@
 //! The node directory: `GET /layout`, `GET /cluster-files`, `POST /nodes`,
 //! `GET /nodes/{node}/has-certificate`, `POST /nodes/{node}/state`,
-//! `POST /nodes/{node}/discard-replicas`, `POST /release-reserve` and `/restart`.
+//! `POST /nodes/{node}/discard-replicas`, `POST /release-reserve`, `POST /disk-probe` and `/restart`.
 
 use super::{Answer, Api, ApiError};
 use axum::extract::{Path, State};
@@ -9,6 +9,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use lotus_admin::{convert_node, merge_nodes};
 use lotus_config::{ClusterConfig, ClusterFiles, NodeConfig, Role};
+use lotus_journal::{FileSystem, OpenMode};
 use lotus_placement::{Change, JoinedNode, Layout, LayoutChange};
 use lotus_transport::NodeState;
 use lotus_types::NodeId;
@@ -24,6 +25,7 @@ pub(super) fn create_routes(config: &ClusterConfig) -> Router<Api> {
         .route("/nodes/{node}/state", post(set_node_state))
         .route("/nodes/{node}/discard-replicas", post(discard_replicas))
         .route("/release-reserve", post(release_reserve))
+        .route("/disk-probe", post(probe_disk))
         .route("/restart", get(check_restart).post(restart_node))
         .route("/nodes/{node}/has-certificate", get(has_certificate))
         .layer(Extension(Arc::new(config.clone())))
@@ -114,6 +116,24 @@ async fn release_reserve(State(api): State<Api>, Extension(config): Config) -> A
         api.execute(|running| running.node.release_disk_reserve()).await?;
     }
     Ok(Json(()))
+}
+
+/// Answers once a write to the data directory is durable, and so never if its disk hangs.
+async fn probe_disk(State(api): State<Api>, Extension(config): Config) -> Answer<()> {
+    // The write holds this, so that a hung disk blocks only one thread.
+    static PROBE_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+    let guard = PROBE_LOCK.lock().await;
+    let (file_system, node) = api
+        .execute(|running| (running.file_system.clone(), running.node.get_status().node))
+        .await?;
+    let path = config.nodes[node.get_index()].data_directory.join("disk-probe");
+    let write = tokio::task::spawn_blocking(move || {
+        let (_guard, file) = (guard, file_system.open_file(&path, OpenMode::Create)?);
+        file_system.remove_file(&path)?;
+        file.write_at(&[0], 0)?;
+        file.sync_data()
+    });
+    write.await.map_err(create_refusal)?.map(Json).map_err(create_refusal)
 }
 
 async fn check_restart() -> Answer<()> {
