@@ -185,8 +185,7 @@ class Deployment:
     def export_secret(self, session):
         """Writes the secret of `session` to a file, as a member would keep it, and returns the path."""
         rows = (
-            line.split(",")
-            for line in next(self.root.rglob("logins.csv")).read_text().splitlines()
+            line.split(",") for line in next(self.root.rglob("logins.csv")).read_text().splitlines()
         )
         path = self.root / f"session-{session}.secret"
         write_private_file(path, next(row[2] for row in rows if row[0] == str(session)))
