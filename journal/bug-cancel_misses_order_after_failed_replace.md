@@ -6,5 +6,6 @@
   an outcome.
 - **Fix.** Only an outcome ends an alias. A cancel that depends on a pending outcome waits for it. A mass cancel or
   kill switch passes it.
+  The wait has since been replaced by [one rule in the ledger](bug-rejected_replace_aliases_live_order_id.md).
 - **Test.** `ends_the_alias_of_a_failed_replace_only_when_its_order_id_is_used_again_successfully` in
   crates/lotus-sim/src/tests/requests.rs, and the random seeds.

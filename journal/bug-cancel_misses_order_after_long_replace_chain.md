@@ -6,4 +6,4 @@
 - **Cause.** A long chain was cut to its newest 1,024 ids, which dropped the only live one.
 - **Fix.** A cut chain keeps its oldest id.
 - **Test.** `keeps_the_first_id_in_bounded_memory_when_every_replace_fails` in
-  crates/lotus-gateway/src/renames/tests.rs.
+  crates/lotus-ledger/src/renames/tests.rs.

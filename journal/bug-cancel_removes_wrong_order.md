@@ -11,6 +11,7 @@
   one. Cost: one commit for such a cancel and the requests behind it. The gateway does not know the live ids, so a
   replace onto a live id that fails for another reason still makes that id an alias, as the protocol states. So does
   an unanswered one onto an id that the connection does not remember.
+  The wait has since been replaced by [one rule in the ledger](bug-rejected_replace_aliases_live_order_id.md).
 - **Test.** `cancels_the_order_of_a_failed_replace_whose_id_an_earlier_replace_duplicated` in
-  crates/lotus-sim/src/tests/requests.rs, crates/lotus-gateway/src/renames/tests.rs, and the random seeds, which
+  crates/lotus-sim/src/tests/requests.rs, crates/lotus-ledger/src/renames/tests.rs, and the random seeds, which
   fail on the old code from seed 25.

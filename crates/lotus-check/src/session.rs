@@ -3,13 +3,15 @@
 //! The session's whole recording is loaded first, so every request's outcome as the member saw it
 //! is known when the journal shows the request.
 
+mod cancels;
+
 use crate::checker::CheckOptions;
 use crate::recording::{CompactQueue, SentRequest, SessionEvent};
 use crate::reference_book::ReferenceBook;
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
-    Action, AppliedRequest, CancelReason, Liquidity, OrderId, ProtectionAction, RejectReason,
-    Report, ReportKind, Request, RequestId, SessionId, Symbol,
+    Action, AppliedRequest, CancelReason, Liquidity, ProtectionAction, Report, ReportKind, Request,
+    RequestId, SessionId, Symbol,
 };
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -27,36 +29,28 @@ enum Outcome {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum JournalState {
     Absent,
-    /// Absent, although a later cancel of the order that it creates has been applied.
+    /// Absent, although a later cancel of an id that it names has been applied.
     Overtaken,
     Succeeded,
     Rejected,
-    /// Rejected because the id that it creates names a live order.
-    Duplicate,
-}
-
-/// The outcome of a request that creates an id again, in order of how much it changes its meaning.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Reuse {
-    Duplicate,
-    Retry,
-    OtherOrder,
 }
 
 struct TrackedRequest {
     sent: SentRequest,
     outcome: Option<Outcome>,
     state: JournalState,
-    /// The index of the latest earlier request that creates its `order_id`.
-    creator_index: Option<u32>,
+    /// The latest earlier orders or replaces that name its `order_id` and its `new_order_id`.
+    previous_indexes: [Option<u32>; 2],
+    /// The first report that can follow it: that of its outcome once it is journaled, and until then
+    /// the first that the member had not received when it sent the request.
+    report_number: u64,
 }
 
 pub(crate) struct SessionHistory {
     session: SessionId,
     /// Sorted by request id.
     requests: Vec<TrackedRequest>,
-    /// The indexes of the requests that create an id which an earlier one has created or replaced.
-    reusing_indexes: FxHashMap<(Symbol, OrderId), Vec<u32>>,
+    id_changes: cancels::IdChanges,
     /// The index after the last result of [`find_request`](Self::find_request).
     next_index: usize,
     /// Received reports that the journal has not shown yet.
@@ -77,7 +71,7 @@ impl SessionHistory {
         Self {
             session,
             requests: Vec::new(),
-            reusing_indexes: FxHashMap::default(),
+            id_changes: Default::default(),
             next_index: 0,
             reports: CompactQueue::default(),
             received_numbers: None,
@@ -130,8 +124,13 @@ impl SessionHistory {
             let session = self.session;
             return add_violation!(violations, "session {session} reused a request id: {sent:?}");
         }
-        let state = JournalState::Absent;
-        self.requests.push(TrackedRequest { sent, outcome: None, state, creator_index: None });
+        self.requests.push(TrackedRequest {
+            sent,
+            outcome: None,
+            state: JournalState::Absent,
+            previous_indexes: [None; 2],
+            report_number: self.received_numbers.map_or(0, |(_, last)| last) + 1,
+        });
     }
 
     fn load_report(&mut self, report: Report, violations: &mut Violations) {
@@ -147,26 +146,6 @@ impl SessionHistory {
         }
         self.received_numbers = Some((first, report.number));
         self.reports.push_back(report);
-    }
-
-    /// Links each request to the one that creates its `order_id`. Call it once, after
-    /// the last [`load_event`](Self::load_event).
-    pub(crate) fn link_requests(&mut self) {
-        let mut creators = FxHashMap::<_, Option<u32>>::default();
-        for (index, tracked) in self.requests.iter_mut().enumerate() {
-            let request = tracked.sent.request;
-            let target = (request.symbol, request.action.get_order_id());
-            tracked.creator_index = match request.action {
-                Action::Replace { .. } => *creators.entry(target).or_default(),
-                _ => creators.get(&target).copied().flatten(),
-            };
-            if let Some(order_id) = request.action.get_created_order_id() {
-                let index = u32::try_from(index).expect("a session has under 2^32 requests");
-                if creators.insert((request.symbol, order_id), Some(index)).is_some() {
-                    self.reusing_indexes.entry((request.symbol, order_id)).or_default().push(index);
-                }
-            }
-        }
     }
 
     /// Tries the request after the previous result first, because lookups come nearly in order and
@@ -208,15 +187,15 @@ impl SessionHistory {
             JournalState::Overtaken => {
                 add_violation!(violations, "overtaken by the cancel of its order: {applied:?}");
             }
-            JournalState::Succeeded | JournalState::Rejected | JournalState::Duplicate => {
+            JournalState::Succeeded | JournalState::Rejected => {
                 return add_violation!(violations, "journaled twice: {applied:?}");
             }
         }
         self.requests[index].state = match applied.outcome {
             Ok(_) => JournalState::Succeeded,
-            Err(RejectReason::DuplicateOrderId) => JournalState::Duplicate,
             Err(_) => JournalState::Rejected,
         };
+        self.requests[index].report_number = self.id_changes.start_request(index);
         if let Some(outcome @ (Outcome::Refused | Outcome::Invalid | Outcome::Voided)) = outcome {
             add_violation!(violations, "journaled although {outcome:?}: {applied:?}");
         }
@@ -250,92 +229,6 @@ impl SessionHistory {
         }
     }
 
-    /// Checks that the cancel at `index` does not miss, and returns the order id that the journal
-    /// should show for it.
-    ///
-    /// The walk follows the replace chain backwards from the id that the member named, through
-    /// requests that have not succeeded, to the first id that is live. It skips an id that another
-    /// order has taken since the replace named it.
-    fn check_cancel(
-        &mut self,
-        index: usize,
-        applied: &AppliedRequest,
-        book: Option<&ReferenceBook>,
-        violations: &mut Violations,
-    ) -> OrderId {
-        let cancel = self.requests[index].sent;
-        let journaled_order_id = applied.request.action.get_order_id();
-        let mut expected_order_id = cancel.request.action.get_order_id();
-        let mut has_found_live_order = false;
-        // False from a replace of another connection on, or beyond an id that has named an order.
-        let mut is_required = true;
-        let (mut current_index, mut naming_index) = (index, index);
-        loop {
-            let current = &self.requests[current_index];
-            let order_id = current.sent.request.action.get_order_id();
-            let reuse = self.find_reuse(naming_index, index);
-            is_required &= reuse <= Some(Reuse::Duplicate);
-            if !has_found_live_order && reuse != Some(Reuse::OtherOrder) {
-                if order_id == journaled_order_id {
-                    expected_order_id = order_id;
-                }
-                // What looks like a retry can have replaced another order that reused an id.
-                has_found_live_order = reuse != Some(Reuse::Retry)
-                    && book.is_some_and(|book| book.get_order(self.session, order_id).is_some());
-                if has_found_live_order
-                    && is_required
-                    && applied.outcome == Err(RejectReason::UnknownOrder)
-                {
-                    add_violation!(violations, "cancel missed live order {order_id}: {applied:?}");
-                }
-            }
-            let Some(creator_index) = current.creator_index else { break };
-            current_index = creator_index as usize;
-            let creator = &mut self.requests[current_index];
-            match creator.state {
-                JournalState::Succeeded => break,
-                JournalState::Absent => creator.state = JournalState::Overtaken,
-                JournalState::Duplicate => is_required = false,
-                JournalState::Overtaken | JournalState::Rejected => {}
-            }
-            is_required &= creator.sent.connection == cancel.connection && reuse.is_none();
-            if let Action::Replace { .. } = creator.sent.request.action {
-                naming_index = current_index;
-            }
-        }
-        expected_order_id
-    }
-
-    /// Examines the requests between the indexes that create the `order_id` of the first again.
-    fn find_reuse(&self, naming_index: usize, cancel_index: usize) -> Option<Reuse> {
-        let naming = &self.requests[naming_index];
-        let order_id = naming.sent.request.action.get_order_id();
-        let find_source = |index: u32| match self.requests[index as usize].sent.request.action {
-            Action::Replace { order_id, .. } => Some(order_id),
-            _ => None,
-        };
-        let get_creator = |&index: &u32| self.requests[index as usize].creator_index;
-        let indexes = self.reusing_indexes.get(&(naming.sent.request.symbol, order_id));
-        let mut reuse = None;
-        let is_between =
-            |&&index: &&u32| (naming_index + 1..cancel_index).contains(&(index as usize));
-        for &index in indexes.into_iter().flatten().filter(is_between) {
-            let state = self.requests[index as usize].state;
-            // The retry of a failed replace gives the id to the order that it stood for.
-            let is_same_order = find_source(index).is_some_and(|source| {
-                let mut creators = std::iter::successors(naming.creator_index, get_creator);
-                source == order_id || creators.any(|index| find_source(index) == Some(source))
-            });
-            reuse = reuse.max(match state {
-                JournalState::Succeeded if is_same_order => Some(Reuse::Retry),
-                JournalState::Succeeded => Some(Reuse::OtherOrder),
-                JournalState::Duplicate => Some(Reuse::Duplicate),
-                _ => None,
-            });
-        }
-        reuse
-    }
-
     /// Checks a journaled report for this session.
     pub(crate) fn check_report(
         &mut self,
@@ -344,6 +237,7 @@ impl SessionHistory {
         violations: &mut Violations,
     ) {
         let session = self.session;
+        self.id_changes.record_report(expected, &self.requests);
         if self.reports.get_front().is_some_and(|front| front.number <= expected.number) {
             let actual = self.reports.pop_front();
             let mut truncated = *expected;

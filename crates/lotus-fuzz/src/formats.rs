@@ -86,6 +86,7 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
             instrument: 0,
             action: request.action,
             previous_order_ids: vec![OrderId(3); id_count].into(),
+            chain_state: None,
             label: None,
         };
         RequestEnvelope { firm, symbol, deadline: 9 }
@@ -206,10 +207,12 @@ pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
         instrument: 0,
         action,
         previous_order_ids: [OrderId(1)].into(),
+        chain_state: None,
         label: Some(Box::new(create_label())),
     });
     let packed_requests = requests.clone().map(|request| RequestCommand {
         previous_order_ids: Box::default(),
+        chain_state: None,
         label: None,
         ..request
     });

@@ -1,7 +1,6 @@
 //! Connects a [`Member`] to a front end that has its own encoding and text order ids.
 
 use super::member::Member;
-use super::renames::Outcome;
 use lotus_frames::DeclineReason;
 use lotus_ledger::CheckpointReply;
 use lotus_protocol::{BrokenTrade, ServerMessage};
@@ -154,7 +153,7 @@ impl Member {
             RequestId(self.last_request_id.0.max(u32::MAX.into()).saturating_add(1));
         let request = Request { request_id: self.last_request_id, symbol, action };
         self.renames.handle_request(&request);
-        self.record_outcome(&request, Outcome::Failed);
+        self.renames.handle_outcome(&request);
     }
 
     /// Returns the `message_number` of the oldest request in flight.

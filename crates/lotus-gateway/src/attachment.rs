@@ -8,14 +8,13 @@
 //! and request ids precede this connection, also when the attach had to be repeated.
 
 use super::member::Member;
-use super::renames::Outcome;
 use super::requests::InFlight;
 use super::route::Stream;
 use lotus_access::Logout;
 use lotus_frames::{REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT, Upstream};
 use lotus_ledger::{AttachError, Attached};
 use lotus_protocol::{LogoutReason, ReportFrame, ServerMessage};
-use lotus_types::{Fork, LabeledReport, PartitionId, RequestId, charge_reductions};
+use lotus_types::{Fork, LabeledReport, PartitionId, ReportKind, RequestId, charge_reductions};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -52,6 +51,8 @@ pub(super) struct Attachment {
     replay_nonce: Option<u64>,
     /// The number of the last report that the client has.
     delivered: u64,
+    /// The number of the last report that `Member::renames` reflects, even if it is undelivered.
+    pub observed_number: u64,
     /// The highest value of `delivered` before a rewind.
     rewound_number: u64,
     /// The number of the last report known to exist.
@@ -296,6 +297,7 @@ impl Member {
         (attachment.route_generation, attachment.is_required) = (Some(route.generation), false);
         if !attachment.is_confirmed() {
             attachment.initial_number = Some(attached.initial_report_number);
+            attachment.observed_number = attached.initial_report_number;
             attachment.highest_request_id = attached.initial_request_id;
             attachment.initial_request_id = attached.initial_request_id;
             self.initial_request_id = self.initial_request_id.max(attached.initial_request_id);
@@ -347,6 +349,7 @@ impl Member {
             }
             (attachment.delivered, attachment.known) =
                 (generation, attachment.known.max(generation));
+            attachment.observed_number = attachment.observed_number.max(generation);
             self.send(&match self.knows_generations {
                 true => ServerMessage::GenerationStarted { partition, fork },
                 false => {
@@ -371,16 +374,16 @@ impl Member {
             || attachment.has_gap()
             || frame.number != attachment.delivered + 1
             || self.adapter.is_some()
-            || (frame.is_rejection && !self.renames.is_empty())
+            || !self.renames.is_empty()
             || !self.deferred_output.is_empty()
             || socket.get_output_length() > REPORT_OUTPUT_LIMIT
         {
             return false;
         }
         (attachment.delivered, attachment.known) = (frame.number, frame.number);
+        attachment.observed_number = attachment.observed_number.max(frame.number);
         let _ = socket.write_with(|output| output.extend_from_slice(frame.bytes));
-        let outcome = if frame.is_rejection { Outcome::Failed } else { Outcome::Succeeded };
-        self.complete_request(partition, frame.request_id, outcome);
+        self.complete_request(partition, frame.request_id, frame.is_rejection);
         true
     }
 
@@ -401,7 +404,13 @@ impl Member {
         let had_gap = self.get_attachment(partition).has_gap();
         for LabeledReport { report, labels } in reports {
             charge_reductions(usize::from(is_replay));
-            let attachment = self.get_attachment(partition);
+            let attachment = &mut self.attachments[usize::from(partition.0)];
+            if report.number == attachment.observed_number + 1 {
+                attachment.observed_number = report.number;
+                let count = self.gateway.get_partition_count();
+                self.renames
+                    .handle_report(&report, |symbol| symbol.get_partition(count) == partition);
+            }
             if report.number > attachment.known + 1 {
                 attachment.missed_number = report.number - 1;
             }
@@ -418,7 +427,7 @@ impl Member {
                     true => self.complete_request(
                         partition,
                         report.kind.get_request_id(),
-                        (&report.kind).into(),
+                        matches!(report.kind, ReportKind::Rejected { .. }),
                     ),
                     false => self.announce_replay_complete(partition),
                 }

@@ -28,7 +28,6 @@ mod native;
 mod presence;
 mod read_lock;
 mod register;
-mod renames;
 mod requests;
 mod route;
 mod router;

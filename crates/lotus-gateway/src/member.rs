@@ -6,12 +6,11 @@ use super::attachment::Attachment;
 use super::moves::MovePhase;
 use super::presence::LeaseGuard;
 use super::read_lock::ReadLock;
-use super::renames::Renames;
 use super::route::Route;
 use super::throttle::Throttle;
 use super::window::FirmWindows;
 use lotus_access::{Connection, Grant, Logout};
-use lotus_ledger::{Attach, Login};
+use lotus_ledger::{Attach, Login, Renames};
 use lotus_protocol::{LogoutReason, PartitionPosition, ServerMessage};
 use lotus_runtime::Time;
 use lotus_types::{
@@ -56,8 +55,6 @@ pub(super) struct Member {
     pub read_lock: ReadLock,
     pub windows: FirmWindows,
     pub renames: Renames,
-    /// Whether an ambiguous cancel waits for the outcome of an earlier request.
-    pub has_blocked_cancel: bool,
     pub last_request_id: RequestId,
     /// The highest id of the earlier connections, in the partitions that have attached this one.
     pub initial_request_id: RequestId,
@@ -114,7 +111,6 @@ impl Member {
             attachments: (0..partition_count).map(|_| Attachment::default()).collect(),
             windows,
             renames: Renames::default(),
-            has_blocked_cancel: false,
             initial_request_id: RequestId(0),
             exempt_ids: BTreeMap::new(),
             overtaking_ids: BTreeMap::new(),

@@ -3,7 +3,6 @@
 use super::attachment::Attachment;
 use super::member::Member;
 use super::moves::MovePhase;
-use super::renames::Outcome;
 use super::route::Stream;
 use super::window::Permit;
 use lotus_frames::{DeclineReason, RequestEnvelope};
@@ -178,11 +177,7 @@ impl Member {
         if self.move_phase == MovePhase::Closing && !request.action.is_cancel() {
             return self.refuse(request, RefuseReason::Unavailable, Duration::ZERO);
         }
-        let chain = self.renames.find_chain(request);
-        let id_count = match request.action {
-            Action::Cancel { .. } => self.renames.record_cancel(request, chain.order_ids.len()),
-            _ => chain.order_ids.len(),
-        };
+        let id_count = self.renames.count_charged_ids(request);
         if let Some(throttle) = &self.throttle
             && let Err(delay) = throttle.admit(request, id_count, now)
         {
@@ -208,9 +203,7 @@ impl Member {
             // The old queue owns nothing.
             std::mem::forget(std::mem::replace(&mut attachment.in_flight, queue));
         }
-        let stream = route
-            .get_request_stream()
-            .filter(|&stream| attachment.is_ready(stream) && !chain.is_ambiguous);
+        let stream = route.get_request_stream().filter(|&stream| attachment.is_ready(stream));
         let sent = stream.map(|stream| (stream.nonce, now));
         attachment.in_flight.push_back(InFlight {
             request: *request,
@@ -274,20 +267,31 @@ impl Member {
         request: &Request,
         deadline: Time,
     ) {
-        self.gateway
-            .send_item(partition, stream, |output| self.append_request(request, deadline, output));
+        self.gateway.send_item(partition, stream, |output| {
+            self.append_request(partition, request, deadline, output)
+        });
     }
 
     #[inline(never)]
-    fn append_request(&self, request: &Request, deadline: Time, output: &mut Vec<u8>) {
+    fn append_request(
+        &self,
+        partition: PartitionId,
+        request: &Request,
+        deadline: Time,
+        output: &mut Vec<u8>,
+    ) {
         let Request { request_id, symbol, ref action } = *request;
         let label = self.adapter.as_ref().and_then(|adapter| adapter.get_label(request_id));
+        let report_number = self.attachments[usize::from(partition.0)].observed_number;
+        let (previous_order_ids, chain_state) =
+            self.renames.find_chain(request, label.is_some(), report_number);
         let fields = RecordFields {
             session: self.session,
             login_token: self.login.token,
             request_id,
             action,
-            previous_order_ids: &self.renames.get_previous_order_ids(request, label.is_some()),
+            previous_order_ids: &previous_order_ids,
+            chain_state: chain_state.as_ref(),
             label,
         };
         RequestEnvelope { firm: self.firm, symbol, deadline: deadline.0 }
@@ -302,9 +306,8 @@ impl Member {
             return;
         }
         let Attachment { highest_request_id, highest_cancel_id, .. } = *attachment;
-        let mut is_blocked = false;
         let is_complete = self.retain_requests(partition, 0, |member, entry| {
-            if is_blocked || entry.sent.is_some_and(|(nonce, _)| nonce == stream.nonce) {
+            if entry.sent.is_some_and(|(nonce, _)| nonce == stream.nonce) {
                 return None;
             }
             let Request { request_id, action, .. } = entry.request;
@@ -313,20 +316,9 @@ impl Member {
                 || (entry.sent.is_some()
                     && must_precede_cancels(&action)
                     && request_id < highest_cancel_id);
-            // An ambiguous cancel waits for an outcome, and the later requests wait behind it.
-            is_blocked =
-                !entry.is_overtaken && member.renames.find_chain(&entry.request).is_ambiguous;
-            if is_blocked { None } else { member.forward_entry(partition, stream, entry) }
+            member.forward_entry(partition, stream, entry)
         });
-        self.has_blocked_cancel |= is_blocked;
-        if is_blocked {
-            let is_held_mass_cancel = |entry: &InFlight| {
-                entry.sent.is_none() && find_exemption_index(&entry.request.action).is_some()
-            };
-            if self.get_attachment(partition).in_flight.iter().rev().any(is_held_mass_cancel) {
-                self.forward_held_cancels(partition, stream);
-            }
-        } else if is_complete {
+        if is_complete {
             let attachment = self.get_attachment(partition);
             (attachment.settled_nonce, attachment.has_held_cancel) = (Some(stream.nonce), false);
         }
@@ -390,8 +382,6 @@ impl Member {
             return Some(DeclineReason::Refused(RefuseReason::DeadlineExpired));
         } else if now >= entry.deadline || entry.is_overtaken {
             return Some(DeclineReason::Refused(RefuseReason::Unavailable));
-        } else if self.renames.find_chain(&entry.request).is_ambiguous {
-            return None;
         }
         charge_reductions(1);
         entry.sent = Some((stream.nonce, now));
@@ -502,14 +492,14 @@ impl Member {
         &mut self,
         partition: PartitionId,
         request_id: Option<RequestId>,
-        outcome: Outcome,
+        is_rejection: bool,
     ) {
         let Some(index) = request_id.and_then(|id| self.find_sent_request(partition, id)) else {
             return;
         };
         let (now, attachment) = (self.get_time(), &mut self.attachments[usize::from(partition.0)]);
         let InFlight { request, arrival_time, .. } = attachment.in_flight[index];
-        self.gateway.metrics.count_report(outcome != Outcome::Succeeded);
+        self.gateway.metrics.count_report(is_rejection);
         self.gateway.metrics.response_latency.record_interval(arrival_time, now);
         let highest_id = match request.action.is_cancel() {
             true => &mut attachment.highest_cancel_id,
@@ -522,16 +512,8 @@ impl Member {
         if let Some(adapter) = &mut self.adapter {
             adapter.remove_label(request.request_id);
         }
-        self.record_outcome(&request, outcome);
+        self.renames.handle_outcome(&request);
         self.remove_request(partition, index);
-    }
-
-    #[inline]
-    pub fn record_outcome(&mut self, request: &Request, outcome: Outcome) {
-        self.renames.handle_outcome(request, outcome);
-        if std::mem::take(&mut self.has_blocked_cancel) {
-            self.request_timer(self.get_time());
-        }
     }
 
     /// Frees the firm's window of the request, if any, whose report cannot be delivered yet.
@@ -608,7 +590,7 @@ impl Member {
         match reason {
             DeclineReason::Invalid(reason) => {
                 self.gateway.metrics.invalid_count.increment();
-                self.record_outcome(request, Outcome::Failed);
+                self.renames.handle_outcome(request);
                 self.send(&ServerMessage::Invalid { request_id: request.request_id, reason });
             }
             DeclineReason::Throttled(delay) => self.refuse(request, RefuseReason::Throttled, delay),
@@ -621,7 +603,7 @@ impl Member {
 
     fn refuse(&mut self, request: &Request, reason: RefuseReason, retry_after: Duration) {
         self.gateway.metrics.count_refusal(reason);
-        self.record_outcome(request, Outcome::Failed);
+        self.renames.handle_outcome(request);
         let retry_after_us = retry_after.as_nanos().div_ceil(1000).try_into().unwrap_or(u32::MAX);
         self.send(&ServerMessage::Refused {
             request_id: request.request_id,

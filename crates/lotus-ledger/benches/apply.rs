@@ -50,6 +50,7 @@ fn create_request(session: SessionId, instrument: InstrumentIndex, action: Actio
         instrument,
         action,
         previous_order_ids: Box::default(),
+        chain_state: None,
         label: None,
     })
 }

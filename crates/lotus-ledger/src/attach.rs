@@ -137,7 +137,7 @@ pub(crate) struct IdleSession {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct InitialPosition {
     session: SessionId,
-    report_number: u64,
+    pub report_number: u64,
     pub request_id: RequestId,
 }
 

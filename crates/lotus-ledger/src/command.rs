@@ -3,7 +3,7 @@
 //! The order of fields and variants is part of the journal format. New variants go last.
 
 use super::{
-    AttachBatch, CheckpointRequest, Format1Attach, GenerationStart, MarketCommand,
+    AttachBatch, ChainState, CheckpointRequest, Format1Attach, GenerationStart, MarketCommand,
     ProtectionCommand, ReportClaim,
 };
 use lotus_types::{
@@ -98,8 +98,11 @@ pub struct RequestCommand {
     /// What to do.
     pub action: Action,
     /// For a cancel: the order's earlier ids, newest first, where the replace that renamed it
-    /// had failed or had no outcome yet. The cancel removes the first live one.
+    /// had failed or had no outcome yet. Without `chain_state` the cancel removes the first live one.
     pub previous_order_ids: Box<[OrderId]>,
+    /// Since format 3, a cancel with `previous_order_ids` has it. Only the packed record stores it.
+    #[serde(skip)]
+    pub chain_state: Option<Box<ChainState>>,
     /// The identifiers of a FIX request.
     pub label: Option<Box<RequestLabel>>,
 }

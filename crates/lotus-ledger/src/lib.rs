@@ -25,6 +25,7 @@ mod market;
 mod output;
 pub mod packing;
 mod protection;
+mod renames;
 mod session_map;
 mod sessions;
 mod snapshot;
@@ -47,6 +48,7 @@ pub use itch::{ItchChannel, ItchSessions};
 pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{GatewayState, OutputSink, RoutedReport};
 pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
+pub use renames::{ChainState, Renames};
 pub use sessions::SessionRecord;
 pub use snapshot::Replay;
 pub use trading_day::{InstrumentStep, TradingDay};
@@ -297,11 +299,26 @@ impl Ledger {
         if self.has_debts() && self.decline_if_in_debt(command, step.sink) {
             return Ok(());
         }
+        let mut target_id = None;
+        if let Some(state) = &command.chain_state {
+            target_id = self.resolve_chain((command, state), step)?;
+            if target_id.is_none() {
+                if let Some((_, gateway)) = self.sessions.find_sender(command) {
+                    step.sink.handle_overload(gateway, command);
+                }
+                return Ok(());
+            }
+        }
         let Some((firm, open_order_count)) = self.sessions.admit_request(command) else {
             return Ok(());
         };
         let (resolved_command, mut command) = (&mut None, command);
-        if command.label.is_some()
+        if let (Some(order_id), Action::Cancel { side, .. }) = (target_id, command.action)
+            && order_id != command.action.get_order_id()
+        {
+            let action = Action::Cancel { order_id, side };
+            command = resolved_command.insert(RequestCommand { action, ..command.clone() });
+        } else if command.label.is_some()
             && let Some(instrument) = self.instruments.get(command.instrument as usize)
             && let Some(action) = self.sessions.labels.resolve_native_id(command, instrument.symbol)
         {
@@ -346,6 +363,7 @@ impl Ledger {
         if is_skipped {
             result = Err(RejectReason::InternalError);
         } else if !command.previous_order_ids.is_empty()
+            && command.chain_state.is_none()
             && let Action::Cancel { order_id, side } = *action
         {
             let order_id = step.find_live_id(command)?.unwrap_or(order_id);

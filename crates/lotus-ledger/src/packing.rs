@@ -15,7 +15,7 @@
 //! Any bytes after the first are a valid fixed part, so the leader need not decode them.
 
 use crate::encoding::{Item, PACKED_TAG, append_encoded};
-use crate::{Command, EntryHeader, RequestCommand};
+use crate::{ChainState, Command, EntryHeader, RequestCommand};
 use lotus_types::{
     Action, OrderId, OrderOptions, Price, Quantity, RequestId, RequestLabel, SelfTradePrevention,
     SessionId, Side, TimeInForce, Timestamp,
@@ -55,7 +55,8 @@ const PREVENTIONS: [SelfTradePrevention; 4] = [
 const HEADER_LENGTH: usize = 20;
 const MAX_FIXED_LENGTH: usize = 52;
 
-/// An action that the fixed part cannot hold, the previous order ids, and the label.
+/// An action that the fixed part cannot hold, the previous order ids, and the label. Since
+/// format 3 a `ChainState` may follow it.
 type Tail = (Option<Action>, Box<[OrderId]>, Option<Box<RequestLabel>>);
 
 /// Returns the length without the tail of a record whose first byte is `flags`.
@@ -86,17 +87,24 @@ pub(crate) struct EncodedTail<'a> {
 
 impl EncodedTail<'_> {
     #[inline(never)]
-    fn decode(self) -> Option<Tail> {
-        let (tail, rest) = postcard::take_from_bytes::<Tail>(self.bytes).ok()?;
+    fn decode(self) -> Option<(Tail, Option<Box<ChainState>>)> {
+        let (tail, mut rest) = postcard::take_from_bytes::<Tail>(self.bytes).ok()?;
+        let mut chain_state = None;
+        if !rest.is_empty() && self.flags & KIND_MASK == CANCEL_KIND {
+            let state;
+            (state, rest) = postcard::take_from_bytes(rest).ok()?;
+            chain_state = Some(state);
+        }
         let needs_action = self.flags & KIND_MASK == OTHER_KIND;
-        (rest.is_empty() && tail.0.is_some() == needs_action).then_some(tail)
+        (rest.is_empty() && tail.0.is_some() == needs_action).then_some((tail, chain_state))
     }
 
     /// Adds the tail to `command`, which has the fields of the fixed part.
     #[inline(never)]
     pub fn complete_command(self, command: &mut RequestCommand) -> Option<()> {
         let action;
-        (action, command.previous_order_ids, command.label) = self.decode()?;
+        ((action, command.previous_order_ids, command.label), command.chain_state) =
+            self.decode()?;
         command.action = action.unwrap_or(command.action);
         Some(())
     }
@@ -226,6 +234,7 @@ pub struct RecordFields<'a> {
     pub request_id: RequestId,
     pub action: &'a Action,
     pub previous_order_ids: &'a [OrderId],
+    pub chain_state: Option<&'a ChainState>,
     pub label: Option<&'a RequestLabel>,
 }
 
@@ -233,7 +242,8 @@ impl<'a> From<&'a RequestCommand> for RecordFields<'a> {
     fn from(command: &'a RequestCommand) -> Self {
         let RequestCommand { session, login_token, request_id, ref action, .. } = *command;
         let (previous_order_ids, label) = (&*command.previous_order_ids, command.label.as_deref());
-        Self { session, login_token, request_id, action, previous_order_ids, label }
+        let chain_state = command.chain_state.as_deref();
+        Self { session, login_token, request_id, action, previous_order_ids, chain_state, label }
     }
 }
 
@@ -245,8 +255,10 @@ impl RecordFields<'_> {
             .unwrap_or((OTHER_KIND, 0, Side::Buy, [OrderId(0); 2], [0; 2]));
         let ids = [self.request_id.0, order_id.0, new_order_id.0];
         let has_wide_ids = ids[0] | ids[1] | ids[2] > u32::MAX.into();
-        let has_tail =
-            kind == OTHER_KIND || !self.previous_order_ids.is_empty() || self.label.is_some();
+        let has_tail = kind == OTHER_KIND
+            || !self.previous_order_ids.is_empty()
+            || self.chain_state.is_some()
+            || self.label.is_some();
         let flags = RECORD_BIT
             | kind
             | (u8::from(side == Side::Sell) * SELL_FLAG)
@@ -268,6 +280,7 @@ impl RecordFields<'_> {
             let start = output.len();
             output.extend_from_slice(&[0; 4]);
             append_encoded(output, &(action, self.previous_order_ids, self.label));
+            self.chain_state.inspect(|state| append_encoded(output, state));
             let (length, tail) = output[start..].split_at_mut(4);
             length.copy_from_slice(&(tail.len() as u32).to_le_bytes());
         }
@@ -304,6 +317,7 @@ impl RequestCommand {
             request_id,
             action,
             previous_order_ids: Box::default(),
+            chain_state: None,
             label: None,
         };
         Some((command, tail))

@@ -4,6 +4,7 @@ use super::attach::{FIRST_EXHAUSTED_REQUEST_ID, IdleSession, InitialPosition};
 use super::exempt_orders::ExemptOrders;
 use super::firm_sessions::FirmSessions;
 use super::labels::LabelTable;
+use super::renames::IdHistory;
 use super::session_map::{SessionKey, SessionMap};
 use super::{Attach, GatewayState, Login, OutputSink, RequestCommand, RoutedReport};
 use lotus_types::{
@@ -124,6 +125,9 @@ pub struct SessionTable {
     pub(crate) exempt_orders: ExemptOrders,
     /// The number that precedes the first report of a new session or firm.
     pub(crate) generation: u64,
+    /// A snapshot has it after the ledger, because format 2 shares the layout of this table.
+    #[serde(skip)]
+    pub(crate) id_history: IdHistory,
 }
 
 impl SessionTable {
@@ -367,6 +371,9 @@ impl SessionTable {
             |routed| {
                 if record.is_auxiliary {
                     self.exempt_orders.handle_report(record, symbol, &routed.report.kind);
+                }
+                if self.labels.has_format_3_rules {
+                    self.id_history.append_report(routed);
                 }
                 self.labels.handle_report(routed);
             },

@@ -24,7 +24,10 @@ impl Replay {
     /// Encodes the version, the ledger and each book with its length. Equal states give equal bytes.
     pub fn encode_snapshot(&self) -> Vec<u8> {
         let (mut output, mut book_bytes) = (Vec::new(), Vec::new());
-        append_encoded(&mut output, &(SNAPSHOT_VERSION, &self.ledger));
+        append_encoded(
+            &mut output,
+            &(SNAPSHOT_VERSION, &self.ledger, &self.ledger.sessions.id_history),
+        );
         for book in self.books.iterate_books() {
             book_bytes.clear();
             book.encode(&mut book_bytes);
@@ -56,7 +59,12 @@ impl Replay {
                 .map(|(ledger, remaining)| (ledger.into(), remaining)),
             2 => postcard::take_from_bytes::<format2::Ledger>(remaining)
                 .map(|(ledger, remaining)| (ledger.into(), remaining)),
-            SNAPSHOT_VERSION => postcard::take_from_bytes::<Ledger>(remaining),
+            SNAPSHOT_VERSION => postcard::take_from_bytes::<(Ledger, _)>(remaining).map(
+                |((mut ledger, id_history), remaining)| {
+                    ledger.sessions.id_history = id_history;
+                    (ledger, remaining)
+                },
+            ),
             _ => {
                 return Err(format!(
                     "snapshot version is {version}, expected 1 to {SNAPSHOT_VERSION}"

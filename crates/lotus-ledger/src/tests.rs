@@ -1,6 +1,7 @@
 //! Long commands on a deep book, the last check of a listing, and limits under each format.
 
 mod bounded_work;
+mod cancel_chains;
 mod event_allowance;
 mod format_3;
 mod look_ahead;
@@ -93,6 +94,7 @@ fn create_order(id: u64, side: Side, price: u64, quantity: u64) -> Command {
             options: OrderOptions::NONE,
         },
         previous_order_ids: Box::default(),
+        chain_state: None,
         label: None,
     })
 }

@@ -3,7 +3,7 @@
 use foldhash::fast::FixedState;
 use lotus_ledger::{InstrumentIndex, RequestCommand, get_wildcard_symbol};
 use lotus_runtime::{Histogram, Time};
-use lotus_types::{FirmId, NodeId, OrderId, RequestId, SessionId};
+use lotus_types::{Action, FirmId, NodeId, OrderId, RequestId, SessionId};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -35,6 +35,13 @@ pub(crate) fn iterate_order_ids(cancel: &RequestCommand) -> impl Iterator<Item =
     std::iter::once(cancel.action.get_order_id()).chain(cancel.previous_order_ids.iter().copied())
 }
 
+/// Iterates over `created_id`, and the old id if `order` is a replace.
+fn iterate_named_ids(order: &RequestCommand, created_id: OrderId) -> impl Iterator<Item = OrderId> {
+    let old_id =
+        matches!(order.action, Action::Replace { .. }).then(|| order.action.get_order_id());
+    std::iter::once(created_id).chain(old_id)
+}
+
 impl Submission {
     fn get_order_key(&self, order_id: OrderId) -> OrderKey {
         (self.command.session, self.command.gateway_epoch, self.command.instrument, order_id)
@@ -53,8 +60,8 @@ type CancelKey = (SessionId, u32, InstrumentIndex, RequestId);
 
 /// The orders and replaces in a partition's mailboxes, and the cancels that wait behind them.
 pub(super) struct QueuedOrders {
-    /// The latest queued request that creates each order id.
-    creators: HashMap<OrderKey, RequestId, FixedState>,
+    /// For each order id, the latest queued request that names it or has a cancel of it waiting.
+    targets: HashMap<OrderKey, RequestId, FixedState>,
     waiting_cancels: BTreeMap<(SessionId, u32, RequestId), Vec<Submission>>,
     /// The cancels and order status requests that are queued or wait, each with the mass status
     /// requests that wait behind it.
@@ -68,7 +75,7 @@ pub(super) struct QueuedOrders {
 impl QueuedOrders {
     pub fn new(hash_seed: u64) -> Self {
         Self {
-            creators: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
+            targets: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
             waiting_cancels: BTreeMap::new(),
             waiting_lists: BTreeMap::new(),
             waiting_cancel_count: 0,
@@ -89,7 +96,9 @@ impl QueuedOrders {
     }
 
     pub fn insert_order(&mut self, order: &Submission, order_id: OrderId) {
-        self.creators.insert(order.get_order_key(order_id), order.command.request_id);
+        for order_id in iterate_named_ids(&order.command, order_id) {
+            self.targets.insert(order.get_order_key(order_id), order.command.request_id);
+        }
         *self.counts_by_firm.entry(order.firm).or_default() += 1;
         self.order_count += 1;
     }
@@ -97,11 +106,6 @@ impl QueuedOrders {
     /// Forgets an order, and returns the cancels that must directly follow it.
     pub fn remove_order(&mut self, order: &Submission, order_id: OrderId) -> Vec<Submission> {
         let RequestCommand { session, gateway_epoch, request_id, .. } = order.command;
-        if let Entry::Occupied(creator) = self.creators.entry(order.get_order_key(order_id))
-            && *creator.get() == request_id
-        {
-            creator.remove();
-        }
         if let Entry::Occupied(mut count) = self.counts_by_firm.entry(order.firm) {
             *count.get_mut() -= 1;
             if *count.get() == 0 {
@@ -112,13 +116,22 @@ impl QueuedOrders {
         let cancels =
             self.waiting_cancels.remove(&(session, gateway_epoch, request_id)).unwrap_or_default();
         self.waiting_cancel_count -= cancels.len();
+        let cancel_ids = cancels.iter().flat_map(|cancel| iterate_order_ids(&cancel.command));
+        for order_id in iterate_named_ids(&order.command, order_id).chain(cancel_ids) {
+            if let Entry::Occupied(target) = self.targets.entry(order.get_order_key(order_id))
+                && *target.get() == request_id
+            {
+                target.remove();
+            }
+        }
         cancels
     }
 
-    /// Returns the last queued request that creates one of the ids that `cancel` names.
+    /// Returns the last queued request that must precede `cancel`, which then finds each of its ids
+    /// as the session's earlier requests have left it.
     pub fn find_target(&self, cancel: &Submission) -> Option<RequestId> {
         iterate_order_ids(&cancel.command)
-            .filter_map(|order_id| self.creators.get(&cancel.get_order_key(order_id)).copied())
+            .filter_map(|order_id| self.targets.get(&cancel.get_order_key(order_id)).copied())
             .max()
     }
 
@@ -134,6 +147,11 @@ impl QueuedOrders {
     }
 
     pub fn insert_cancel(&mut self, cancel: Submission, target: RequestId) {
+        if !cancel.command.action.is_status_request() {
+            for order_id in iterate_order_ids(&cancel.command) {
+                self.targets.insert(cancel.get_order_key(order_id), target);
+            }
+        }
         let key = (cancel.command.session, cancel.command.gateway_epoch, target);
         self.waiting_cancels.entry(key).or_default().push(cancel);
         self.waiting_cancel_count += 1;
@@ -230,7 +248,7 @@ impl CommitWindow {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lotus_types::{Action, ProtectionAction, Side};
+    use lotus_types::{ProtectionAction, Side};
 
     fn create_submission(firm: u32, request_id: u64, order_id: u64) -> Submission {
         let command = RequestCommand {
@@ -242,6 +260,7 @@ mod tests {
             instrument: 0,
             action: Action::Cancel { order_id: OrderId(order_id), side: Side::Buy },
             previous_order_ids: Box::default(),
+            chain_state: None,
         };
         Submission {
             command,

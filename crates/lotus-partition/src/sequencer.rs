@@ -9,8 +9,9 @@ use super::admission::{CommitWindow, QueuedOrders, Submission, iterate_order_ids
 use super::allowances::Allowances;
 use super::barriers::Barriers;
 use super::instrument::InstrumentOwner;
+use super::state::create_decline;
 use super::symbol_cache::SymbolCache;
-use lotus_frames::{DeclineReason, Downstream};
+use lotus_frames::DeclineReason;
 use lotus_ledger::encoding::Item;
 use lotus_ledger::packing::RequestRecord;
 use lotus_ledger::{Command, EntryHeader};
@@ -329,12 +330,7 @@ impl Sequencer {
     }
 
     fn decline(&self, submission: &Submission, reason: DeclineReason) {
-        let declined = Downstream::Declined {
-            session: submission.command.session,
-            login_token: submission.command.login_token,
-            request_id: submission.command.request_id,
-            reason,
-        };
+        let declined = create_decline(&submission.command, reason);
         self.partition.send_unbuffered(submission.origin, &declined);
     }
 

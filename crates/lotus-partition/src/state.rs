@@ -177,10 +177,12 @@ impl OutputSink for LiveSink<'_> {
     }
 
     fn handle_throttle(&mut self, gateway: NodeId, command: &RequestCommand, debt: Duration) {
-        let RequestCommand { session, login_token, request_id, .. } = *command;
-        let reason = DeclineReason::Throttled(debt);
-        let declined = Downstream::Declined { session, login_token, request_id, reason };
-        self.streams.send(gateway, &declined);
+        self.streams.send(gateway, &create_decline(command, DeclineReason::Throttled(debt)));
+    }
+
+    fn handle_overload(&mut self, gateway: NodeId, command: &RequestCommand) {
+        let reason = DeclineReason::Refused(lotus_types::RefuseReason::Overloaded);
+        self.streams.send(gateway, &create_decline(command, reason));
     }
 
     fn handle_attach(&mut self, gateway: NodeId, reply: AttachReply) {
@@ -207,4 +209,9 @@ impl OutputSink for LiveSink<'_> {
     fn handle_fence(&mut self, gateway: NodeId, nonce: u64, state: GatewayState) {
         self.streams.handle_fence(gateway, nonce, state, self.reports);
     }
+}
+
+pub(crate) fn create_decline(command: &RequestCommand, reason: DeclineReason) -> Downstream {
+    let RequestCommand { session, login_token, request_id, .. } = *command;
+    Downstream::Declined { session, login_token, request_id, reason }
 }

@@ -150,6 +150,7 @@ pub(crate) fn create_request(session: u32, action: Action) -> RequestCommand {
         instrument: 0,
         action,
         previous_order_ids: Box::default(),
+        chain_state: None,
         label: None,
     }
 }

@@ -165,6 +165,8 @@ fn create_reordered_history(first: Action, second: Action) -> History {
 fn lets_only_cancels_overtake() {
     let order = create_order(3, Side::Buy, 100, 10);
     create_reordered_history(order, create_cancel(1)).assert_correct();
+    create_reordered_history(create_replace(1, 4, 100, 40), create_cancel(1))
+        .assert_violation("overtaken by the cancel");
     create_reordered_history(create_cancel(2), create_cancel(1)).assert_correct();
     create_reordered_history(create_cancel(1), order).assert_violation("after the later request");
     create_reordered_history(create_replace(1, 4, 100, 40), order)
@@ -209,14 +211,71 @@ fn requires_a_cancel_to_resolve_failed_replaces_of_the_same_connection() {
 
 #[test]
 fn lets_a_cancel_resolve_only_to_its_own_replace_chain() {
-    let resolve_cancel = |order_id| {
+    resolve_cancel(create_failed_replace_chain(), 4, 1).assert_correct();
+    resolve_cancel(create_failed_replace_chain(), 4, 2).assert_violation("altered in the journal");
+}
+
+/// Sends a cancel of `named_id`, and journals it as a cancel of `journaled_id`.
+fn resolve_cancel(mut history: History, named_id: u64, journaled_id: u64) -> History {
+    let request = history.send_request(MAKER, create_cancel(named_id));
+    history.apply_request(MAKER, Request { action: create_cancel(journaled_id), ..request });
+    history
+}
+
+#[test]
+fn requires_a_cancel_to_follow_the_retry_of_a_failed_replace() {
+    let create_history = || {
         let mut history = create_failed_replace_chain();
-        let request = history.send_request(MAKER, create_cancel(4));
-        history.apply_request(MAKER, Request { action: create_cancel(order_id), ..request });
+        history.submit_request(MAKER, create_replace(1, 3, 105, 50));
         history
     };
-    resolve_cancel(1).assert_correct();
-    resolve_cancel(2).assert_violation("altered in the journal");
+    resolve_cancel(create_history(), 4, 3).assert_correct();
+    resolve_cancel(create_history(), 4, 4).assert_violation("cancel missed live order 3");
+}
+
+#[test]
+fn lets_no_cancel_follow_a_replace_whose_new_id_named_an_order() {
+    let create_history = |is_refused| {
+        let mut history = History::with_trade();
+        // The price is off the tick, which hides the duplicate.
+        let replace = create_replace(2, 1, 101, 50);
+        if is_refused {
+            history.refuse_request(MAKER, replace);
+            history.submit_request(MAKER, create_cancel(1));
+        } else {
+            history.submit_request(MAKER, replace);
+            history.submit_request(TAKER, create_order(2, Side::Sell, 100, 30));
+        }
+        history
+    };
+    for is_refused in [false, true] {
+        resolve_cancel(create_history(is_refused), 1, 1).assert_correct();
+        resolve_cancel(create_history(is_refused), 1, 2).assert_violation("altered in the journal");
+    }
+}
+
+#[test]
+fn requires_a_cancel_to_follow_a_replace_whose_new_id_was_reported_as_filled() {
+    let create_history = || {
+        let mut history = History::with_trade();
+        history.submit_request(TAKER, create_order(2, Side::Sell, 100, 30));
+        history.refuse_request(MAKER, create_replace(2, 1, 100, 50));
+        history
+    };
+    resolve_cancel(create_history(), 1, 2).assert_correct();
+    resolve_cancel(create_history(), 1, 1).assert_violation("cancel missed live order 2");
+}
+
+#[test]
+fn lets_no_cancel_remove_an_order_that_has_reused_the_old_id() {
+    let create_history = || {
+        let mut history = create_failed_replace_chain();
+        history.submit_request(MAKER, create_cancel(1));
+        history.submit_request(MAKER, create_order(1, Side::Buy, 100, 10));
+        history
+    };
+    resolve_cancel(create_history(), 4, 4).assert_correct();
+    resolve_cancel(create_history(), 4, 1).assert_violation("altered in the journal");
 }
 
 #[test]

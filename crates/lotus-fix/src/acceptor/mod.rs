@@ -83,8 +83,8 @@ pub enum Effect {
     RecordRefusal(Symbol, Action),
     /// Record a request from before the `Logon`, whose id is its message number, for the same purpose.
     RecordResend(Request),
-    /// Record whether the original of such a request is known to have succeeded.
-    ResolveResend(Request, bool),
+    /// Record whether the original of such a request has succeeded, or `None` without a report.
+    ResolveResend(Request, Option<bool>),
     /// Replay this partition at once, because a response depends on it.
     Attach(PartitionId),
     /// Deliver the reports after these numbers, which are indexed by partition, again.

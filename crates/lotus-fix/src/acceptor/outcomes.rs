@@ -277,7 +277,7 @@ impl Application {
     /// Answers a resent request from before the `Logon`. A refusal needs a complete replay.
     pub fn resolve_in_doubt(&mut self, sender: &mut Sender, resent: &ResentRequest) {
         let (request, outcome) = (&resent.label, self.in_doubt.find_outcome(&resent.label));
-        let create_effect = |recorded| Effect::ResolveResend(recorded, outcome == Some(true));
+        let create_effect = |recorded| Effect::ResolveResend(recorded, outcome);
         sender.effects.extend(resent.recorded.map(create_effect));
         let is_unknown = resent.may_precede_restart
             || !self.is_replayed(resent.partition)

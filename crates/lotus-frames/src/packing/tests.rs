@@ -144,6 +144,7 @@ fn list_requests(base: u64, side: Side) -> Vec<RequestCommand> {
             instrument: (base as u16 + 20).into(),
             action,
             previous_order_ids: vec![OrderId(base); id_count].into(),
+            chain_state: None,
             label: label.map(Box::new),
         })
     };

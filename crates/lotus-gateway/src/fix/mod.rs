@@ -6,7 +6,6 @@ mod logon;
 use super::adapter::MemberEvent;
 use super::member::Member;
 use super::register::{Completion, Register};
-use super::renames::Outcome;
 use super::session::Session;
 use logon::PendingLogon;
 use lotus_access::{Logout, RecordKey, Reference, ReferenceRecord};
@@ -85,12 +84,9 @@ impl FixState {
                     Time(request.send_time) + get_order_lifetime(member),
                 ),
                 Effect::RecordRefusal(symbol, action) => member.record_refusal(symbol, action),
-                Effect::RecordResend(request) => member.renames.handle_request(&request),
-                Effect::ResolveResend(request, true) => {
-                    member.record_outcome(&request, Outcome::Succeeded)
-                }
-                Effect::ResolveResend(request, false) => {
-                    member.record_outcome(&request, Outcome::Failed)
+                Effect::RecordResend(request) => member.renames.record_resend(&request),
+                Effect::ResolveResend(request, has_succeeded) => {
+                    member.renames.resolve_resend(&request, has_succeeded)
                 }
                 Effect::Attach(partition) => member.require_attachment(partition),
                 Effect::Rewind(report_numbers) => member.rewind_reports(&report_numbers),

@@ -83,6 +83,7 @@ impl Fixture {
             instrument: 0,
             action: Action::Cancel { order_id: OrderId(1), side: Side::Buy },
             previous_order_ids: Box::default(),
+            chain_state: None,
             label: None,
         });
         self.apply_command(command).report_count == 1

@@ -48,6 +48,7 @@ pub(crate) fn take_request(input: &mut &[u8]) -> Option<RequestCommand> {
         instrument: instrument.try_into().ok()?,
         action,
         previous_order_ids: Box::default(),
+        chain_state: None,
         label: None,
     })
 }

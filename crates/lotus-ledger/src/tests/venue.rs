@@ -34,6 +34,7 @@ pub fn create_request(session: u32, instrument: InstrumentIndex, action: Action)
         instrument,
         action,
         previous_order_ids: Box::default(),
+        chain_state: None,
         label: None,
     })
 }

@@ -27,7 +27,8 @@ pub(crate) struct SnapshotSchedule {
 
 impl SnapshotSchedule {
     fn compute(ledger: &Ledger, snapshot_length: usize, options: &VenueOptions) -> Self {
-        let length = snapshot_length as u64;
+        // That history is bounded, and its length says nothing about the time to load the books.
+        let length = snapshot_length.saturating_sub(ledger.measure_id_history()) as u64;
         let interval = (length * LOG_BYTES_PER_SNAPSHOT_BYTE).min(MAX_INTERVAL_BYTES.max(length));
         let interval = interval.max(options.snapshot_interval_bytes);
         Self {

@@ -412,7 +412,6 @@ fn admits_the_cancels_of_long_chains_of_throttled_replaces() {
 
 #[test]
 fn cancels_no_other_order_when_the_cancel_of_a_duplicated_id_is_repeated() {
-    // The third id evicts the second from the connection's recent ids.
     let orders = [1, 2, 1026].map(|id| create_order(id, SIDE, 10));
     let actions = [create_replace(1, 2, 10), create_cancel(2), create_cancel(2)];
     assert_canceled_ids(&[orders, actions].concat(), &[2]);
@@ -444,37 +443,67 @@ fn admits_a_first_cancel_after_repeated_cancels_of_other_orders() {
 }
 
 #[test]
-fn refuses_an_order_behind_a_waiting_cancel_only_for_a_mass_cancel_of_its_side() {
-    assert_held_order_outcome(&[], Some(Side::Buy), "Report 5");
-    assert_held_order_outcome(&[], Some(SIDE), "Refused 5");
-    assert_held_order_outcome(&[], None, "Refused 5");
+fn accepts_an_order_between_cancels_of_reused_ids_and_a_mass_cancel_of_the_other_side() {
+    let [first, second] = [1, 3].map(|id| create_order(id, SIDE, 10));
+    let (scope, side) = (lotus_types::CancelScope::Session, Some(Side::Buy));
+    let mass_cancel = Action::Protection(ProtectionAction::MassCancel { scope, side });
+    let actions = [first, create_replace(1, 2, 0), first, create_cancel(2), second];
+    for later_actions in [&[][..], &[create_cancel(9)]] {
+        let actions = [&actions, later_actions, &[mass_cancel, create_cancel(3)]].concat();
+        assert_canceled_ids(&actions, &[1, 3]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "Refused 5")]
-fn known_issue_mass_cancel_refuses_unrelated_order() {
-    assert_held_order_outcome(&[create_cancel(9)], Some(Side::Buy), "Report 5");
-}
-
-/// Sends an order as request 5 behind a waiting cancel, then `later_actions` and a mass cancel of `side`.
-fn assert_held_order_outcome(later_actions: &[Action], side: Option<Side>, expected: &str) {
+fn sequences_pipelined_cancels_of_reused_ids_without_a_commit_for_each() {
     run_connected(set_default_limits, |simulation, mut connection| {
-        let (symbol, scope) = (simulation.plan.probe_symbols[0], lotus_types::CancelScope::Session);
-        let [first, second] = [1, 3].map(|id| create_order(id, SIDE, 10));
-        let mut actions = vec![first, create_replace(1, 2, 0), first, create_cancel(2), second];
-        actions.extend(later_actions);
-        actions.push(Action::Protection(ProtectionAction::MassCancel { scope, side }));
-        connection.send_requests(simulation, 1, actions.iter().map(|&action| (symbol, action)));
+        let symbol = simulation.plan.probe_symbols[0];
+        slow_down_disks(simulation);
+        let actions = [create_order(1, SIDE, 10), create_replace(1, 2, 0), create_cancel(2)];
+        connection.send_requests(
+            simulation,
+            1,
+            actions.repeat(20).into_iter().map(|action| (symbol, action)),
+        );
 
-        let messages = describe_messages(&connection.receive_messages(simulation, 2 * ROUND_TRIP)?);
-        assert!(messages.contains(&expected.to_owned()), "{messages:?}");
+        // The reports exceed the socket's window.
+        let mut messages = connection.receive_messages(simulation, 50 * MILLISECOND)?;
+        messages.extend(connection.receive_messages(simulation, 50 * MILLISECOND)?);
+        let is_canceled = |message: &&ServerMessage| matches!(message, ServerMessage::Report(report) if matches!(report.kind, ReportKind::Canceled { .. }));
+        assert_eq!(messages.iter().filter(is_canceled).count(), 20, "{messages:?}");
         Ok(())
     });
 }
 
 #[test]
-#[should_panic(expected = "with batch_length 6")]
-fn known_issue_cancel_removes_wrong_order_after_login() {
+fn cancels_no_other_order_by_the_id_of_a_filled_one_that_a_rejected_replace_duplicated() {
+    let mut second = create_order(2, SIDE, 10);
+    if let Action::New { price, .. } = &mut second {
+        *price = Some(Price(49));
+    }
+    let (first, taker) = (create_order(1, SIDE, 10), create_order(3, Side::Buy, 10));
+    assert_canceled_ids(&[first, second, create_replace(1, 2, 0), taker, create_cancel(2)], &[]);
+}
+
+#[test]
+fn keeps_a_cancel_behind_the_queued_replace_of_its_order() {
+    let narrow_window = |venue: &mut VenueOptions| {
+        set_default_limits(venue);
+        venue.commit_window = 1;
+    };
+    run_connected(narrow_window, |simulation, mut connection| {
+        let symbol = simulation.plan.probe_symbols[0];
+        let [first, second] = [1, 5].map(|id| create_order(id, SIDE, 10));
+        let actions = [first, second, create_replace(1, 2, 10), create_cancel(1)];
+        connection.send_requests(simulation, 1, actions.map(|action| (symbol, action)));
+
+        let messages = describe_messages(&connection.receive_messages(simulation, 2 * ROUND_TRIP)?);
+        check_messages(&messages, &["Report 1", "Report 2", "Report 3", "Report 4"])
+    });
+}
+
+#[test]
+fn cancels_no_other_order_by_a_duplicated_id_whose_order_was_renamed() {
     let orders = [1, 2, 1026].map(|id| create_order(id, SIDE, 10));
     let actions = [create_replace(1, 2, 10), create_replace(2, 3, 10), create_cancel(2)];
     assert_canceled_ids(&[orders, actions].concat(), &[]);

@@ -1,0 +1,383 @@
+//! Finds the order of a cancel that names the new id of a failed replace
+//! (`journal/bug-rejected_replace_aliases_live_order_id.md`).
+//!
+//! Every replace is a link from its new id to its old one, until a report shows that the new id has
+//! named an order since the replace. A gateway applies the session's reports to its [`Renames`], and
+//! sends the remaining links with each cancel. The ledger applies the later reports to those links, so
+//! the result does not depend on which reports the gateway had.
+
+mod history;
+mod id_change;
+
+pub(crate) use history::IdHistory;
+use id_change::IdChange;
+use lotus_types::{Action, OrderId, Report, Request, RequestId, Symbol, charge_reductions};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+
+/// Failed replaces remembered per connection. Overflow forgets the oldest.
+const FAILED_CAPACITY: usize = 4096;
+/// Longest chain of ids that one cancel carries. A longer one keeps its newest ids and its oldest.
+const MAX_CHAIN_LENGTH: usize = 1024;
+/// The same for a replace, whose earlier ids only find the order's state for a FIX rejection.
+const MAX_REPLACE_CHAIN_LENGTH: usize = 8;
+
+/// An order id, and a request that names it.
+type Key = (Symbol, OrderId, RequestId);
+
+/// What the reports show about the new id of a replace. It is part of the journal format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum NewIdState {
+    /// No order with this id has ended since the replace.
+    Unused,
+    /// The replace was resent after a FIX `Logon`, and may precede this connection's reports.
+    InDoubt,
+    /// An order with this id has ended. Only a later report can show that this preceded the replace.
+    Ended,
+    /// Like `Ended`, by a mass cancel that has not reported its request id yet.
+    MassCanceled,
+}
+
+#[derive(Clone, Copy)]
+struct Link {
+    /// The replaced id, and the request as of which it is meant. `None` once another order has it.
+    previous: Option<(OrderId, RequestId)>,
+    state: NewIdState,
+    /// Whether the chain of a cancel has included it.
+    has_cancel: bool,
+}
+
+impl Link {
+    fn get_valid_previous(self) -> Option<(OrderId, RequestId)> {
+        self.previous.filter(|_| matches!(self.state, NewIdState::Unused | NewIdState::InDoubt))
+    }
+}
+
+/// What the ledger needs to update a cancel's `previous_order_ids`. It is part of the journal format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainState {
+    /// The session's last report that the chain reflects.
+    report_number: u64,
+    /// For each id: how far the request id of its replace is below that of the preceding request in
+    /// the chain, and the state of that replace.
+    links: Vec<(u64, NewIdState)>,
+}
+
+/// The replaces of one connection that have failed or have no outcome yet.
+#[derive(Default)]
+pub struct Renames {
+    /// By new id.
+    links: BTreeMap<Key, Link>,
+    /// The new ids of the same replaces, by previous id.
+    by_previous_id: BTreeMap<Key, OrderId>,
+    failed: VecDeque<Key>,
+    /// The links that may be in [`NewIdState::MassCanceled`].
+    mass_canceled_keys: Vec<Key>,
+}
+
+impl Renames {
+    /// Returns whether no report can change it.
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.links.is_empty()
+    }
+
+    /// Records a request that has arrived from the client. Request ids must increase.
+    #[inline]
+    pub fn handle_request(&mut self, request: &Request) {
+        self.insert_replace(request, NewIdState::Unused);
+    }
+
+    /// Records a FIX request from before the `Logon`, which needs [`Self::resolve_resend`].
+    pub fn record_resend(&mut self, request: &Request) {
+        self.insert_replace(request, NewIdState::InDoubt);
+    }
+
+    /// Records whether the original of a resent request has succeeded, or `None` if it has no report.
+    pub fn resolve_resend(&mut self, request: &Request, has_succeeded: Option<bool>) {
+        let Some(key) = get_created_key(request) else { return };
+        if has_succeeded == Some(true) {
+            let is_replace = matches!(request.action, Action::Replace { .. });
+            return self.record_creation(key, is_replace.then(|| request.action.get_order_id()));
+        }
+        if let Some(link) = self.links.get_mut(&key)
+            && (has_succeeded, link.state) == (None, NewIdState::InDoubt)
+        {
+            link.state = NewIdState::Unused;
+        }
+        self.handle_outcome(request);
+    }
+
+    #[inline]
+    fn insert_replace(&mut self, request: &Request, state: NewIdState) {
+        if let Action::Replace { order_id, new_order_id, .. } = request.action
+            && order_id != new_order_id
+        {
+            self.insert_link((request.symbol, new_order_id, request.request_id), order_id, state);
+        }
+    }
+
+    #[inline(never)]
+    fn insert_link(&mut self, key: Key, previous_id: OrderId, state: NewIdState) {
+        self.remove_link(key);
+        self.links.insert(key, Link { previous: None, state, has_cancel: false });
+        self.set_previous(key, Some((previous_id, key.2)));
+    }
+
+    /// Applies the session's next report in a partition. `is_in_partition` selects its instruments.
+    #[inline]
+    pub fn handle_report(&mut self, report: &Report, is_in_partition: impl Fn(Symbol) -> bool) {
+        if !self.is_empty() {
+            self.apply_change(report.symbol, IdChange::from(&report.kind), is_in_partition);
+        }
+    }
+
+    #[inline(never)]
+    fn apply_change(
+        &mut self,
+        symbol: Symbol,
+        change: IdChange,
+        is_in_partition: impl Fn(Symbol) -> bool,
+    ) {
+        match change {
+            IdChange::None => {}
+            IdChange::Created(request_id, order_id, source_id) => {
+                self.record_creation((symbol, order_id, request_id), source_id);
+                // The previous order with this id has ended before the later replaces.
+                self.set_states((symbol, order_id, request_id), NewIdState::Unused);
+                source_id.inspect(|&source_id| self.remove_links((symbol, source_id, request_id)));
+            }
+            IdChange::Removed(request_id, order_id) => {
+                self.remove_links((symbol, order_id, request_id))
+            }
+            IdChange::Ended(order_id) => {
+                self.set_states((symbol, order_id, RequestId(0)), NewIdState::Ended)
+            }
+            IdChange::MassCanceled(order_id) => {
+                self.set_states((symbol, order_id, RequestId(0)), NewIdState::MassCanceled)
+            }
+            IdChange::MassCancelFinished(request_id) => {
+                for key in self.mass_canceled_keys.extract_if(.., |key| is_in_partition(key.0)) {
+                    let link = self.links.get_mut(&key);
+                    if let Some(link) = link.filter(|link| link.state == NewIdState::MassCanceled) {
+                        link.state =
+                            if key.2 > request_id { NewIdState::Unused } else { NewIdState::Ended };
+                    }
+                }
+            }
+            IdChange::Rejected(request_id, order_id) => {
+                if let Some(&new_id) = self.by_previous_id.get(&(symbol, order_id, request_id))
+                    && let Some(link) = self.links.get_mut(&(symbol, new_id, request_id))
+                {
+                    link.state = NewIdState::Unused;
+                }
+            }
+        }
+    }
+
+    /// Sets the state of the replaces that create the id of `key`, from the request of `key` on.
+    fn set_states(&mut self, key: Key, state: NewIdState) {
+        for (&key, link) in self.links.range_mut(get_later_keys(key)) {
+            charge_reductions(1);
+            if std::mem::replace(&mut link.state, state) != state
+                && state == NewIdState::MassCanceled
+            {
+                self.mass_canceled_keys.push(key);
+            }
+        }
+        if self.mass_canceled_keys.len() > 2 * self.links.len() {
+            // An operator's kill switch sends this session no `MassCanceled`.
+            let links =
+                self.links.iter().filter(|(_, link)| link.state == NewIdState::MassCanceled);
+            self.mass_canceled_keys = links.map(|(&key, _)| key).collect();
+        }
+    }
+
+    /// Records that the request of `key` has given the id of `key` to an order that had `source_id`.
+    fn record_creation(&mut self, key @ (symbol, ..): Key, source_id: Option<OrderId>) {
+        let dependents = self.by_previous_id.range(get_earlier_keys(key));
+        let dependents = Vec::from_iter(dependents.map(|(key, &new_id)| (symbol, new_id, key.2)));
+        charge_reductions(dependents.len());
+        for dependent in dependents {
+            let parent = self.find_parent(symbol, self.links[&dependent]);
+            let previous = parent.and_then(|(_, link)| link.get_valid_previous());
+            // The retry of a failed replace gives the id to the order that it stood for.
+            if previous.is_none_or(|(order_id, _)| Some(order_id) != source_id) {
+                self.set_previous(dependent, previous);
+            }
+        }
+        self.remove_link(key);
+        self.remove_links(key);
+    }
+
+    /// Counts a replace that has its outcome as failed, unless its report has removed it.
+    #[inline]
+    pub fn handle_outcome(&mut self, request: &Request) {
+        if let Some(key) = get_created_key(request).filter(|key| self.links.contains_key(key)) {
+            self.record_failure(key);
+        }
+    }
+
+    #[inline(never)]
+    fn record_failure(&mut self, key: Key) {
+        self.failed.push_back(key);
+        if self.failed.len() > FAILED_CAPACITY
+            && let Some(oldest) = self.failed.pop_front()
+            && let Some(&link) = self.links.get(&oldest)
+        {
+            // A chain of failures of any length still ends at the id that its order has.
+            let successor =
+                self.find_successor(oldest).filter(|&key| self.find_successor(key).is_some());
+            if let Some(successor) = successor
+                && let Some((parent, _)) = self.find_parent(oldest.0, self.links[&successor])
+                && parent == oldest
+            {
+                self.set_previous(successor, link.get_valid_previous());
+            }
+            self.remove_link(oldest);
+        }
+    }
+
+    /// Returns the number of earlier ids of `request` that count towards its session's rate. Each
+    /// replace pays for its id in the first cancel.
+    #[inline]
+    pub fn count_charged_ids(&mut self, request: &Request) -> usize {
+        if self.is_empty() || !request.action.is_cancel() {
+            return 0;
+        }
+        let chain = self.list_links(request, false);
+        if chain.is_empty() || request.action.is_status_request() {
+            return chain.len();
+        }
+        let links = self.iterate_links(get_named_key(request));
+        let is_new = |link: Link| link.previous.is_some() && !link.has_cancel;
+        let new_keys = Vec::from_iter(links.filter_map(|(key, link)| is_new(link).then_some(key)));
+        for key in &new_keys {
+            self.links.entry(*key).and_modify(|link| link.has_cancel = true);
+        }
+        chain.len().saturating_sub(new_keys.len())
+    }
+
+    /// Returns the ids to journal with `request`, newest first, and their state if it is a cancel.
+    /// `has_label` tells whether it came through FIX, and `report_number` is the last applied report.
+    #[inline]
+    pub fn find_chain(
+        &self,
+        request: &Request,
+        has_label: bool,
+        report_number: u64,
+    ) -> (Vec<OrderId>, Option<ChainState>) {
+        if self.is_empty() {
+            return (Vec::new(), None);
+        }
+        let chain = self.list_links(request, has_label);
+        let is_cancel = matches!(request.action, Action::Cancel { .. });
+        let state = (is_cancel && !chain.is_empty()).then(|| {
+            let mut later_id = request.request_id;
+            let links = chain.iter().map(|&(_, request_id, state)| {
+                (std::mem::replace(&mut later_id, request_id).0 - request_id.0, state)
+            });
+            ChainState { report_number, links: links.collect() }
+        });
+        (chain.iter().map(|&(order_id, ..)| order_id).collect(), state)
+    }
+
+    /// Returns the previous id, the request id and the state of each replace in the chain of `request`.
+    #[inline(never)]
+    fn list_links(
+        &self,
+        request: &Request,
+        has_label: bool,
+    ) -> Vec<(OrderId, RequestId, NewIdState)> {
+        use lotus_types::ProtectionAction::OrderStatus;
+        let max_step_count = match request.action {
+            Action::Cancel { .. } | Action::Protection(OrderStatus { .. }) => usize::MAX,
+            Action::Replace { .. } if has_label => MAX_REPLACE_CHAIN_LENGTH,
+            _ => return Vec::new(),
+        };
+        let mut chain = Vec::<(_, _, NewIdState)>::new();
+        for (key, link) in self.iterate_links(get_named_key(request)).take(max_step_count) {
+            charge_reductions(1);
+            let Some((order_id, _)) = link.previous else { break };
+            if chain.len() == MAX_CHAIN_LENGTH {
+                // Dropping an invalid link would connect the two parts of its chain.
+                if let Some((.., NewIdState::Ended | NewIdState::MassCanceled)) = chain.last() {
+                    break;
+                }
+                chain.pop();
+            }
+            chain.push((order_id, key.2, link.state));
+        }
+        chain
+    }
+
+    /// Iterates from the id of `key` to the ids that it has replaced.
+    fn iterate_links(&self, key: Key) -> impl Iterator<Item = (Key, Link)> {
+        std::iter::successors(self.find_link(key), |&((symbol, ..), link)| {
+            self.find_parent(symbol, link)
+        })
+    }
+
+    /// Returns the last replace that creates the id of `key` before the request of `key`.
+    fn find_link(&self, key: Key) -> Option<(Key, Link)> {
+        self.links.range(get_earlier_keys(key)).next_back().map(|(&key, &link)| (key, link))
+    }
+
+    /// Returns the replace that creates the previous id of `link`.
+    fn find_parent(&self, symbol: Symbol, link: Link) -> Option<(Key, Link)> {
+        link.previous
+            .and_then(|(order_id, request_id)| self.find_link((symbol, order_id, request_id)))
+    }
+
+    /// Returns the first replace of the id of `key` after the request of `key`.
+    fn find_successor(&self, key @ (symbol, ..): Key) -> Option<Key> {
+        let mut later = self.by_previous_id.range(get_later_keys(key));
+        later.next().map(|(&(.., request_id), &new_id)| (symbol, new_id, request_id))
+    }
+
+    fn set_previous(
+        &mut self,
+        key @ (symbol, new_id, request_id): Key,
+        previous: Option<(OrderId, RequestId)>,
+    ) {
+        let Some(link) = self.links.get_mut(&key) else { return };
+        if let Some((order_id, _)) = std::mem::replace(&mut link.previous, previous) {
+            charge_reductions(1);
+            self.by_previous_id.remove(&(symbol, order_id, request_id));
+        }
+        self.by_previous_id
+            .extend(previous.map(|(order_id, _)| ((symbol, order_id, request_id), new_id)));
+    }
+
+    fn remove_link(&mut self, key: Key) {
+        self.set_previous(key, None);
+        self.links.remove(&key);
+    }
+
+    /// Removes the replaces that create the id of `key` before the request of `key`.
+    fn remove_links(&mut self, key: Key) {
+        while let Some((earlier, _)) = self.find_link(key) {
+            self.remove_link(earlier);
+        }
+    }
+}
+
+fn get_earlier_keys(key @ (symbol, order_id, _): Key) -> std::ops::Range<Key> {
+    (symbol, order_id, RequestId(0))..key
+}
+
+fn get_later_keys(key @ (symbol, order_id, _): Key) -> RangeInclusive<Key> {
+    key..=(symbol, order_id, RequestId(u64::MAX))
+}
+
+fn get_named_key(request: &Request) -> Key {
+    (request.symbol, request.action.get_order_id(), request.request_id)
+}
+
+fn get_created_key(request: &Request) -> Option<Key> {
+    Some((request.symbol, request.action.get_created_order_id()?, request.request_id))
+}
+
+#[cfg(test)]
+mod tests;

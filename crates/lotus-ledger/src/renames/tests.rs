@@ -1,0 +1,104 @@
+//! The chains after each sequence of requests and outcomes.
+
+use super::*;
+use Outcome::{Failed, Succeeded};
+use lotus_types::{Price, Quantity, Side};
+
+#[derive(Clone, Copy)]
+enum Outcome {
+    Succeeded,
+    Failed,
+}
+
+/// The replaced id, or 0 for a new order, the created id, and the outcome if there is one.
+type Row = (u64, u64, Option<Outcome>);
+
+fn create_request(request_id: u64, action: Action) -> Request {
+    Request { request_id: RequestId(request_id), symbol: "A".parse().unwrap(), action }
+}
+
+fn create_replace(request_id: u64, from: u64, to: u64) -> Request {
+    let (order_id, new_order_id) = (OrderId(from), OrderId(to));
+    let (side, price, quantity) = (Side::Buy, Price(1), Quantity(1));
+    create_request(request_id, Action::Replace { order_id, new_order_id, side, price, quantity })
+}
+
+/// Records all requests first if `is_pipelined`, and otherwise each with its outcome.
+fn record_rows(rows: &[Row], is_pipelined: bool) -> Renames {
+    let (mut renames, rows) = (Renames::default(), Vec::from_iter((1..).zip(rows)));
+    for batch in rows.chunks(if is_pipelined { rows.len() } else { 1 }) {
+        for &(id, &(from, to, _)) in batch.iter().filter(|(_, row)| row.0 > 0) {
+            renames.handle_request(&create_replace(id, from, to));
+        }
+        for &(id, &(from, to, outcome)) in batch {
+            let request @ Request { request_id, symbol, .. } = create_replace(id, from, to);
+            let source_id = (from > 0).then_some(OrderId(from));
+            let change = match outcome {
+                Some(Succeeded) => IdChange::Created(request_id, OrderId(to), source_id),
+                Some(Failed) => IdChange::Rejected(request_id, source_id.unwrap_or(OrderId(to))),
+                None => continue,
+            };
+            renames.apply_change(symbol, change, |_| true);
+            renames.handle_outcome(&request);
+        }
+    }
+    renames
+}
+
+#[track_caller]
+fn assert_chain(rows: &[Row], order_id: u64, expected: &[u64]) {
+    let cancel = Action::Cancel { order_id: OrderId(order_id), side: Side::Buy };
+    for is_pipelined in [false, true] {
+        let renames = record_rows(rows, is_pipelined);
+        let (order_ids, _) = renames.find_chain(&create_request(u64::MAX, cancel), false, 0);
+        assert_eq!(Vec::from_iter(order_ids.iter().map(|order_id| order_id.0)), expected);
+    }
+}
+
+#[test]
+fn follows_replaces_until_they_succeed() {
+    assert_chain(&[(10, 11, None), (11, 12, None)], 12, &[11, 10]);
+    assert_chain(&[(10, 11, Some(Succeeded)), (11, 12, Some(Failed))], 12, &[11]);
+    assert!(record_rows(&[(1, 2, Some(Succeeded)), (2, 1, Some(Succeeded))], true).is_empty());
+}
+
+#[test]
+fn keeps_the_first_id_in_bounded_memory_when_every_replace_fails() {
+    let rows = Vec::from_iter((1..10_000).map(|id| (id, id + 1, Some(Failed))));
+    let expected = Vec::from_iter((1..10_000).rev().take(MAX_CHAIN_LENGTH - 1).chain([1]));
+
+    assert_chain(&rows, 10_000, &expected);
+    let Renames { links, by_previous_id, .. } = record_rows(&rows, false);
+    assert_eq!([links.len(), by_previous_id.len()], [FAILED_CAPACITY; 2]);
+}
+
+#[test]
+fn ends_an_alias_only_when_a_new_order_takes_one_of_its_ids() {
+    for reused_id in [10, 11] {
+        for (outcome, expected) in
+            [(None, &[10][..]), (Some(Failed), &[10]), (Some(Succeeded), &[])]
+        {
+            assert_chain(&[(10, 11, Some(Failed)), (0, reused_id, outcome)], 11, expected);
+        }
+    }
+}
+
+#[test]
+fn starts_a_chain_with_the_id_that_the_replace_has_named() {
+    assert_chain(&[(1, 2, Some(Failed)), (2, 3, Some(Failed))], 3, &[2, 1]);
+}
+
+#[test]
+fn follows_the_retry_of_a_failed_replace_but_no_other_use_of_its_id() {
+    for (source, expected) in [(1, 2), (5, 1), (0, 1)] {
+        let rows = [(1, 2, Some(Failed)), (2, 3, Some(Failed)), (source, 2, Some(Succeeded))];
+        assert_chain(&rows, 3, &[expected]);
+    }
+}
+
+#[test]
+fn resolves_each_id_as_of_the_replace_that_named_it() {
+    let failures = [(1, 2), (7, 1), (2, 3)].map(|(from, to)| (from, to, Some(Failed)));
+    assert_chain(&failures, 3, &[2, 1]);
+    assert_chain(&[&failures[..], &[(0, 2, Some(Succeeded))]].concat(), 3, &[1]);
+}
