@@ -563,6 +563,26 @@ fn copies_a_long_log_in_small_chunks_to_a_learner_in_time() {
 }
 
 #[test]
+fn copies_no_committed_entries_of_its_own_log_in_a_catch_up() {
+    let mut scenario = Scenario::start_with(|parameters| {
+        parameters.options.archive_batch_bytes = 800 * ENTRY_BYTES;
+        parameters.options.min_retained_bytes = ENTRY_BYTES;
+    });
+    scenario.wait_until(5 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > 700);
+    scenario.inject(&[Crash(2)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    let missing_count = scenario.get_status(0).archived_index
+        - scenario.0.nodes[2].disk.open_group().hard_state.commit;
+    assert!(missing_count < 140, "node 2 lacks {missing_count} archived entries");
+
+    scenario.inject(&[Start(2)]);
+    scenario.finish();
+
+    let chunk_count = scenario.0.summary.archive_chunk_count;
+    assert!((1..=12).contains(&chunk_count), "{chunk_count} chunks of 14 entries were copied");
+}
+
+#[test]
 fn catches_up_from_sources_whose_reads_outlast_every_initial_timeout() {
     for read_timeout_count in [3, 40] {
         let mut scenario = Scenario::start_with(|parameters| {

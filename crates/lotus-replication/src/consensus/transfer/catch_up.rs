@@ -79,6 +79,10 @@ impl Transfers {
                 is_tail_abandoned: false,
             };
             let next_index = core.raft.get_log().archived_index + 1;
+            // The transfer continues after the archive's end, so it skips the entries archived here.
+            if next_index <= core.raft.get_log().hard_state.commit {
+                core.persistence.request_checkpoint(&core.raft);
+            }
             self.start_transfer(core, Purpose::CatchUp(catch_up), next_index, Some(from));
         }
     }

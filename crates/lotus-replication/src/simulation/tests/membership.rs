@@ -313,7 +313,6 @@ fn known_issue_zone_failure_during_replica_move() {
 }
 
 #[test]
-#[should_panic(expected = "NoProgress")]
-fn known_issue_group_seed_promotes_learner_late() {
+fn promotes_a_learner_that_falls_behind_twice_in_time() {
     assert_eq!(run_seed(950_942_917, SimulationOptions::default()).err(), None);
 }
