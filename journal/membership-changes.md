@@ -45,6 +45,21 @@ Counterexamples that shaped these rules, found by reasoning:
 | The tombstone | A is replaced while down, B is removed and joins again empty, and R is rolled back. The three form the founding group again, after one loss of data |
 | A founding configuration on disk | An empty replica takes its target for the voters. Seed 131 then had two leaders in a term |
 
+## Joint configurations
+
+Single steps [did not survive a zone's failure](bug-zone_failure_during_replica_move.md), so a replacement of O by N beside the voters K now takes
+K + O with the nonvoter N, then the joint J, then K + N with the nonvoter O. A quorum of J is a majority of both K + O and K + N. J is symmetric, so it may also
+return to K + O with the nonvoter N. The rule for a step is unchanged.
+
+- **Raft.** Each quorum of J contains a quorum of its predecessor and of either successor, so consecutive quorums intersect. The two
+  successors can have disjoint quorums, as two demotions from four voters can. A leader first commits an entry of its term with a quorum of J, after
+  which a successor from an earlier term can neither commit nor elect.
+- **1** holds: K, O and N are members of all three steps. **2** and **3** use only 1 and the intersection of consecutive quorums.
+- **4** takes a quorum of J for the majority. It intersects every quorum of both successors.
+- **Loss of data.** J does not record its direction, and a successor may have committed unseen. So a round waits for an operator if
+  the voters that have lost data include a majority of K + O *or* of K + N. O and N alone do not.
+- The `raft` crate reaches J through intermediate configurations, and would commit with each. The adapter evaluates only the last.
+
 ## What the simulation found
 
 No seed lost an entry or elected two leaders once the first defect below was fixed.

@@ -11,7 +11,8 @@ use lotus_journal::{
 };
 use lotus_partition::audit::ClusterJournals;
 use lotus_placement::{Layout, check_founding};
-use lotus_replication::{detect_data_loss, is_initial_state};
+use lotus_replication::{can_commit_alone, detect_data_loss, is_initial_state};
+use lotus_transport::NodeSet;
 use lotus_types::{NodeId, PartitionId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -151,12 +152,12 @@ fn check_replicas(
         }
     }
     let newest = usable_logs.values().max_by_key(|stored| stored.get_last_position());
-    let voters = newest.map_or(0, |stored| {
-        stored.entries.last().map_or(stored.base_configuration, |entry| entry.configuration).voters
+    let configuration = newest.map(|stored| {
+        stored.entries.last().map_or(stored.base_configuration, |entry| entry.configuration)
     });
-    let missing_voters = usable_logs.keys().fold(voters, |voters, node| voters & !(1 << node));
+    let missing_nodes = NodeSet(usable_logs.keys().fold(!0, |nodes, node| nodes & !(1 << node)));
     ensure!(
-        newest.is_some() && missing_voters.count_ones() <= voters.count_ones() / 2,
+        configuration.is_some_and(|configuration| !can_commit_alone(configuration, missing_nodes)),
         "only nodes {:?} have a usable log of partition {group}, so acknowledged requests may be \
          missing{}",
         Vec::from_iter(usable_logs.keys()),

@@ -47,7 +47,7 @@ impl fmt::Display for Identity {
 pub struct Configuration {
     /// The nodes that count towards a quorum.
     pub voters: u128,
-    /// The members that are joining or leaving.
+    /// The members that are joining or leaving. Those that are also in `voters` share one vote.
     pub nonvoters: u128,
     /// The entries that only the latest restore or operator's override has committed.
     pub forced_range: ForcedRange,

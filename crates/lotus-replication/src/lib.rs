@@ -29,7 +29,7 @@ mod status;
 mod tombstones;
 mod witness;
 
-pub use configuration::{create_configuration, list_founded_groups};
+pub use configuration::{can_commit_alone, create_configuration, list_founded_groups};
 pub use consensus::{detect_data_loss, is_initial_state};
 pub use group::{Entries, Group, NotLeader};
 pub use options::ReplicaOptions;

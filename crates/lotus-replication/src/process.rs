@@ -126,6 +126,8 @@ impl ReplicaProcess {
     fn report_peers(&mut self, consensus: &mut Replica, now: Time) {
         let peers = &self.services.peers;
         consensus.set_link_speed(peers.get_link_speed(peers.get_local_node()));
+        let placement = peers.get_placement();
+        consensus.set_zones(placement.iterate_nodes().map(|node| placement.get_node(node).zone));
         for node in consensus.get_peer_nodes().iter() {
             let view = PeerView {
                 link: peers.get_link(node).map(|link| link.0),

@@ -99,6 +99,9 @@ pub struct GroupStatus {
     pub readiness: Readiness,
     /// The voters at the end of the log, in order of preference; none if the log is empty.
     pub voters: Vec<NodeId>,
+    /// The two of `voters` that share one vote while one replaces the other.
+    #[serde(default)]
+    pub paired_voters: Vec<NodeId>,
     /// The voters at `commit_index`, in order of preference.
     pub committed_voters: Vec<NodeId>,
     /// The voters that the group should have, in order of preference.
@@ -138,6 +141,13 @@ pub struct GroupStatus {
 }
 
 impl GroupStatus {
+    /// Returns whether `nodes` include a quorum of the voters.
+    pub fn is_quorum(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {
+        let [voters, paired_voters] =
+            [&self.voters, &self.paired_voters].map(|list| list.iter().copied().collect());
+        crate::configuration::has_quorum(nodes.into_iter().collect(), voters, paired_voters)
+    }
+
     /// Returns whether the group has stopped because committed entries are lost.
     pub fn is_loss_proven(&self) -> bool {
         self.recovery == Some(RecoveryPhase::LossProven)

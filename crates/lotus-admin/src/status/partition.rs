@@ -170,13 +170,15 @@ fn has_working_disks(leader: &GroupStatus) -> bool {
     let is_impaired = |readiness| matches!(readiness, Readiness::Stalled | Readiness::LowOnSpace);
     let standbys =
         || leader.followers.iter().filter(|follower| leader.voters.contains(&follower.node));
-    let working_count = 1 + standbys()
-        .filter(|standby| standby.is_caught_up && !is_impaired(standby.readiness))
-        .count();
+    let is_working = |node: &NodeId| {
+        (standbys().filter(|standby| standby.node == *node))
+            .all(|standby| standby.is_caught_up && !is_impaired(standby.readiness))
+    };
+    let has_quorum = leader.is_quorum(leader.voters.iter().copied().filter(is_working));
     // If all disks stall at once, no replica reports it, and entries stay uncommitted.
     let is_affected = leader.commit_index < leader.last_index
         || standbys().any(|standby| is_impaired(standby.readiness));
-    !is_impaired(leader.readiness) && (2 * working_count > leader.voters.len() || !is_affected)
+    !is_impaired(leader.readiness) && (has_quorum || !is_affected)
 }
 
 /// `nodes` is indexed by node id.

@@ -284,9 +284,11 @@ impl Core {
         let replicas = log.get_configuration().get_members()
             | log.get_committed_configuration().get_members()
             | self.peers.get_target_set();
-        let (old_voters, old_replicas) = self.peers.set_configuration(voters, replicas);
-        if (old_voters, old_replicas) != (voters, replicas) && !voters.is_empty() {
-            self.raft.change_nodes(voters - old_voters, replicas - voters, old_replicas - replicas);
+        let paired_voters = log.get_configuration().get_paired_voters();
+        if let Some(old_replicas) = self.peers.set_configuration(voters, paired_voters, replicas)
+            && !voters.is_empty()
+        {
+            self.raft.set_nodes(voters, paired_voters, replicas - voters, old_replicas - replicas);
             self.persistence.store_raft_state(&mut self.raft);
         }
     }

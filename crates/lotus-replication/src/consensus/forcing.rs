@@ -52,7 +52,7 @@ pub fn can_force_recovery(core: &Core, recovery: &Recovery) -> bool {
         && !recovery.loss.has_diverged()
         && !core.gate.has_reached_floor(&core.raft)
         && voters.contains(core.env.node)
-        && (voters - summary.missing_nodes).is_quorum_of(voters)
+        && summary.configuration.is_quorum(voters - summary.missing_nodes)
         && (summary.missing_nodes & reachable_nodes).is_empty()
 }
 
@@ -77,12 +77,13 @@ pub fn force_recovery(core: &mut Core, recovery: &mut Recovery, wall_time_ns: u6
 pub fn can_force_sole_voter(core: &Core, transfers: &Transfers, recovery: &Recovery) -> bool {
     let round =
         recovery.prober.summarize_round(core).filter(|summary| summary.is_configuration_known);
-    let voters = round.map_or(core.peers.get_voters(), |round| round.configuration.get_voters());
+    let configuration =
+ round.map_or(core.raft.get_log().get_configuration(), |round| round.configuration);
     core.raft.get_log().get_configuration().is_known()
         && !recovery.loss.has_diverged()
         && core.raft.get_leader().is_none()
         && !transfers.has_pending_update()
-        && !core.peers.select_nodes(|peer| peer.view.is_reachable()).is_quorum_of(voters)
+        && !configuration.is_quorum(core.peers.select_nodes(|peer| peer.view.is_reachable()))
 }
 
 /// Makes this replica the only voter, and returns true, if it cannot reach a quorum.

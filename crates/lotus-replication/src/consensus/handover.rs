@@ -241,7 +241,7 @@ fn may_start_draining(core: &Core, Attempt { target, deadline, phase }: Attempt)
     if core.persistence.is_term_reserved(core.raft.get_term() + 1) {
         reserved_nodes = reserved_nodes | core.env.node.into();
     }
-    (reserved_nodes.contains(target) && reserved_nodes.is_quorum_of(core.peers.get_voters()))
+    (reserved_nodes.contains(target) && core.peers.is_quorum(reserved_nodes))
         || (core.env.now >= deadline && core.raft.get_matched_index(target) >= start_index)
 }
 

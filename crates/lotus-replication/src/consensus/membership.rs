@@ -7,7 +7,10 @@
 //! learner -> nonvoting member -> voter -> nonvoting member -> not a member
 //! ```
 //!
-//! Each step changes at most one voter, so consecutive quorums intersect. The nonvoting steps exist
+//! Each step changes at most one voter, so consecutive quorums intersect. If a group of three or
+//! five replaces a voter, the old and the new one are paired in a [joint](crate::configuration)
+//! configuration for one step. Each of its quorums includes a quorum of the step before and of the
+//! step after, and the group survives the failure of both paired voters. The nonvoting steps exist
 //! for Recovery: the members of a configuration include the voters of its predecessor and of every
 //! successor, and so everyone to whom a replica can have made a promise that still matters.
 //! `journal/membership-changes.md` has the argument.
@@ -36,7 +39,7 @@ pub fn advance_membership(core: &mut Core, handover: &Handover, transfers: &Tran
     }
 }
 
-/// Returns the next voters and nonvoting members.
+/// Returns the next voters and nonvoting members. Paired voters are in both sets.
 fn plan_step(core: &Core, transfers: &Transfers) -> Option<(NodeSet, NodeSet)> {
     let (voters, empty) = (core.peers.get_voters(), NodeSet::default());
     if let Some(node) = core.raft.get_log().get_configuration().get_nonvoters().iter().next() {
@@ -44,10 +47,15 @@ fn plan_step(core: &Core, transfers: &Transfers) -> Option<(NodeSet, NodeSet)> {
             return Some((voters, empty));
         }
         let has_synced_step = core.raft.get_matched_index(node) >= core.get_change_index();
-        return has_synced_step.then_some((voters | node.into(), empty));
+        let paired_voters = find_replaced_voter(core, transfers, node)
+            .map_or(empty, |replaced| NodeSet::from_iter([replaced, node]));
+        return has_synced_step.then_some((voters | node.into(), paired_voters));
     }
     if let Some(node) = find_leaving_voter(core, transfers).filter(|&node| node != core.env.node) {
         return Some((voters - node.into(), node.into()));
+    }
+    if !core.peers.get_paired_voters().is_empty() {
+        return None;
     }
     let node = core.peers.iter().find(|peer| may_join(core, transfers, peer))?.node.into();
     Some((voters, node))
@@ -60,17 +68,41 @@ fn is_complete_replica(core: &Core, transfers: &Transfers, peer: &Peer) -> bool 
         && (peer.readiness != Readiness::Backfilling || !transfers.backfill.is_complete())
 }
 
+fn select_complete_replicas(core: &Core, transfers: &Transfers) -> NodeSet {
+    core.peers.select_nodes(|peer| is_complete_replica(core, transfers, peer))
+}
+
 fn may_join(core: &Core, transfers: &Transfers, peer: &Peer) -> bool {
-    // A group that lacks a voter does not wait for the learner's application and history.
-    let is_degraded = core.peers.iterate_voting_peers().any(|voter| !voter.is_available());
+    let voters = core.peers.get_voters();
+    // A learner that makes up for an unavailable voter does not wait for its application and history.
+    let replaced = find_replaced_voter(core, transfers, peer.node).map_or(voters, NodeSet::from);
+    let is_degraded = !(replaced - core.peers.select_nodes(Peer::is_available)).is_empty();
     let can_vote = peer.has_bounded_lag() && peer.readiness > Readiness::Stalled;
-    (core.peers.get_target_set() - core.peers.get_voters()).contains(peer.node)
+    (core.peers.get_target_set() - voters).contains(peer.node)
         && (is_complete_replica(core, transfers, peer) || (is_degraded && can_vote))
 }
 
-/// Returns a voter outside the target that the group can spare. This leader comes last.
+/// Returns the voter with which `new_voter` is paired when it is promoted. With an even number of
+/// voters or only one, a pair would tolerate no more failures than a further vote does.
+fn find_replaced_voter(core: &Core, transfers: &Transfers, new_voter: NodeId) -> Option<NodeId> {
+    let (target_set, voters) = (core.peers.get_target_set(), core.peers.get_voters());
+    if voters.len() != target_set.len() || voters.len() % 2 == 0 || voters.len() == 1 {
+        return None;
+    }
+    let available = core.peers.select_nodes(Peer::is_available);
+    let complete = select_complete_replicas(core, transfers);
+    (voters - target_set).iter().min_by_key(|&node| {
+        let is_other_zone = core.peers.get_zone(node) != core.peers.get_zone(new_voter);
+        (available.contains(node), is_other_zone, complete.contains(node), node == core.env.node)
+    })
+}
+
+/// Returns a voter that the group can spare. This leader comes last.
 pub fn find_leaving_voter(core: &Core, transfers: &Transfers) -> Option<NodeId> {
     let (target_set, voters) = (core.peers.get_target_set(), core.peers.get_voters());
+    if !core.peers.get_paired_voters().is_empty() {
+        return find_leaving_paired_voter(core, transfers);
+    }
     if voters.len() <= target_set.len() {
         return None;
     }
@@ -78,8 +110,23 @@ pub fn find_leaving_voter(core: &Core, transfers: &Transfers) -> Option<NodeId> 
     if let Some(node) = (surplus - available).iter().next() {
         return Some(node);
     }
-    let complete =
-        voters & core.peers.select_nodes(|peer| is_complete_replica(core, transfers, peer));
+    let complete = voters & select_complete_replicas(core, transfers);
     let is_spare = |&node: &NodeId| (complete - node.into()).len() >= target_set.len();
     surplus.iter().filter(is_spare).min_by_key(|&node| node == core.env.node)
+}
+
+/// Returns the paired voter whose demotion ends the joint configuration. Either is safe, so the
+/// replacement is undone if only the new voter has failed. A complete replica stays until the other
+/// is complete too.
+fn find_leaving_paired_voter(core: &Core, transfers: &Transfers) -> Option<NodeId> {
+    let (target_set, paired_voters) = (core.peers.get_target_set(), core.peers.get_paired_voters());
+    let available = core.peers.select_nodes(Peer::is_available);
+    let complete = select_complete_replicas(core, transfers);
+    let leaving = paired_voters.iter().min_by_key(|&node| {
+        let [is_available, is_target, is_complete] =
+            [available, target_set, complete].map(|nodes| nodes.contains(node));
+        (is_available, is_target, is_complete, node == core.env.node)
+    })?;
+    let is_needed = paired_voters & complete == leaving.into();
+    (!is_needed).then_some(leaving)
 }

@@ -105,6 +105,7 @@ impl Consensus {
         self.recovery.loss = old.recovery.loss.restart();
         self.core.env.cluster_evidence = old.core.env.cluster_evidence;
         self.core.peers.set_retiring_nodes(old.core.peers.get_retiring_nodes());
+        self.core.peers.zones = old.core.peers.zones;
         self.transfers.backfill = old.transfers.backfill.restart();
         self.is_eligible = old.is_eligible;
         self.is_stopping = old.is_stopping;
@@ -440,6 +441,12 @@ impl Consensus {
 
     pub fn set_retiring_nodes(&mut self, nodes: NodeSet) {
         self.core.peers.set_retiring_nodes(nodes);
+    }
+
+    /// Reports the zone of each node, by id.
+    pub fn set_zones(&mut self, zones: impl IntoIterator<Item = u16>) {
+        self.core.peers.zones.clear();
+        self.core.peers.zones.extend(zones);
     }
 
     pub fn set_eligible(&mut self, is_eligible: bool) {

@@ -9,6 +9,7 @@ use lotus_types::NodeId;
 
 use super::environment::Environment;
 use super::restart_token::HeldToken;
+use crate::configuration::has_quorum;
 use crate::message::{Message, VoteRequest};
 use crate::options::TICKS_PER_TIMEOUT;
 use crate::{Readiness, ReplicaOptions};
@@ -155,10 +156,14 @@ pub(super) struct Peers {
     target_set: NodeSet,
     /// The voters that Raft and the peers' roles reflect.
     voters: NodeSet,
+    /// Likewise, the voters that share a vote.
+    paired_voters: NodeSet,
     /// Likewise, the nodes that a leader replicates to.
     replicas: NodeSet,
     /// The former voters whose replicas still run, because they may hold the last copy of an entry.
     retiring_nodes: NodeSet,
+    /// The zone of each node, by id. Safety never depends on it.
+    pub zones: Vec<u16>,
 }
 
 impl Deref for Peers {
@@ -185,7 +190,9 @@ impl Peers {
             target: Vec::new(),
             target_set: NodeSet::default(),
             voters: NodeSet::default(),
+            paired_voters: NodeSet::default(),
             replicas: NodeSet::default(),
+            zones: Vec::new(),
             retiring_nodes: NodeSet::default(),
         }
     }
@@ -202,8 +209,18 @@ impl Peers {
         self.voters
     }
 
+    pub fn get_paired_voters(&self) -> NodeSet {
+        self.paired_voters
+    }
+
+    pub fn get_zone(&self, node: NodeId) -> Option<u16> {
+        self.zones.get(node.get_index()).copied()
+    }
+
     pub fn has_target_configuration(&self) -> bool {
-        self.voters == self.target_set && self.replicas == self.target_set
+        self.voters == self.target_set
+            && self.replicas == self.target_set
+            && self.paired_voters.is_empty()
     }
 
     pub fn set_target(&mut self, target: &[NodeId]) {
@@ -221,13 +238,18 @@ impl Peers {
         self.add_peers(nodes);
     }
 
-    /// Assigns the peers' roles, and returns the previous voters and replicas.
-    pub fn set_configuration(&mut self, voters: NodeSet, replicas: NodeSet) -> (NodeSet, NodeSet) {
-        let old = (self.voters, self.replicas);
-        if old == (voters, replicas) {
-            return old;
+    /// Assigns the peers' roles. Returns the previous replicas, unless nothing has changed.
+    pub fn set_configuration(
+        &mut self,
+        voters: NodeSet,
+        paired_voters: NodeSet,
+        replicas: NodeSet,
+    ) -> Option<NodeSet> {
+        if (self.voters, self.paired_voters, self.replicas) == (voters, paired_voters, replicas) {
+            return None;
         }
-        (self.voters, self.replicas) = (voters, replicas);
+        (self.voters, self.paired_voters) = (voters, paired_voters);
+        let old_replicas = std::mem::replace(&mut self.replicas, replicas);
         self.add_peers(replicas);
         for peer in &mut self.list {
             peer.role = if voters.contains(peer.node) {
@@ -239,7 +261,7 @@ impl Peers {
                 PeerRole::External
             };
         }
-        old
+        Some(old_replicas)
     }
 
     /// Counts a tick. Removes and returns the idle external peers that satisfy `may_forget`.
@@ -290,7 +312,11 @@ impl Peers {
 
     /// Returns whether this node and the peers that satisfy `predicate` include a quorum.
     pub fn has_quorum_with(&self, predicate: impl Fn(&Peer) -> bool) -> bool {
-        self.select_nodes(predicate).is_quorum_of(self.voters)
+        self.is_quorum(self.select_nodes(predicate))
+    }
+
+    pub fn is_quorum(&self, nodes: NodeSet) -> bool {
+        has_quorum(nodes, self.voters, self.paired_voters)
     }
 
     pub fn add_peers(&mut self, nodes: NodeSet) {

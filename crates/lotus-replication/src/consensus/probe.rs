@@ -152,7 +152,7 @@ impl Prober {
         });
         let restarted_voters = select_voters(&|answer| answer.term_offset.is_some());
         let has_restarted_quorum =
-            core.gate.is_probing() && restarted_voters.is_quorum_of(configuration.get_voters());
+            core.gate.is_probing() && configuration.is_quorum(restarted_voters);
         // Replicas with equal answers skip to one term. A later one adopts it from their answers.
         let skips_terms = has_restarted_quorum
             && restarted_voters.contains(core.env.node)
@@ -173,7 +173,7 @@ impl Prober {
         });
         let has_uncommitted_voter = best.is_some_and(|best| best.has_uncommitted_voter);
         let needs_operator =
-            losses.len() >= configuration.get_loss_threshold(has_uncommitted_voter);
+            configuration.is_loss_possible(losses, has_uncommitted_voter);
         Some(RoundSummary {
             configuration,
             is_configuration_known: best.is_some(),
@@ -219,12 +219,11 @@ pub fn answer_probe(core: &mut Core, from: NodeId, nonce: u64) {
 }
 
 fn find_missing_nodes(core: &Core, round: &Round, configuration: Configuration) -> NodeSet {
-    let voters = configuration.get_voters();
     let members = configuration.get_members();
     let missing_nodes = members - round.select_answerers(|_| true) - core.env.node.into();
     let trusted_nodes = round.select_answerers(|answer| answer.has_reached_floor);
     let is_majority_enough = !members.contains(core.env.node);
-    let is_complete = is_majority_enough && trusted_nodes.is_quorum_of(voters);
+    let is_complete = is_majority_enough && configuration.is_quorum(trusted_nodes);
     let vouchers = round.select_answerers(|answer| {
         answer.restart_token.is_some_and(|token| core.env.stored_token == Some(token))
             && answer.configuration == configuration

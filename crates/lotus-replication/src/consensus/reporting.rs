@@ -59,6 +59,7 @@ pub fn get_status(
             && core.gate.get_floor().is_none_or(|floor| !floor.is_voter),
         readiness: core.peers.own_readiness,
         voters: core.peers.list_voters(),
+        paired_voters: core.peers.sort_by_preference(core.peers.get_paired_voters()),
         committed_voters: core
             .peers
             .sort_by_preference(log.get_committed_configuration().get_voters()),

@@ -10,8 +10,8 @@ use lotus_journal::{ArchiveEnd, Entry, HardState, LogPosition};
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 pub use raft::StateRole;
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
-use raft::{Progress, ProgressState, Raft};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType};
+use raft::{Changer, Progress, ProgressState, Raft};
 
 pub use self::conversion::get_raft_id;
 use self::conversion::{convert_from_raft_entry, convert_to_raft_entry, get_node_id};
@@ -214,20 +214,46 @@ impl RaftAdapter {
         self.raft.raft_log.persisted = self.raft.raft_log.persisted.min(index);
     }
 
-    pub fn change_nodes(&mut self, new_voters: NodeSet, learners: NodeSet, removed: NodeSet) {
-        // Raft would otherwise send entries to every peer with the window of one.
-        self.get_log_mut().send_limit = 0;
+    /// Replaces the configuration. No intermediate one is used to commit or to send.
+    pub fn set_nodes(
+        &mut self,
+        voters: NodeSet,
+        paired_voters: NodeSet,
+        learners: NodeSet,
+        removed: NodeSet,
+    ) {
+        use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
+        let create_change = |change_type, node| {
+            ConfChangeSingle { change_type, node_id: get_raft_id(node), ..Default::default() }
+        };
+        let last_index = self.get_log().get_last_index();
+        let tracker = self.raft.mut_prs();
+        // This fails unless the configuration is joint.
+        if let Ok((configuration, changes)) = Changer::new(tracker).leave_joint() {
+            tracker.apply_conf(configuration, changes, last_index);
+        }
+        let incoming_voter: NodeSet = paired_voters.iter().skip(1).collect();
         for (nodes, change_type) in [
-            (new_voters, ConfChangeType::AddNode),
-            (learners, ConfChangeType::AddLearnerNode),
-            (removed, ConfChangeType::RemoveNode),
+            (voters - incoming_voter, AddNode),
+            (learners | incoming_voter, AddLearnerNode),
+            (removed, RemoveNode),
         ] {
-            for node_id in nodes.iter().map(get_raft_id) {
-                let change = ConfChangeSingle { change_type, node_id, ..Default::default() };
-                let changes = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
-                self.raft.apply_conf_change(&changes).expect("a voter remains after each change");
+            for node in nodes.iter() {
+                let result = Changer::new(tracker).simple(&[create_change(change_type, node)]);
+                let (configuration, changes) = result.expect("a voter remains after each change");
+                tracker.apply_conf(configuration, changes, last_index);
             }
         }
+        if !paired_voters.is_empty() {
+            let swap = [AddLearnerNode, AddNode].into_iter().zip(paired_voters.iter());
+            let swap = Vec::from_iter(swap.map(|(kind, node)| create_change(kind, node)));
+            let result = Changer::new(tracker).enter_joint(false, &swap);
+            let (configuration, changes) = result.expect("the configuration is not joint yet");
+            tracker.apply_conf(configuration, changes, last_index);
+        }
+        // Raft would otherwise send entries to every peer with the window of one.
+        self.get_log_mut().send_limit = 0;
+        self.raft.post_conf_change();
     }
 
     fn get_progress(&self, node: NodeId) -> &Progress {

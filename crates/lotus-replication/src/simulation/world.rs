@@ -22,6 +22,8 @@ use lotus_types::NodeId;
 
 /// How long the group may take to recover completely once the faults have ended.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// The nodes are assigned to the zones in turn.
+const ZONE_COUNT: u16 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Event {
@@ -199,6 +201,8 @@ impl World {
             jobs: VecDeque::new(),
         });
         self.get_running(node).consensus.set_stored_token(token);
+        let zones = (0..self.nodes.len() as u16).map(|node| node % ZONE_COUNT);
+        self.get_running(node).consensus.set_zones(zones);
         self.report_coverage(node);
         self.resume_events(node);
     }

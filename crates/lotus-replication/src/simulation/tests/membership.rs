@@ -298,18 +298,83 @@ fn replaces_a_dead_voter_when_acknowledgements_outlast_a_tick() {
     }
 }
 
-/// Nodes 2 and 3 are in one zone.
+/// Node `n` is in the zone of node `n + 3`. The zone fails `delay` after step `step_count`.
 #[test]
-#[should_panic(expected = "two healthy voters commit nothing")]
-fn known_issue_zone_failure_during_replica_move() {
+fn survives_the_failure_of_any_zone_at_every_step_of_a_replacement() {
+    for (target, last_step) in [([0, 1, 5], 4), ([3, 1, 2], 4), ([0, 5, 4], 8), ([5, 3, 4], 12)] {
+        for (step_count, zone) in (1..=last_step).flat_map(|n| (0..3).map(move |zone| (n, zone))) {
+            for delay in [Duration::ZERO, MILLISECOND / 5, MILLISECOND] {
+                let mut scenario = Scenario::start_with_spares(3);
+                scenario.set_target(&target);
+                scenario.wait_until(5 * ELECTION_TIMEOUT, |world| {
+                    world.checker.configurations.len() > step_count
+                });
+                scenario.advance(delay);
+
+                scenario.inject(&[Crash(zone), Crash(zone + 3)]);
+
+                let gap = scenario.measure_longest_gap(2 * ELECTION_TIMEOUT);
+                let steps = scenario.list_steps();
+                assert!(gap < ELECTION_TIMEOUT, "no commit for {gap:?} without zone {zone}: {steps:?}");
+                scenario.finish();
+            }
+        }
+    }
+}
+
+impl Scenario {
+    /// Returns a group whose leader, node 0, has just paired the voters 2 and 5.
+    fn start_with_paired_voters() -> Self {
+        let mut scenario = Self::start_with_spares(3);
+        scenario.set_target(&[0, 1, 5]);
+        scenario.wait_until(5 * ELECTION_TIMEOUT, |world| world.checker.configurations.len() == 3);
+        assert_eq!(scenario.get_status(0).paired_voters, [NodeId(5), NodeId(2)]);
+        scenario
+    }
+}
+
+#[test]
+fn replaces_a_voter_through_a_joint_configuration() {
     let mut scenario = Scenario::start_with_spares(3);
-    scenario.set_target(&[0, 1, 3]);
-    scenario.wait_until(5 * ELECTION_TIMEOUT, |world| {
-        world.get_consensus(1).unwrap().list_voters().len() == 4
-    });
-    scenario.inject(&[Crash(2), Crash(3)]);
-    let gap = scenario.measure_longest_gap(10 * ELECTION_TIMEOUT);
-    assert!(gap < 2 * ELECTION_TIMEOUT, "two healthy voters commit nothing for {gap:?}");
+    scenario.change_voters(&[0, 1, 3]);
+    let steps = [(0b111, 0), (0b111, 0b1000), (0b1111, 0b1100), (0b1011, 0b100), (0b1011, 0)];
+    assert_eq!(scenario.list_steps(), steps);
+}
+
+#[test]
+fn commits_nothing_with_only_one_of_the_paired_voters() {
+    for node in [2, 5] {
+        let mut scenario = Scenario::start_with_paired_voters();
+        let last_index = scenario.get_status(0).last_index;
+
+        scenario.inject(&[SetDiskHung(1, true), SetDiskHung(node, true)]);
+        scenario.advance(ELECTION_TIMEOUT);
+
+        assert!((scenario.0.checker.committed.len() as u64) < last_index, "node {node} hangs");
+        scenario.finish();
+    }
+}
+
+#[test]
+fn keeps_the_old_voter_if_only_the_new_one_fails_while_they_are_paired() {
+    let mut scenario = Scenario::start_with_paired_voters();
+    scenario.inject(&[SetDiskHung(1, true), Crash(5)]);
+    scenario.advance(5 * MILLISECOND);
+    scenario.inject(&[SetDiskHung(1, false)]);
+    scenario.advance(ELECTION_TIMEOUT);
+
+    scenario.inject(&[Crash(0)]);
+
+    scenario.wait_for_leader(1, ELECTION_TIMEOUT);
+    scenario.finish();
+}
+
+#[test]
+fn replaces_a_voter_while_another_has_a_hung_disk() {
+    let mut scenario = Scenario::start_with_spares(3);
+    scenario.inject(&[SetDiskHung(1, true)]);
+    scenario.advance(2 * ELECTION_TIMEOUT);
+    scenario.change_voters(&[0, 1, 5]);
 }
 
 #[test]
