@@ -168,7 +168,8 @@ fn has_valid_counters(message: &Message) -> bool {
         | Message::ArchivePiece { .. }
         | Message::EvidenceEnd
         | Message::RestartToken(_)
-        | Message::RestartTokenHeld
+        | Message::RestartTokenHeld(_)
+        | Message::RestartTokenShares { .. }
         | Message::FirstIndexRequest
         | Message::FirstIndex(_)
         | Message::ReadPending { .. }

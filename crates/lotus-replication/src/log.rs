@@ -11,6 +11,7 @@ use lotus_journal::{
     ArchiveEnd, Configuration, Entry, ForcedRange, HardState, LogPosition, StoredGroup,
     get_fork_count,
 };
+use lotus_transport::NodeSet;
 
 use super::configuration::ConfigurationExt;
 use super::segmented_queue::SegmentedQueue;
@@ -45,6 +46,8 @@ pub(super) struct Log {
     base_configuration: Configuration,
     base_offset: u64,
     last_empty_index: u64,
+    /// The nodes that have been voters throughout since `take_continuous_voters`.
+    continuous_voters: NodeSet,
     slots: SegmentedQueue<Slot, SLOTS_PER_SEGMENT>,
 }
 
@@ -255,6 +258,13 @@ impl Log {
         self.last_empty_index
     }
 
+    /// Returns the nodes that were voters at the previous call and in every entry appended since.
+    /// There are none if entries have been skipped or forced meanwhile.
+    pub fn take_continuous_voters(&mut self) -> NodeSet {
+        let voters = self.get_configuration().get_voters();
+        std::mem::replace(&mut self.continuous_voters, voters)
+    }
+
     /// Appends `entry`, replacing any entries from its index on. Unless it states a configuration,
     /// it takes its predecessor's, and the first entry after an override records its own index.
     pub fn append_entry(&mut self, mut entry: Entry) {
@@ -274,8 +284,12 @@ impl Log {
                 entry.configuration.forced_range = self.compute_forced_range(entry.index);
             }
         }
+        self.continuous_voters = self.continuous_voters & entry.configuration.get_voters();
         if entry.data.is_empty() {
             self.last_empty_index = entry.index;
+            if get_fork_count(entry.term) > get_fork_count(self.get_last_position().term) {
+                self.continuous_voters = NodeSet::default();
+            }
         }
         let size = entry.data.len() as u64 + Self::ENTRY_OVERHEAD;
         self.slots.push_back(Slot { end_offset: self.get_last_offset() + size, entry });
@@ -299,6 +313,7 @@ impl Log {
         self.base_configuration = configuration;
         self.archived_index = base.index;
         self.last_empty_index = base.index;
+        self.continuous_voters = NodeSet::default();
         self.hard_state.commit = base.index;
     }
 }

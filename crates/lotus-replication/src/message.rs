@@ -2,6 +2,8 @@
 
 use bytes::Bytes;
 use lotus_journal::{Configuration, Entry, LogPosition};
+use lotus_transport::NodeSet;
+use lotus_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Readiness;
@@ -70,7 +72,13 @@ pub(super) enum Message {
     EvidenceEnd,
     /// The sender is stopping cleanly, and stores this token.
     RestartToken(u64),
-    RestartTokenHeld,
+    /// The reply to `RestartToken`: the token, if the sender holds it.
+    RestartTokenHeld(Option<u64>),
+    /// The sender is stopping cleanly, and has returned its shares of `node`'s token to no round.
+    RestartTokenShares {
+        node: NodeId,
+        shares: TokenShares,
+    },
     /// The sender's disk is full, so it cannot learn from the log what has expired.
     FirstIndexRequest,
     /// The first index that the sender retains.
@@ -159,11 +167,18 @@ pub(super) struct ProbeAnswer {
     pub term_offset: Option<u16>,
     pub is_recovering: bool,
     /// The token of the prober's last clean stop, if no other round has asked for it.
-    pub restart_token: Option<u64>,
+    pub restart_token: Option<TokenShares>,
     /// The configuration at `last`.
     pub configuration: Configuration,
     /// Whether it has a voter whose promotion the answerer does not know to be committed.
     pub has_uncommitted_voter: bool,
+}
+
+/// A restart token, and the holders whose shares of it the sender has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct TokenShares {
+    pub token: u64,
+    pub holders: NodeSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ pub(super) struct Environment {
     pub term_offset: u16,
     pub cluster_evidence: ClusterEvidence,
     /// The token of the clean stop that wrote the disk, until a round has completed.
-    pub stored_token: Option<u64>,
+    pub stored_token: Option<super::StopRecord>,
     evidence_lifetime: Duration,
     effects: Vec<Effect>,
     last_nonce: u64,

@@ -78,7 +78,7 @@ pub fn can_force_sole_voter(core: &Core, transfers: &Transfers, recovery: &Recov
     let round =
         recovery.prober.summarize_round(core).filter(|summary| summary.is_configuration_known);
     let configuration =
- round.map_or(core.raft.get_log().get_configuration(), |round| round.configuration);
+        round.map_or(core.raft.get_log().get_configuration(), |round| round.configuration);
     core.raft.get_log().get_configuration().is_known()
         && !recovery.loss.has_diverged()
         && core.raft.get_leader().is_none()

@@ -131,7 +131,7 @@ impl Consensus {
             transfers: Transfers::default(),
             is_eligible: true,
             is_stopping: false,
-            issued_token: IssuedToken::None,
+            issued_token: IssuedToken::default(),
         };
         consensus.set_target_voters(target);
         consensus.core.election = Election::new(consensus.core.env.now);
@@ -170,9 +170,12 @@ impl Consensus {
             }
             Message::EvidenceEnd => {}
             Message::RestartToken(token) => {
-                restart_token::handle_restart_token(&mut self.core, from, token)
+                restart_token::handle_restart_token(&mut self.core, &self.issued_token, from, token)
             }
-            Message::RestartTokenHeld => self.issued_token.handle_confirmation(),
+            Message::RestartTokenHeld(token) => self.issued_token.handle_reply(from, token),
+            Message::RestartTokenShares { node, shares } => {
+                restart_token::handle_token_shares(&mut self.core, node, shares)
+            }
             Message::FirstIndexRequest => {
                 let index = self.transfers.backfill.get_coverage().first_index;
                 self.core.env.send(from, Message::FirstIndex(index));
@@ -496,7 +499,7 @@ impl Consensus {
     }
 
     /// Reports the result of [`StopRecord::verify_disk`], before any other input.
-    pub fn set_stored_token(&mut self, token: Option<u64>) {
+    pub fn set_stored_token(&mut self, token: Option<StopRecord>) {
         self.core.env.stored_token = token;
     }
 

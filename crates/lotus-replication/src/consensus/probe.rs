@@ -10,8 +10,8 @@
 //! evidence that the configuration is current: a majority of its voters that have forgotten
 //! nothing. That is how a new replica starts while the voter that it replaces is down.
 //!
-//! A replica whose [restart token](super::restart_token) an answer returns has forgotten nothing,
-//! and needs no other answer.
+//! A replica whose [restart token](super::restart_token) enough answers return has forgotten nothing,
+//! and needs no others.
 //!
 //! The disk that cluster creation wrote can be installed again at any time. So it counts as lost
 //! data, unless no log is longer and no voter has lost data: only then is the group new.
@@ -172,8 +172,7 @@ impl Prober {
             answer.is_loss_proven && get_fork_count(answer.term) == get_fork_count(term)
         });
         let has_uncommitted_voter = best.is_some_and(|best| best.has_uncommitted_voter);
-        let needs_operator =
-            configuration.is_loss_possible(losses, has_uncommitted_voter);
+        let needs_operator = configuration.is_loss_possible(losses, has_uncommitted_voter);
         Some(RoundSummary {
             configuration,
             is_configuration_known: best.is_some(),
@@ -224,11 +223,7 @@ fn find_missing_nodes(core: &Core, round: &Round, configuration: Configuration) 
     let trusted_nodes = round.select_answerers(|answer| answer.has_reached_floor);
     let is_majority_enough = !members.contains(core.env.node);
     let is_complete = is_majority_enough && configuration.is_quorum(trusted_nodes);
-    let vouchers = round.select_answerers(|answer| {
-        answer.restart_token.is_some_and(|token| core.env.stored_token == Some(token))
-            && answer.configuration == configuration
-    });
     let is_disk_current =
-        !vouchers.is_empty() && configuration == core.raft.get_log().get_configuration();
+        core.env.stored_token.is_some_and(|record| record.is_confirmed(core, &round.answers));
     if is_complete || is_disk_current { NodeSet::default() } else { missing_nodes }
 }

@@ -223,8 +223,10 @@ impl RaftAdapter {
         removed: NodeSet,
     ) {
         use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
-        let create_change = |change_type, node| {
-            ConfChangeSingle { change_type, node_id: get_raft_id(node), ..Default::default() }
+        let create_change = |change_type, node| ConfChangeSingle {
+            change_type,
+            node_id: get_raft_id(node),
+            ..Default::default()
         };
         let last_index = self.get_log().get_last_index();
         let tracker = self.raft.mut_prs();

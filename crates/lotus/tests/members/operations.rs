@@ -4,7 +4,7 @@ use crate::venue::*;
 use lotus_admin::{ClusterStatus, NodeFault};
 use lotus_config::Durability;
 use lotus_journal::{ClusterId, Identity, OsFileSystem, create_store};
-use lotus_types::{NodeId, PartitionId, Symbol};
+use lotus_types::{NodeId, PartitionId, Side, Symbol};
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::sync::Arc;
@@ -59,6 +59,33 @@ impl Venue {
         self.cluster.stop().unwrap();
         self.run_operator_command("journal verify", 0);
     }
+}
+
+#[test]
+fn trades_after_a_clean_restart_beside_a_dead_node_but_not_from_an_old_copy_of_that_disk() {
+    let venue = Venue::start();
+    venue.wait_until_replicated();
+    venue.cluster.kill_nodes(&[0]).unwrap();
+    for (node, order_id) in [(1, 1), (2, 2), (1, 3)] {
+        venue.wait_for_status(|status| {
+            let groups = status.partitions.iter().chain([&status.control]);
+            let mut replicas = groups.flat_map(|group| &group.replicas);
+            replicas.all(|replica| replica.node == 0 || replica.is_ready())
+        });
+        venue.cluster.stop_nodes(&[node]).unwrap();
+        venue.cluster.save_node_data(node).unwrap();
+        venue.cluster.start_node(node).unwrap();
+        venue.wait_for_status(|status| status.is_trading);
+        submit_action(&mut venue.connect_client(0, 2), create_order(order_id, Side::Buy, 5, "99"));
+    }
+
+    venue.cluster.kill_nodes(&[1]).unwrap();
+    venue.cluster.rollback_node(1).unwrap();
+    venue.cluster.start_node(1).unwrap();
+
+    venue.wait_until_operator_is_needed();
+    let text = venue.run_operator_command("status", 0);
+    assert!(text.contains("Partitions [0, 1, 2] wait for nodes [0], without which"), "{text}");
 }
 
 #[test]

@@ -4,18 +4,22 @@ use super::*;
 use crate::configuration::ConfigurationExt;
 
 impl Scenario {
-    fn start_with_spares(voter_count: usize) -> Self {
+    pub(super) fn start_with_spares(voter_count: usize) -> Self {
         Self::start_with(|parameters| {
             (parameters.voter_count, parameters.spare_count) = (voter_count, 3);
         })
     }
 
-    fn deliver_target(&mut self, voters: &[u16], nodes: impl IntoIterator<Item = usize>) {
+    pub(super) fn deliver_target(
+        &mut self,
+        voters: &[u16],
+        nodes: impl IntoIterator<Item = usize>,
+    ) {
         self.0.target = voters.iter().copied().map(NodeId).collect();
         nodes.into_iter().for_each(|node| self.inject(&[DeliverTarget(node)]));
     }
 
-    fn set_target(&mut self, voters: &[u16]) {
+    pub(super) fn set_target(&mut self, voters: &[u16]) {
         self.deliver_target(voters, 0..self.0.nodes.len());
     }
 
@@ -315,7 +319,10 @@ fn survives_the_failure_of_any_zone_at_every_step_of_a_replacement() {
 
                 let gap = scenario.measure_longest_gap(2 * ELECTION_TIMEOUT);
                 let steps = scenario.list_steps();
-                assert!(gap < ELECTION_TIMEOUT, "no commit for {gap:?} without zone {zone}: {steps:?}");
+                assert!(
+                    gap < ELECTION_TIMEOUT,
+                    "no commit for {gap:?} without zone {zone}: {steps:?}"
+                );
                 scenario.finish();
             }
         }

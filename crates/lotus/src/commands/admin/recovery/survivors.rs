@@ -48,7 +48,8 @@ fn has_majority(best: &Survivor, replicas: &[Replica]) -> bool {
     let mut holders = (replicas.iter())
         .filter(|(group, _, status)| *group == best.group && status.last_index > 0)
         .filter(|(.., status)| status.recovery != Some(RecoveryPhase::Diverged));
-    best.status.is_quorum(holders.clone().map(|(_, node, _)| NodeId(*node))) || holders.any(|(.., status)| status.is_serving)
+    best.status.is_quorum(holders.clone().map(|(_, node, _)| NodeId(*node)))
+        || holders.any(|(.., status)| status.is_serving)
 }
 
 impl fmt::Display for Survivor {
