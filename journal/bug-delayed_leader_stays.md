@@ -1,9 +1,8 @@
-# A delayed leader stays while one replica is down
-
-Status: open
+# A delayed leader stayed while one replica was down
 
 - **Found by** the durability audit.
-- **Symptom.** With one replica down, a leader whose links are delayed keeps leading, and orders miss their deadline.
-- **Cause.** A node judges its speed by at least two links to other zones. With one link, both ends measure the same round trip, and neither can tell which is slow.
-- **Not fixed.** No change was tried. Every commit needs the delayed link, whichever end leads, so a hand-over cannot restore the deadline of acknowledgements. It would let orders from gateways near the other end be accepted instead of expiring. Choosing that end needs a third node, whose links the estimate ignores unless it matches in another zone. Handing over on a guess would move the leadership back and forth in a group without redundancy.
-- **Test.** `known_issue_delayed_leader_stays`, an expected failure.
+- **Symptom.** With one replica down, a leader whose links were delayed kept leading, and orders missed their deadline.
+- **Cause.** A node judged its speed only by at least two links to matching nodes of other zones. With one link, both ends measure the same round trip.
+- **Fix.** A node with only one such link now also counts its other links that have a recent round trip, such as those to gateways. The leader is degraded if they are all slow, and hands over. Every commit still needs the delayed link, so orders are accepted but acknowledged late.
+  - If only two nodes run, nothing moves. Their one link is slow for both, so either leader would refuse the orders of the other's gateway.
+- **Test.** `leaves_a_delayed_leader_while_a_replica_is_down`.

@@ -98,8 +98,7 @@ fn trusts_no_old_disk_while_the_leader_is_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "accepted no order for 1 s")]
-fn known_issue_delayed_leader_stays() {
+fn leaves_a_delayed_leader_while_a_replica_is_down() {
     run_scenario(|simulation, Roles { leader, successor, third }| {
         let kill = create_kill(&[third]);
         simulation.start_fault(&kill);

@@ -1,9 +1,10 @@
 //! Notices that the local node answers in time to avoid suspicion, but too late for orders.
 //!
-//! A node judges itself by its fastest link to a matching node of another zone, of which there must
-//! be two, and states the result in its heartbeats. Leaderships and sessions leave a degraded node
-//! only for a fast one, so a network that is slow everywhere moves nothing. A fast node has
-//! a margin of a factor of two, so jitter near the limit moves nothing either.
+//! A node judges itself by its fastest link to a matching node of another zone, and states the
+//! result in its heartbeats. Both ends of a link measure the same round trip, so a node with only one
+//! such link also counts its other links, and needs at least one of them. Leaderships and sessions
+//! leave a degraded node only for a fast one, so a network that is slow everywhere moves nothing. A
+//! fast node has a margin of a factor of two, so jitter near the limit moves nothing either.
 
 use crate::{NodeId, NodeState, Peers};
 use serde::{Deserialize, Serialize};
@@ -168,17 +169,29 @@ impl Peers {
     fn find_best_round_trip(&self) -> Option<(Duration, u32)> {
         let placement = self.get_placement();
         let zone = placement.get_node(self.get_local_node()).zone;
+        let is_matching_elsewhere = |node: &NodeId| {
+            placement.get_node(*node).is_matching && placement.get_node(*node).zone != zone
+        };
+        let monitored_peers = self.state.view.borrow().monitored_peers;
+        let (best, link_count) =
+            match self.measure_links(monitored_peers.iter().filter(is_matching_elsewhere)) {
+                (_, 1) => self.measure_links(self.iterate_remote_nodes()),
+                measurement => measurement,
+            };
+        (link_count >= 2).then_some((best, link_count))
+    }
+
+    /// Returns the shortest recent round trip to one of `nodes`, and how many of them have one.
+    fn measure_links(&self, nodes: impl Iterator<Item = NodeId>) -> (Duration, u32) {
         let earliest_time = self.get_time() - self.state.detector.heartbeat_interval * 5 / 2;
         let (mut best, mut link_count) = (Duration::MAX, 0);
-        for node in self.state.view.borrow().monitored_peers.iter() {
-            if placement.get_node(node).is_matching
-                && placement.get_node(node).zone != zone
-                && let Some(link) = &self.get_peer(node).borrow().link
+        for node in nodes {
+            if let Some(link) = &self.get_peer(node).borrow().link
                 && link.sample_time > earliest_time
             {
                 (best, link_count) = (best.min(link.round_trip.latest_sample), link_count + 1);
             }
         }
-        (link_count >= 2).then_some((best, link_count))
+        (best, link_count)
     }
 }
