@@ -270,7 +270,9 @@ impl World {
         let is_expired = |gap: &RangeInclusive<u64>| {
             let can_fill = |voter: &NodeId| {
                 let source = &self.nodes[voter.get_index()].disk.archive;
-                gap.clone().any(|index| source.entries.contains_key(&index))
+                // After damage, an archive can again store entries that its retention has removed.
+                let mut retained = gap.clone().filter(|index| *index > source.expired_index);
+                retained.any(|index| source.entries.contains_key(&index))
                     && (!archive.entries.contains_key(gap.end())
                         || source.snapshots.contains(gap.end()))
             };

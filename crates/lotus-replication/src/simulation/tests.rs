@@ -37,6 +37,11 @@ fn makes_progress_when_a_backfill_or_a_copy_meets_a_gap() {
 }
 
 #[test]
+fn expires_a_gap_whose_entries_a_peer_stores_only_before_its_first_index() {
+    assert_eq!(run_seed(1_100_009_900, SimulationOptions::default()).err(), None);
+}
+
+#[test]
 fn completes_a_backfill_of_hundreds_of_snapshots() {
     assert_eq!(run_seed(99_406, SimulationOptions::default()).err(), None);
 }
