@@ -260,8 +260,11 @@ impl Core {
                 // The responses wait for the sync instead.
                 let is_durable = self.persistence.is_term_reserved(term)
                     && self.raft.get_durable_index() == self.raft.get_log().get_last_index();
-                let write_number =
-                    if is_durable { 0 } else { self.persistence.get_covering_write(&self.raft) };
+                let write_number = if is_durable {
+                    0
+                } else {
+                    self.persistence.request_covering_write(&self.raft)
+                };
                 self.election.record_own_vote(term, kind, write_number);
                 replication::send_raft_message(self, to, term, body);
             } else if matches!(body, RaftBody::VoteResponse { is_pre_vote: false, .. })

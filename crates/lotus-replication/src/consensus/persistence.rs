@@ -172,8 +172,15 @@ impl Persistence {
     }
 
     /// Returns the number of the write that makes the current state durable.
-    pub fn get_covering_write(&self, raft: &RaftAdapter) -> u64 {
+    fn get_covering_write(&self, raft: &RaftAdapter) -> u64 {
         self.issued_number + u64::from(self.needs_write(raft))
+    }
+
+    /// Returns that number for a caller that awaits it. The write is then issued even if the vote
+    /// returns to its stored value before the next flush.
+    pub fn request_covering_write(&mut self, raft: &RaftAdapter) -> u64 {
+        self.is_write_forced |= self.first_unwritten_index.is_none() && self.needs_write(raft);
+        self.get_covering_write(raft)
     }
 
     pub fn is_state_durable(&self, raft: &RaftAdapter) -> bool {
@@ -240,7 +247,7 @@ impl Persistence {
 
     /// Sends a message once the current state is durable.
     pub fn hold_message(&mut self, raft: &RaftAdapter, to: NodeId, term: u64, body: RaftBody) {
-        let write_number = self.get_covering_write(raft);
+        let write_number = self.request_covering_write(raft);
         let held_messages = &mut self.held_messages;
         // Acknowledgements are cumulative, so one for each write is enough.
         if let Some(last) = held_messages.back_mut()
@@ -289,7 +296,7 @@ impl Persistence {
         self.is_write_forced |= is_idle && self.written_state.commit < commit;
         if self.is_probe_requested.take() {
             self.is_write_forced |= is_idle;
-            self.probe_number = self.get_covering_write(raft);
+            self.probe_number = self.request_covering_write(raft);
         }
         self.tick_issued_number = self.issued_number;
         self.tick_commit = commit;

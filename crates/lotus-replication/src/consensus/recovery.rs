@@ -157,7 +157,7 @@ impl Recovery {
         let was_initial = std::mem::take(&mut core.persistence.markers.is_initial);
         core.persistence.markers.has_lost_data |=
             was_initial && core.raft.get_log().get_last_position() < position;
-        let covering_write = core.persistence.get_covering_write(&core.raft);
+        let covering_write = core.persistence.request_covering_write(&core.raft);
         if was_initial {
             self.marker_write = covering_write;
         }
@@ -193,7 +193,7 @@ impl Recovery {
             return;
         }
         let had_lost_data = std::mem::take(&mut core.persistence.markers.has_lost_data);
-        let covering_write = core.persistence.get_covering_write(&core.raft);
+        let covering_write = core.persistence.request_covering_write(&core.raft);
         // Clause 5.
         let index = core.raft.get_commit_index().min(core.raft.get_durable_index());
         let is_current = core.raft.get_leader().is_some()

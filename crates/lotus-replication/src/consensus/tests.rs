@@ -359,6 +359,22 @@ fn ends_recovery_at_a_durable_commit_of_the_current_term() {
 }
 
 #[test]
+fn answers_an_append_when_recovery_restores_the_stored_vote_within_one_flush() {
+    let mut disk = create_disk(&[1, 1], 2);
+    disk.hard_state.vote = crate::raft_adapter::get_raft_id(FIRST);
+    let mut fixture = Fixture::start(disk);
+    let answer = Message::ProbeAnswer(fixture.create_answer(1, create_position(1, 2)));
+    fixture.receive(FIRST, answer.clone());
+
+    fixture.consensus.handle_message(fixture.now, SECOND, answer);
+    let body = RaftBody::Append { previous: create_position(1, 5), commit: 2, entries: Vec::new() };
+    fixture.receive(FIRST, Message::Raft { term: 1, body });
+
+    assert!(!fixture.consensus.is_recovering());
+    assert!(fixture.has_sent(|body| matches!(body, RaftBody::AppendRejected { .. })));
+}
+
+#[test]
 fn waits_for_operator_when_majority_has_lost_data() {
     // The first start writes to the empty disk; the second must still know of the loss.
     let hard_state = Fixture::start(StoredGroup::default()).writes[0].hard_state;
