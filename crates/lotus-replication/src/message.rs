@@ -97,6 +97,8 @@ pub(super) struct ChunkHeader {
     pub first_index: u64,
     /// The last index of the sender's archive.
     pub archived_index: u64,
+    /// The voters that have reported a complete history to the sender's current process.
+    pub complete_voters: NodeSet,
     pub piece_count: usize,
     pub content: ChunkContent,
 }

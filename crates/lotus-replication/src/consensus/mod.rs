@@ -358,6 +358,7 @@ impl Consensus {
 
     fn handle_readiness(&mut self, from: NodeId, readiness: Readiness) {
         let peer = self.core.peers.get_peer_mut(from);
+        peer.has_been_ready |= readiness == Readiness::Ready;
         if readiness != peer.readiness {
             peer.record_failure();
             let was_stalled =

@@ -406,8 +406,15 @@ fn rejects_deposed_leader_after_catching_up_from_archive() {
     let (nonce, _) = fixture.find_archive_request();
     fixture.receive(SECOND, Message::ArchivePiece { nonce, payload: payload.into() });
     let content = ChunkContent::Entries { first_index: 1, last_index: 4 };
-    let header =
-        ChunkHeader { nonce, term: 3, first_index: 1, archived_index: 4, piece_count: 1, content };
+    let header = ChunkHeader {
+        nonce,
+        term: 3,
+        first_index: 1,
+        archived_index: 4,
+        complete_voters: NodeSet::default(),
+        piece_count: 1,
+        content,
+    };
     fixture.receive(SECOND, Message::ArchiveChunk(header));
     fixture.consensus.handle_archive_updated(
         fixture.now,

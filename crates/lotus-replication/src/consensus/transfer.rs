@@ -278,6 +278,9 @@ impl Transfers {
             term: core.raft.get_term(),
             first_index,
             archived_index: core.raft.get_log().archived_index,
+            complete_voters: (core.peers.iterate_voting_peers())
+                .filter_map(|peer| peer.has_been_ready.then_some(peer.node))
+                .collect(),
             piece_count: pieces.len(),
             content,
         };
@@ -320,6 +323,9 @@ impl Transfers {
         };
         let is_expired = matches!(query, ArchiveQuery::Entries { first_index, .. } if first_index < header.first_index);
         let (source, retained_index) = (transfer.source, is_expired.then_some(header.first_index));
+        if let Purpose::CatchUp(catch_up) = &mut transfer.purpose {
+            catch_up.record_source(core, source, &header);
+        }
         match (&transfer.purpose, header.content, retained_index) {
             (Purpose::CatchUp(_), ChunkContent::Gap { next }, _) => {
                 self.handle_source_gap(core, source, header.term, next);

@@ -10,7 +10,8 @@
 //! log, and never holds fewer committed entries than it has acknowledged.
 //!
 //! If the source has a gap there, the entry after the gap shows which of them are committed, and
-//! the replica archives those itself. Only entries that no peer can confirm are given up.
+//! the replica archives those itself. Entries that no peer confirms are given up only if every
+//! target voter has answered, or if a silent one has a complete history and so another copy.
 
 use lotus_journal::LogPosition;
 use lotus_transport::NodeSet;
@@ -34,8 +35,22 @@ pub(super) struct CatchUp {
     pub is_urgent: bool,
     /// The sources whose archives have a gap at the requested entry.
     gap_sources: NodeSet,
+    /// The sources whose archives end before the requested entry.
+    lagging_sources: NodeSet,
+    /// The voters that a source has seen with a complete history.
+    complete_voters: NodeSet,
     /// Whether the uncommitted entries of the log may be discarded.
     is_tail_abandoned: bool,
+}
+
+impl CatchUp {
+    /// Records what the `header` of any answer from `source` shows about other copies of the log.
+    pub(super) fn record_source(&mut self, core: &Core, source: NodeId, header: &ChunkHeader) {
+        self.complete_voters = self.complete_voters | header.complete_voters;
+        if header.archived_index <= core.raft.get_log().archived_index {
+            self.lagging_sources = self.lagging_sources | source.into();
+        }
+    }
 }
 
 impl Transfers {
@@ -76,6 +91,8 @@ impl Transfers {
                 first_retained_index: 0,
                 is_urgent,
                 gap_sources: NodeSet::default(),
+                lagging_sources: NodeSet::default(),
+                complete_voters: NodeSet::default(),
                 is_tail_abandoned: false,
             };
             let next_index = core.raft.get_log().archived_index + 1;
@@ -200,7 +217,11 @@ impl Transfers {
 pub(super) fn abandon_unconfirmed_tail(core: &Core, catch_up: &mut CatchUp) -> bool {
     let gap_sources = catch_up.gap_sources;
     let may_confirm = |peer: &Peer| peer.is_healthy_source() && !gap_sources.contains(peer.node);
+    let answerers = gap_sources | catch_up.lagging_sources | core.env.node.into();
+    let may_be_last_copy = (catch_up.complete_voters - answerers).is_empty()
+        && !(core.peers.get_target_set() - answerers).is_empty();
     let is_abandoned = !catch_up.is_tail_abandoned
+        && !may_be_last_copy
         && !gap_sources.is_empty()
         && !core.peers.iter().any(may_confirm)
         && core.raft.get_log().archived_index < core.raft.get_log().get_last_index();

@@ -77,6 +77,36 @@ fn catches_up_when_its_log_continues_into_a_gap_of_every_archive() {
 }
 
 #[test]
+fn keeps_the_last_copy_of_an_entry_until_a_backfilling_voter_returns_and_confirms_it() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+    scenario.stop_load();
+    let [entry, _] = [0, 0].map(|node| scenario.propose(node));
+    scenario.advance(MILLISECOND / 5);
+    scenario.set_isolated(1, true);
+    scenario.0.is_proposing = true;
+    scenario.advance(MILLISECOND);
+    scenario.inject(&[RequestHandover(0)]);
+    scenario.advance(50 * ELECTION_TIMEOUT);
+    // Node 2 has skipped the entry, and node 0 loses it before the backfill.
+    scenario.0.nodes[2].disk.archive.entries.remove(&entry.index).unwrap();
+    scenario.0.report_coverage(2);
+    scenario.inject(&[Wipe(0)]);
+    scenario.advance(MILLISECOND);
+    scenario.0.network.get_channel(0, 1).packets.clear();
+    scenario.inject(&[SetCut(0, 1, false), SetCut(1, 0, false), Start(0)]);
+    scenario.advance(2 * MILLISECOND);
+    scenario.set_isolated(1, true);
+    scenario.wait_until(5 * ELECTION_TIMEOUT, |world| !world.nodes[0].has_lost_data);
+    assert!(scenario.get_status(1).commit_index < entry.index);
+
+    scenario.inject(&[Crash(2), SetCut(0, 1, false), SetCut(1, 0, false)]);
+    scenario.0.network.get_channel(2, 1).packets.clear();
+    scenario.advance(5 * ELECTION_TIMEOUT);
+
+    scenario.finish();
+}
+
+#[test]
 fn replaces_dead_voter_and_then_restarts_without_it() {
     let mut scenario = Scenario::start_with_spares(3);
     scenario.inject(&[Crash(2)]);
