@@ -188,7 +188,7 @@ pub fn fetch_traces(
     ensure!(
         !traces.is_empty(),
         "the retained journal has no order {:?} since day {first_day_number}; \
-         a refused request is never journaled",
+         retention may have removed it, and a refused request is never journaled",
         query.filter.id
     );
     Ok(traces)

@@ -146,13 +146,36 @@ impl Archive {
         directory: &Path,
         prefixes: [&str; 2],
     ) -> Result<Vec<(PathBuf, Self)>> {
+        let mut copies = self.open_copies_of_any_cluster(directory, prefixes)?;
+        let cluster_id = self.0.directory.identity.cluster_id;
+        copies.retain(|(_, copy)| copy.0.directory.identity.cluster_id == cluster_id);
+        Ok(copies)
+    }
+
+    /// Like [`open_copies`](Self::open_copies), followed by the copies of any cluster beside
+    /// `directory`, such as one that this was restored from. It skips unreadable directories.
+    /// Only [`shares_entry`](Self::shares_entry) shows whether a copy has this history.
+    pub fn open_related_copies(&self, directory: &Path, prefixes: [&str; 2]) -> Vec<Self> {
+        let parent = self.0.directory.with_path(directory.parent().unwrap_or(directory));
+        let names = parent.list_names().unwrap_or_default();
+        let others = names.iter().map(|name| parent.path.join(name)).filter(|it| it != directory);
+        (std::iter::once(directory.to_owned()).chain(others))
+            .flat_map(|path| self.open_copies_of_any_cluster(&path, prefixes).unwrap_or_default())
+            .map(|(_, copy)| copy)
+            .collect()
+    }
+
+    fn open_copies_of_any_cluster(
+        &self,
+        directory: &Path,
+        prefixes: [&str; 2],
+    ) -> Result<Vec<(PathBuf, Self)>> {
         let list_children = |parent: &Directory, prefix: &str| {
             let names = parent.list_names()?.into_iter().filter(|name| name.starts_with(prefix));
             Ok::<_, Error>(Vec::from_iter(names.map(|name| parent.get_child(&name))))
         };
         let open_finished = |mut root: Directory| {
-            let owner = find_owner(&root).ok()?;
-            root.identity = owner.filter(|owner| owner.cluster_id == root.identity.cluster_id)?;
+            root.identity = find_owner(&root).ok()??;
             Some((root.path.clone(), self.open_copy(&root).ok()?))
         };
         let parents = list_children(&self.0.directory.with_path(directory), prefixes[0])?;

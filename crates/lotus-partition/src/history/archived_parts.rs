@@ -1,6 +1,6 @@
 //! Replays that start in the archived parts of a day whose end is still retained.
 
-use super::day_copy::{format_day_name, open_copies};
+use super::day_copy::{format_copy_prefix, format_day_name};
 use super::{History, LogView, load_snapshot};
 use lotus_journal::Archive;
 use lotus_ledger::Replay;
@@ -14,7 +14,7 @@ pub struct ArchivedReplay {
 }
 
 impl History {
-    /// Opens every readable copy, by any node, of a part of the day `day_number`.
+    /// Opens every readable copy, by any node of any cluster, of a part of the day `day_number`.
     pub fn open_archived_parts(
         &self,
         archive_directory: &Path,
@@ -22,8 +22,8 @@ impl History {
         day_number: u32,
     ) -> Vec<Archive> {
         let prefix = format_day_name(day_number) + "-part-";
-        let copies = open_copies(&self.log.archive, archive_directory, &prefix, partition);
-        copies.unwrap_or_default().into_iter().map(|(_, copy)| copy).collect()
+        let prefixes = [&*prefix, &format_copy_prefix(partition)];
+        self.log.archive.open_related_copies(archive_directory, prefixes)
     }
 
     /// Selects those of `copies` that lead to the retained history, and starts at the first.

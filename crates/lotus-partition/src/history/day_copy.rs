@@ -15,6 +15,11 @@ pub(super) fn format_day_name(day_number: u32) -> String {
     format!("day-{day_number:06}")
 }
 
+/// Returns the start of the names of all copies of `partition`.
+pub(super) fn format_copy_prefix(partition: PartitionId) -> String {
+    format!("partition-{partition}-")
+}
+
 /// Opens every replica's copies in the directories whose names start with `day_prefix`.
 pub(super) fn open_copies(
     archive: &Archive,
@@ -22,7 +27,7 @@ pub(super) fn open_copies(
     day_prefix: &str,
     partition: PartitionId,
 ) -> lotus_journal::Result<Vec<(PathBuf, Archive)>> {
-    archive.open_copies(archive_directory, [day_prefix, &format!("partition-{partition}-")])
+    archive.open_copies(archive_directory, [day_prefix, &format_copy_prefix(partition)])
 }
 
 #[derive(Default)]

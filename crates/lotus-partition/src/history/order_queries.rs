@@ -1,12 +1,14 @@
 //! An operator's searches for orders. These block, so they run as background jobs.
 
 use super::queries::precedes_trades;
-use super::{History, HistoryError, apply_log_slices};
+use super::{ArchivedReplay, History, HistoryError, apply_log_slices};
 use crate::trace::{OrderTrace, TraceFilter, Tracer};
 use lotus_book::RestingOrder;
+use lotus_journal::Archive;
 use lotus_ledger::{Ledger, Replay};
-use lotus_types::{FirmId, OrderLabel, SessionId, Symbol};
+use lotus_types::{FirmId, OrderLabel, PartitionId, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
 
 /// A step of a search ends after this much log, so that other jobs get their turn.
 pub(super) const STEP_LOG_BYTES: u64 = 4 << 20;
@@ -97,12 +99,29 @@ pub struct TraceSearch {
     tracer: Tracer,
     /// `None` between two passes.
     replay: Option<Replay>,
+    archive_directory: Option<(PathBuf, PartitionId)>,
+    /// Whether the retained history starts within a day, whose earlier parts may be archived.
+    needs_parts: bool,
+    /// The archived parts that precede the retained history in this pass.
+    parts: Vec<Archive>,
 }
 
 impl TraceSearch {
     /// Prepares the search without reading anything.
     pub fn new(history: History, TraceQuery { filter, first_day_number }: TraceQuery) -> Self {
-        Self { history, first_day_number, tracer: Tracer::new(filter), replay: None }
+        let (tracer, (replay, archive_directory, needs_parts, parts)) =
+            (Tracer::new(filter), Default::default());
+        Self { history, first_day_number, tracer, replay, archive_directory, needs_parts, parts }
+    }
+
+    /// Sets where the parts of a day are that retention has removed from `partition`.
+    pub fn set_archive_directory(&mut self, directory: PathBuf, partition: PartitionId) {
+        self.archive_directory = Some((directory, partition));
+    }
+
+    /// Returns whether the next step may read the archive directory.
+    pub fn reads_archive_directory(&self) -> bool {
+        self.needs_parts
     }
 
     /// Returns the number of orders and reports that the search holds.
@@ -114,8 +133,21 @@ impl TraceSearch {
     pub fn run_step(&mut self) -> Result<Option<Vec<OrderTrace>>, HistoryError> {
         let Self { history, tracer, .. } = self;
         let Some(replay) = &mut self.replay else {
-            let replay = history.start_replay_of_day(self.first_day_number)?;
+            let mut replay = history.start_replay_of_day(self.first_day_number)?;
             let day_number = replay.ledger.trading_day.get_day_number();
+            if let Some((directory, partition)) = &self.archive_directory
+                && day_number >= self.first_day_number
+                && !precedes_trades(&replay.ledger, day_number)
+            {
+                if !std::mem::replace(&mut self.needs_parts, true) {
+                    return Ok(None);
+                }
+                let copies = history.open_archived_parts(directory, *partition, day_number);
+                if let Some(archived) = history.start_archived_replay(&copies) {
+                    ArchivedReplay { replay, parts: self.parts } = archived;
+                    replay.ledger.set_amendments(&history.amendments)?;
+                }
+            }
             if (2..=self.first_day_number).contains(&day_number)
                 && tracer.needs_earlier_start(&replay)
             {
@@ -126,7 +158,7 @@ impl TraceSearch {
             return Ok(None);
         };
         let end_bytes = replay.ledger.applied_bytes + STEP_LOG_BYTES;
-        apply_log_slices(replay, &history.log, tracer, |ledger, _| {
+        apply_log_slices(replay, &history.extend_log(&self.parts), tracer, |ledger, _| {
             ledger.applied_bytes < end_bytes
         })?;
         let ended =

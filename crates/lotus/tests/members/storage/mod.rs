@@ -97,6 +97,26 @@ fn start_venue_with_removed_part(adjust_settings: impl FnOnce(&mut Settings)) ->
 }
 
 #[test]
+fn traces_and_lists_the_trades_of_an_archived_part_also_after_a_restore() {
+    let (archive, restored) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let venue = start_venue_with_removed_part(|settings| {
+        settings.archive_directory = Some(archive.path().to_owned())
+    });
+    venue.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);
+    let backup = venue.directory.path().join("backup");
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    run_lotus(&format!("restore --from {}", backup.display()), restored.path(), 0);
+
+    for venue in [&venue, &Venue::open(restored)] {
+        let trace = venue.run_operator_command("admin trace AAPL-2", 0);
+        assert!(trace.contains("filled"), "{trace}");
+        let path = venue.directory.path().join("trades.csv");
+        let text = venue.run_operator_command(&format!("admin trade-file {}", path.display()), 0);
+        assert!(text.contains("Wrote 2 rows"), "{text}");
+    }
+}
+
+#[test]
 fn refuses_the_trade_file_of_a_day_whose_first_part_was_discarded() {
     let venue = start_venue_with_removed_part(|settings| settings.discard_unarchived_days = true);
     venue.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);

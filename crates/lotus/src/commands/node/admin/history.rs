@@ -130,9 +130,17 @@ async fn query_traces(
 ) -> Answer<Vec<TraceView>> {
     let _permit = TRACE_PERMITS.acquire().await;
     let mut search = TraceSearch::new(api.capture_history(partition).await?, query);
+    if let Some(directory) = api.archive_directory.clone() {
+        search.set_archive_directory(directory, partition);
+    }
     while search.count_results() <= MAX_TRACE_RESULT_COUNT {
         let traces;
-        (traces, search) = api.run_scan(move || Ok((search.run_step()?, search))).await?;
+        let reads_archive_directory = search.reads_archive_directory();
+        let step = move || Ok((search.run_step()?, search));
+        (traces, search) = match reads_archive_directory {
+            true => api.run_job(JobQueue::Export, step).await?,
+            false => api.run_scan(step).await?,
+        };
         if let Some(traces) = traces {
             return Ok(Json(traces.iter().map(create_trace_view).collect()));
         }
