@@ -163,6 +163,16 @@ impl NodeAdministration {
                  start node {id} there with an empty data directory"
             );
             ensure!(!is_running, "node {id} is already running at {address}");
+            let has_same_roles =
+                node.roles.iter().all(|&role| registered.has_role(role) == roles.contains(&role));
+            ensure!(
+                zone.is_none_or(|zone| zone == registered.zone)
+                    && (roles.is_empty() || has_same_roles),
+                "{address} belongs to node {id}, which has zone {} and roles {:?}; remove that node \
+                 first, or use other ports",
+                registered.zone,
+                registered.roles
+            );
             node = registered.clone();
         } else {
             node.zone = zone.unwrap_or_else(|| find_smallest_zone(&nodes));

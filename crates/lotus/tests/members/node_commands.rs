@@ -517,3 +517,37 @@ fn refuses_a_running_node_that_joined_earlier_as_a_replacement() {
 
     venue.assert_output(&format!("admin replace 0 {host}"), 1, "node 3 is already running");
 }
+
+#[test]
+fn refuses_a_stopped_node_that_joined_earlier_as_a_replacement() {
+    let venue = start_venue(|settings| settings.set("heal_delay", "600s").unwrap());
+    let _added_nodes = AddedNodes(&venue);
+    venue.run_operator_command("admin add-node --zone 0", 0);
+    let has_replicas = |status: &ClusterStatus| {
+        let mut replicas = status.partitions.iter().flat_map(|group| &group.replicas);
+        replicas.any(|replica| replica.node == 3) && status.is_replicated()
+    };
+    venue.wait_for_status(has_replicas);
+    let grown = LocalCluster::open(venue.directory.path()).unwrap();
+    grown.stop_nodes(&[3]).unwrap();
+    let port = grown.get_config().nodes[3].peer_address.port();
+
+    for (node, expected) in [(1, "node 3, which has zone 0"), (0, "node 3, which holds replicas")] {
+        let command =
+            format!("admin replace {node} --host 127.0.0.1 --base-port {port} --timeout 0");
+        let output = venue.run_operator_command(&command, 1);
+        assert!(output.contains(expected), "{output}");
+    }
+}
+
+#[test]
+fn restarts_no_node_beside_the_hung_disk_of_an_idle_cluster() {
+    let venue = start_venue(|_| {});
+    venue.run_operator_command("fault slow-disk=600000:node=2", 0);
+
+    // The command fails if it runs, so that no node is ever stopped.
+    let command = "admin rolling-restart --node 0 --timeout 0 --command false";
+    wait_until(|| venue.run_operator_command(command, 1).contains("node 2 stalled"));
+
+    venue.cluster.kill_nodes(&[2]).unwrap();
+}

@@ -244,7 +244,16 @@ fn replace_node(old: &RemovalArguments, machine: MachineArguments) -> Result<()>
                 Some(id) if host.is_none() => (find_member(&cluster, id)?, None),
                 _ => register_node(&mut cluster, &new)?,
             };
-            command.write_parameters(&registration.0.id)?;
+            // A node that this command registered but did not record has never run.
+            let id = registration.0.id;
+            let has_replicas =
+                cluster.status.layout.iterate_hosted_groups(NodeId(id)).next().is_some();
+            ensure!(
+                added_node == Some(id) || !has_replicas,
+                "--host and --base-port name node {id}, which holds replicas; remove that node \
+                 first, or use other ports"
+            );
+            command.write_parameters(&id)?;
             start_added_node(&mut cluster, directory, &new, registration)?
         }
     };

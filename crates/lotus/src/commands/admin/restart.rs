@@ -52,6 +52,7 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
     for node in &nodes {
         let id = node.id;
         check_redundancy(&cluster.status, id)?;
+        cluster.probe_disks();
         wait_until(&mut cluster, timeout_seconds, |status| {
             check_readiness(status, id, Stage::BeforeStop)
         })?;
