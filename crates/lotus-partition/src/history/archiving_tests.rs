@@ -135,6 +135,22 @@ fn supersedes_a_copy_that_ends_before_its_day_starts() {
 }
 
 #[test]
+fn supersedes_the_copy_of_a_day_that_the_new_history_skips() {
+    let mut discarded = TestLog::new();
+    end_day(&mut discarded, 1);
+    let mut log = fork_log(&discarded, "/fork");
+    append_order(&mut discarded, 1);
+    end_day(&mut discarded, 2);
+    run_retention(&discarded, 1, &discarded).unwrap();
+
+    log.append_commands([Command::Market(MarketCommand::SkipDay(lotus_types::Timestamp(1)))]);
+    end_day(&mut log, 3);
+    run_retention(&log, 0, &log).unwrap();
+
+    assert_eq!(list_archived_days(&log), ["day-000001", "day-000003", "superseded-1-day-000002"]);
+}
+
+#[test]
 fn leaves_no_unfinished_copy_in_the_directory_of_a_day_and_resumes_after_any_step() {
     for step_count in 1.. {
         let mut log = TestLog::new();

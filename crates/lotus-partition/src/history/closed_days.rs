@@ -211,7 +211,7 @@ impl ClosedDays {
                 history: &self.history,
                 archive_directory: directory,
                 partition: self.name.partition,
-                day_number: day.day_number,
+                day_numbers: previous_day.map_or(1, |end| end.day_number + 1)..=day.day_number,
                 day_start_index: previous_day.map_or(1, |end| end.index),
                 path,
                 indexes: indexes.clone(),

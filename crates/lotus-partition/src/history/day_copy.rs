@@ -45,7 +45,8 @@ pub(super) struct DayCopy<'a> {
     pub history: &'a History,
     pub archive_directory: &'a Path,
     pub partition: PartitionId,
-    pub day_number: u32,
+    /// The copy's day, and the days that the schedule skipped just before it, which get no copy.
+    pub day_numbers: RangeInclusive<u32>,
     /// The last index of the previous day, or 1.
     pub day_start_index: u64,
     pub path: PathBuf,
@@ -112,11 +113,12 @@ impl DayCopy<'_> {
         if self.history.amendments.generation_starts.is_empty() {
             return Ok(());
         }
-        let day_name = format_day_name(self.day_number);
-        open_copies(archive, self.archive_directory, &day_name, self.partition)?
-            .into_iter()
-            .filter(|(_, copy)| archive.supersedes_copy(copy, self.day_start_index))
-            .try_for_each(|(path, _)| archive.set_copy_aside(&path, SUPERSEDED_PREFIX))
+        self.day_numbers.clone().map(format_day_name).try_for_each(|day_name| {
+            open_copies(archive, self.archive_directory, &day_name, self.partition)?
+                .into_iter()
+                .filter(|(_, copy)| archive.supersedes_copy(copy, self.day_start_index))
+                .try_for_each(|(path, _)| archive.set_copy_aside(&path, SUPERSEDED_PREFIX))
+        })
     }
 
     fn continue_check(
