@@ -137,6 +137,11 @@ fn rejects_a_snapshot_whose_read_hangs_while_writes_complete() {
             .find(|path| is_snapshot(&path.file_name().unwrap().to_string_lossy()))
             .ok_or("no snapshot")
     });
+    // The file appears before the replica lists it, and a request would then not read it.
+    venue.wait_for_status(|status| {
+        let mut replicas = status.nodes[0].parsed_status.iter().flat_map(|node| &node.partitions);
+        replicas.any(|it| it.partition == partition && it.retention.finished_day_count == 1)
+    });
     // Opening a FIFO blocks until it has a writer.
     let fifo_path = venue.directory.path().join("fifo");
     assert!(std::process::Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
