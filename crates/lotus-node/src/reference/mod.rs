@@ -154,13 +154,15 @@ impl Node {
         self.follower.call(|follower, _| follower.sessions.has_work()) != Ok(false)
     }
 
-    /// Returns the versions of the reference data that the partitions which it leads have committed.
+    /// Returns the versions of the reference data that are in effect in the partitions which it leads.
     pub fn list_reference_versions(&self) -> Vec<(PartitionId, u64)> {
         let cluster_id = self.reference.cluster_id;
         let versions = self.list_partitions().into_iter().filter_map(|partition| {
             partition.read_serving_ledger(|ledger| {
-                (partition.id, ledger.protection.get_reference_version(cluster_id))
-            })
+                // A change of the settings stays pending until its rules and schedule are logged.
+                (ledger.trading_day.schedule.changes.is_empty())
+                    .then(|| (partition.id, ledger.protection.get_reference_version(cluster_id)))
+            })?
         });
         versions.collect()
     }

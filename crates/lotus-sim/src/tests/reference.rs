@@ -181,6 +181,44 @@ fn publishes_indicative_prices_at_a_shortened_interval_at_once() {
 }
 
 #[test]
+fn confirms_changed_settings_only_once_their_rules_are_applied() {
+    let adjust_plan = |plan: &mut Plan| {
+        plan.store.durability = lotus_journal::Durability::Synced;
+        plan.edited_rules.market.rules.reopening_auction_ms = 12_345;
+    };
+    let violations = find_violations(0, adjust_plan, |simulation, Roles { leader, .. }| {
+        let faults = [0, 1, 2].map(|node| Fault::SlowDisk { node, delay: SECOND / 20 });
+        faults.iter().for_each(|fault| simulation.start_fault(fault));
+        let (previous, settings) = (String::new(), EDITED_SETTINGS.to_owned());
+        assert!(
+            simulation.change_reference(3, ReferenceChange::ReplaceSettings { previous, settings })
+        );
+
+        let read_confirmed_value = |node: &lotus_node::Node| {
+            let (partition, version) = *node.list_reference_versions().first()?;
+            node.find_partition(partition)?.access_ledger(|ledger| {
+                (ledger.get_settings() == Some(EDITED_SETTINGS)
+                    && version >= node.get_reference().get_version())
+                .then_some(ledger.trading_day.rules.reopening_auction_ms)
+            })?
+        };
+        let mut value = None;
+        while value.is_none() {
+            assert!(simulation.now < 10 * SECOND, "the change is not confirmed");
+            simulation.run_for(SECOND / 1000)?;
+            value = simulation.nodes[leader]
+                .access_venue(simulation.now, read_confirmed_value)
+                .flatten();
+        }
+
+        assert_eq!(value, Some(12_345));
+        faults.iter().for_each(|fault| simulation.end_fault(fault));
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
 fn applies_changed_settings_at_once_and_follows_their_schedule_after_a_failover() {
     run_script(|simulation, roles| {
         assert_eq!(find_rejection(simulation, 1)?, None);
