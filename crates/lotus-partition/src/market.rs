@@ -163,11 +163,7 @@ impl MarketController {
         now: Time,
     ) -> Time {
         let day = &ledger.trading_day;
-        let has_opened = !day.is_awaiting_open || day.is_ending();
-        let opened_day_number = if has_opened { day.get_day_number() } else { 0 };
-        let ended_day_number = day.get_ended_day_number();
-        let days = VenueDays { opened_day_number, ended_day_number, ..VenueDays::default() };
-        partition.peers.record_days(days);
+        partition.peers.record_days(summarize_days(day));
         if day.command_count < self.expected_command_count {
             return Time::MAX;
         } else if now < self.next_batch_time {
@@ -309,6 +305,16 @@ impl MarketController {
                 .for_each(|&command| sequencer.append_command(&Command::Market(command)));
         });
     }
+}
+
+/// Returns one partition's contribution to the venue's days.
+fn summarize_days(day: &TradingDay) -> VenueDays {
+    let open_day_number = (!day.is_awaiting_open || day.is_ending()).then(|| day.get_day_number());
+    let boundaries = day.boundaries.iter().rev().take(u32::BITS as usize);
+    let ended = VenueDays { ended_day_number: day.get_ended_day_number(), ..VenueDays::default() };
+    (boundaries.map(|boundary| boundary.day_number).chain(open_day_number))
+        .map(VenueDays::from_opened_day)
+        .fold(ended, VenueDays::merge_days)
 }
 
 /// Returns the next batch of instrument steps. Every instrument closes before any order expires.

@@ -6,8 +6,7 @@ use lotus_transport::{Peers, VenueDays};
 
 const DAYS_KEY: &str = "venue-days";
 /// Every partition starts with day 1 open.
-const INITIAL_DAYS: VenueDays =
-    VenueDays { opened_day_number: 1, ended_day_number: 0, operator_ended_day_number: 0 };
+const INITIAL_DAYS: VenueDays = VenueDays::from_opened_day(1);
 
 /// Merges the stored days into those of `peers`. Returns the stored days and their version.
 pub(super) fn load_days(control: &Control, peers: &Peers) -> (VenueDays, u64) {

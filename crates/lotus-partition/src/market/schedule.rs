@@ -108,7 +108,7 @@ impl SchedulePlanner<'_> {
     fn plan_day_end(&self, time: Timestamp, has_missed_open: bool) -> MarketCommand {
         let day_number = match (self.day.is_awaiting_open, has_missed_open) {
             // The archive of a day that any partition has opened needs them all.
-            (true, true) if self.venue_days.opened_day_number < self.day.get_day_number() => {
+            (true, true) if !self.venue_days.has_opened(self.day.get_day_number()) => {
                 return MarketCommand::SkipDay(time);
             }
             // After an operator's end of day this names that day again, which has no effect.

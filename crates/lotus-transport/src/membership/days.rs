@@ -3,11 +3,13 @@
 use crate::Peers;
 use serde::{Deserialize, Serialize};
 
-/// The highest day numbers that any partition is known to have reached. They never decrease.
+/// The days that any partition is known to have reached. This knowledge only grows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VenueDays {
     /// The last day that has opened or ended.
     pub opened_day_number: u32,
+    /// Bit `i` tells whether the same holds for day `opened_day_number - i`. The others were skipped.
+    pub opened_day_mask: u32,
     /// The last day that has ended.
     pub ended_day_number: u32,
     /// The last day whose end an operator has requested, and some partition has committed.
@@ -15,13 +17,33 @@ pub struct VenueDays {
 }
 
 impl VenueDays {
-    /// Returns the maximum of each number.
-    pub fn merge_days(self, other: Self) -> Self {
-        let ended_day_number = self.ended_day_number.max(other.ended_day_number);
+    /// Returns the knowledge that a partition has opened or ended `day_number`.
+    pub const fn from_opened_day(day_number: u32) -> Self {
         Self {
-            opened_day_number: (self.opened_day_number.max(other.opened_day_number))
-                .max(ended_day_number),
-            ended_day_number,
+            opened_day_number: day_number,
+            opened_day_mask: 1,
+            ended_day_number: 0,
+            operator_ended_day_number: 0,
+        }
+    }
+
+    /// Returns whether a partition has opened or ended `day_number`, or it is too old to tell.
+    pub fn has_opened(self, day_number: u32) -> bool {
+        (self.opened_day_number.checked_sub(day_number)).is_some_and(|age| {
+            self.opened_day_mask.checked_shr(age).is_none_or(|mask| mask & 1 == 1)
+        })
+    }
+
+    /// Returns the union of both.
+    pub fn merge_days(self, other: Self) -> Self {
+        let opened_day_number = self.opened_day_number.max(other.opened_day_number);
+        let align_mask = |days: Self| {
+            days.opened_day_mask.unbounded_shl(opened_day_number - days.opened_day_number)
+        };
+        Self {
+            opened_day_number,
+            opened_day_mask: align_mask(self) | align_mask(other),
+            ended_day_number: self.ended_day_number.max(other.ended_day_number),
             operator_ended_day_number: (self.operator_ended_day_number)
                 .max(other.operator_ended_day_number),
         }

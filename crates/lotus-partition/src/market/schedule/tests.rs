@@ -108,6 +108,7 @@ impl Market {
             previous_calendar: self.previous_calendar.as_ref().map(|calendar| calendar as _),
             venue_days: VenueDays {
                 opened_day_number: self.venue_ended_day_number,
+                opened_day_mask: u32::MAX,
                 ended_day_number: self.venue_ended_day_number,
                 operator_ended_day_number: self.operator_ended_day_number,
             },

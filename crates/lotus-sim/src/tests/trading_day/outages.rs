@@ -187,6 +187,40 @@ fn ends_a_missed_day_that_another_partition_has_opened_before_a_restart_of_all_n
     });
 }
 
+#[test]
+fn skips_a_missed_day_that_the_other_partitions_have_skipped() {
+    let schedule_days = |plan: &mut Plan| {
+        let transitions = [Transition::EndDay, Transition::EnterPhase(Continuous)].repeat(3);
+        let times = [3, 5, 6, 7, 12, 13].map(|second| second * SECOND);
+        plan.market.calendar = Some(create_calendar(times.into_iter().zip(transitions)));
+    };
+    // The partition returns on day 3, or after the others have ended that too.
+    for return_time in [9 * SECOND, 13 * SECOND] {
+        run_cluster((6, 2), schedule_days, |simulation| {
+            let partition = find_remote_partition(simulation);
+            let nodes = list_voters(simulation, GroupId(partition.0));
+            let stops = [create_kill(&list_other_nodes(simulation, &nodes)), create_kill(&nodes)];
+            run_until(simulation, 4 * SECOND)?;
+            stops.iter().for_each(|stop| simulation.start_fault(stop));
+            run_until(simulation, 7 * SECOND)?;
+            simulation.end_fault(&stops[0]);
+            run_until(simulation, return_time)?;
+
+            simulation.end_fault(&stops[1]);
+            run_until(simulation, 16 * SECOND)?;
+
+            let leader = simulation.find_leader(partition).unwrap();
+            let ended_days = simulation.nodes[leader].access_venue(simulation.now, |node| {
+                node.find_partition(partition)?.access_ledger(|ledger| {
+                    Vec::from_iter(ledger.trading_day.boundaries.iter().map(|end| end.day_number))
+                })
+            });
+            assert_eq!(ended_days.flatten(), Some(vec![1, 3]), "return_time: {return_time}");
+            Ok(())
+        });
+    }
+}
+
 /// The three nodes that run cannot tell two fast clocks from one slow clock.
 #[test]
 #[should_panic(expected = "two fast clocks among six nodes have ended the day")]
