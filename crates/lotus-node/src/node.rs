@@ -3,7 +3,7 @@
 use crate::dispatch::Dispatcher;
 use crate::options::NodeOptions;
 use crate::presence::{Presence, PresenceOptions};
-use crate::reference::{Follower, OutageTracker, load_reference};
+use crate::reference::{DayUpdater, Follower, OutageTracker, load_reference};
 use crate::status::{GatewayStatus, NodeStatus};
 use lotus_access::Reference;
 use lotus_feed::{FeedLink, FeedOptions, FeedPublisher};
@@ -85,6 +85,7 @@ impl Node {
             &root.start_supervisor("cluster", SupervisorOptions::default()),
             cluster,
         );
+        let days = DayUpdater::load_days(store.get_state_file(), &peers);
         let replicas = Replicas::new(system, root, peers.clone(), journal.clone(), store, replica);
         let control_supervisor =
             root.start_supervisor("control-group", SupervisorOptions::default());
@@ -159,7 +160,7 @@ impl Node {
         let dispatcher =
             Rc::new(Dispatcher { partitions, gateway, presence, reference: reference.clone() });
         let follower =
-            Follower::start(root, reference.clone(), dispatcher.clone(), outages, importer);
+            Follower::start(root, reference.clone(), dispatcher.clone(), outages, days, importer);
         peers.register(Service::Application, dispatcher.clone());
         let node = Self {
             root: root.clone(),

@@ -179,7 +179,6 @@ impl MarketController {
         }
         let mut batch =
             Vec::from_iter((day.rules != rules).then_some(MarketCommand::SetRules(rules)));
-        // The check precedes the plan, because it can change the venue's days.
         if !(partition.is_reference_current)(partition.id, self.term, ledger) {
             (self.has_proposed_phase, self.is_schedule_current) = (false, false);
             return now + EXPIRY_INTERVAL;

@@ -1,44 +1,63 @@
-//! Stores the [`VenueDays`] in the control group, so that they survive a restart of all nodes.
+//! Keeps the [`VenueDays`] in a file of each node, so that they survive a restart of all nodes.
+//!
+//! Days open and end without a quorum of the control group, so its records cannot hold them.
 
+use lotus_journal::StateFile;
 use lotus_ledger::encoding::append_encoded;
-use lotus_placement::{Change, Control, RecordWrite, Submission};
+use lotus_runtime::{Job, JobQueue, System, Time, Waker};
 use lotus_transport::{Peers, VenueDays};
+use std::time::Duration;
 
-const DAYS_KEY: &str = "venue-days";
-/// Every partition starts with day 1 open.
-const INITIAL_DAYS: VenueDays = VenueDays::from_opened_day(1);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Merges the stored days into those of `peers`. Returns the stored days and their version.
-pub(super) fn load_days(control: &Control, peers: &Peers) -> (VenueDays, u64) {
-    let (days, version) = control.get_record(DAYS_KEY).map_or((INITIAL_DAYS, 0), |record| {
-        let days = postcard::from_bytes(&record.value);
-        (days.expect("the record venue-days is well-formed"), record.version)
-    });
-    peers.record_days(days);
-    (days, version)
-}
-
-#[derive(Default)]
-pub(super) struct DayUpdater {
+pub(crate) struct DayUpdater {
+    file: StateFile,
     previous_days: VenueDays,
-    submission: Option<Submission>,
+    stored_days: VenueDays,
+    write_job: Option<Job<lotus_journal::Result<VenueDays>>>,
+    retry_time: Time,
 }
 
 impl DayUpdater {
-    /// Stores newer days, if this node leads the control group. Returns whether the node's days
-    /// have changed since the last call.
-    pub fn update_days(&mut self, control: &Control, peers: &Peers) -> bool {
-        let ((stored_days, version), days) = (load_days(control, peers), peers.get_days());
-        self.submission.take_if(|submission| submission.take_result().is_some());
-        if days != stored_days
-            && self.submission.is_none()
-            && control.get_group().is_some_and(|group| group.get_serving_term().is_some())
+    /// Merges the stored days into those of `peers`, blocking. Peers replace an unreadable file.
+    pub fn load_days(file: StateFile, peers: &Peers) -> Self {
+        let bytes = file.read_venue_days().unwrap_or_else(|error| {
+            tracing::warn!(%error, "ignoring the stored venue days");
+            None
+        });
+        let stored = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        // Every partition starts with day 1 open.
+        let days = stored.unwrap_or(VenueDays::from_opened_day(1));
+        peers.record_days(days);
+        Self {
+            file,
+            previous_days: days,
+            stored_days: days,
+            write_job: None,
+            retry_time: Time::ZERO,
+        }
+    }
+
+    /// Stores `days` if they are new. Returns whether they have changed since the last call.
+    pub fn update_days(&mut self, days: VenueDays, system: &System) -> bool {
+        if let Some(result) = self.write_job.as_ref().and_then(Job::try_take) {
+            self.write_job = None;
+            match result {
+                Ok(Ok(written_days)) => self.stored_days = written_days,
+                failure => {
+                    tracing::warn!(?failure, "cannot store the venue days");
+                    self.retry_time = system.get_time() + RETRY_DELAY;
+                }
+            }
+        }
+        if days != self.stored_days
+            && self.write_job.is_none()
+            && system.get_time() >= self.retry_time
         {
-            let mut value = Vec::new();
-            append_encoded(&mut value, &days);
-            let (key, expected_version) = (DAYS_KEY.to_owned(), Some(version));
-            let write = RecordWrite { key, value: value.into(), expected_version };
-            self.submission = Some(control.submit(Change::WriteRecords(vec![write])));
+            let (file, mut bytes) = (self.file.clone(), Vec::new());
+            append_encoded(&mut bytes, &days);
+            let write = move || file.write_venue_days(&bytes).map(|()| days);
+            self.write_job = Some(system.spawn_job(JobQueue::Write, Waker::noop(), write));
         }
         std::mem::replace(&mut self.previous_days, days) != days
     }

@@ -6,12 +6,12 @@ mod outages;
 mod partitions;
 mod sessions;
 
+pub(crate) use days::DayUpdater;
 pub(crate) use outages::OutageTracker;
 
 use crate::Node;
 use crate::dispatch::Dispatcher;
 use crate::options::RecordLoader;
-use days::DayUpdater;
 use lotus_access::{
     AffectedLogins, ChangeRequest, Importer, PreparedChange, Reference, ReferenceError,
 };
@@ -40,7 +40,7 @@ pub(crate) struct Follower {
     sessions: SessionUpdater,
     partitions: PartitionUpdater,
     outages: Rc<OutageTracker>,
-    days: DayUpdater,
+    days: Rc<RefCell<DayUpdater>>,
 }
 
 impl Follower {
@@ -49,11 +49,12 @@ impl Follower {
         reference: Rc<Reference>,
         dispatcher: Rc<Dispatcher>,
         outages: Rc<OutageTracker>,
+        days: DayUpdater,
         importer: Option<Importer>,
     ) -> Address<Self> {
         let system = parent.get_system();
         let partition_count = outages.peers.get_placement().get_group_count() as u16;
-        let importer = Rc::new(RefCell::new(importer));
+        let (importer, days) = (Rc::new(RefCell::new(importer)), Rc::new(RefCell::new(days)));
         let options = ProcessOptions::with_class(Class::Background);
         let address = system.create_address("reference", options);
         parent.start_child(&address, Restart::Permanent, move || Self {
@@ -63,7 +64,7 @@ impl Follower {
             sessions: SessionUpdater::new(),
             partitions: PartitionUpdater::new(partition_count),
             outages: outages.clone(),
-            days: DayUpdater::default(),
+            days: days.clone(),
         });
         address
     }
@@ -72,7 +73,8 @@ impl Follower {
     fn advance_work(&mut self, context: &Context<Self>) -> Result<Duration, String> {
         let (reference, now) = (&*self.reference, context.get_time());
         let Dispatcher { gateway, partitions, .. } = &*self.dispatcher;
-        let has_new_days = self.days.update_days(&reference.control, &self.outages.peers);
+        let has_new_days =
+            self.days.borrow_mut().update_days(self.outages.peers.get_days(), context.get_system());
         for partition in partitions.list_partitions() {
             if self.outages.poll_partition(partition.id) || has_new_days {
                 partition.request_market_poll();

@@ -61,7 +61,6 @@ impl OutageTracker {
             return false;
         }
         let (control, mut states) = (&self.reference.control, self.states.borrow_mut());
-        super::days::load_days(control, &self.peers);
         let required = &mut states.entry(partition).or_default().required_version;
         required.take_if(|required| required.0 != term);
         let (_, required_version) = required.get_or_insert((term, control.get_version()));

@@ -137,7 +137,7 @@ fn ends_a_day_that_an_operator_has_ended_during_an_outage() {
                 repeat_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
                 simulation.run_for(SECOND)?;
                 if restarts_all {
-                    // One node with the record completes the majority, but leads no partition.
+                    // One node with the stored days completes the majority, but leads no partition.
                     simulation.start_fault(&create_kill(&others[..1]));
                     simulation.start_fault(&create_kill(&others[1..]));
                     simulation.end_fault(&create_kill(&others[..1]));
@@ -165,26 +165,28 @@ fn ends_a_missed_day_that_another_partition_has_opened_before_a_restart_of_all_n
         plan.market.calendar =
             Some(create_calendar(transitions.map(|(second, next)| (second * SECOND, next))));
     };
-    run_cluster((6, 2), schedule_days, |simulation| {
-        let partition = find_remote_partition(simulation);
-        let nodes = list_voters(simulation, GroupId(partition.0));
-        let others = list_other_nodes(simulation, &nodes);
-        run_until(simulation, 4 * SECOND)?;
-        simulation.start_fault(&create_kill(&nodes));
-        run_until(simulation, 6 * SECOND)?;
-        let stops = [create_kill(&others[..1]), create_kill(&others[1..])];
-        stops.iter().for_each(|stop| simulation.start_fault(stop));
-        run_until(simulation, 8 * SECOND)?;
+    // One of these outages also takes the quorum of the control group.
+    for partition in [0, 1].map(PartitionId) {
+        run_cluster((6, 2), schedule_days, |simulation| {
+            let nodes = list_voters(simulation, GroupId(partition.0));
+            let others = list_other_nodes(simulation, &nodes);
+            run_until(simulation, 4 * SECOND)?;
+            simulation.start_fault(&create_kill(&nodes));
+            run_until(simulation, 6 * SECOND)?;
+            let stops = [create_kill(&others[..1]), create_kill(&others[1..])];
+            stops.iter().for_each(|stop| simulation.start_fault(stop));
+            run_until(simulation, 8 * SECOND)?;
 
-        simulation.end_fault(&stops[0]);
-        simulation.end_fault(&create_kill(&nodes));
-        run_until(simulation, 12 * SECOND)?;
+            simulation.end_fault(&stops[0]);
+            simulation.end_fault(&create_kill(&nodes));
+            run_until(simulation, 12 * SECOND)?;
 
-        let status = simulation.get_market_status(partition).unwrap();
-        assert_eq!((status.ended_day_number, status.day_number), (2, 3));
-        simulation.end_fault(&stops[1]);
-        run_until(simulation, 15 * SECOND)
-    });
+            let status = simulation.get_market_status(partition).unwrap();
+            assert_eq!((status.ended_day_number, status.day_number), (2, 3));
+            simulation.end_fault(&stops[1]);
+            run_until(simulation, 15 * SECOND)
+        });
+    }
 }
 
 #[test]
