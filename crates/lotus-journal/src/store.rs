@@ -85,12 +85,11 @@ pub fn open_store(
             log.quarantine_copy(name)?;
         }
     }
-    if has_stale_marker(&log)? {
+    if scan.has_unsynced_loss {
         tracing::warn!(
             "the machine rebooted without a clean stop under durability = \"written\"; \
              unsynced entries may be lost and must come from peers"
         );
-        scan.manifest.groups.values_mut().for_each(|group| group.is_damaged = true);
     }
     // Written first, so that a manifest whose segments are all missing always means damage.
     let factory = SegmentFactory { directory: log.clone(), options };
@@ -124,7 +123,8 @@ pub fn open_store(
     })
 }
 
-/// Reads a stopped node's data directory without changing it. Damage is an error.
+/// Reads a stopped node's data directory without changing it. Damage is an error, and a possible
+/// loss of unsynced appends sets [`StoredGroup::is_damaged`].
 pub fn read_store(
     file_system: Arc<dyn FileSystem>,
     directory: &Path,
@@ -157,6 +157,8 @@ struct StoreScan {
     next_generation: u64,
     archives: BTreeMap<GroupId, ArchiveScan>,
     damage: Vec<Error>,
+    /// Whether a reboot may have discarded appends that completed without a sync.
+    has_unsynced_loss: bool,
 }
 
 impl StoreScan {
@@ -175,6 +177,7 @@ impl StoreScan {
             archives.insert(group, scan_archive(&get_group_directory(root, group), group)?);
             manifest.groups.entry(group).or_insert_with(|| absent_group.clone());
         }
+        let has_unsynced_loss = has_stale_marker(&log)?;
         for (group, stored) in &mut manifest.groups {
             let archive = archives.get_mut(group);
             let base = archive.as_ref().map(|scan| scan.get_end()).unwrap_or_default();
@@ -185,10 +188,16 @@ impl StoreScan {
                 Some(archive) => archive.take_damage(loss),
                 None => loss,
             };
-            stored.is_damaged |= error.is_some();
+            stored.is_damaged |= error.is_some() || has_unsynced_loss;
             damage.extend(error);
         }
-        Ok(Self { manifest, next_generation: replay.next_generation, archives, damage })
+        Ok(Self {
+            manifest,
+            next_generation: replay.next_generation,
+            archives,
+            damage,
+            has_unsynced_loss,
+        })
     }
 }
 

@@ -177,3 +177,21 @@ fn opens_full_segments_of_format_1_that_have_a_custom_size() {
         assert_eq!(read_log(&store, GROUP).unwrap(), entries);
     }
 }
+
+#[test]
+fn tells_an_offline_reader_that_a_reboot_may_have_lost_unsynced_appends() {
+    let disk = create_disk();
+    let options =
+        StoreOptions { durability: Durability::Written, ..StoreOptions::for_simulation() };
+    let mut node = Node::with_options(&disk, options);
+    node.append_each(&create_entries([1], 1));
+    node.journal.close().unwrap();
+    disk.crash_process();
+    Node::with_options(&disk, options).append_each(&create_entries([2], 1));
+    disk.crash_process();
+    assert!(!read(&disk).unwrap().get_group(GROUP).is_damaged);
+
+    disk.lose_power(0);
+
+    assert!(read(&disk).unwrap().get_group(GROUP).is_damaged);
+}
