@@ -199,3 +199,15 @@ fn copies_every_held_entry_before_it_removes_a_day_with_a_lost_gap() {
     assert_eq!(Vec::from_iter(ranges), [7..=9, 1..=2, 5..=7]);
     assert_eq!(replica.archive.get_coverage().first_index, 9);
 }
+
+#[test]
+fn copies_the_entries_after_a_lost_gap_if_a_peer_has_removed_the_day_first() {
+    let (log, replica) = create_replica_with_gap(2);
+    replica.archive.set_expired_gaps(replica.archive.get_coverage().gaps);
+
+    run_retention(&replica, 0, &log).unwrap();
+
+    let expected = ["day-000002", "incomplete-day-000001", "incomplete-day-000001-from-5"];
+    assert_eq!(list_archived_days(&log), expected);
+    assert_eq!(replica.archive.get_coverage().first_index, 9);
+}

@@ -83,6 +83,21 @@ fn find_held_prefix(
     (prefix.start() < prefix.end() && !archive.is_range_expired(prefix.clone())).then_some(prefix)
 }
 
+/// Returns the entries of `indexes` that can be replayed despite an expired gap. A lost gap expires
+/// too, once a peer has removed its day.
+fn list_replayable_ranges(
+    archive: &Archive,
+    indexes: RangeInclusive<u64>,
+) -> Vec<RangeInclusive<u64>> {
+    let (mut later_ranges, snapshots) =
+        (archive.list_held_ranges(&indexes), archive.list_snapshots());
+    later_ranges.retain(|range| {
+        (indexes.start() + 1..*range.end()).contains(range.start())
+            && snapshots.contains(range.start())
+    });
+    find_held_prefix(archive, indexes).into_iter().chain(later_ranges).collect()
+}
+
 /// Returns the held ranges of `indexes`, if some entries are missing, all of those are in
 /// `lost_gaps`, and a snapshot starts each range after a gap, so that every held entry can be copied.
 fn split_at_lost_gaps(
@@ -195,7 +210,7 @@ impl ClosedDays {
         let name_prefix = if is_incomplete && !day.is_open { INCOMPLETE_PREFIX } else { "" };
         let held_ranges = match split_ranges {
             Some(ranges) => ranges,
-            None if has_expired_gap => Vec::from_iter(find_held_prefix(&archive, indexes)),
+            None if has_expired_gap => list_replayable_ranges(&archive, indexes),
             None => vec![indexes],
         };
         let pending_range = held_ranges.iter().find(|range| !self.copied_ranges.contains(range));
