@@ -88,8 +88,8 @@ returns as the only survivor. The entry then keeps numbers that others had. Any 
 
 A second override before the generation was logged replaced the first one's range, whose entries then kept their numbers. The log cannot
 merge the ranges, because it does not know whether a generation lies between them. The leader's job follows each range to the entry
-before its end, and continues while that entry's fork count is above the ledger's. Not covered: a survivor that has committed a part of the
-first range and lacks the entry after it, which needs a catch-up that was cut inside the range.
+before its end, and continues while that entry's fork count is above the ledger's. A survivor that has committed a part of the
+first range and lacks the entry after it needs [another rule](bug-second_override_keeps_numbers.md).
 
 ## Evidence of loss
 

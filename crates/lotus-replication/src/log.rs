@@ -14,6 +14,7 @@ use lotus_journal::{
 use lotus_transport::NodeSet;
 
 use super::configuration::ConfigurationExt;
+use super::consensus::find_stored_unforced_commit;
 use super::segmented_queue::SegmentedQueue;
 
 /// The default `min_retained_bytes` fit in one segment, whose last doubling copies 2 MiB.
@@ -35,6 +36,8 @@ pub(super) struct Log {
     /// Whether Recovery has ended once since the entries were read from the disk.
     pub is_tail_verified: bool,
     has_group: bool,
+    /// The commit index when the term's fork count last equaled that of the committed entries.
+    commit_before_fork: u64,
     /// The highest position that another node has reported as committed.
     reported_commit: LogPosition,
     /// The highest commit position in a probe answer. `reported_commit` may be in a lost history.
@@ -66,6 +69,8 @@ impl Log {
         };
         entries.into_iter().for_each(|entry| log.append_entry(entry));
         log.hard_state = hard_state;
+        log.commit_before_fork =
+            find_stored_unforced_commit(hard_state).unwrap_or(hard_state.commit);
         log
     }
 
@@ -138,6 +143,40 @@ impl Log {
         self.get_position(self.hard_state.commit)
     }
 
+    /// Must precede the commit index that a message of `term` has brought.
+    pub fn set_term_and_vote(&mut self, term: u64, vote: u64) {
+        if term != self.hard_state.term && !self.is_fork_uncommitted() {
+            self.commit_before_fork = self.hard_state.commit;
+        }
+        (self.hard_state.term, self.hard_state.vote) = (term, vote);
+    }
+
+    /// Returns whether this replica has the term of an override, but has not committed the entry that
+    /// records its [`ForcedRange`]. What it commits meanwhile may lie in that range.
+    pub fn is_fork_uncommitted(&self) -> bool {
+        let fork_count = get_fork_count(self.hard_state.term);
+        fork_count > 0 && fork_count > get_fork_count(self.get_commit_position().term)
+    }
+
+    /// Returns the highest index that is known to be committed other than by an unrecorded override.
+    pub fn get_unforced_commit(&self) -> u64 {
+        let (commit, answered) = (self.get_commit_position(), self.answered_commit);
+        if !self.is_fork_uncommitted() {
+            return commit.index;
+        }
+        // The commit of a later fork includes that fork's range.
+        let is_comparable = get_fork_count(answered.term) <= get_fork_count(commit.term);
+        let answered_index = if is_comparable { answered.index } else { 0 };
+        self.commit_before_fork.max(answered_index).min(commit.index)
+    }
+
+    /// Returns the position of [`get_unforced_commit`](Self::get_unforced_commit). Before the base, it
+    /// has the base's term.
+    pub fn get_unforced_position(&self) -> LogPosition {
+        let index = self.get_unforced_commit();
+        LogPosition { term: self.get_term(index).unwrap_or(self.base.term), index }
+    }
+
     /// Records that some replica has committed `position`.
     pub fn record_reported_commit(&mut self, position: LogPosition) {
         self.reported_commit = self.reported_commit.max(position);
@@ -154,7 +193,7 @@ impl Log {
     }
 
     pub fn get_majority_position(&self) -> LogPosition {
-        self.majority_position.max(self.get_commit_position())
+        self.majority_position.max(self.get_unforced_position())
     }
 
     /// Returns the entries before `end_index` at whose indexes others may have been committed.
@@ -165,7 +204,7 @@ impl Log {
         let final_index =
             (majority_position.into_iter().chain([self.reported_commit, self.answered_commit]))
                 .filter(|&position| self.contains_position(position))
-                .fold(self.hard_state.commit, |index, position| index.max(position.index));
+                .fold(self.get_unforced_commit(), |index, position| index.max(position.index));
         ForcedRange::new(final_index + 1, end_index)
     }
 
@@ -324,6 +363,22 @@ mod tests {
     use crate::configuration::create_configuration;
     use lotus_journal::get_next_fork_term;
     use lotus_types::NodeId;
+
+    #[test]
+    fn includes_the_commits_of_an_unrecorded_override_in_the_next_range() {
+        let (mut log, fork_term) = (Log::new(StoredGroup::default()), get_next_fork_term(1));
+        (1..=5).for_each(|index| log.append_entry(Entry { index, term: 1, ..Entry::default() }));
+        log.hard_state = HardState { term: 1, vote: 0, commit: 2 };
+        log.set_term_and_vote(fork_term, 0);
+        log.hard_state.commit = 5;
+        log.set_term_and_vote(get_next_fork_term(fork_term), 0);
+        assert_eq!(log.compute_forced_range(6).get_first_index(), Some(3));
+
+        log.record_answered_commit(LogPosition { term: 1, index: 3 });
+        assert_eq!(log.compute_forced_range(6).get_first_index(), Some(4));
+        log.record_answered_commit(LogPosition { term: fork_term, index: 9 });
+        assert_eq!(log.compute_forced_range(6).get_first_index(), Some(3));
+    }
 
     #[test]
     fn keeps_the_forced_range_after_a_restart_and_a_catch_up() {

@@ -156,6 +156,7 @@ pub(super) struct ProbeAnswer {
     pub last: LogPosition,
     /// No leader can replace the entries up to this position.
     pub majority_position: LogPosition,
+    /// It excludes the entries that an override may have committed without the answerer's knowledge.
     pub commit: LogPosition,
     /// The answerer started with an empty or damaged disk and has not reached its floor since.
     pub has_lost_data: bool,

@@ -91,9 +91,13 @@ impl Router {
 
     pub fn list_commit_positions(&self) -> Vec<(GroupId, LogPosition)> {
         let get_position = |group: &Group| {
-            (group.get_id(), group.state.consensus.borrow().get_log().get_commit_position())
+            let consensus = group.state.consensus.borrow();
+            let (log, id) = (consensus.get_log(), group.get_id());
+            // An override would take a reported position for one that no other entry has had.
+            (log.get_unforced_commit() == log.hard_state.commit)
+                .then(|| (id, log.get_commit_position()))
         };
-        self.groups.borrow().values().map(get_position).collect()
+        self.groups.borrow().values().filter_map(get_position).collect()
     }
 }
 

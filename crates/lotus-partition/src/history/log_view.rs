@@ -112,6 +112,10 @@ impl LogView {
         mut range: ForcedRange,
         fork_count: u64,
     ) -> Result<Option<u64>, HistoryError> {
+        // A survivor that lacked the end of an earlier range can start this one too early. No
+        // snapshot is taken in that state, and a replica may hold nothing before the newest one.
+        let mut snapshots = self.archive.list_snapshots().into_iter();
+        let min_index = snapshots.rfind(|&index| index < range.get_end_index()).unwrap_or(0) + 1;
         let mut first_indexes = Vec::from_iter(range.get_first_index());
         // A snapshot replaces only entries whose generation has started.
         let has_entry = |index| index > self.archived_index || self.archive.contains_entry(index);
@@ -127,7 +131,7 @@ impl LogView {
             })?;
             first_indexes.extend(range.get_first_index());
         }
-        Ok(first_indexes.into_iter().min())
+        Ok(first_indexes.into_iter().min().map(|index| index.max(min_index)))
     }
 }
 

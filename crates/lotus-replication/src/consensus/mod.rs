@@ -51,6 +51,7 @@ use crate::{GroupStatus, HistoryStatus, Readiness, ReplicaOptions};
 pub(super) use self::output::{Effect, Output, Write};
 pub(super) use self::peer::PeerView;
 pub(super) use self::probe::ClusterEvidence;
+pub(super) use self::recovery::find_stored_unforced_commit;
 pub use self::recovery::{detect_data_loss, is_initial_state};
 pub(super) use self::restart_token::StopRecord;
 pub(super) use self::steady::Replica;

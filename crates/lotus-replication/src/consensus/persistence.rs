@@ -148,7 +148,7 @@ impl Persistence {
         if let Some(term) = self.reservation.get_term().filter(|term| *term >= state.term) {
             (state.term, state.vote) = (term, raft.get_id());
         }
-        HardState { vote: self.markers.get_vote().unwrap_or(state.vote), ..state }
+        HardState { vote: self.markers.get_vote(raft.get_log()).unwrap_or(state.vote), ..state }
     }
 
     /// Returns the state with which this replica can start again after it has been stopped.
@@ -185,6 +185,12 @@ impl Persistence {
 
     pub fn is_state_durable(&self, raft: &RaftAdapter) -> bool {
         self.is_durable(self.get_covering_write(raft))
+    }
+
+    /// Returns whether the disk would show after a crash which archived entries an override may have
+    /// committed.
+    pub fn may_extend_archive(&self, raft: &RaftAdapter) -> bool {
+        !raft.get_log().is_fork_uncommitted() || self.is_state_durable(raft)
     }
 
     pub fn reserve_next_term(
@@ -415,7 +421,7 @@ impl Persistence {
         let batch_bytes = env.options.archive_batch_bytes;
         let is_due = self.checkpoint_index.is_some()
             || log.get_end_offset(commit) - log.get_end_offset(archived_index) >= batch_bytes;
-        if is_due && !self.is_archiving {
+        if is_due && !self.is_archiving && self.may_extend_archive(raft) {
             self.is_archiving = true;
             let max_bytes = batch_bytes * MAX_BATCH_FACTOR;
             let entries = log.iterate_entries(archived_index + 1, commit, max_bytes).collect();

@@ -197,7 +197,7 @@ fn create_probe_answer(core: &Core, nonce: u64) -> ProbeAnswer {
         // The unsynced tail counts: the prober may have acknowledged it.
         last: core.raft.get_log().get_last_position(),
         majority_position: core.raft.get_log().get_majority_position(),
-        commit: core.raft.get_log().get_commit_position(),
+        commit: core.raft.get_log().get_unforced_position(),
         has_lost_data: core.persistence.markers.has_lost_data,
         is_initial: core.persistence.markers.is_initial,
         is_loss_proven: core.persistence.markers.is_loss_proven,

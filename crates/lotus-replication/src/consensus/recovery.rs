@@ -24,6 +24,7 @@ use super::transfer::Transfers;
 use super::vote_gate::{Floor, VoteGate};
 use crate::RecoveryPhase;
 use crate::configuration::ConfigurationExt;
+use crate::log::Log;
 use crate::message::{Message, ProbeAnswer};
 use crate::options::TICKS_PER_TIMEOUT;
 
@@ -33,8 +34,29 @@ use crate::options::TICKS_PER_TIMEOUT;
 const DATA_LOSS_VOTE: u64 = u64::MAX;
 /// Likewise, from the proof that committed entries are lost until an operator's override.
 const LOSS_PROVEN_VOTE: u64 = HardState::INITIAL_VOTE - 1;
+/// The marker of a replica that stores only its [unforced commit](Log::get_unforced_commit).
+const PLAIN_MARKER_VOTE: u64 = LOSS_PROVEN_VOTE - 1;
+/// A marker that stores `index` is lower by `(index + 1) * MARKER_COUNT`.
+const MARKER_COUNT: u64 = 4;
+/// No node's id is as high.
+const MIN_MARKER_VOTE: u64 = 1 << 63;
 /// The terms at the end of a fork count that only elections use, so that no skip raises that count.
 const RESERVED_TERM_COUNT: u64 = 1 << 30;
+
+/// Returns the marker in the vote of `state`, and the unforced commit index that it stores.
+fn decode_marker(HardState { vote, .. }: HardState) -> Option<(u64, Option<u64>)> {
+    let distance = u64::MAX - vote;
+    (vote >= MIN_MARKER_VOTE)
+        .then(|| (u64::MAX - distance % MARKER_COUNT, (distance / MARKER_COUNT).checked_sub(1)))
+}
+
+fn has_marker(stored: &StoredGroup, expected: u64) -> bool {
+    decode_marker(stored.hard_state).is_some_and(|(marker, _)| marker == expected)
+}
+
+pub fn find_stored_unforced_commit(state: HardState) -> Option<u64> {
+    decode_marker(state)?.1
+}
 
 /// Returns whether `stored` holds only what cluster creation or a restore wrote.
 pub fn is_initial_state(stored: &StoredGroup) -> bool {
@@ -45,9 +67,7 @@ pub fn is_initial_state(stored: &StoredGroup) -> bool {
 /// Returns whether `stored` was empty or damaged and has not been refilled since.
 pub fn detect_data_loss(stored: &StoredGroup) -> bool {
     let is_empty = stored.hard_state == HardState::default();
-    stored.is_damaged
-        || stored.hard_state.vote == DATA_LOSS_VOTE
-        || (is_empty && !stored.is_created)
+    stored.is_damaged || has_marker(stored, DATA_LOSS_VOTE) || (is_empty && !stored.is_created)
 }
 
 /// The conditions that a restart must not forget. They are stored in place of the vote.
@@ -64,16 +84,22 @@ pub(super) struct Markers {
 impl Markers {
     pub fn read(stored: &StoredGroup) -> Self {
         Self {
-            is_loss_proven: stored.hard_state.vote == LOSS_PROVEN_VOTE,
+            is_loss_proven: has_marker(stored, LOSS_PROVEN_VOTE),
             has_lost_data: detect_data_loss(stored),
             is_initial: is_initial_state(stored),
         }
     }
 
-    pub fn get_vote(&self) -> Option<u64> {
-        (self.is_loss_proven.then_some(LOSS_PROVEN_VOTE))
+    /// The stored commit index cannot replace the unforced one, because the archive raises it.
+    pub fn get_vote(&self, log: &Log) -> Option<u64> {
+        let marker = (self.is_loss_proven.then_some(LOSS_PROVEN_VOTE))
             .or(self.has_lost_data.then_some(DATA_LOSS_VOTE))
-            .or(self.is_initial.then_some(HardState::INITIAL_VOTE))
+            .or(self.is_initial.then_some(HardState::INITIAL_VOTE));
+        if marker == Some(HardState::INITIAL_VOTE) || !log.is_fork_uncommitted() {
+            return marker;
+        }
+        let index = log.get_unforced_commit().min(MIN_MARKER_VOTE / MARKER_COUNT - 2);
+        Some(marker.unwrap_or(PLAIN_MARKER_VOTE) - (index + 1) * MARKER_COUNT)
     }
 }
 

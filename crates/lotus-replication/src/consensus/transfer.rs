@@ -150,6 +150,7 @@ impl Transfers {
         };
         if self.pending_update_count > max_pending_count
             || core.persistence.get_disk_level() > max_disk_level
+            || (self.is_catching_up() && !core.persistence.may_extend_archive(&core.raft))
         {
             return;
         }

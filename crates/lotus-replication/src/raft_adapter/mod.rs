@@ -6,7 +6,7 @@
 
 mod conversion;
 
-use lotus_journal::{ArchiveEnd, Entry, HardState, LogPosition};
+use lotus_journal::{ArchiveEnd, Entry, LogPosition};
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 pub use raft::StateRole;
@@ -183,7 +183,7 @@ impl RaftAdapter {
             raft_log.unstable.entries_size = 0;
             raft_log.unstable.offset = raft_log.store.get_last_index() + 1;
         }
-        raft_log.store.hard_state = HardState { term, vote, ..raft_log.store.hard_state };
+        raft_log.store.set_term_and_vote(term, vote);
         self.store_commit_index();
         first_index
     }

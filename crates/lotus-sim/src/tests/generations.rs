@@ -325,10 +325,24 @@ fn renumbers_the_forced_entries_if_a_second_override_precedes_the_generation() {
     });
 }
 
-/// Order 1 keeps the number 3, under which the member has received the lost order 2.
 #[test]
-#[should_panic(expected = "Report { number: 3,")]
-fn known_issue_second_override_keeps_numbers() {
+fn renumbers_the_forced_entries_if_the_next_survivor_has_only_a_part_of_their_range() {
+    assert!(list_cut_delays().any(|delay| force_from_partial_range(delay, false)));
+}
+
+#[test]
+fn renumbers_the_forced_entries_if_that_survivor_has_restarted() {
+    assert!(list_cut_delays().any(|delay| force_from_partial_range(delay, true)));
+}
+
+fn list_cut_delays() -> impl Iterator<Item = u64> {
+    (0..100).map(|step| step * 50 * MICROSECOND)
+}
+
+/// Asserts that order 1 does not keep the number 3, under which the member has received the lost
+/// order 2. Returns false if `cut_delay` does not end the survivor's catch-up directly after order 1.
+fn force_from_partial_range(cut_delay: u64, is_survivor_restarted: bool) -> bool {
+    let mut has_partial_range = false;
     let send_single_entries = |plan: &mut Plan| {
         (
             plan.replica.max_message_bytes,
@@ -346,12 +360,21 @@ fn known_issue_second_override_keeps_numbers() {
         wait_for_generation(simulation);
         simulation.end_fault(&cut);
         simulation.poll_until(5 * SECOND, 10 * MICROSECOND, |simulation| {
-            let has_range = get_status(simulation, third).commit_index >= last_forced_index;
-            has_range.then_some(()).ok_or("the catch-up has not reached order 1".to_owned())
+            let is_near = get_status(simulation, third).commit_index + 2 >= last_forced_index;
+            is_near.then_some(()).ok_or("the catch-up has not approached order 1".to_owned())
         })?;
+        simulation.run_for(cut_delay)?;
         simulation.start_fault(&cut);
         run_fault(simulation, &create_kill(&[leader, successor]), SECOND)?;
-        assert_eq!(get_status(simulation, third).last_index, last_forced_index);
+        let status = get_status(simulation, third);
+        has_partial_range = [status.commit_index, status.last_index] == [last_forced_index; 2];
+        if !has_partial_range {
+            return Ok(());
+        } else if is_survivor_restarted {
+            let stop = Fault::Stop { nodes: vec![third], is_power_loss: true, damage: None };
+            run_fault(simulation, &stop, ROUND_TRIP)?;
+            simulation.run_for(ROUND_TRIP)?;
+        }
 
         start_recovery(simulation, [leader, successor], &cut)?;
         // As the operator's command does, this forces each replica that still waits.
@@ -365,6 +388,7 @@ fn known_issue_second_override_keeps_numbers() {
         Ok(())
     });
     assert_eq!(violations, Vec::<String>::new());
+    has_partial_range
 }
 
 #[test]

@@ -13,7 +13,7 @@
 //! the replica archives those itself. Entries that no peer confirms are given up only if every
 //! target voter has answered, or if a silent one has a complete history and so another copy.
 
-use lotus_journal::LogPosition;
+use lotus_journal::{LogPosition, get_fork_count};
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
@@ -206,6 +206,8 @@ impl Transfers {
             }
         }
         if header.term > core.raft.get_term() {
+            // The chunk is requested again once the disk shows the override.
+            is_accepted &= get_fork_count(header.term) == get_fork_count(core.raft.get_term());
             core.become_follower(header.term);
         }
         is_accepted
