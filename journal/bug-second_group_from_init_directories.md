@@ -7,3 +7,4 @@
   - Old disks with old cluster files that reach no other node are identical to the earlier cluster, so nothing can stop them until [they meet it](bug-second_group_entries_kept_by_replica.md).
   - Cost: `restore` refuses a cluster file with joined nodes.
 - **Test.** `founds_no_second_group_on_disks_that_predate_a_node_of_the_cluster_file`, with the planted bug `IgnoreJoinedNodes`.
+- **The remaining case** breaks no promise: the fault model names it, with old disks on all three former replicas.

@@ -275,16 +275,28 @@ fn ignores_a_resent_order_after_a_cancel_with_the_highest_request_id() {
     assert_eq!(actual, [[1, 2], [0, 1]]);
 }
 
+/// Returns the first sequence of an instrument that is listed in generation 5000.
+fn list_after_restore(venue: &mut Venue) -> u64 {
+    let start = GenerationStart { fork_count: 1, wall_time_us: 5000, first_index: None };
+    let halt = Command::Market(MarketCommand::Halt(1));
+    venue.apply_commands([Command::StartGeneration(start), create_listing(1, 1), halt]);
+    let symbol = "S1".parse().unwrap();
+    venue.output.feed.iter().find(|message| message.symbol == symbol).unwrap().sequence.0
+}
+
 #[test]
 fn numbers_a_new_listing_from_the_current_generation() {
-    let actual = run_in_both_formats(|venue| {
-        let start = GenerationStart { fork_count: 1, wall_time_us: 5000, first_index: None };
-        let halt = Command::Market(MarketCommand::Halt(1));
-        venue.apply_commands([Command::StartGeneration(start), create_listing(1, 1), halt]);
-        let symbol = "S1".parse().unwrap();
-        venue.output.feed.iter().find(|message| message.symbol == symbol).unwrap().sequence.0
-    });
+    let actual = run_in_both_formats(list_after_restore);
     assert_eq!(actual, [1, 5001]);
+}
+
+/// The books of releases 0.1.0 and 0.2.0 accept only sequence 1 as an instrument's first message.
+#[test]
+#[should_panic(expected = "a released book rejects the first sequence")]
+fn known_issue_released_book_rejects_listing_after_restore() {
+    let [_, first_sequence] = run_in_both_formats(list_after_restore);
+
+    assert_eq!(first_sequence, 1, "a released book rejects the first sequence");
 }
 
 #[test]
