@@ -53,7 +53,12 @@ class Member : public FIX::NullApplication {
     void onLogout(const FIX::SessionID&) override { std::cout << "logout\n" << std::flush; }
 
     void toAdmin(FIX::Message& message, const FIX::SessionID&) override {
-        if (hasType(message, FIX::MsgType_Logon)) message.setField(FIX::Password(secret_));
+        if (hasType(message, FIX::MsgType_Logon)) {
+            message.setField(FIX::Password(secret_));
+            // QuickFIX restarts its numbers at StartTime without saying so.
+            if (message.getHeader().getField(FIX::FIELD::MsgSeqNum) == "1")
+                message.setField(FIX::ResetSeqNumFlag(true));
+        }
         // QuickFIX rejects a message that its dictionary does not allow.
         if (hasType(message, FIX::MsgType_Reject)) printMessage("sent", message);
     }

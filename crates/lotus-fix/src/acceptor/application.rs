@@ -161,8 +161,8 @@ impl Application {
                 if let Some(position) = candidate.take_if(|next| Some(next.outbound_number) == id) {
                     self.report_log.drop_entries_before(position.outbound_number);
                     self.confirmed_number = position.outbound_number;
-                    let restart_time = &mut self.checkpoint.epochs.restart_time;
-                    *restart_time = self.confirmation.candidate_request_time.max(*restart_time);
+                    let request_time = &mut self.checkpoint.epochs.confirmed_request_time;
+                    *request_time = self.confirmation.candidate_request_time.max(*request_time);
                     (self.checkpoint.confirmed, self.has_new_position) = (position, true);
                 }
             }
@@ -272,8 +272,8 @@ impl Application {
                 action,
             });
             sender.effects.extend(recorded.map(Effect::RecordResend));
-            let may_precede_restart = original_time.0 < self.checkpoint.epochs.restart_time;
-            let resent = ResentRequest { label, may_precede_restart, symbol, partition, recorded };
+            let may_precede_replay = self.checkpoint.epochs.may_omit_report(number, original_time);
+            let resent = ResentRequest { label, may_precede_replay, symbol, partition, recorded };
             if self.is_replayed(partition) || self.in_doubt.is_full() {
                 self.resolve_in_doubt(sender, &resent);
             } else {

@@ -3,7 +3,9 @@
 
 use super::Logon;
 use crate::{Disconnect, MILLISECOND, SECOND};
+use lotus_types::Timestamp;
 use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
 
 const DAY: u64 = 24 * 60 * 60 * SECOND;
 /// The most by which two accepted clocks of a member differ.
@@ -32,7 +34,7 @@ pub struct StoredState<'a> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Position {
     /// The member has the response to every request below this number. No request from this number
-    /// on has a report within `report_numbers`.
+    /// on has a report within `report_numbers`, unless [`Epochs::may_omit_report`].
     pub inbound_number: u32,
     /// The member has processed every message below this number.
     pub outbound_number: u32,
@@ -61,9 +63,45 @@ pub(super) struct Epochs {
     /// The highest login epoch that is known to have held the session, in any protocol.
     pub highest_login: u64,
     /// A request with an earlier `SendingTime`, in nanoseconds, may precede the last restart of the
-    /// numbers or the confirmed position. Its report can then be missing from the replay, so it is
-    /// never refused. No confirmed request has a later `SendingTime`.
+    /// numbers. Its report can then be missing from the replay, so it is never refused.
     pub restart_time: u64,
+    /// The highest `SendingTime` of a confirmed request.
+    pub confirmed_request_time: u64,
+    pub foreign_requests: Option<ForeignRequests>,
+}
+
+/// Bounds the requests whose reports a connection has replayed although its `Logon` had no higher
+/// number, as that of a standby or a restart can. Its confirmation removes those reports from later
+/// replays, while the engine that sent the requests can still resend them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ForeignRequests {
+    first_number: u32,
+    last_number: u32,
+    /// None has a later `SendingTime`, in nanoseconds.
+    max_sending_time: u64,
+}
+
+impl Epochs {
+    /// Adds the requests in `numbers`, which had arrived by the venue's `time`.
+    pub fn add_foreign_requests(&mut self, numbers: RangeInclusive<u32>, time: Timestamp) {
+        let ((first_number, last_number), max_sending_time) =
+            (numbers.into_inner(), time.0 + MAX_MEMBER_SKEW);
+        let added = ForeignRequests { first_number, last_number, max_sending_time };
+        let known = self.foreign_requests.get_or_insert(added);
+        known.first_number = known.first_number.min(first_number);
+        known.last_number = known.last_number.max(last_number);
+        known.max_sending_time = known.max_sending_time.max(max_sending_time);
+    }
+
+    /// Returns whether the replay may lack the report of the request `number`, which was first sent
+    /// at `sending_time`.
+    pub fn may_omit_report(&self, number: u32, Timestamp(sending_time): Timestamp) -> bool {
+        sending_time < self.restart_time
+            || self.foreign_requests.is_some_and(|requests| {
+                (requests.first_number..=requests.last_number).contains(&number)
+                    && sending_time <= requests.max_sending_time
+            })
+    }
 }
 
 impl Checkpoint {
@@ -92,9 +130,10 @@ impl Checkpoint {
         let mut restarted = Self::new(today, checkpoint.confirmed.report_numbers);
         // A standby with stale numbers looks the same, and its primary can have another clock.
         let skew = if logon.number == 1 { 0 } else { MAX_MEMBER_SKEW };
-        restarted.epochs.restart_time =
-            (logon.sending_time.0 + skew).max(checkpoint.epochs.restart_time + 1);
-        restarted.epochs.highest_login = checkpoint.epochs.highest_login;
+        let Epochs { restart_time, confirmed_request_time, .. } = checkpoint.epochs;
+        let restart_time =
+            (logon.sending_time.0 + skew).max(confirmed_request_time + 1).max(restart_time);
+        restarted.epochs = Epochs { start: None, restart_time, ..checkpoint.epochs };
         Ok(restarted)
     }
 

@@ -35,8 +35,8 @@ pub(super) fn get_request_key(label: &RequestLabel) -> RequestKey {
 #[derive(Debug)]
 pub(super) struct ResentRequest {
     pub label: RequestLabel,
-    /// Whether it may be from before the last restart of the numbers.
-    pub may_precede_restart: bool,
+    /// Whether its report may be from before the start of the replay.
+    pub may_precede_replay: bool,
     /// `None`, like `partition`, for a request in all instruments.
     pub symbol: Option<Symbol>,
     pub partition: Option<PartitionId>,

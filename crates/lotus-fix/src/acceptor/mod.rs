@@ -111,7 +111,12 @@ impl Acceptor {
     ) -> Result<Self, Disconnect> {
         let mut checkpoint = Checkpoint::decode(stored, &logon, partition_count)?;
         // The previous connection can store a checkpoint between the check and its displacement.
-        checkpoint.confirmed.inbound_number = checkpoint.confirmed.inbound_number.min(logon.number);
+        let inbound_number = &mut checkpoint.confirmed.inbound_number;
+        if logon.number < *inbound_number {
+            let numbers = logon.number..=*inbound_number - 1;
+            checkpoint.epochs.add_foreign_requests(numbers, output.wall_time);
+            *inbound_number = logon.number;
+        }
         checkpoint.next_outbound = checkpoint.next_outbound.max(logon.next_expected.unwrap_or(1));
         let mut link = Link::new(
             logon::get_comp_ids(logon.comp_id),

@@ -10,9 +10,12 @@ use crate::message_type::{
 };
 use crate::{ReportId, tag};
 use lotus_types::{
-    Fork, LabeledReport, PartitionId, RefuseReason, RejectReason, ReportKind, ReportLabels,
-    RequestKind, RequestLabel, Symbol, TargetState,
+    Fork, LabeledReport, OrderId, PartitionId, RefuseReason, RejectReason, ReportKind,
+    ReportLabels, RequestKind, RequestLabel, Symbol, TargetState,
 };
+
+/// Odd, so that different order ids have different products.
+const HASH_MULTIPLIER: u64 = 0x9E37_79B9_7F4A_7C15;
 
 /// Why a request was not journaled.
 #[derive(Clone, Copy, Debug)]
@@ -168,6 +171,14 @@ impl Application {
 
         let default_labels = ReportLabels::default();
         let labels = labels.as_deref().unwrap_or(&default_labels);
+        if let Some(RequestLabel { message_number, .. }) = labels.request
+            && is_resend
+            && !is_rewound
+            && message_number >= self.logon.number
+        {
+            let numbers = message_number..=message_number;
+            self.checkpoint.epochs.add_foreign_requests(numbers, sender.output.wall_time);
+        }
         let id = match labels.is_format_1 {
             true => ResponseId::Format1Report(report_id),
             false => ResponseId::Report(report_id, self.logon.session),
@@ -234,7 +245,10 @@ impl Application {
         let is_replace = matches!(label.kind, RequestKind::Replace(_));
         let target = if is_replace { TargetState::Unknown } else { TargetState::NeverEntered };
         let labels = &ReportLabels { request: Some(*label), target, ..Default::default() };
-        let id = ResponseId::Request(self.start_epoch, label.message_number, self.logon.session);
+        // A standby can use the same message number for another request.
+        let OrderId(order_id) = OrderId::from_client_order_id(&label.client_order_id);
+        let origin = self.start_epoch.wrapping_add(order_id.wrapping_mul(HASH_MULTIPLIER));
+        let id = ResponseId::Request(origin, label.message_number, self.logon.session);
         let response = Response { id, symbol, time: sender.output.wall_time, labels };
         let header =
             (response.get_rejection_type(label.kind), Delivery { is_report: false, is_resend });
@@ -279,7 +293,7 @@ impl Application {
         let (request, outcome) = (&resent.label, self.in_doubt.find_outcome(&resent.label));
         let create_effect = |recorded| Effect::ResolveResend(recorded, outcome);
         sender.effects.extend(resent.recorded.map(create_effect));
-        let is_unknown = resent.may_precede_restart
+        let is_unknown = resent.may_precede_replay
             || !self.is_replayed(resent.partition)
             || self.in_doubt.is_incomplete(resent.partition);
         if let (None, false, Some(symbol)) = (outcome, is_unknown, resent.symbol)

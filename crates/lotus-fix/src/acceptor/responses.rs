@@ -21,7 +21,7 @@ pub(super) enum ResponseId {
     Report(ReportId, SessionId),
     /// A report that the member may have got from format 1, and must recognize if it is repeated.
     Format1Report(ReportId),
-    /// A time in microseconds and the number of the request, for a response that is no single report.
+    /// A time in microseconds or a hash, and the number of the request, for a response that is no single report.
     Request(u64, u32, SessionId),
     /// A restatement, which is no report and answers no request.
     None,

@@ -348,6 +348,75 @@ fn restarts_at_a_low_number_only_for_the_first_logon_of_a_day() {
 }
 
 #[test]
+fn refuses_no_order_whose_report_a_standby_has_confirmed() {
+    // The standby has the numbers from before the order, or restarts them by a slower clock.
+    for (standby_fields, standby_number) in [("34=3", 4), ("34=1|141=Y", 2)] {
+        let (mut gateway, time) = (Gateway::start(), "20270115-08:00:05.000");
+        gateway.send("35=5|34=2");
+        gateway.log_on("34=3");
+        gateway.complete_replay(0);
+        gateway.send("35=4|34=4|36=10");
+        gateway.send(&format!("{}|52={time}", create_order(10, "a")));
+        let request = gateway.take_requests()[0];
+        gateway.accept_order(&request, 1);
+        gateway.log_on(standby_fields);
+        gateway.accept_order(&request, 1);
+        gateway.complete_replay(1);
+        gateway.confirm_position(standby_number);
+
+        gateway.log_on(&format!("34=12|52={time}"));
+        gateway.complete_replay(1);
+        gateway.take_messages();
+        gateway.resend(&format!("35=4|34={standby_number}|123=Y|36=10"));
+        for (number, name) in [(10, "a"), (11, "b")] {
+            gateway.send(&format!("{}|52={time}|43=Y|122={time}", create_order(number, name)));
+        }
+
+        gateway.expect_messages(&["379=a|380=0", "379=b|380=4"]);
+    }
+}
+
+#[test]
+fn gives_another_id_to_the_rejection_of_a_standbys_order_with_the_same_number() {
+    let mut gateway = Gateway::start();
+    let reject_order = |gateway: &mut Gateway, name| {
+        gateway.send(&create_order(3, name));
+        let request = gateway.take_requests()[0];
+        gateway.run(|acceptor, context| {
+            let decline = lotus_fix::Decline::Invalid(lotus_types::RejectReason::UnknownSymbol);
+            acceptor.handle_decline(context, (request.symbol, &request.label), decline);
+            Ok(())
+        });
+        let message = gateway.take_messages().pop().unwrap();
+        message.split('|').find(|field| field.starts_with("17=R")).unwrap().to_owned()
+    };
+    gateway.send("35=0|34=2");
+    let first_id = reject_order(&mut gateway, "a");
+
+    gateway.log_on("34=2");
+    gateway.resend("35=4|34=1|123=Y|36=2");
+
+    assert_ne!(reject_order(&mut gateway, "b"), first_id);
+}
+
+#[test]
+fn refuses_a_lost_order_after_the_members_clock_has_stepped_back() {
+    let mut gateway = Gateway::start();
+    gateway.send(&format!("{}|52=20270115-08:00:30.000", create_order(2, "a")));
+    let request = gateway.take_requests()[0];
+    gateway.accept_order(&request, 1);
+    gateway.confirm_position(3);
+
+    gateway.log_on("34=5");
+    gateway.complete_replay(1);
+    gateway.take_messages();
+    gateway.resend("35=4|34=3|123=Y|36=4");
+    gateway.resend(&create_order(4, "b"));
+
+    gateway.expect_messages(&["379=b|380=4"]);
+}
+
+#[test]
 fn continues_at_the_number_that_a_members_logout_expects() {
     let mut gateway = Gateway::start();
     gateway.send("35=5|34=2|58=MsgSeqNum too low, expecting 41 but received 1");

@@ -49,6 +49,26 @@ fn refuses_an_order_that_the_network_delayed_and_executes_the_cancel_after_it() 
 }
 
 #[test]
+fn logs_on_at_once_after_the_engine_has_restarted_its_numbers_on_the_same_date() {
+    let venue = Venue::start();
+    let mut fix = QuickFix::log_on(&venue);
+    fix.exchange_messages(&format!("35=D|11=a|{BUY}|59=1"), "150=0");
+    fix.0.wait_for_success();
+    // QuickFIX empties its store at each StartTime.
+    std::fs::remove_dir_all(venue.directory.path().join("store")).unwrap();
+
+    let mut fix = QuickFix::start(&venue);
+
+    loop {
+        match fix.0.read_line().as_str() {
+            "logon" => break,
+            line => assert!(!line.contains("too low"), "{line}"),
+        }
+    }
+    fix.exchange_messages("35=F|41=a|11=cancel|55=AAPL|54=1", "150=4");
+}
+
+#[test]
 fn continues_after_malformed_messages_and_after_refused_logons() {
     let venue = Venue::start();
     let mut fix = QuickFix::log_on(&venue);
