@@ -1,5 +1,7 @@
 //! Counts the elections that a replica wins, and explains them in the node's timeline.
 
+use std::time::Duration;
+
 use lotus_runtime::{Counter, CounterFamily, System, Time};
 
 use lotus_transport::{CONTROL_GROUP, GroupId, Peers};
@@ -7,6 +9,9 @@ use lotus_types::NodeId;
 
 const ELECTIONS: CounterFamily =
     CounterFamily { name: "elections", label: "kind", help: "Elections that this node has won" };
+
+/// How long after a pause a node may still be finding out what has failed during it.
+const MAX_NOTICE_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) struct ElectionLog {
     system: System,
@@ -56,13 +61,23 @@ impl ElectionLog {
                 (&self.handover_count, "handover", format!("node {previous} handed over"))
             }
             Some((_, (loss_time, cause))) => {
-                let cause = format!("{cause}; outage {:.1?}", now - loss_time);
+                let cause = format!("{cause}; {}", self.describe_outage(loss_time, now));
                 (&self.failover_count, "failover", cause)
             }
         };
         counter.increment();
         let summary = format_args!("Node {} leads {}", leader.0, self.group_name);
         self.system.record_event(kind, summary, cause);
+    }
+
+    /// A node cannot date a loss that it notices on resuming from a pause.
+    fn describe_outage(&self, loss_time: Time, now: Time) -> String {
+        match self.peers.get_last_pause() {
+            Some((start, end)) if start < loss_time && loss_time < end + MAX_NOTICE_DELAY => {
+                format!("outage {:.1?} at most, as this node was paused", now - start)
+            }
+            _ => format!("outage {:.1?}", now - loss_time),
+        }
     }
 
     /// A leader steps down only some time after a majority of the voters was last in contact.

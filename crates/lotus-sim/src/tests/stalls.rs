@@ -156,6 +156,27 @@ fn dates_an_outage_from_the_loss_of_the_quorum_and_not_from_the_step_down() {
     assert_eq!(violations, [""; 0]);
 }
 
+#[test]
+fn includes_its_own_pause_in_the_outage_that_a_resumed_node_reports() {
+    let violations = find_violations(0, set_typical_timing, |simulation, roles| {
+        let pauses = [roles.leader, roles.successor, roles.third]
+            .map(|node| Fault::Pause { nodes: vec![node] });
+        pauses.iter().for_each(|pause| simulation.start_fault(pause));
+        simulation.run_for(3000 * MILLISECOND)?;
+        pauses[1..].iter().for_each(|pause| simulation.end_fault(pause));
+        simulation.run_for(990 * MILLISECOND)?;
+
+        let leader = simulation.find_leader(PARTITION).unwrap();
+        let events = simulation.nodes[leader].list_events();
+        let event = events.iter().rfind(|event| event.summary.contains("leads partition")).unwrap();
+        assert!(event.cause.contains("outage 3."), "{}", event.cause);
+        assert!(event.cause.ends_with("s at most, as this node was paused"), "{}", event.cause);
+        simulation.end_fault(&pauses[0]);
+        Ok(())
+    });
+    assert_eq!(violations, [""; 0]);
+}
+
 const SYNC_DELAY: u64 = 5 * MILLISECOND;
 
 /// Sends an order, kills the leader and sends ten more during the election. `cut` takes the leader

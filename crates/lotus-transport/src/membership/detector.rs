@@ -93,27 +93,28 @@ impl RoundTrip {
 pub(crate) struct PauseDetector {
     threshold: Duration,
     last_activity: Time,
-    last_resume: Option<Time>,
+    /// The start and the end of the last pause.
+    pub last_pause: Option<(Time, Time)>,
 }
 
 impl PauseDetector {
     /// Creates a detector that expects activity at least once per heartbeat interval from `now`.
     pub fn new(options: &DetectorOptions, now: Time) -> Self {
         let threshold = (options.failure_timeout / 2).max(options.heartbeat_interval * 2);
-        Self { threshold, last_activity: now, last_resume: None }
+        Self { threshold, last_activity: now, last_pause: None }
     }
 
     /// Records that the node runs at `now`, and returns the length of the pause that this ends.
     pub fn record_activity(&mut self, now: Time) -> Option<Duration> {
         let gap = now - std::mem::replace(&mut self.last_activity, now);
         (gap > self.threshold).then(|| {
-            self.last_resume = Some(now);
+            self.last_pause = Some((now - gap, now));
             gap
         })
     }
 
     /// Returns whether the node has run for `timeout` since its last pause.
     pub fn has_listened_for(&self, timeout: Duration, now: Time) -> bool {
-        self.last_resume.is_none_or(|resume| now >= resume + timeout)
+        self.last_pause.is_none_or(|(_, resume)| now >= resume + timeout)
     }
 }

@@ -16,6 +16,11 @@ use std::time::Duration;
 const RESET_TIMEOUT_COUNT: u32 = 4;
 
 impl Peers {
+    /// Returns the start and the end of the last time during which the local node did not run.
+    pub fn get_last_pause(&self) -> Option<(lotus_runtime::Time, lotus_runtime::Time)> {
+        self.state.view.borrow().pause.last_pause
+    }
+
     /// Returns the next multiple of the heartbeat interval in wall time. Nodes with synchronized
     /// clocks then tick together, so an idle node reads many heartbeats in one wakeup.
     pub(crate) fn get_next_tick(&self) -> Time {
