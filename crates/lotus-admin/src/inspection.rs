@@ -73,6 +73,9 @@ pub struct InstrumentView {
     pub trades: Vec<TradeView>,
     /// The trades that were broken after the query's `after_feed_number`.
     pub broken_sequences: Vec<lotus_types::Sequence>,
+    /// Whether the node has every message after `after_feed_number` in memory. Otherwise a break or
+    /// a new generation may have voided an earlier trade.
+    pub is_contiguous: bool,
 }
 
 /// Returns whether the newest replica that answers has a trade in `symbol`.

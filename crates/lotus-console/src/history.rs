@@ -48,10 +48,11 @@ impl History {
     pub fn add_samples(&mut self, time_ms: u64, samples: Vec<(u16, NodeSample)>) {
         let mut point = Point { time_ms, ..Point::default() };
         let mut stages = BTreeMap::<String, HistogramSnapshot>::new();
+        let mut markets = Vec::new();
         self.request_rates.clear();
         for (node, mut sample) in samples {
             self.events.extend(sample.events.drain(..).map(|event| NodeEvent { node, event }));
-            sample.markets.drain(..).for_each(|market| self.update_market(market));
+            markets.append(&mut sample.markets);
             let Some(earlier) = self.last_samples.insert(node, sample) else { continue };
             let later = &self.last_samples[&node];
             if earlier.cursor.start_id != later.cursor.start_id || earlier.time >= later.time {
@@ -68,6 +69,10 @@ impl History {
                 stages.entry(name.clone()).or_default().add_difference(baseline, histogram);
             }
         }
+        // A deposed leader can answer beside its successor. Across rounds the indexes are not
+        // comparable, because a restore or a forced recovery lowers them.
+        markets.sort_by_key(|market| market.applied_index);
+        self.markets.extend(markets.into_iter().map(|market| (market.partition.0, market)));
         point.stages_us.extend(stages.into_iter().filter_map(|(name, histogram)| {
             let estimate = |quantile| Some(histogram.estimate_quantile_us(quantile)?.ceil() as u64);
             Some((name, [estimate(0.5)?, estimate(0.99)?]))
@@ -79,13 +84,6 @@ impl History {
         self.points.drain(..self.points.len().saturating_sub(MAX_POINT_COUNT));
         self.events.sort_by_key(|entry| entry.event.time_ms);
         self.events.drain(..self.events.len().saturating_sub(MAX_EVENT_COUNT));
-    }
-
-    fn update_market(&mut self, market: MarketStatus) {
-        let known = self.markets.get(&market.partition.0);
-        if known.is_none_or(|known| known.applied_index <= market.applied_index) {
-            self.markets.insert(market.partition.0, market);
-        }
     }
 }
 
@@ -118,6 +116,26 @@ mod tests {
             events: Vec::new(),
             markets: Vec::new(),
         }
+    }
+
+    #[test]
+    fn shows_the_newest_market_of_a_round_even_if_an_earlier_round_had_a_higher_index() {
+        let create_answer = |node, applied_index: u64| {
+            let market = serde_json::json!({
+                "partition": 0, "applied_index": applied_index, "phase": lotus_types::TradingPhase::Closed,
+                "day_number": 1, "is_ending_day": false, "has_day_opened": false,
+                "listed_instrument_count": 0, "pending_instrument_count": 0,
+                "unhalted_instrument_count": 0, "cut_count": 0, "interruptions": [],
+            });
+            let markets = vec![serde_json::from_value(market).unwrap()];
+            (node, NodeSample { markets, ..create_sample(1, 0, 0) })
+        };
+        let mut history = History::default();
+
+        history.add_samples(0, vec![create_answer(0, 900), create_answer(1, 800)]);
+        assert_eq!(history.markets[&0].applied_index, 900);
+        history.add_samples(1, vec![create_answer(1, 100)]);
+        assert_eq!(history.markets[&0].applied_index, 100);
     }
 
     #[test]

@@ -87,7 +87,7 @@ fn fetch_instrument(
     let query = InstrumentQuery { symbol: symbol.to_string(), after_feed_number };
     let mut view: InstrumentView = client.post_json("/instrument", &query)?;
     // A replica that is behind the previous one will report these again.
-    old_trades.retain(|trade| trade.feed_number <= view.feed_number);
+    old_trades.retain(|trade| view.is_contiguous && trade.feed_number <= view.feed_number);
     old_trades.retain(|trade| !view.broken_sequences.contains(&trade.sequence));
     view.trades.extend(old_trades);
     view.trades.truncate(MAX_RECENT_TRADE_COUNT);

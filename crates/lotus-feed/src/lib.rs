@@ -141,11 +141,9 @@ impl FeedServer {
         let stream = channel.get_stream(cursor::Encoding::Native);
         let Some(live) = stream.get_live() else { return RecentTrades::default() };
         let positions = live.log.get_positions().rev().filter(|number| numbers.contains(number));
-        RecentTrades::collect(
-            positions.filter_map(|number| live.log.get_message(number)),
-            symbol,
-            max_count,
-        )
+        let frames = positions.filter_map(|number| live.log.get_message(number));
+        let is_contiguous = live.log.get_positions().start <= *numbers.start();
+        RecentTrades { is_contiguous, ..RecentTrades::collect(frames, symbol, max_count) }
     }
 
     /// Starts a process from `create_process` for each connection to `address`.

@@ -25,6 +25,8 @@ pub struct RecentTrades {
     pub trades: Vec<RecentTrade>,
     /// The trades that these messages break, which can be older than the range.
     pub broken_sequences: Vec<Sequence>,
+    /// Whether the start of the range is in memory.
+    pub is_contiguous: bool,
 }
 
 impl RecentTrades {

@@ -283,7 +283,11 @@ fn names_the_session_in_each_exec_id_except_one_from_before_the_upgrade() {
         Ok(())
     });
 
-    gateway.expect_messages(&["17=0-1", "17=0-18446744073709551615-7", "17=R1800000000000000-3-7"]);
+    gateway.expect_messages(&[
+        "17=0-1",
+        "17=0-18446744073709551615-7",
+        "17=R8468741215225514576-3-7",
+    ]);
 }
 
 #[test]
@@ -383,7 +387,7 @@ fn gives_another_id_to_the_rejection_of_a_standbys_order_with_the_same_number() 
         gateway.send(&create_order(3, name));
         let request = gateway.take_requests()[0];
         gateway.run(|acceptor, context| {
-            let decline = lotus_fix::Decline::Invalid(lotus_types::RejectReason::UnknownSymbol);
+            let decline = Decline::Invalid(RejectReason::UnknownSymbol);
             acceptor.handle_decline(context, (request.symbol, &request.label), decline);
             Ok(())
         });

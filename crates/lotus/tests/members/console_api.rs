@@ -176,6 +176,24 @@ fn drops_broken_trades_from_the_list_also_within_an_uncross() {
 }
 
 #[test]
+fn drops_a_trade_whose_break_is_no_longer_in_a_nodes_memory() {
+    let venue = Venue::start();
+    let [mut seller, mut buyer] = [0, 1].map(|session| venue.connect_client(session, 0));
+    submit_action(&mut seller, create_order(1, Side::Sell, 100, "9"));
+    submit_action(&mut buyer, create_order(1, Side::Buy, 3, "9"));
+    let console = Console::start(&venue);
+    let trades = console.wait_for_trades(&["3"]);
+
+    venue.run_command(&format!("admin break-trade AAPL {}", trades[0]["sequence"]), 0);
+    // A node that restarts has only the messages after its last snapshot.
+    venue.run_command("admin end-day", 0);
+    venue.cluster.kill_nodes(&[0, 1, 2]).unwrap();
+    (0..3).for_each(|node| venue.cluster.start_node(node).unwrap());
+
+    console.wait_for_trades(&[]);
+}
+
+#[test]
 fn crashes_the_selected_one_of_two_processes_with_the_same_name() {
     let venue = Venue::start_with(&[SYMBOL], |settings| {
         settings.fault_injection = true;

@@ -131,7 +131,7 @@ async fn read_instrument(
     let depth = api.execute(move |running| running.node.read_depth(id, symbol)).await?;
     let depth = depth.ok_or_else(|| create_not_found("book"))?;
     let numbers = after_feed_number.saturating_add(1)..=depth.feed_number;
-    let lotus_feed::RecentTrades { trades, broken_sequences } = api
+    let lotus_feed::RecentTrades { trades, broken_sequences, is_contiguous } = api
         .execute_on_feed(move |feed| {
             feed.server.list_trades(symbol, numbers, MAX_RECENT_TRADE_COUNT)
         })
@@ -149,6 +149,7 @@ async fn read_instrument(
         offers,
         trades: trades.into_iter().map(format_trade).collect(),
         broken_sequences,
+        is_contiguous,
     }))
 }
 
