@@ -70,7 +70,8 @@ pub(super) enum ArchiveUpdate {
     },
     Snapshot(SnapshotPart, Vec<Bytes>),
     SetFirstIndex(u64),
-    SetExpiredGaps(Vec<RangeInclusive<u64>>),
+    /// The expired and the lost gaps.
+    SetExpiredGaps(Vec<RangeInclusive<u64>>, Vec<RangeInclusive<u64>>),
 }
 
 /// Committed entries from a peer's archive, left encoded so that a job can decode them.
@@ -203,8 +204,9 @@ pub(super) fn apply_update(archive: &Archive, update: &ArchiveUpdate) -> Result<
         }
         ArchiveUpdate::Snapshot(part, pieces) => Ok(archive.write_snapshot_part(*part, pieces)?),
         ArchiveUpdate::SetFirstIndex(index) => Ok(archive.set_first_index(*index)?),
-        ArchiveUpdate::SetExpiredGaps(gaps) => {
+        ArchiveUpdate::SetExpiredGaps(gaps, lost_gaps) => {
             archive.set_expired_gaps(gaps.clone());
+            archive.set_lost_gaps(lost_gaps.clone());
             Ok(())
         }
     }

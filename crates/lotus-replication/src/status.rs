@@ -75,6 +75,9 @@ pub struct HistoryStatus {
     pub first_index: u64,
     /// The retained entries that it has yet to fetch. A damaged snapshot counts as one.
     pub missing_entry_count: u64,
+    /// The retained entries that no replica holds.
+    #[serde(default)]
+    pub lost_entry_count: u64,
     /// The node from which it is fetching them.
     pub backfill_source: Option<NodeId>,
     /// Whether it recovered as a voter with a gap that is still open, unless every other voter has

@@ -42,6 +42,8 @@ pub struct ReplicaSummary {
     pub lag: Option<u64>,
     /// Older entries of the retained history that it has yet to fetch from its peers.
     pub missing_entry_count: u64,
+    /// Older entries of the retained history that no replica holds.
+    pub lost_entry_count: u64,
     /// The nodes that its recovery or election waits for.
     pub waiting_for: Vec<u16>,
     /// Whether its recovery waits for something that an operator can override.
@@ -131,6 +133,9 @@ impl PartitionSummary {
             }
             if *missing_entry_count > 0 {
                 text += &format!(" ({missing_entry_count} older entries missing)");
+            }
+            if replica.lost_entry_count > 0 {
+                text += &format!(" ({} older entries lost)", replica.lost_entry_count);
             }
             if !waiting_for.is_empty() {
                 text += &format!(" (waiting for nodes {waiting_for:?})");
@@ -235,6 +240,7 @@ pub(super) fn summarize_group(
         is_retiring: layout.retiring_replicas.contains(&(group.0, NodeId(node))),
         lag: view.map(|view| commit_index.saturating_sub(view.replica.durable_index)),
         missing_entry_count: view.map_or(0, |view| view.replica.history.missing_entry_count),
+        lost_entry_count: view.map_or(0, |view| view.replica.history.lost_entry_count),
         waiting_for: view.map_or(Vec::new(), |view| {
             view.replica.waiting_for.iter().map(|node| node.0).collect()
         }),

@@ -52,6 +52,8 @@ pub(super) struct Contents {
     pub damaged_files: BTreeSet<u64>,
     /// The gaps that no peer can fill, because retention has removed their entries. Not stored.
     pub expired_gaps: Vec<RangeInclusive<u64>>,
+    /// The gaps that no peer can fill for another reason. Not stored.
+    pub lost_gaps: Vec<RangeInclusive<u64>>,
 }
 
 impl Contents {

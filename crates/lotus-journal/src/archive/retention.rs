@@ -36,7 +36,13 @@ impl Archive {
         lock(&self.0.contents).expired_gaps = gaps;
     }
 
-    /// Returns the first index, or the index after the last expired gap. No replay that reaches the
+    /// Declares the gaps that every peer lacks although none has removed them. Replays start after
+    /// them, but they do not count as expired, which would permit a removal without a copy.
+    pub fn set_lost_gaps(&self, gaps: Vec<RangeInclusive<u64>>) {
+        lock(&self.0.contents).lost_gaps = gaps;
+    }
+
+    /// Returns the first index, or the index after the last expired or lost gap. No replay that reaches the
     /// last entry will ever start before it.
     pub fn find_replayable_start(&self) -> u64 {
         let contents = lock(&self.0.contents);
@@ -44,7 +50,9 @@ impl Archive {
         let mut gaps = contents.get_coverage().gaps;
         // A missing snapshot interrupts no replay, unless the history starts with it.
         gaps.retain(|gap| *gap.start() == first_index || contents.find_file(*gap.end()).is_none());
-        let Some(gap) = gaps.iter().rfind(|gap| contents.expired_gaps.contains(gap)) else {
+        let is_permanent =
+            |gap: &&_| contents.expired_gaps.contains(gap) || contents.lost_gaps.contains(gap);
+        let Some(gap) = gaps.iter().rfind(is_permanent) else {
             return first_index;
         };
         let next_index = gap.end() + 1;

@@ -5,7 +5,8 @@
 //!
 //! Each node has its own retention, so a peer's expiry removes nothing here. A gap is *expired* if
 //! one peer has removed its entries and no other holds them. It does not make the replica incomplete.
-//! A gap is *lost* if every peer lacks its entries and none has removed them.
+//! A gap is *lost* if every peer lacks its entries and none has removed them. Nor does that, since
+//! waiting cannot fill it, but the status reports it.
 
 use std::ops::RangeInclusive;
 
@@ -37,10 +38,12 @@ pub(super) struct Backfill {
     is_restoring: bool,
     /// Each equals one of `coverage.gaps`.
     expired_gaps: Vec<ExpiredGap>,
-    /// Whether the archive has yet to be told of a change of `expired_gaps`.
+    /// Whether the archive has yet to be told of a change of `expired_gaps` or `lost_gaps`.
     has_expiry_changed: bool,
     /// Gaps with the peers that had the same gap in the last transfer.
     unfilled_gaps: Vec<(RangeInclusive<u64>, NodeSet)>,
+    /// Those of `unfilled_gaps` that every possible holder lacks.
+    lost_gaps: Vec<RangeInclusive<u64>>,
     ticks_since_attempt: u32,
 }
 
@@ -49,9 +52,10 @@ impl Backfill {
         self.iterate_missing_ranges().next().is_none() && !self.coverage.has_damage
     }
 
-    /// Iterates over the gaps that have not expired.
+    /// Iterates over the gaps that are neither expired nor lost.
     pub fn iterate_missing_ranges(&self) -> impl Iterator<Item = &RangeInclusive<u64>> {
-        self.coverage.gaps.iter().filter(|gap| !self.is_expired(*gap.start()))
+        (self.coverage.gaps.iter())
+            .filter(|gap| !self.is_expired(*gap.start()) && !self.lost_gaps.contains(gap))
     }
 
     /// Returns whether `index` is in an expired gap.
@@ -71,18 +75,30 @@ impl Backfill {
 
     /// Records that `sources` lack `indexes` without an expiry, unless those are only a part of a gap.
     pub fn set_lacking_sources(&mut self, indexes: RangeInclusive<u64>, sources: NodeSet) {
-        self.unfilled_gaps.retain(|(gap, _)| *gap != indexes);
+        let earlier = self.unfilled_gaps.extract_if(.., |(gap, _)| *gap == indexes).next();
+        // A peer that is down cannot have gained entries that nobody holds.
+        let earlier = earlier.filter(|_| self.lost_gaps.contains(&indexes));
+        let sources = sources | earlier.map(|(_, sources)| sources).unwrap_or_default();
         if !sources.is_empty() && self.coverage.gaps.contains(&indexes) {
             self.unfilled_gaps.push((indexes, sources));
         }
     }
 
-    /// Returns the gaps that each of `required_sources` lacks without an expiry.
-    pub fn list_lost_gaps(&self, required_sources: NodeSet) -> Vec<RangeInclusive<u64>> {
-        (self.unfilled_gaps.iter())
-            .filter(|(_, sources)| (required_sources - *sources).is_empty())
-            .map(|(gap, _)| gap.clone())
-            .collect()
+    /// Counts those gaps as lost that each of `required_sources` lacks without an expiry.
+    pub fn update_lost_gaps(&mut self, required_sources: NodeSet) {
+        let lost_gaps = (self.unfilled_gaps.iter())
+            .filter(|(gap, sources)| {
+                (required_sources - *sources).is_empty() && !self.is_expired(*gap.start())
+            })
+            .map(|(gap, _)| gap.clone());
+        let mut lost_gaps = Vec::from_iter(lost_gaps);
+        lost_gaps.sort_unstable_by_key(|gap| *gap.start());
+        self.has_expiry_changed |= lost_gaps != self.lost_gaps;
+        self.lost_gaps = lost_gaps;
+    }
+
+    pub fn get_lost_gaps(&self) -> &[RangeInclusive<u64>] {
+        &self.lost_gaps
     }
 
     /// Makes each expired gap missing again that one of `required_sources` has not answered for.

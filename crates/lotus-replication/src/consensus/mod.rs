@@ -446,6 +446,7 @@ impl Consensus {
 
     pub fn set_retiring_nodes(&mut self, nodes: NodeSet) {
         self.core.peers.set_retiring_nodes(nodes);
+        self.transfers.update_lost_gaps(&self.core);
     }
 
     /// Reports the zone of each node, by id.
@@ -514,7 +515,7 @@ impl Consensus {
     }
 
     pub fn list_lost_gaps(&self) -> Vec<std::ops::RangeInclusive<u64>> {
-        self.transfers.list_lost_gaps(&self.core)
+        self.transfers.backfill.get_lost_gaps().to_vec()
     }
 
     pub fn is_recovering(&self) -> bool {

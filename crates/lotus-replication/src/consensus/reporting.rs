@@ -96,9 +96,11 @@ fn get_follower_status(core: &Core, peer: &Peer) -> FollowerStatus {
 
 pub fn get_history_status(core: &Core, transfers: &Transfers) -> HistoryStatus {
     let gaps = transfers.backfill.iterate_missing_ranges();
+    let count_entries = |gap: &std::ops::RangeInclusive<u64>| gap.end() - gap.start() + 1;
     HistoryStatus {
         first_index: transfers.backfill.get_coverage().first_index,
-        missing_entry_count: gaps.map(|gap| gap.end() - gap.start() + 1).sum(),
+        missing_entry_count: gaps.map(count_entries).sum(),
+        lost_entry_count: transfers.backfill.get_lost_gaps().iter().map(count_entries).sum(),
         backfill_source: transfers.get_source().filter(|_| !transfers.is_catching_up()),
         // A gap that no replica can fill must not keep the node out of service.
         is_restoring: transfers.backfill.is_restoring()

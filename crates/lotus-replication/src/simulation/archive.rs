@@ -203,7 +203,7 @@ impl World {
                 self.summary.installed_snapshot_count += 1;
                 self.get_archive(node).snapshots.insert(part.index);
             }
-            ArchiveUpdate::Snapshot(..) | ArchiveUpdate::SetExpiredGaps(_) => {}
+            ArchiveUpdate::Snapshot(..) | ArchiveUpdate::SetExpiredGaps(..) => {}
             ArchiveUpdate::SetFirstIndex(index) => {
                 let may_remove = self.parameters.options.adopts_peer_expiry;
                 let archive = self.get_archive(node);

@@ -1,7 +1,5 @@
 //! What the transfer for one gap concludes from sources that lack its entries.
 
-use std::ops::RangeInclusive;
-
 use lotus_transport::NodeSet;
 
 use super::{Purpose, Transfer, Transfers};
@@ -86,26 +84,30 @@ impl Transfers {
         {
             self.update_archive(core, ArchiveUpdate::SetFirstIndex(last_index + 1));
         } else {
-            // A backup of this replica starts with a snapshot after the gap.
-            if self.backfill.snapshots.last() > Some(&core.raft.get_log().archived_index) {
-                core.persistence.request_checkpoint(&core.raft);
-            }
             self.backfill.record_expiry(gap, lacking_sources);
         }
     }
 
-    /// Returns the gaps that every possible holder lacks. Unlike an expiry, this awaits dead nodes.
-    pub fn list_lost_gaps(&self, core: &Core) -> Vec<RangeInclusive<u64>> {
+    /// Finds the gaps that every possible holder lacks. Unlike an expiry, this awaits dead nodes.
+    pub fn update_lost_gaps(&mut self, core: &Core) {
         let peers = &core.peers;
         // With an outdated layout, a retiring node is still in the target set.
         let nodes = peers.get_voters() | peers.get_target_set() | peers.get_retiring_nodes();
-        self.backfill.list_lost_gaps(nodes - core.env.node.into())
+        self.backfill.update_lost_gaps(nodes - core.env.node.into());
     }
 
     pub(super) fn update_expired_gaps(&mut self, core: &mut Core) {
         self.backfill.reopen_gaps(select_required_sources(core));
-        if let Some(gaps) = self.backfill.take_expiry_change() {
-            self.update_archive(core, ArchiveUpdate::SetExpiredGaps(gaps));
+        self.update_lost_gaps(core);
+        if let Some(expired) = self.backfill.take_expiry_change() {
+            let lost = self.backfill.get_lost_gaps().to_vec();
+            // A backup of this replica starts with a snapshot after the gaps.
+            if !(expired.is_empty() && lost.is_empty())
+                && self.backfill.snapshots.last() > Some(&core.raft.get_log().archived_index)
+            {
+                core.persistence.request_checkpoint(&core.raft);
+            }
+            self.update_archive(core, ArchiveUpdate::SetExpiredGaps(expired, lost));
         }
     }
 }

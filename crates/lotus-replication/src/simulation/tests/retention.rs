@@ -88,6 +88,11 @@ fn reports_a_gap_as_lost_only_if_every_voter_and_retiring_node_lacks_it() {
     scenario.inject(&[Start(2)]);
     scenario.advance(10 * ELECTION_TIMEOUT);
     assert_eq!(list_lost_gaps(&scenario), [1..=199]);
+    scenario.inject(&[Crash(2)]);
+    scenario.advance(30 * ELECTION_TIMEOUT);
+    let status = scenario.get_status(0);
+    let counts = (status.history.missing_entry_count, status.history.lost_entry_count);
+    assert_eq!((status.readiness, counts), (Readiness::Ready, (0, 199)));
 
     scenario.0.get_running(0).consensus.set_retiring_nodes(lotus_types::NodeId(3).into());
     assert_eq!(list_lost_gaps(&scenario), []);

@@ -67,8 +67,8 @@ const PARTITION_GAUGES: [Gauge<PartitionStatus>; 10] = [
         let lagging = status.replica.followers.iter().filter(|follower| !follower.is_caught_up);
         status.replica.is_serving.then(|| lagging.count() as u64)
     }),
-    ("partition_missing_entries", "Retained entries that the replica has yet to fetch", |status| {
-        Some(status.replica.history.missing_entry_count)
+    ("partition_missing_entries", "Retained entries that the replica lacks", |status| {
+        Some(status.replica.history.missing_entry_count + status.replica.history.lost_entry_count)
     }),
     (
         "partition_loss_proven",
