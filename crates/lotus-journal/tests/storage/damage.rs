@@ -260,6 +260,20 @@ fn reports_a_missing_archive_file_as_a_gap_and_keeps_the_later_ones() {
 }
 
 #[test]
+fn starts_replays_after_a_lost_gap_without_counting_it_as_expired() {
+    let disk = create_archived_log(&create_entries(1..=200, 1));
+    let files = find_files(&disk, "entries");
+    disk.remove_file(&files[1]).unwrap();
+    let archive = open(&disk).unwrap().get_archive(GROUP);
+    assert_eq!(archive.find_replayable_start(), 1);
+
+    archive.set_lost_gaps(archive.get_coverage().gaps);
+
+    assert_eq!(archive.find_replayable_start(), get_first_index(&files[2]) as u64);
+    assert!(!archive.is_range_expired(1..=200));
+}
+
+#[test]
 fn turns_only_the_damaged_frame_into_a_gap_without_a_restart() {
     let entries = create_entries(1..=12, 1);
     // A sealed file, and the open one.
