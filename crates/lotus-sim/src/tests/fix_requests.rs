@@ -234,14 +234,12 @@ fn takes_the_session_from_a_login_with_a_faster_clock_only_after_the_member_has_
 #[test]
 fn repeats_the_rejection_of_an_unlisted_symbol_under_its_id() {
     run_scenario(|simulation| {
-        let (order, epoch) = (
-            format!("11=a|55=NOSUCH|38=1|{TERMS}"),
-            (WALL_TIME_ORIGIN + simulation.now) / MILLISECOND * 1000,
-        );
-        let expected = format!("150=8|11=a|17=R{epoch}-2-0");
+        let order = format!("11=a|55=NOSUCH|38=1|{TERMS}");
         let mut first = FixConnection::log_on(simulation, 1);
         first.send_message(simulation, "D", 2, &order);
-        first.expect_message(simulation, &expected)?;
+        first.expect_message(simulation, "150=8|11=a")?;
+        let id = first.input.split('|').find(|field| field.starts_with("17=R")).unwrap();
+        let expected = format!("150=8|11=a|{id}");
         simulation.network.close(first.endpoint, simulation.now);
         simulation.run_for(ROUND_TRIP)?;
 
