@@ -189,6 +189,9 @@ fn drops_a_trade_whose_break_is_no_longer_in_a_nodes_memory() {
     venue.run_command("admin end-day", 0);
     venue.cluster.kill_nodes(&[0, 1, 2]).unwrap();
     (0..3).for_each(|node| venue.cluster.start_node(node).unwrap());
+    // A failed query would drop the kept trades too.
+    venue.wait_until_replicated();
+    retry_until_ok(|| console.call_api("instrument", "MSFT".into()));
 
     console.wait_for_trades(&[]);
 }
