@@ -39,15 +39,21 @@ pub fn fetch_market_status(config: &ClusterConfig) -> Result<Vec<MarketStatus>> 
     merge_responses(call_nodes(config, None)?)
 }
 
-/// Like [`fetch_market_status`], but waits up to `timeout` until every partition has a leader.
+/// Like [`fetch_market_status`], but waits up to `timeout` until every partition has a leader
+/// that has applied the earlier requests.
 pub fn wait_for_market_status(
     config: &ClusterConfig,
     timeout: Duration,
 ) -> Result<Vec<MarketStatus>> {
     let (start, mut statuses) = (Instant::now(), fetch_market_status(config)?);
-    while statuses.len() < config.partition_count.into() {
-        let count = usize::from(config.partition_count) - statuses.len();
-        ensure!(start.elapsed() < timeout, "{count} partitions have no leader after {timeout:?}");
+    while statuses.len() < config.partition_count.into()
+        || statuses.iter().any(|status| status.has_pending_request)
+    {
+        if start.elapsed() >= timeout {
+            let count = usize::from(config.partition_count) - statuses.len();
+            ensure!(count == 0, "{count} partitions have no leader after {timeout:?}");
+            bail!("an earlier request is still uncommitted after {timeout:?}");
+        }
         std::thread::sleep(POLL_INTERVAL);
         statuses = fetch_market_status(config).unwrap_or_default();
     }

@@ -118,10 +118,13 @@ impl Node {
             (peers.clone(), control.clone(), logins, partitions.clone()),
         );
         let outages = Rc::new(OutageTracker::new(peers.clone(), reference.clone()));
-        let shared_outages = outages.clone();
+        let (shared_outages, shared_reference) = (outages.clone(), reference.clone());
         let options = PartitionOptions {
             is_reference_current: Rc::new(move |partition, term, ledger| {
                 shared_outages.check_ledger(partition, term, ledger)
+            }),
+            has_newer_schedule: Rc::new(move |ledger| {
+                crate::reference::has_newer_schedule(&shared_reference, ledger)
             }),
             peers: peers.clone(),
             venue,

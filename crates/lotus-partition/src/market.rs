@@ -91,7 +91,8 @@ impl Partition {
 
     /// Returns `None` unless this replica serves.
     pub fn get_market_status(&self) -> Option<MarketStatus> {
-        self.read_serving_ledger(|ledger| create_status(ledger, self))
+        let request_index = self.applier.borrow_state()?.market.requests.request_index;
+        self.read_serving_ledger(|ledger| create_status(ledger, self, request_index))
     }
 }
 
@@ -184,6 +185,11 @@ impl MarketController {
             return now + EXPIRY_INTERVAL;
         }
         let transitions = self.plan_schedule(day, options, partition);
+        // The change may be in the log already, and a transition behind it could not be taken back.
+        if !transitions.is_empty() && (partition.has_newer_schedule)(ledger) {
+            self.is_schedule_current = false;
+            return now + EXPIRY_INTERVAL;
+        }
         batch.extend(&transitions);
         charge_reductions(day.instruments.len() / INSTRUMENTS_PER_REDUCTION);
         let count_orders =
@@ -359,7 +365,7 @@ fn fill_batch(
     batch
 }
 
-fn create_status(ledger: &Ledger, partition: &Partition) -> MarketStatus {
+fn create_status(ledger: &Ledger, partition: &Partition, request_index: u64) -> MarketStatus {
     let (day, now) = (&ledger.trading_day, get_log_time(ledger, partition));
     let indexes = 0..day.instruments.len() as InstrumentIndex;
     charge_reductions(day.instruments.len() / INSTRUMENTS_PER_REDUCTION);
@@ -382,6 +388,7 @@ fn create_status(ledger: &Ledger, partition: &Partition) -> MarketStatus {
         day_number: day.get_day_number(),
         ended_day_number: day.get_ended_day_number(),
         has_applied_request: false,
+        has_pending_request: ledger.applied_index < request_index,
         is_ending_day: day.is_ending(),
         has_day_opened: day.is_ending() || !day.is_awaiting_open,
         listed_instrument_count: tradable.count(),

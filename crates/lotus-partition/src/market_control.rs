@@ -64,6 +64,9 @@ pub struct MarketStatus {
     /// Whether the partition has applied the request with the `command_id` that this answers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_applied_request: bool,
+    /// Whether the log may have an operator's request that this state does not reflect yet.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_pending_request: bool,
     /// Whether the current day's orders are expiring.
     pub is_ending_day: bool,
     /// Whether the market has had a phase other than closed on that day.

@@ -112,6 +112,13 @@ pub(crate) fn load_reference(
     if reference.is_imported() { Ok(None) } else { Ok(load_records()?.map(Importer::new)) }
 }
 
+/// Returns whether the records that `ledger` has yet to apply include a change of the schedule.
+pub(crate) fn has_newer_schedule(reference: &Reference, ledger: &lotus_ledger::Ledger) -> bool {
+    let version = ledger.protection.get_reference_version(reference.cluster_id);
+    !reference.control.list_changes(version, 1).is_empty()
+        && !reference.list_schedule_changes(ledger.trading_day.schedule.last_change_time).is_empty()
+}
+
 impl Process for Follower {
     type Message = Infallible;
 

@@ -219,6 +219,31 @@ fn confirms_changed_settings_only_once_their_rules_are_applied() {
 }
 
 #[test]
+fn makes_no_transition_that_an_uncommitted_change_of_the_schedule_has_removed() {
+    let adjust_plan = |plan: &mut Plan| {
+        let close = (3 * SECOND, Transition::EnterPhase(TradingPhase::Closed));
+        plan.market.calendar = Some(create_calendar([close]));
+        plan.edited_rules.market.calendar = Some(create_calendar([]));
+    };
+    super::administration::run_cluster((6, 1), adjust_plan, |simulation| {
+        simulation.set_trading(false);
+        simulation.run_for(26 * SECOND / 10 - simulation.now)?;
+        let voters = simulation.layout.placement.get_voters(lotus_transport::GroupId(0)).to_vec();
+        let faults =
+            [1, 2].map(|index| Fault::SlowDisk { node: voters[index].get_index(), delay: SECOND });
+        faults.iter().for_each(|fault| simulation.start_fault(fault));
+
+        apply_edited_settings(simulation, 3)?;
+        faults.iter().for_each(|fault| simulation.end_fault(fault));
+        simulation.run_for(3 * SECOND)?;
+
+        let status = simulation.get_market_status(PartitionId(0)).unwrap();
+        assert_eq!(status.phase, TradingPhase::Continuous);
+        Ok(())
+    });
+}
+
+#[test]
 fn applies_changed_settings_at_once_and_follows_their_schedule_after_a_failover() {
     run_script(|simulation, roles| {
         assert_eq!(find_rejection(simulation, 1)?, None);

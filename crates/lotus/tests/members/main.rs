@@ -21,6 +21,7 @@ mod monitoring;
 mod node_commands;
 mod operations;
 mod orders;
+mod pending_requests;
 mod protection;
 mod python;
 mod quickfix;

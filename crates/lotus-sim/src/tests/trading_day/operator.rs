@@ -184,12 +184,14 @@ fn orders_a_request_for_all_instruments_after_an_earlier_one_that_is_uncommitted
             poll_request(simulation, first, 1)?;
             let statuses = poll_request(simulation, second, 2)?;
             assert!(second.is_complete(&statuses[0]), "{first:?} has committed");
+            assert!(statuses[0].has_pending_request);
             faults.iter().for_each(|fault| simulation.end_fault(fault));
 
             (0..10).try_for_each(|_| poll_request(simulation, second, 2).map(drop))?;
 
             let status = simulation.get_market_status(PARTITION).unwrap();
             assert!(second.is_complete(&status), "{second:?}: {status:?}");
+            assert!(!status.has_pending_request);
             Ok(())
         });
     }
