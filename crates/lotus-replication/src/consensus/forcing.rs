@@ -2,6 +2,7 @@
 //! [fork count](lotus_journal::get_fork_count), from which the application learns of it.
 
 use lotus_journal::{Configuration, compute_override_term};
+use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
 use super::core::Core;
@@ -37,6 +38,14 @@ pub fn update_majority_position(core: &mut Core) {
     }
 }
 
+/// Returns the reachable nodes, without the members of `configuration` whose replica the layout has
+/// removed. Those never answer, and a log that has lost its last entries can still name them.
+fn select_reachable_replicas(core: &Core, configuration: Configuration) -> NodeSet {
+    let hosts = core.peers.get_target_set() | core.peers.get_retiring_nodes();
+    let removed_nodes = configuration.get_members() - hosts - core.env.node.into();
+    core.peers.select_nodes(|peer| peer.view.is_reachable()) - removed_nodes
+}
+
 /// Returns whether Recovery cannot proceed with the reachable voters, although they are a quorum
 /// and have all answered. Only then is an override useful, and it discards no answer in flight.
 pub fn can_force_recovery(core: &Core, recovery: &Recovery) -> bool {
@@ -53,7 +62,8 @@ pub fn can_force_recovery(core: &Core, recovery: &Recovery) -> bool {
         && !core.gate.has_reached_floor(&core.raft)
         && voters.contains(core.env.node)
         && summary.configuration.is_quorum(voters - summary.missing_nodes)
-        && (summary.missing_nodes & reachable_nodes).is_empty()
+        && (summary.missing_nodes & select_reachable_replicas(core, summary.configuration))
+            .is_empty()
 }
 
 /// Completes the current round with the answers received so far, and returns true, if
@@ -83,7 +93,7 @@ pub fn can_force_sole_voter(core: &Core, transfers: &Transfers, recovery: &Recov
         && !recovery.loss.has_diverged()
         && core.raft.get_leader().is_none()
         && !transfers.has_pending_update()
-        && !configuration.is_quorum(core.peers.select_nodes(|peer| peer.view.is_reachable()))
+        && !configuration.is_quorum(select_reachable_replicas(core, configuration))
 }
 
 /// Makes this replica the only voter, and returns true, if it cannot reach a quorum.

@@ -375,6 +375,23 @@ fn answers_an_append_when_recovery_restores_the_stored_vote_within_one_flush() {
 }
 
 #[test]
+fn can_be_forced_without_reachable_voters_whose_replicas_the_layout_has_removed() {
+    let mut fixture = Fixture::start(create_disk(&[1, 1], 2));
+    let answer = fixture.create_answer(1, create_position(1, 2));
+    fixture.receive(SECOND, Message::ProbeAnswer(answer));
+    let mut get_overrides = |target: [NodeId; 3], retiring_nodes: NodeSet| {
+        fixture.consensus.set_target_voters(&target);
+        fixture.consensus.set_retiring_nodes(retiring_nodes);
+        let status = fixture.consensus.get_status();
+        (status.can_force_recovery, status.can_force_sole_voter)
+    };
+
+    assert_eq!(get_overrides([NodeId(3), SECOND, LOCAL], FIRST.into()), (false, false));
+    assert_eq!(get_overrides([NodeId(3), SECOND, LOCAL], NodeSet::default()), (true, false));
+    assert_eq!(get_overrides([NodeId(3), NodeId(4), LOCAL], NodeSet::default()), (true, true));
+}
+
+#[test]
 fn waits_for_operator_when_majority_has_lost_data() {
     // The first start writes to the empty disk; the second must still know of the loss.
     let hard_state = Fixture::start(StoredGroup::default()).writes[0].hard_state;
