@@ -127,6 +127,10 @@ fn find_leaving_paired_voter(core: &Core, transfers: &Transfers) -> Option<NodeI
             [available, target_set, complete].map(|nodes| nodes.contains(node));
         (is_available, is_target, is_complete, node == core.env.node)
     })?;
-    let is_needed = paired_voters & complete == leaving.into();
-    (!is_needed).then_some(leaving)
+    if paired_voters & complete != leaving.into() {
+        return Some(leaving);
+    }
+    // No other step is possible meanwhile, so healing undoes the replacement.
+    let is_healing = !(core.peers.get_voters() - target_set - available).is_empty();
+    (paired_voters - complete).iter().next().filter(|_| is_healing)
 }

@@ -407,6 +407,18 @@ fn keeps_the_old_voter_if_only_the_new_one_fails_while_they_are_paired() {
 }
 
 #[test]
+fn replaces_a_dead_voter_while_a_pair_awaits_its_new_voter() {
+    let mut scenario = Scenario::start_with_paired_voters();
+    scenario.inject(&[SetEligible(5, false)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    assert_eq!(scenario.get_status(0).paired_voters.len(), 2);
+
+    scenario.inject(&[Crash(1)]);
+
+    scenario.change_voters(&[0, 4, 5]);
+}
+
+#[test]
 fn replaces_a_voter_while_another_has_a_hung_disk() {
     let mut scenario = Scenario::start_with_spares(3);
     scenario.inject(&[SetDiskHung(1, true)]);
