@@ -66,3 +66,19 @@ over to them for a second. A degraded leader now ignores that, and skips the res
 Cuts of 32 ms every 49 ms never reached the failure timeout, and the gateway kept sending `Pending`, so its sessions stayed: 15% of
 a four-node cluster's orders missed. A node cannot count its own stalls, because a stall of the host would degrade every node. Its
 peers count them instead. They must agree across two zones, or a flapping zone could accuse a healthy node.
+
+## Orders across an election
+
+`check_orders_across_an_election` once failed because its second order raced the end of the leader's link, and was given a wait of 100 µs.
+That removed the race from the test, so the race is now a test of its own. With syncs of 5 ms and 300 seeds:
+
+| Second order | 3 syncs | 4 | 5 | 6 |
+|---|---|---|---|---|
+| at the kill | 210 | 52 | 37 | 1 |
+| 100 µs later | 296 | 0 | 2 | 2 |
+
+Every order was accepted, in order. The three syncs are the vote, the new leader's first entry, and the fence with the orders behind it. An order
+that is in doubt may be resent only after the fence has committed, which is the fourth. The test's node has one log with one write at a time, so
+any other write costs a further sync: in seeds 11 and 63 the votes of the partition and of the control group were one sync apart. In seeds 133 and 171 the
+kill came 65 ms after the cluster's start, and the orders were sequenced only after the fence had committed; why was not isolated. So three syncs are
+the cost on an otherwise idle log, and no bound. The promise is 1 s.

@@ -181,12 +181,17 @@ const SYNC_DELAY: u64 = 5 * MILLISECOND;
 
 /// Sends an order, kills the leader and sends ten more during the election. `cut` takes the leader
 /// and may leave the first order in doubt. Asserts that each is accepted once, in order and in time.
-fn check_orders_across_an_election(cut: fn(usize) -> Option<(usize, usize)>, max_sync_count: u64) {
+/// The second is sent `delay` after the kill, and is in doubt if it precedes the end of the link.
+fn check_orders_across_an_election(
+    (seed, delay): (u64, u64),
+    cut: fn(usize) -> Option<(usize, usize)>,
+    max_sync_count: u64,
+) {
     let adjust_plan = |plan: &mut Plan| {
         plan.set_typical_timing(100 * MICROSECOND);
         plan.venue.order_deadline *= 100;
     };
-    let violations = find_violations(0, adjust_plan, |simulation, roles| {
+    let violations = find_violations(seed, adjust_plan, |simulation, roles| {
         let send_order = |simulation: &mut Simulation, order_id| {
             let symbol = simulation.plan.instruments[0].symbol;
             simulation.access_member(simulation.plan.member_count, |member, context| {
@@ -206,8 +211,7 @@ fn check_orders_across_an_election(cut: fn(usize) -> Option<(usize, usize)>, max
         ];
         faults.iter().for_each(|fault| simulation.start_fault(fault));
         let end_time = simulation.now + SYNC_DELAY * max_sync_count + SYNC_DELAY / 2;
-        // An order that reached the gateway before the end of its link would be in doubt.
-        simulation.run_for(100 * MICROSECOND)?;
+        simulation.run_for(delay)?;
         (2..=11).try_for_each(|order_id| send_order(simulation, order_id))?;
         simulation.run_for(end_time - simulation.now)?;
 
@@ -220,18 +224,28 @@ fn check_orders_across_an_election(cut: fn(usize) -> Option<(usize, usize)>, max
         faults.iter().chain([&cut]).for_each(|fault| simulation.end_fault(fault));
         Ok(())
     });
-    assert_eq!(violations, [""; 0]);
+    assert_eq!(violations, [""; 0], "seed {seed}, delay {delay}");
 }
 
 #[test]
 fn delays_unsent_orders_by_two_syncs_in_an_election() {
-    check_orders_across_an_election(|_| None, 3);
+    check_orders_across_an_election((0, 100 * MICROSECOND), |_| None, 3);
 }
 
 #[test]
 fn holds_unsent_orders_behind_one_that_is_in_doubt() {
-    check_orders_across_an_election(|leader| Some((GATEWAY, leader)), 6);
-    check_orders_across_an_election(|leader| Some((leader, GATEWAY)), 6);
+    for delay in [0, 100 * MICROSECOND] {
+        check_orders_across_an_election((0, delay), |leader| Some((GATEWAY, leader)), 6);
+        check_orders_across_an_election((0, delay), |leader| Some((leader, GATEWAY)), 6);
+    }
+}
+
+/// An order that wins the race is in doubt, and needs the fence's commit before its own. Other writes
+/// share the log, and each can delay a step by one sync (`journal/eager-failover.md`).
+#[test]
+fn accepts_an_order_that_races_the_end_of_the_leaders_link_once_and_in_order() {
+    check_orders_across_an_election((0, 0), |_| None, 5);
+    (1..60).for_each(|seed| check_orders_across_an_election((seed, 0), |_| None, 8));
 }
 
 fn create_delay(node: usize, milliseconds: u64) -> Fault {
