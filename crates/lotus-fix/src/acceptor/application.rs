@@ -289,7 +289,12 @@ impl Application {
             );
             sender.effects.extend(refusal);
         } else if is_withdrawn || (arrival_time == 0 && !action.is_cancel()) {
-            self.refuse_request(sender, &label, (RefuseReason::DeadlineExpired, 0), false);
+            self.decline_request(
+                sender,
+                (symbol, &label),
+                (RefuseReason::DeadlineExpired, 0),
+                false,
+            );
             sender.effects.extend(refusal);
         } else {
             let arrival_time = if arrival_time == 0 { sender.output.now } else { arrival_time };

@@ -102,7 +102,7 @@ impl Acceptor {
             RequestKind::CancelAll | RequestKind::ListAll => {
                 application.collect_outcome(sender, label, Err(refusal), false);
             }
-            _ => application.refuse_request(sender, label, refusal, false),
+            _ => application.decline_request(sender, (Some(symbol), label), refusal, false),
         }
     }
 
@@ -257,6 +257,22 @@ impl Application {
         });
     }
 
+    /// Refuses a request, or rejects it if `symbol` is not listed, as any later gateway would.
+    pub fn decline_request(
+        &mut self,
+        sender: &mut Sender,
+        (symbol, label): (Option<Symbol>, &RequestLabel),
+        refusal: (RefuseReason, u32),
+        is_resend: bool,
+    ) {
+        match symbol.filter(|&symbol| self.is_unlisted.0(symbol, label.kind)) {
+            Some(symbol) => {
+                self.reject_request(sender, (symbol, label), RejectReason::UnknownSymbol, is_resend)
+            }
+            None => self.refuse_request(sender, label, refusal, is_resend),
+        }
+    }
+
     pub fn refuse_request(
         &mut self,
         sender: &mut Sender,
@@ -296,22 +312,19 @@ impl Application {
         let is_unknown = resent.may_precede_replay
             || !self.is_replayed(resent.partition)
             || self.in_doubt.is_incomplete(resent.partition);
-        if let (None, false, Some(symbol)) = (outcome, is_unknown, resent.symbol)
-            && self.is_unlisted.0(symbol, request.kind)
-        {
-            return self.reject_request(
-                sender,
-                (symbol, request),
-                RejectReason::UnknownSymbol,
-                true,
-            );
-        }
+        let is_unlisted =
+            resent.symbol.is_some_and(|symbol| self.is_unlisted.0(symbol, request.kind));
         match (outcome.is_some(), is_unknown) {
             (true, _) => {}
-            (false, false) if has_summary(request.kind) => self.send_summary(sender, request, true),
-            (false, false) => {
-                self.refuse_request(sender, request, (RefuseReason::DeadlineExpired, 0), true)
+            (false, false) if has_summary(request.kind) && !is_unlisted => {
+                self.send_summary(sender, request, true)
             }
+            (false, false) => self.decline_request(
+                sender,
+                (resent.symbol, request),
+                (RefuseReason::DeadlineExpired, 0),
+                true,
+            ),
             (false, true) => {
                 self.reject_without_outcome(
                     sender,

@@ -542,11 +542,22 @@ fn names_a_broken_trade_by_the_exec_id_of_its_own_format() {
 }
 
 #[test]
+fn rejects_a_late_order_in_an_unlisted_symbol_before_and_after_a_failover() {
+    repeat_late_order("UNLISTED", |_| {}, "35=8|11=a|150=8");
+}
+
+#[test]
 #[should_panic(expected = "UnknownSymbol")]
 fn known_issue_request_gets_second_outcome_after_failover() {
-    let (mut gateway, order) = (Gateway::start(), create_order(2, "a").replace("AAPL", "UNLISTED"));
+    repeat_late_order("AAPL", |gateway| gateway.unlisted_symbol = "AAPL", "379=a|380=4");
+}
+
+/// Asserts that a late order in `symbol` gets `expected`, also after `change_listing` and a logon.
+fn repeat_late_order(symbol: &str, change_listing: fn(&mut Gateway), expected: &str) {
+    let (mut gateway, order) = (Gateway::start(), create_order(2, "a").replace("AAPL", symbol));
     gateway.resend(&order);
-    gateway.expect_messages(&["379=a|380=4"]);
+    gateway.expect_messages(&[expected]);
+    change_listing(&mut gateway);
     gateway.log_on("34=3");
     gateway.complete_replay(0);
     gateway.take_messages();
@@ -554,7 +565,7 @@ fn known_issue_request_gets_second_outcome_after_failover() {
     gateway.resend("35=4|34=1|123=Y|36=2");
     gateway.resend(&order);
 
-    gateway.expect_messages(&["379=a|380=4"]);
+    gateway.expect_messages(&[expected]);
 }
 
 #[test]
