@@ -35,6 +35,8 @@ pub(super) struct Adapter {
     labels: BTreeMap<RequestId, (Symbol, Box<RequestLabel>)>,
     /// Applies to every part of the latest request in all partitions.
     throttle_delay: Option<std::time::Duration>,
+    /// Expires at the front end's next deadline.
+    pub idle_timer: Option<lotus_access::IdleTimer>,
 }
 
 impl Adapter {

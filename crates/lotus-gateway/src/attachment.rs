@@ -204,7 +204,7 @@ impl Member {
         }
         let attachment = self.get_attachment(partition);
         if is_current
-            && attachment.missed_number <= attachment.delivered
+            && attachment.missed_number <= attachment.observed_number
             && std::mem::replace(&mut attachment.void_check_nonce, stream.nonce) != stream.nonce
         {
             attachment.hold_void_cancels(stream);
@@ -224,7 +224,13 @@ impl Member {
 
     fn request_replay(&mut self, partition: PartitionId, stream: Stream) {
         let now = self.get_time();
-        if self.connection.socket.get_output_length() > REPORT_OUTPUT_LIMIT / 2 {
+        let attachment = self.get_attachment(partition);
+        // Only the missed reports show whether a cancel is void, so they need not wait for the client.
+        let fetches_missed_reports = attachment.missed_number > attachment.observed_number
+            && attachment.has_cancel_in_doubt(stream);
+        if !fetches_missed_reports
+            && self.connection.socket.get_output_length() > REPORT_OUTPUT_LIMIT / 2
+        {
             return self.request_timer(now + OUTPUT_POLL_INTERVAL);
         }
         if self.next_replay_time > now + REPLAY_BURST {
@@ -232,9 +238,10 @@ impl Member {
         }
         let attachment = self.get_attachment(partition);
         attachment.replay_nonce = Some(stream.nonce);
-        let (after_number, missing_count) =
-            (attachment.delivered, attachment.known - attachment.delivered);
-        let chunk_length = missing_count.min(REPLAY_CHUNK_LENGTH as u64) as u32;
+        let after_number =
+            if fetches_missed_reports { attachment.observed_number } else { attachment.delivered };
+        let chunk_length =
+            attachment.known.saturating_sub(after_number).min(REPLAY_CHUNK_LENGTH as u64) as u32;
         self.next_replay_time =
             self.next_replay_time.max(now) + REPLAY_TIME_PER_REPORT * chunk_length;
         self.send_upstream(
@@ -297,7 +304,7 @@ impl Member {
         (attachment.route_generation, attachment.is_required) = (Some(route.generation), false);
         if !attachment.is_confirmed() {
             attachment.initial_number = Some(attached.initial_report_number);
-            attachment.observed_number = attached.initial_report_number;
+            attachment.observed_number = attached.initial_report_number.max(attachment.delivered);
             attachment.highest_request_id = attached.initial_request_id;
             attachment.initial_request_id = attached.initial_request_id;
             self.initial_request_id = self.initial_request_id.max(attached.initial_request_id);
@@ -335,6 +342,10 @@ impl Member {
     pub fn handle_fork(&mut self, partition: PartitionId, fork: Fork) -> Result<(), Logout> {
         let (Fork { last_number, generation }, is_native) = (fork, self.adapter.is_none());
         let attachment = self.get_attachment(partition);
+        if (last_number..generation).contains(&attachment.observed_number) {
+            attachment.observed_number = generation;
+            attachment.known = attachment.known.max(generation);
+        }
         // Otherwise it answers an earlier connection, or the position before a rewind.
         if attachment.replay_nonce.take().is_some()
             && (last_number..generation).contains(&attachment.delivered)

@@ -3,7 +3,8 @@
 //!
 //! A leader confirms a number from its applied state. It refuses one only through its log, because it
 //! may be deposed. A partition that does not answer in time is left to the check in its attach.
-//! If the session has a connection here, the login waits for every leader whose stream stays open.
+//! The login waits for a slow leader as long as its node is heard from. If the session has a
+//! connection here, it waits for every leader whose stream stays open.
 
 use crate::Gateway;
 use crate::attachment::explain_refusal;
@@ -21,7 +22,7 @@ use std::time::Duration;
 
 /// Well below the time after which clients give up a login.
 const MAX_WAIT: Duration = Duration::from_millis(50);
-/// The same while a connection would be displaced, or a refusal is being committed.
+/// The same for a slow leader, or while a refusal is being committed.
 const MAX_EXTENDED_WAIT: Duration = Duration::from_secs(2);
 /// How often an extended wait looks for streams that have ended.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -45,11 +46,16 @@ impl ClaimCheck {
         } else if now < self.deadline {
             return Some(self.deadline);
         }
-        let is_open = |(partition, &stream): (&PartitionId, _)| {
-            self.gateway.routes[usize::from(partition.0)].get().get_stream() == Some(stream)
-        };
         let is_extended = self.expects_refusal || self.gateway.find_session(self.session).is_some();
-        (is_extended && self.unanswered.iter().any(is_open)).then_some(now + POLL_INTERVAL)
+        let find_end_time = |(partition, &stream): (&PartitionId, &Stream)| {
+            let route = self.gateway.routes[usize::from(partition.0)].get();
+            (route.get_stream() == Some(stream)).then(|| match is_extended {
+                true => Time::MAX,
+                false => self.gateway.peers.estimate_overdue_time(stream.leader),
+            })
+        };
+        let end_time = self.unanswered.iter().filter_map(find_end_time).max()?;
+        (now < end_time).then_some(end_time.min(now + POLL_INTERVAL))
     }
 }
 

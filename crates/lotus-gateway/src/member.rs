@@ -7,12 +7,13 @@ use super::moves::MovePhase;
 use super::presence::LeaseGuard;
 use super::read_lock::ReadLock;
 use super::route::Route;
+use super::session::Session;
 use super::throttle::Throttle;
 use super::window::FirmWindows;
 use lotus_access::{Connection, Grant, Logout};
 use lotus_ledger::{Attach, Login, Renames};
 use lotus_protocol::{LogoutReason, PartitionPosition, ServerMessage};
-use lotus_runtime::Time;
+use lotus_runtime::{Address, Time};
 use lotus_types::{
     DisconnectPolicy, FirmId, PartitionId, RequestId, SessionId, Symbol, charge_reductions,
 };
@@ -48,6 +49,9 @@ pub(super) struct Member {
     pub move_phase: MovePhase,
     pub grant: Box<Grant>,
     pub throttle: Option<Box<Throttle>>,
+    /// The process of a FIX connection that a native one at this gateway outranks. Until it
+    /// [registers](Self::register_connection), it is in `Gateway::pending_logons`.
+    pub unregistered_address: Option<Address<Session>>,
     /// The attacher's number for this connection, from [`start`](Self::start) on.
     pub serial: Option<u64>,
     /// Indexed by partition.
@@ -104,6 +108,7 @@ impl Member {
             knows_generations: true,
             listing_revision: None,
             move_phase: MovePhase::Staying,
+            unregistered_address: None,
             serial: None,
             session,
             firm,
@@ -122,6 +127,21 @@ impl Member {
             timer: (Time::MAX, false),
             check_time: Time::MAX,
         }
+    }
+
+    /// Takes the session from the gateway's other connection, unless that has happened.
+    pub fn register_connection(&mut self) -> Result<(), Logout> {
+        let Some(address) = self.unregistered_address.take() else { return Ok(()) };
+        self.gateway.pending_logons.borrow_mut().remove(&self.login.token);
+        if self.gateway.peers.should_move_clients() {
+            return Err(LogoutReason::Move.into());
+        }
+        if let Err(epoch) = self.gateway.register_connection(self.session, self.login, &address) {
+            return self.check_superseded(Login { epoch, token: !self.login.token });
+        }
+        // The watchdog has dropped any check of a connection that it could not find.
+        self.check_time = self.gateway.schedule_check(self.session, self.login.token);
+        Ok(())
     }
 
     /// Attaches at once where the client has unanswered requests, and in the background elsewhere.
@@ -267,6 +287,9 @@ impl Member {
 
 impl Drop for Member {
     fn drop(&mut self) {
+        if self.unregistered_address.is_some() {
+            self.gateway.pending_logons.borrow_mut().remove(&self.login.token);
+        }
         if let Some(serial) = self.serial {
             let lease = self.lease_guard.as_ref().and_then(|guard| guard.get_unannounced_close());
             let _ = self.gateway.attacher.call(|attacher, _| match self.is_refused {

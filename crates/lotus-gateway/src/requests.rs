@@ -125,6 +125,17 @@ impl Attachment {
         }
     }
 
+    /// Returns whether a cancel that an earlier stream has carried has had no report.
+    pub fn has_cancel_in_doubt(&self, stream: Stream) -> bool {
+        charge_reductions(self.in_flight.len() / (4 * REQUESTS_PER_REDUCTION));
+        self.in_flight.iter().any(|entry| {
+            entry.is_in_doubt(stream)
+                && entry.permit.is_some()
+                && !entry.is_journaled
+                && removes_orders(&entry.request.action)
+        })
+    }
+
     fn remove_answered_requests(&mut self) {
         if std::mem::take(&mut self.answered_count) > 0 {
             charge_reductions(self.in_flight.len() / (4 * REQUESTS_PER_REDUCTION));

@@ -150,11 +150,7 @@ impl Router {
             Downstream::Checkpoint(reply) if reply.kind == RegisterKind::FixPreview => {
                 self.gateway.handle_checkpoint_preview(partition, reply);
             }
-            Downstream::Checkpoint(reply) => {
-                self.gateway.visit_member(reply.session, |member| {
-                    member.handle_checkpoint(partition, reply)
-                });
-            }
+            Downstream::Checkpoint(reply) => self.gateway.handle_checkpoint(partition, reply),
             Downstream::Closed => self.gateway.close_route(partition),
         }
     }

@@ -8,7 +8,7 @@ use super::member::Member;
 use lotus_access::{Connection, Logout};
 use lotus_ledger::Login;
 use lotus_protocol::{ClientMessage, LogoutReason};
-use lotus_runtime::{Context, ExitReason, Outcome, Process, Socket};
+use lotus_runtime::{Address, Context, ExitReason, Outcome, Process, Socket};
 use lotus_types::{FirmId, SessionId};
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -108,20 +108,51 @@ impl Session {
         }
         gateway.login_throttle.admit_login(session, context.get_time())?;
         let login = Login { epoch: login_epoch, token: gateway.system.generate_random() };
-        if let Some(previous) = gateway.find_session(session) {
-            let mut previous_epoch = None;
+        let create_member =
+            || Member::new(gateway.clone(), self.connection.clone(), session, firm, login);
+        let is_native = |session: &mut Self, _: &mut Context<Self>| session.fix.is_none();
+        match gateway.register_connection(session, login, context.get_address()) {
+            Ok(()) => Ok(create_member()),
+            // A FIX engine cannot choose its epoch. It gets a higher one once it has answered.
+            Err(_)
+                if self.fix.is_some()
+                    && gateway
+                        .find_session(session)
+                        .is_some_and(|holder| holder.call(is_native) == Ok(true)) =>
+            {
+                let mut member = create_member();
+                member.unregistered_address = Some(context.get_address().clone());
+                gateway
+                    .pending_logons
+                    .borrow_mut()
+                    .insert(login.token, context.get_address().clone());
+                Ok(member)
+            }
+            Err(epoch) => Err(Logout::with_value(LogoutReason::Superseded, epoch)),
+        }
+    }
+}
+
+impl Gateway {
+    /// Makes `address` the session's connection here, or returns the epoch of one that outranks it.
+    pub(crate) fn register_connection(
+        &self,
+        session: SessionId,
+        login: Login,
+        address: &Address<Session>,
+    ) -> Result<(), u64> {
+        let mut previous_epoch = None;
+        if let Some(previous) = self.find_session(session) {
             let _ = previous.call(|previous, context| {
                 previous.run_as_member(context, |member| {
-                    previous_epoch = Some(member.login.epoch).filter(|&epoch| epoch >= login_epoch);
+                    previous_epoch = Some(member.login.epoch).filter(|&epoch| epoch >= login.epoch);
                     previous_epoch.map_or_else(|| member.check_superseded(login), |_| Ok(()))
                 });
             });
-            if let Some(epoch) = previous_epoch {
-                return Err(Logout::with_value(LogoutReason::Superseded, epoch));
-            }
         }
-        gateway.directory.borrow_mut().insert(session, context.get_address().clone());
-        Ok(Member::new(gateway.clone(), self.connection.clone(), session, firm, login))
+        previous_epoch.map_or(Ok(()), Err)?;
+        self.directory.borrow_mut().insert(session, address.clone());
+        Ok(())
     }
 }
 

@@ -267,9 +267,10 @@ impl Link {
         let gap_deadline = self.request_missing_messages(output)?;
         // The second timeout starts at the probe, so a pause of this process cannot exhaust both.
         if now >= self.probe_time.unwrap_or(self.last_receive_time) + timeout {
-            if self.probe_time.replace(now).is_some() {
+            if self.probe_time.is_some() {
                 return Err(Disconnect::Timeout("no reply to a TestRequest"));
             }
+            self.probe_time = Some(now);
             self.send_message(output, message_type::TEST_REQUEST, |writer| {
                 writer.put_text(tag::TEST_REQ_ID, "Idle");
             });

@@ -13,7 +13,7 @@ use lotus_fix::{Logon, Message, Output, StoredState};
 use lotus_ledger::{CheckpointReply, Login, RegisterKind};
 use lotus_protocol::LogoutReason;
 use lotus_runtime::{Context, ExitReason};
-use lotus_types::{FirmId, PartitionId, Timestamp};
+use lotus_types::{FirmId, PartitionId, Timestamp, charge_reductions};
 use std::rc::Rc;
 
 /// An authenticated `Logon` that waits for the checkpoint. It is in `Gateway::pending_logons`.
@@ -31,6 +31,20 @@ impl Drop for PendingLogon {
 }
 
 impl Gateway {
+    pub(crate) fn handle_checkpoint(&self, partition: PartitionId, reply: CheckpointReply) {
+        charge_reductions(2);
+        let unregistered = self.pending_logons.borrow().get(&reply.token).cloned();
+        let Some(address) = unregistered.or_else(|| self.find_session(reply.session)) else {
+            return;
+        };
+        let _ = address.call(|session, context| {
+            session.run_as_member(context, |member| {
+                member.handle_checkpoint(partition, reply);
+                Ok(())
+            })
+        });
+    }
+
     pub(crate) fn handle_checkpoint_preview(&self, partition: PartitionId, reply: CheckpointReply) {
         let Some(address) = self.pending_logons.borrow().get(&reply.token).cloned() else { return };
         let _ = address.call(|session, context| session.decide_logon(partition, reply, context));

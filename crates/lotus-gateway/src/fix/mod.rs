@@ -8,7 +8,7 @@ use super::member::Member;
 use super::register::{Completion, Register};
 use super::session::Session;
 use logon::PendingLogon;
-use lotus_access::{Logout, RecordKey, Reference, ReferenceRecord};
+use lotus_access::{IdleTimer, Logout, RecordKey, Reference, ReferenceRecord};
 use lotus_fix::{
     Acceptor, AcceptorContext, Decline, Disconnect, Effect, Frame, Logon, MAX_BODY_LENGTH,
     MIN_ORDER_LIFETIME, Message, Output, StoredState, SymbolCheck, split_frame,
@@ -146,12 +146,9 @@ impl FixState {
             Self::ReadingCheckpoint(reading) => reading.0.poll(&member.gateway),
             Self::Open(open) => {
                 let (register, acceptor) = &mut **open;
-                start_member_if_due(acceptor, member);
-                let deadline = Time(
-                    acceptor
-                        .poll(shared, member.find_oldest_message_number())
-                        .map_err(convert_disconnect)?,
-                );
+                start_member_if_due(acceptor, member)?;
+                let result = acceptor.poll(shared, member.find_oldest_message_number());
+                let deadline = member.extend_timeout(result)?;
                 if let Some(checkpoint) = acceptor.take_checkpoint() {
                     register.start_write(checkpoint);
                 }
@@ -197,9 +194,9 @@ fn handle_event(
     Ok(())
 }
 
-fn start_member_if_due(acceptor: &Acceptor, member: &mut Member) {
+fn start_member_if_due(acceptor: &Acceptor, member: &mut Member) -> Result<(), Logout> {
     let Some(epoch) = acceptor.get_login_epoch().filter(|_| member.serial.is_none()) else {
-        return;
+        return Ok(());
     };
     let create_position = |(partition, &last_report_number)| PartitionPosition {
         partition,
@@ -208,7 +205,35 @@ fn start_member_if_due(acceptor: &Acceptor, member: &mut Member) {
     };
     let numbers = (0..).map(PartitionId).zip(acceptor.get_report_numbers());
     member.login.epoch = epoch;
+    member.register_connection()?;
     member.start(&Vec::from_iter(numbers.map(create_position)));
+    Ok(())
+}
+
+impl Member {
+    /// Returns the deadline in `result`. A timeout waits while the member's reply may be unread.
+    fn extend_timeout(&mut self, result: Result<u64, Disconnect>) -> Result<Time, Logout> {
+        let (now, socket) = (self.get_time(), &self.connection.socket);
+        let timer = &mut self.adapter.get_or_insert_default().idle_timer;
+        let has_unread_message = || {
+            let mut has_message = false;
+            socket.read_with(|bytes| {
+                has_message = matches!(split_frame(bytes), Frame::Message(_));
+                0
+            });
+            has_message
+        };
+        match result {
+            Ok(deadline) => {
+                *timer = Some(IdleTimer::new(Time(deadline)));
+                Ok(Time(deadline))
+            }
+            Err(timeout @ Disconnect::Timeout(_)) => (timer.as_ref())
+                .and_then(|timer| timer.poll_deadline(now, socket, has_unread_message))
+                .ok_or_else(|| convert_disconnect(timeout)),
+            Err(disconnect) => Err(convert_disconnect(disconnect)),
+        }
+    }
 }
 
 /// Predicts the leader's check of a symbol from the gateway's reference data.

@@ -28,11 +28,15 @@ impl FixConnection {
         Self::log_on_with_offset(simulation, number, 0)
     }
 
-    fn log_on_with_offset(simulation: &mut Simulation, number: u32, clock_offset: u64) -> Self {
+    fn connect(simulation: &mut Simulation, clock_offset: u64) -> Self {
         let (host, address) =
             (simulation.plan.get_member_host(0), get_address(GATEWAYS[0], Service::Fix));
         let endpoint = simulation.network.connect(host, address, simulation.now);
-        let connection = Self { endpoint, input: String::new(), clock_offset };
+        Self { endpoint, input: String::new(), clock_offset }
+    }
+
+    fn log_on_with_offset(simulation: &mut Simulation, number: u32, clock_offset: u64) -> Self {
+        let connection = Self::connect(simulation, clock_offset);
         connection.send_message(
             simulation,
             "A",
@@ -228,6 +232,54 @@ fn takes_the_session_from_a_login_with_a_faster_clock_only_after_the_member_has_
         connection.send_request(simulation, "D", 4, "11=a|38=9");
 
         connection.expect_message(simulation, "150=0|11=a")
+    });
+}
+
+#[test]
+fn takes_the_session_from_a_login_with_a_faster_clock_at_its_own_gateway() {
+    run_scenario(|simulation| {
+        let mut native = Connection::log_in(simulation, GATEWAYS[0], 1);
+        native.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        FixConnection::log_on(simulation, 1).expect_message(simulation, "35=5")?;
+        simulation.run_for(ROUND_TRIP)?;
+
+        let mut connection = FixConnection::log_on(simulation, 2);
+        connection.expect_message(simulation, "35=1|112=Logon")?;
+        check_messages(&describe_messages(&native.receive_messages(simulation, ROUND_TRIP)?), &[])?;
+        connection.send_message(simulation, "0", 3, "112=Logon");
+        connection.send_request(simulation, "D", 4, "11=a|38=9");
+
+        connection.expect_message(simulation, "150=0|11=a")?;
+        check_messages(
+            &describe_messages(&native.receive_messages(simulation, 0)?),
+            &["Superseded"],
+        )
+    });
+}
+
+#[test]
+fn reads_the_reply_to_a_test_request_before_it_times_out_after_a_pause() {
+    run_scenario(|simulation| {
+        let mut connection = FixConnection::connect(simulation, 0);
+        connection.send_message(
+            simulation,
+            "A",
+            1,
+            &format!("98=0|108=1|554={}", SECRET.expose_hex()),
+        );
+        simulation.run_for(1200 * MILLISECOND)?;
+        connection.expect_message(simulation, "35=1|112=Idle")?;
+        let pause = Fault::Pause { nodes: vec![GATEWAYS[0]] };
+        simulation.start_fault(&pause);
+        connection.send_message(simulation, "0", 2, "112=Idle");
+        simulation.run_for(1500 * MILLISECOND)?;
+        simulation.end_fault(&pause);
+
+        simulation.run_for(ROUND_TRIP)?;
+        connection.send_message(simulation, "1", 3, "112=a");
+        let result = connection.expect_message(simulation, "35=0|112=a");
+        assert!(!connection.input.contains("IdleTimeout"), "{}", connection.input);
+        result
     });
 }
 

@@ -481,6 +481,41 @@ fn repeats_a_kill_switch_that_a_failover_loses_during_a_replay() {
 }
 
 #[test]
+fn repeats_a_lost_kill_switch_during_a_replay_after_reports_that_no_leader_resends() {
+    for is_journaled in [false, true] {
+        let shorten_ring = |venue: &mut VenueOptions| {
+            (venue.cancel_deadline, venue.ring_capacity) = (Duration::from_secs(1), 16)
+        };
+        let violations = run_script_with_options(0, shorten_ring, |simulation| {
+            create_history(simulation, 4000)?;
+            let other = SessionId(simulation.plan.member_count as u32 + 1);
+            let mut buyer = Connection::log_in_as(simulation, other, GATEWAYS[0], 1, Vec::new());
+            buyer.receive_messages(simulation, 2 * ROUND_TRIP)?;
+            let (nodes, leader) = (Vec::from_iter(0..GATEWAYS[0]), find_leader(simulation, TARGET));
+            let links = list_links(&nodes, &GATEWAYS[1..]);
+            simulation.start_fault(&Fault::Delay { links, delay: 20 * MILLISECOND });
+            let mut connection = Connection::log_in(simulation, GATEWAYS[1], 2);
+            let mut messages = connection.receive_messages(simulation, 60 * MILLISECOND)?;
+            let action = Action::Protection(ProtectionAction::KillSwitch { is_engaged: true });
+            let is_kill_switch = |record: &&JournalRecord| matches!(record, JournalRecord::Request(applied) if applied.request.action == action);
+
+            simulation.start_fault(&Fault::Cut { links: vec![(leader, GATEWAYS[1])] });
+            buyer.send_action(simulation, TARGET, 1, create_order(1, Side::Buy, 1000));
+            simulation.run_for(10 * MILLISECOND)?;
+            connection.send_action(simulation, TARGET, 4001, action);
+            simulation.run_for(if is_journaled { 10 * MILLISECOND } else { 0 })?;
+            simulation.start_fault(&create_kill(&[leader]));
+
+            messages.extend(connection.receive_messages(simulation, 300 * MILLISECOND)?);
+            assert_eq!(list_replay_ends(&messages)[usize::from(TARGET)], None);
+            assert_eq!(count_records(simulation, is_kill_switch)[usize::from(TARGET)], 1);
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new());
+    }
+}
+
+#[test]
 fn takes_no_attach_reply_from_before_a_restart_of_the_attacher() {
     run_login_scenario(|simulation| {
         create_history(simulation, 1)?;
@@ -559,9 +594,32 @@ fn keeps_the_live_connection_when_a_slow_leader_refuses_a_claim() {
 }
 
 #[test]
-#[should_panic(expected = "Superseded")]
-fn known_issue_refused_login_displaces_live_connection() {
+fn keeps_the_live_connection_at_another_gateway_when_a_slow_leader_refuses_a_claim() {
     refuse_claim_slowly(GATEWAYS[1]);
+}
+
+#[test]
+fn accepts_a_login_within_three_heartbeat_intervals_although_the_leader_of_a_claim_is_paused() {
+    let shorten_deadline =
+        |venue: &mut VenueOptions| venue.order_deadline = Duration::from_millis(10);
+    let violations = run_script_with_options(0, shorten_deadline, |simulation| {
+        create_history(simulation, 1)?;
+        let pause = Fault::Pause { nodes: vec![find_leader(simulation, TARGET)] };
+        simulation.start_fault(&pause);
+        let (partition, last_report_number) = (PartitionId(TARGET), 1);
+        let position = PartitionPosition { partition, last_report_number, is_urgent: false };
+
+        let mut connection =
+            Connection::log_in_with_positions(simulation, GATEWAYS[1], 2, vec![position]);
+
+        let messages = connection.receive_messages(simulation, 45 * MILLISECOND)?;
+        assert!(
+            matches!(messages.first(), Some(ServerMessage::LoginAccepted { .. })),
+            "{messages:?}"
+        );
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
 }
 
 /// Asserts that a connection at `GATEWAYS[0]` outlives a refused login at `gateway`.

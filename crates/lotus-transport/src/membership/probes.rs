@@ -38,15 +38,22 @@ impl Peers {
         }
     }
 
-    /// Returns whether `node` is overdue and has not been reported yet.
-    fn mark_if_overdue(&self, node: NodeId) -> bool {
+    /// Returns when the remote `node` becomes overdue unless it is heard from, if it has a link.
+    pub(super) fn find_overdue_time(&self, node: NodeId) -> Option<lotus_runtime::Time> {
         let (now, options) = (self.get_time(), &self.state.detector);
         let mut peer = self.get_peer(node).borrow_mut();
-        let Some(link) = &mut peer.link else { return false };
+        let link = peer.link.as_mut()?;
         let last_input = link.observe_last_input(now);
         let start = link.activity.get_silence_start(last_input, options.heartbeat_interval);
-        now >= start + link.round_trip.get_max_gap(options)
-            && !std::mem::replace(&mut link.activity.is_reported, true)
+        Some(start + link.round_trip.get_max_gap(options))
+    }
+
+    /// Returns whether `node` is overdue and has not been reported yet.
+    fn mark_if_overdue(&self, node: NodeId) -> bool {
+        let is_overdue = self.find_overdue_time(node).is_some_and(|time| self.get_time() >= time);
+        let mut peer = self.get_peer(node).borrow_mut();
+        let Some(link) = &mut peer.link else { return false };
+        is_overdue && !std::mem::replace(&mut link.activity.is_reported, true)
     }
 
     pub(super) fn handle_probe(&self, sender: NodeId, probe: Probe) {

@@ -65,7 +65,7 @@ impl Peers {
     }
 
     /// Returns whether this node is on the minority side of a cut: it reaches neither a majority of
-    /// the matching nodes and zones nor a quorum of most groups. That includes the time before the first links.
+    /// the matching nodes and zones nor a quorum of half of the groups. That includes the time before the first links.
     pub fn is_isolated(&self) -> bool {
         self.state.view.borrow().is_isolated
     }
@@ -212,6 +212,14 @@ impl Peers {
         peer.link.as_mut().map_or(now, |link| link.observe_last_input(now))
     }
 
+    /// Returns when `node` becomes overdue unless it is heard from.
+    pub fn estimate_overdue_time(&self, node: NodeId) -> Time {
+        if node == self.get_local_node() {
+            return Time::MAX;
+        }
+        self.find_overdue_time(node).unwrap_or_default()
+    }
+
     pub(crate) fn wake_suspicion_subscribers(&self) {
         self.state.view.borrow().suspicion_subscribers.iter().for_each(Waker::wake);
     }
@@ -263,7 +271,8 @@ impl Peers {
         }
         let has_majority =
             is_majority(nodes.into_iter().map(is_reachable)) && is_majority(zones.into_values());
-        !has_majority && !is_majority(placement.iterate_groups().map(has_quorum))
+        // With half of the groups, no other side of a cut could serve a client better.
+        !has_majority && is_majority(placement.iterate_groups().map(|group| !has_quorum(group)))
     }
 
     /// Returns the nodes that have working direct links to both the local node and `target`.

@@ -170,6 +170,20 @@ fn isolates_only_the_zone_that_is_cut_off() {
 }
 
 #[test]
+fn is_not_isolated_when_half_of_the_groups_stop() {
+    let mut fixture = Fixture::start_connected(6);
+    let placement = fixture.get_peers(0).get_placement();
+    let failed_nodes = placement.get_voters(placement.iterate_groups().next().unwrap()).to_vec();
+
+    failed_nodes.iter().for_each(|node| fixture.harness.crash_node(node.get_index()));
+    fixture.advance(milliseconds(150));
+
+    for node in (0..6).filter(|&node| failed_nodes.iter().all(|failed| failed.0 != node)) {
+        assert!(!fixture.get_peers(node).is_isolated(), "node {node}");
+    }
+}
+
+#[test]
 fn is_not_isolated_when_half_of_the_nodes_fail_but_every_group_keeps_a_quorum() {
     let nodes = [0, 1, 2, 0].map(|zone| PlacementNode { zone, is_matching: true });
     let placement = Placement::new(&nodes, 16).unwrap();
