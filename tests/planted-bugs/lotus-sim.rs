@@ -27,3 +27,8 @@ fn search_clusters_with_mass_cancels() {
 fn search_clusters_with_fix() {
     print_violations(|plan| plan.fix_garble_percent = Some(0));
 }
+
+#[test]
+fn search_clusters_with_reused_ids() {
+    print_violations(|plan| plan.reuses_order_ids = true);
+}
