@@ -3,6 +3,7 @@
 use crate::DayParts;
 use crate::backup::check_backup;
 use crate::copies::{Copies, JournalCopy, check_partitions};
+use crate::incomplete_days::IncompleteDay;
 use anyhow::{Result, anyhow, bail, ensure};
 use lotus_config::{ClusterConfig, NodeConfig, Role};
 use lotus_journal::{
@@ -24,7 +25,7 @@ pub struct OpenedJournals {
     pub journals: ClusterJournals,
     /// The number of partitions.
     pub partition_count: u16,
-    /// The partitions whose day ended before this part of an archived day.
+    /// The partitions whose day ended before this part of an archived day, or that this piece lacks.
     ended_partitions: Vec<u16>,
     /// The other parts, if this is a part of an archived day.
     pub day_parts: Option<DayParts>,
@@ -189,6 +190,26 @@ pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
         }
         missing.retain(|id| !ended_partitions.contains(id));
     }
+    let (path, mut piece_defect) = (directory.canonicalize()?, None);
+    if let Some(day) = IncompleteDay::find(&path) {
+        if path == day.intact_directory {
+            ensure!(
+                missing.is_empty(),
+                "partitions {missing:?} lack entries of this day; read {}, which includes {}",
+                day.first_directory.display(),
+                directory.display()
+            );
+        } else {
+            if path == day.first_directory && day.intact_directory.is_dir() {
+                copies.read_directory(&day.intact_directory, |id| missing.contains(&id.0))?;
+            }
+            missing.clear();
+            ended_partitions = copies.list_missing_partitions(directory)?;
+            piece_defect = (!ended_partitions.is_empty()).then(|| {
+                format!("this piece of a day has no entries of partitions {ended_partitions:?}")
+            });
+        }
+    }
     check_partitions(directory, &missing)?;
 
     let describe_copy = |path: &PathBuf| {
@@ -196,7 +217,7 @@ pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
     };
     let results = copies.finished.iter().map(JournalCopy::check_coverage);
     let errors = results.chain([check_backup(directory)]).filter_map(Result::err);
-    let defects = errors.map(|error| format!("{error:#}"));
+    let defects = errors.map(|error| format!("{error:#}")).chain(piece_defect);
     let defects =
         BTreeSet::from_iter(defects.chain(copies.unfinished_paths.iter().map(describe_copy)));
     Ok(OpenedJournals {

@@ -9,6 +9,7 @@ mod cpus;
 mod create;
 mod day_parts;
 mod fault;
+mod incomplete_days;
 mod inspection;
 mod interrupt;
 mod journals;

@@ -10,6 +10,9 @@ use std::fmt;
 use std::path::Path;
 use std::time::Duration;
 
+/// Starts the name of a directory that has only a piece of a day.
+pub const INCOMPLETE_PREFIX: &str = "incomplete-";
+
 /// The pause between two steps of 512 KiB that limits a node's copying to about 50 MB/s.
 pub const COPY_STEP_INTERVAL: Duration = Duration::from_millis(10);
 /// The entries that one step of a backup captures on the scheduler thread.

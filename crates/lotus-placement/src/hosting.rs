@@ -3,6 +3,7 @@
 use super::handle::Startup;
 use super::planner::{GroupReport, Report};
 use super::{Change, Control, Submission};
+use lotus_journal::DiskLevel;
 use lotus_replication::{Group, Readiness, Replicas};
 use lotus_runtime::{Supervisor, SupervisorOptions, Time};
 use lotus_transport::{CONTROL_GROUP, GroupId};
@@ -175,10 +176,12 @@ impl Hosting {
                 ready_nodes: followers.map(|follower| follower.node).chain(ready_leader).collect(),
             })
         };
+        let is_stalled = (self.groups.values())
+            .any(|hosted| hosted.group.get_status().readiness == Readiness::Stalled);
         Report {
             layout_version: self.layout_version.unwrap_or(0),
             max_protocol_version: self.control.0.options.versions.max,
-            disk_level: self.replicas.get_disk_level(),
+            disk_level: if is_stalled { DiskLevel::Full } else { self.replicas.get_disk_level() },
             groups: self.groups.values().filter_map(create_group_report).collect(),
         }
     }

@@ -30,6 +30,7 @@ pub(crate) struct Report {
     /// The version of the layout that the node's replicas follow.
     pub layout_version: u64,
     pub max_protocol_version: u16,
+    /// A stalled disk counts as full.
     pub disk_level: DiskLevel,
     /// The groups that the node leads.
     pub groups: Vec<GroupReport>,
@@ -91,6 +92,8 @@ pub(crate) struct Observation {
     pub(super) health: Vec<Health>,
     /// From each node's latest report, indexed by node id.
     pub(super) disk_levels: Vec<DiskLevel>,
+    /// The nodes whose disks have been unfit for a new replica for `heal_delay`.
+    pub(super) unfit_nodes: NodeSet,
     /// The groups whose leader follows the current layout.
     pub(super) groups: BTreeMap<GroupId, GroupView>,
     /// The newest protocol version of all members, or 0 unless each has reported.
@@ -138,13 +141,15 @@ pub(crate) struct Observer {
     heal_delay: Duration,
     nodes: BTreeMap<NodeId, NodeHistory>,
     reports: BTreeMap<NodeId, (Time, Report)>,
+    /// Since when each node has reported a disk level above `Low`.
+    unfit_times: BTreeMap<NodeId, Time>,
     groups: BTreeMap<u16, GroupHistory>,
 }
 
 impl Observer {
     pub fn new(heal_delay: Duration) -> Self {
-        let (nodes, reports, groups) = Default::default();
-        Self { heal_delay, nodes, reports, groups }
+        let (nodes, reports, unfit_times, groups) = Default::default();
+        Self { heal_delay, nodes, reports, unfit_times, groups }
     }
 
     fn get_stability_delay(&self, failure_count: u32) -> Duration {
@@ -174,6 +179,11 @@ impl Observer {
             while loads.get(1).is_some_and(|&(time, _)| now - time >= APPLIED_LOAD_WINDOW) {
                 loads.pop_front();
             }
+        }
+        if report.disk_level > DiskLevel::Low {
+            self.unfit_times.entry(node).or_insert(now);
+        } else {
+            self.unfit_times.remove(&node);
         }
         self.reports.insert(node, (now, report));
     }
@@ -231,6 +241,10 @@ impl Observer {
             self.reports.get(&node).map_or(DiskLevel::Normal, |(_, report)| report.disk_level)
         };
         let disk_levels = placement.iterate_nodes().map(get_disk_level).collect();
-        Observation { common_version: versions.min().unwrap_or(0), health, disk_levels, groups }
+        let unfit_nodes =
+            self.unfit_times.iter().filter(|&(_, &time)| now - time >= self.heal_delay);
+        let unfit_nodes = unfit_nodes.map(|(&node, _)| node).collect();
+        let common_version = versions.min().unwrap_or(0);
+        Observation { common_version, health, disk_levels, unfit_nodes, groups }
     }
 }

@@ -11,8 +11,11 @@ impl Draft<'_> {
         let (observation, nodes) =
             (self.observation, self.list_destinations(Health::Up, DiskLevel::Low));
         let mut groups = Vec::from_iter(observation.groups.keys().copied());
-        let is_leaving = |node: &NodeId| !self.is_usable(*node, Health::Down);
-        groups.retain(|&id| id != CONTROL_GROUP && self.get_voters(id).iter().any(is_leaving));
+        let needs_repair = |group| {
+            let mut voters = self.get_voters(group).iter();
+            voters.any(|&node| !self.is_usable(node, Health::Down) || self.is_blocked(group, node))
+        };
+        groups.retain(|&id| id != CONTROL_GROUP && needs_repair(id));
         // The groups that lack a copy come first.
         groups.sort_by_key(|&group| {
             self.get_voters(group).iter().map(|node| observation.health[node.get_index()]).min()
@@ -33,15 +36,24 @@ impl Draft<'_> {
         }
     }
 
+    /// Returns whether the move of `group` waits for a voter on `node` whose disk stays unfit.
+    fn is_blocked(&self, group: GroupId, node: NodeId) -> bool {
+        self.observation.unfit_nodes.contains(node)
+            && !self.observation.groups[&group].ready_nodes.contains(node)
+            && self.layout.iterate_retiring_nodes(group).next().is_some()
+    }
+
     /// Returns the voter of `group` to replace now, and which of `nodes` replaces it.
     fn find_replacement(&self, group: GroupId, nodes: &[NodeId]) -> Option<(NodeId, NodeId)> {
         let get_health = |node: NodeId| self.observation.health[node.get_index()];
         // A move under way is amended only for a voter that keeps it from finishing: a dead one,
-        // or a draining one that is not ready. Either may be its new replica.
+        // a blocked one, or a draining one that is not ready. Each may be its new replica.
         let view = &self.observation.groups[&group];
         let sources = self.get_voters(group).iter().copied().filter(|&node| {
             let may_move = view.is_settled || !view.ready_nodes.contains(node);
-            get_health(node) == Health::Dead || (may_move && !self.is_usable(node, Health::Down))
+            get_health(node) == Health::Dead
+                || self.is_blocked(group, node)
+                || (may_move && !self.is_usable(node, Health::Down))
         });
         let pairs = sources.flat_map(|source| nodes.iter().map(move |&target| (source, target)));
         let pair = pairs

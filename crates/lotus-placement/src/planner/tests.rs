@@ -225,6 +225,21 @@ fn chooses_another_target_when_the_first_dies_during_the_build() {
 }
 
 #[test]
+fn amends_a_move_whose_destination_stalls() {
+    let mut model = Model::new(9, 3);
+    model.down_nodes.insert(8);
+    model.impaired_nodes.insert(2);
+    model.run_for(30);
+    assert!(model.list_groups(2).len() > 12);
+
+    model.disk_levels.insert(2, DiskLevel::Full);
+    model.run_for(60);
+
+    let counts = [2, 5, 8].map(|node| model.list_groups(node).len());
+    assert_eq!(counts, [12, 24, 0]);
+}
+
+#[test]
 fn heals_onto_a_low_disk_only_as_the_last_choice_and_never_onto_a_critical_one() {
     use DiskLevel::{Critical, Full, Low, Normal};
     for (levels, expected) in

@@ -3,6 +3,8 @@
 use super::list_trade_quantities;
 use crate::common::run_lotus;
 use crate::venue::*;
+use lotus_partition::journal_copy::CopyName;
+use lotus_types::PartitionId;
 use serde_json::Value;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -267,6 +269,33 @@ fn exports_no_trade_that_a_later_part_of_the_day_breaks() {
         .map(|name| venue.wait_for_archived_copies(name, 9));
 
     assert_eq!(list_trade_quantities(&first_part), [4]);
+}
+
+#[test]
+fn reads_the_intact_partitions_of_a_day_once_beside_the_pieces_of_another() {
+    let venue = start_archiving_venue();
+    venue.trade_quantity(3);
+    venue.run_operator_command("admin end-day", 0);
+    let day = venue.wait_for_archived_copies("day-000001", 9);
+    venue.cluster.stop().unwrap();
+    let partition = PartitionId((SYMBOL.get_partition(PARTITION_COUNT).0 + 1) % PARTITION_COUNT);
+    let pieces =
+        ["", "-from-90"].map(|end| day.with_file_name(format!("incomplete-day-000001{end}")));
+    for node in 0..3 {
+        let name = CopyName { partition, partition_count: PARTITION_COUNT, node }.to_string();
+        let piece = &pieces[usize::from(node.min(1))];
+        fs::create_dir_all(piece).unwrap();
+        fs::rename(day.join(&name), piece.join(&name)).unwrap();
+    }
+
+    assert_eq!(list_trade_quantities(&pieces[0]), [3]);
+    let output = run_lotus("journal export --kind trades", &pieces[1], 0);
+    assert!(
+        output.contains("has no entries of partitions") && !output.contains("AAPL"),
+        "{output}"
+    );
+    let error = run_lotus("journal export --kind trades", &day, 1);
+    assert!(error.contains("incomplete-day-000001, which includes"), "{error}");
 }
 
 #[test]

@@ -1,0 +1,31 @@
+//! The directories of an archived day, or of one part, that some partitions hold only in pieces.
+//!
+//! The intact partitions are in `day-N`, and each piece is in a directory `incomplete-day-N*`. The
+//! first of those includes `day-N`, so that reading all of them yields each record once.
+
+use lotus_partition::journal_copy::INCOMPLETE_PREFIX;
+use std::path::{Path, PathBuf};
+
+pub(crate) struct IncompleteDay {
+    /// `day-N`, which need not exist.
+    pub intact_directory: PathBuf,
+    /// The first directory of pieces, in the order of names.
+    pub first_directory: PathBuf,
+}
+
+/// Returns the name of the intact directory, if `path` is a directory of pieces.
+fn parse_intact_name(path: &Path) -> Option<&str> {
+    let name = path.file_name()?.to_str()?.strip_prefix(INCOMPLETE_PREFIX)?;
+    let end = ["-from-", "-to-"].iter().filter_map(|suffix| name.find(suffix)).min();
+    Some(&name[..end.unwrap_or(name.len())])
+}
+
+impl IncompleteDay {
+    /// Returns `None` unless the canonical `directory` holds pieces, or has them beside it.
+    pub fn find(directory: &Path) -> Option<Self> {
+        let name = parse_intact_name(directory).or(directory.file_name()?.to_str())?;
+        let paths = directory.parent()?.read_dir().ok()?.flatten().map(|entry| entry.path());
+        let first_directory = paths.filter(|path| parse_intact_name(path) == Some(name)).min()?;
+        Some(Self { intact_directory: directory.with_file_name(name), first_directory })
+    }
+}
