@@ -92,11 +92,12 @@ fn open_cluster(directory: &Path) -> Result<LocalCluster> {
 }
 
 fn open_with_warnings(directory: &Path) -> Result<OpenedJournals> {
-    if !LocalCluster::exists(directory) {
-        return open_journal_copies(directory);
-    }
-    let cluster = open_cluster(directory)?;
-    let opened = run_with_progress("Reading the journals", || open_journals(cluster.get_config()))?;
+    let opened = if LocalCluster::exists(directory) {
+        let cluster = open_cluster(directory)?;
+        run_with_progress("Reading the journals", || open_journals(cluster.get_config()))?
+    } else {
+        open_journal_copies(directory)?
+    };
     list_defects(&opened).iter().for_each(|defect| eprintln!("warning: {defect}"));
     if opened.is_unused_restore {
         eprintln!("warning: no node has run here since the restore, so this reads only the backup");
