@@ -66,6 +66,8 @@ pub(super) struct Attachment {
     /// The highest cancel that may be journaled. No earlier order or replace may be sent again: if
     /// its refusal was lost, it would follow a cancel that named it.
     pub highest_cancel_id: RequestId,
+    /// The last journaled release of the kill switch, which no earlier engagement may follow.
+    pub highest_release_id: RequestId,
     /// The nonce of the stream on which all of `in_flight` was sent, if there is one.
     pub settled_nonce: Option<u64>,
     /// In order of request id.

@@ -188,7 +188,9 @@ impl Member {
         if self.move_phase == MovePhase::Closing && !request.action.is_cancel() {
             return self.refuse(request, RefuseReason::Unavailable, Duration::ZERO);
         }
-        let id_count = self.renames.count_charged_ids(request);
+        let Some(id_count) = self.renames.count_charged_ids(request) else {
+            return self.decline(request, DeclineReason::Refused(RefuseReason::Overloaded));
+        };
         if let Some(throttle) = &self.throttle
             && let Err(delay) = throttle.admit(request, id_count, now)
         {
@@ -389,6 +391,10 @@ impl Member {
         entry: &mut InFlight,
     ) -> Option<DeclineReason> {
         let now = self.get_time();
+        entry.is_overtaken |=
+            matches!(entry.request.action, Action::Protection(ProtectionAction::KillSwitch { .. }))
+                && entry.request.request_id
+                    < self.attachments[usize::from(partition.0)].highest_release_id;
         if now >= entry.deadline && entry.sent.is_none() {
             return Some(DeclineReason::Refused(RefuseReason::DeadlineExpired));
         } else if now >= entry.deadline || entry.is_overtaken {
@@ -517,6 +523,11 @@ impl Member {
             false => &mut attachment.highest_request_id,
         };
         *highest_id = request.request_id.max(*highest_id);
+        if let Action::Protection(ProtectionAction::KillSwitch { is_engaged: false }) =
+            request.action
+        {
+            attachment.highest_release_id = request.request_id;
+        }
         if index > 0 && !request.action.is_cancel() {
             self.overtaking_ids.insert(request.symbol, request.request_id);
         }

@@ -18,8 +18,11 @@ use std::ops::RangeInclusive;
 
 /// Failed replaces remembered per connection. Overflow forgets the oldest.
 const FAILED_CAPACITY: usize = 4096;
-/// Longest chain of ids that one cancel carries. A longer one keeps its newest ids and its oldest.
-const MAX_CHAIN_LENGTH: usize = 1024;
+/// A cancel carries its whole chain, because any id in it may be the live one. A chain is longer than
+/// this only while replaces have no outcome, and its cancel is refused.
+const MAX_CHAIN_LENGTH: usize = 2 * FAILED_CAPACITY;
+/// The newest ids that a status request carries, which removes no order.
+const MAX_STATUS_CHAIN_LENGTH: usize = 1024;
 /// The same for a replace, whose earlier ids only find the order's state for a FIX rejection.
 const MAX_REPLACE_CHAIN_LENGTH: usize = 8;
 
@@ -240,15 +243,17 @@ impl Renames {
     }
 
     /// Returns the number of earlier ids of `request` that count towards its session's rate. Each
-    /// replace pays for its id in the first cancel.
+    /// replace pays for its id in the first cancel. Returns `None` if the chain is too long to send.
     #[inline]
-    pub fn count_charged_ids(&mut self, request: &Request) -> usize {
+    pub fn count_charged_ids(&mut self, request: &Request) -> Option<usize> {
         if self.is_empty() || !request.action.is_cancel() {
-            return 0;
+            return Some(0);
         }
         let chain = self.list_links(request, false);
         if chain.is_empty() || request.action.is_status_request() {
-            return chain.len();
+            return Some(chain.len());
+        } else if chain.len() > MAX_CHAIN_LENGTH {
+            return None;
         }
         let links = self.iterate_links(get_named_key(request));
         let is_new = |link: Link| link.previous.is_some() && !link.has_cancel;
@@ -256,7 +261,7 @@ impl Renames {
         for key in &new_keys {
             self.links.entry(*key).and_modify(|link| link.has_cancel = true);
         }
-        chain.len().saturating_sub(new_keys.len())
+        Some(chain.len().saturating_sub(new_keys.len()))
     }
 
     /// Returns the ids to journal with `request`, newest first, and their state if it is a cancel.
@@ -292,23 +297,16 @@ impl Renames {
     ) -> Vec<(OrderId, RequestId, NewIdState)> {
         use lotus_types::ProtectionAction::OrderStatus;
         let max_step_count = match request.action {
-            Action::Cancel { .. } | Action::Protection(OrderStatus { .. }) => usize::MAX,
+            Action::Cancel { .. } => usize::MAX,
+            Action::Protection(OrderStatus { .. }) => MAX_STATUS_CHAIN_LENGTH,
             Action::Replace { .. } if has_label => MAX_REPLACE_CHAIN_LENGTH,
             _ => return Vec::new(),
         };
-        let mut chain = Vec::<(_, _, NewIdState)>::new();
-        for (key, link) in self.iterate_links(get_named_key(request)).take(max_step_count) {
-            charge_reductions(1);
-            let Some((order_id, _)) = link.previous else { break };
-            if chain.len() == MAX_CHAIN_LENGTH {
-                // Dropping an invalid link would connect the two parts of its chain.
-                if let Some((.., NewIdState::Ended | NewIdState::MassCanceled)) = chain.last() {
-                    break;
-                }
-                chain.pop();
-            }
-            chain.push((order_id, key.2, link.state));
-        }
+        let links = self.iterate_links(get_named_key(request)).take(max_step_count);
+        let chain = Vec::from_iter(
+            links.map_while(|(key, link)| Some((link.previous?.0, key.2, link.state))),
+        );
+        charge_reductions(chain.len());
         chain
     }
 

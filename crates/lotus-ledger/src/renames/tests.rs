@@ -65,11 +65,24 @@ fn follows_replaces_until_they_succeed() {
 #[test]
 fn keeps_the_first_id_in_bounded_memory_when_every_replace_fails() {
     let rows = Vec::from_iter((1..10_000).map(|id| (id, id + 1, Some(Failed))));
-    let expected = Vec::from_iter((1..10_000).rev().take(MAX_CHAIN_LENGTH - 1).chain([1]));
+    let expected = Vec::from_iter((1..10_000).rev().take(FAILED_CAPACITY - 1).chain([1]));
 
     assert_chain(&rows, 10_000, &expected);
     let Renames { links, by_previous_id, .. } = record_rows(&rows, false);
     assert_eq!([links.len(), by_previous_id.len()], [FAILED_CAPACITY; 2]);
+}
+
+#[test]
+fn carries_every_id_of_unanswered_replaces_or_refuses_the_cancel() {
+    let rows = Vec::from_iter((1..=MAX_CHAIN_LENGTH as u64 + 1).map(|id| (id, id + 1, None)));
+    assert_chain(&rows, 1101, &Vec::from_iter((1..=1100).rev()));
+
+    let counts = [1, 2].map(|offset| {
+        let (order_id, side) = (OrderId(MAX_CHAIN_LENGTH as u64 + offset), Side::Buy);
+        let cancel = create_request(u64::MAX, Action::Cancel { order_id, side });
+        record_rows(&rows, true).count_charged_ids(&cancel)
+    });
+    assert_eq!(counts, [Some(0), None]);
 }
 
 #[test]

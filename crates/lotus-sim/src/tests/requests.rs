@@ -192,6 +192,33 @@ fn refuses_overtaken_orders_whose_gateway_has_a_longer_deadline_than_their_leade
 }
 
 #[test]
+fn resends_no_engagement_whose_refusal_was_lost_after_a_later_release() {
+    let narrow_window = |venue: &mut VenueOptions| {
+        set_default_limits(venue);
+        venue.commit_window = 1;
+    };
+    run_connected(narrow_window, |simulation, mut connection| {
+        let (symbol, leader) = (simulation.plan.probe_symbols[0], find_leader(simulation, 0));
+        let release = Action::Protection(ProtectionAction::KillSwitch { is_engaged: false });
+        simulation.start_fault(&Fault::Cut { links: vec![(leader, GATEWAYS[0])] });
+        connection.send_requests(simulation, 1, [(symbol, KILL_SWITCH); 10]);
+        simulation.run_for(10 * MILLISECOND)?;
+        connection.send_requests(simulation, 11, [(symbol, release)]);
+        simulation.run_for(10 * MILLISECOND)?;
+        simulation.start_fault(&create_kill(&[leader]));
+        let refusals = list_refusals(&connection.receive_messages(simulation, SECOND)?);
+
+        connection.send_order(simulation, 0, 12);
+
+        let messages = connection.receive_messages(simulation, ROUND_TRIP)?;
+        let is_accepted = |message: &ServerMessage| matches!(message, ServerMessage::Report(report) if matches!(report.kind, ReportKind::Accepted { .. }));
+        assert!(messages.iter().any(is_accepted), "{messages:?}");
+        assert_eq!(refusals.last(), Some(&(10, RefuseReason::Unavailable)));
+        Ok(())
+    });
+}
+
+#[test]
 fn admits_one_kill_switch_beyond_a_full_window() {
     let narrow_window = |venue: &mut VenueOptions| {
         set_default_limits(venue);
