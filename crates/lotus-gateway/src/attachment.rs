@@ -226,13 +226,15 @@ impl Member {
 
     fn request_replay(&mut self, partition: PartitionId, stream: Stream) {
         let now = self.get_time();
-        let attachment = self.get_attachment(partition);
-        // Only the missed reports show whether a cancel is void, so they need not wait for the client.
-        let fetches_missed_reports = attachment.missed_number > attachment.observed_number
-            && attachment.has_cancel_in_doubt(stream);
-        if !fetches_missed_reports
-            && self.connection.socket.get_output_length() > REPORT_OUTPUT_LIMIT / 2
-        {
+        let is_output_full = self.connection.socket.get_output_length() > REPORT_OUTPUT_LIMIT / 2;
+        let attachment = &self.attachments[usize::from(partition.0)];
+        let Attachment { observed_number, missed_number, known, .. } = *attachment;
+        // Only the missed reports show whether a cancel is void, and which order a cancel of a failed
+        // replace removes, so they do not wait for the client.
+        let fetches_missed_reports = (missed_number > observed_number
+            && attachment.has_cancel_in_doubt(stream))
+            || (is_output_full && known > observed_number && !self.renames.is_empty());
+        if is_output_full && !fetches_missed_reports {
             return self.request_timer(now + OUTPUT_POLL_INTERVAL);
         }
         if self.next_replay_time > now + REPLAY_BURST {

@@ -6,6 +6,7 @@ use super::moves::MovePhase;
 use super::route::Stream;
 use super::window::Permit;
 use lotus_frames::{DeclineReason, RequestEnvelope};
+use lotus_ledger::ChainState;
 use lotus_ledger::packing::RecordFields;
 use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_protocol::ServerMessage;
@@ -84,6 +85,8 @@ pub(super) struct InFlight {
     is_overtaken: bool,
     /// Whether its report has arrived, but waits for earlier ones or for the client to read.
     is_journaled: bool,
+    /// Whether it is a cancel that may not journal the earlier ids of its order.
+    omits_chain: bool,
     /// `None` once it has its outcome.
     permit: Option<Permit>,
 }
@@ -188,14 +191,18 @@ impl Member {
         if self.move_phase == MovePhase::Closing && !request.action.is_cancel() {
             return self.refuse(request, RefuseReason::Unavailable, Duration::ZERO);
         }
-        let Some(id_count) = self.renames.count_charged_ids(request) else {
-            return self.decline(request, DeclineReason::Refused(RefuseReason::Overloaded));
+        let id_count = self.renames.count_charged_ids(request);
+        let admit_ids = |count| match &self.throttle {
+            Some(throttle) => throttle.admit(request, count, now),
+            None => Ok(()),
         };
-        if let Some(throttle) = &self.throttle
-            && let Err(delay) = throttle.admit(request, id_count, now)
-        {
-            return self.refuse(request, RefuseReason::Throttled, delay);
-        }
+        // A cancel whose own id is live needs no chain, and only the ledger knows whether it is.
+        let omits_chain = match id_count.map(admit_ids) {
+            Some(Err(delay)) if !matches!(request.action, Action::Cancel { .. }) => {
+                return self.refuse(request, RefuseReason::Throttled, delay);
+            }
+            result => result != Some(Ok(())),
+        };
         let Attachment { in_flight, answered_count, .. } =
             &self.attachments[usize::from(partition.0)];
         let get_oldest_send_time = || Some(in_flight.front()?.sent?.1);
@@ -226,10 +233,11 @@ impl Member {
             is_pending_sent: false,
             is_overtaken: false,
             is_journaled: false,
+            omits_chain,
             permit: Some(permit),
         });
         if let Some(stream) = stream {
-            self.forward_request(partition, stream, request, deadline);
+            self.forward_request(partition, stream, request, deadline, omits_chain);
             self.mark_active(partition);
             self.request_timer(pending_time);
         } else {
@@ -279,9 +287,10 @@ impl Member {
         stream: Stream,
         request: &Request,
         deadline: Time,
+        omits_chain: bool,
     ) {
         self.gateway.send_item(partition, stream, |output| {
-            self.append_request(partition, request, deadline, output)
+            self.append_request(partition, request, deadline, omits_chain, output)
         });
     }
 
@@ -291,13 +300,16 @@ impl Member {
         partition: PartitionId,
         request: &Request,
         deadline: Time,
+        omits_chain: bool,
         output: &mut Vec<u8>,
     ) {
         let Request { request_id, symbol, ref action } = *request;
         let label = self.adapter.as_ref().and_then(|adapter| adapter.get_label(request_id));
         let report_number = self.attachments[usize::from(partition.0)].observed_number;
-        let (previous_order_ids, chain_state) =
-            self.renames.find_chain(request, label.is_some(), report_number);
+        let (previous_order_ids, chain_state) = match omits_chain {
+            true => (Vec::new(), Some(ChainState::OMITTED)),
+            false => self.renames.find_chain(request, label.is_some(), report_number),
+        };
         let fields = RecordFields {
             session: self.session,
             login_token: self.login.token,
@@ -402,7 +414,7 @@ impl Member {
         }
         charge_reductions(1);
         entry.sent = Some((stream.nonce, now));
-        self.forward_request(partition, stream, &entry.request, entry.deadline);
+        self.forward_request(partition, stream, &entry.request, entry.deadline, entry.omits_chain);
         None
     }
 
@@ -653,6 +665,7 @@ mod tests {
             is_pending_sent: false,
             is_overtaken: false,
             is_journaled: false,
+            omits_chain: false,
             permit: windows.try_acquire(PartitionId(0), &action, || None, Time::ZERO),
         }));
 

@@ -25,7 +25,7 @@ pub trait OutputSink {
     fn handle_request(&mut self, _request: &AppliedRequest) {}
     /// A member request had no effect, because its firm is in debt for this long.
     fn handle_throttle(&mut self, _gateway: NodeId, _: &RequestCommand, _debt: Duration) {}
-    /// A cancel has had no effect, because its gateway was too many reports behind to find its order.
+    /// A cancel has had no effect, because its order cannot be determined. Its session has a record.
     fn handle_overload(&mut self, _gateway: NodeId, _: &RequestCommand) {}
     /// The venue applied a control to a book.
     fn handle_control(&mut self, _timestamp: Timestamp, _symbol: Symbol, _control: BookControl) {}

@@ -30,9 +30,19 @@ pub(crate) struct Submission {
 }
 
 /// Iterates over the ids that a cancel names, in the order in which the ledger tries them.
-pub(crate) fn iterate_order_ids(cancel: &RequestCommand) -> impl Iterator<Item = OrderId> {
+fn iterate_order_ids(cancel: &RequestCommand) -> impl Iterator<Item = OrderId> {
     lotus_types::charge_reductions(cancel.previous_order_ids.len() / 8);
     std::iter::once(cancel.action.get_order_id()).chain(cancel.previous_order_ids.iter().copied())
+}
+
+/// Returns the order that `cancel` removes, unless reports that its gateway lacked change its chain.
+pub(crate) fn find_live_id(
+    cancel: &RequestCommand,
+    is_live: impl Fn(OrderId) -> bool,
+) -> Option<OrderId> {
+    iterate_order_ids(cancel)
+        .take(1 + cancel.get_valid_previous_ids().len())
+        .find(|&id| is_live(id))
 }
 
 /// Iterates over `created_id`, and the old id if `order` is a replace.

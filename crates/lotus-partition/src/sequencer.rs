@@ -5,7 +5,7 @@
 //! While nothing has to wait, a request goes straight into the batch (`journal/request-path.md`).
 
 use super::Partition;
-use super::admission::{CommitWindow, QueuedOrders, Submission, iterate_order_ids};
+use super::admission::{CommitWindow, QueuedOrders, Submission, find_live_id};
 use super::allowances::Allowances;
 use super::barriers::Barriers;
 use super::instrument::InstrumentOwner;
@@ -174,7 +174,7 @@ impl Sequencer {
             submission.deadline = submission.deadline - self.window.get_typical_latency(now);
         } else if let Action::Cancel { order_id, .. } = *action {
             submission.live_target = match self.has_restrictions(now) {
-                true => iterate_order_ids(&submission.command).find(|&id| is_live(id)),
+                true => find_live_id(&submission.command, is_live),
                 false => Some(order_id),
             };
         }

@@ -181,6 +181,7 @@ impl OutputSink for LiveSink<'_> {
     }
 
     fn handle_overload(&mut self, gateway: NodeId, command: &RequestCommand) {
+        self.meter.add_charge(command.session);
         let reason = DeclineReason::Refused(lotus_types::RefuseReason::Overloaded);
         self.streams.send(gateway, &create_decline(command, reason));
     }

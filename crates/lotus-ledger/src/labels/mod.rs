@@ -65,7 +65,7 @@ impl LabelTable {
         self.request = Some(PendingRequest {
             key: (command.session, Some(command.request_id)),
             label: *label,
-            previous_order_ids: command.previous_order_ids.clone(),
+            previous_order_ids: command.get_valid_previous_ids().into(),
         });
     }
 

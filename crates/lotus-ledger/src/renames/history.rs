@@ -67,7 +67,7 @@ impl Ledger {
     }
 
     /// Returns the id of the order that `cancel` removes, which is the id that it names if there is
-    /// none. Returns `None` if that depends on a report which the history no longer has.
+    /// none. Returns `None` if that depends on an omitted chain, or a report that is not retained.
     #[cold]
     pub(crate) fn resolve_chain<S>(
         &self,
@@ -76,8 +76,12 @@ impl Ledger {
     ) -> Result<Option<OrderId>, ApplyError> {
         let (session, named_id) = (cancel.session, cancel.action.get_order_id());
         let symbol = self.get_symbol(cancel.instrument, step.position)?;
-        if step.find_live_id(cancel)?.is_none_or(|live_id| live_id == named_id) {
-            return Ok(Some(named_id));
+        match step.find_live_id(cancel)? {
+            None if *state == ChainState::OMITTED && self.sessions.get(session).is_some() => {
+                return Ok(None);
+            }
+            Some(live_id) if live_id != named_id => {}
+            _ => return Ok(Some(named_id)),
         }
         let (mut renames, mut new_id, mut request_id) =
             (Renames::default(), named_id, cancel.request_id);

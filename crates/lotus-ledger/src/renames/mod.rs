@@ -19,7 +19,7 @@ use std::ops::RangeInclusive;
 /// Failed replaces remembered per connection. Overflow forgets the oldest.
 const FAILED_CAPACITY: usize = 4096;
 /// A cancel carries its whole chain, because any id in it may be the live one. A chain is longer than
-/// this only while replaces have no outcome, and its cancel is refused.
+/// this only while replaces have no outcome, and is then omitted.
 const MAX_CHAIN_LENGTH: usize = 2 * FAILED_CAPACITY;
 /// The newest ids that a status request carries, which removes no order.
 const MAX_STATUS_CHAIN_LENGTH: usize = 1024;
@@ -42,6 +42,12 @@ enum NewIdState {
     MassCanceled,
 }
 
+impl NewIdState {
+    fn is_valid(self) -> bool {
+        matches!(self, Self::Unused | Self::InDoubt)
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Link {
     /// The replaced id, and the request as of which it is meant. `None` once another order has it.
@@ -53,7 +59,7 @@ struct Link {
 
 impl Link {
     fn get_valid_previous(self) -> Option<(OrderId, RequestId)> {
-        self.previous.filter(|_| matches!(self.state, NewIdState::Unused | NewIdState::InDoubt))
+        self.previous.filter(|_| self.state.is_valid())
     }
 }
 
@@ -65,6 +71,20 @@ pub struct ChainState {
     /// For each id: how far the request id of its replace is below that of the preceding request in
     /// the chain, and the state of that replace.
     links: Vec<(u64, NewIdState)>,
+}
+
+impl ChainState {
+    /// For a cancel whose chain is too costly to journal. It is refused unless its own id is live.
+    pub const OMITTED: Self = Self { report_number: 0, links: Vec::new() };
+}
+
+impl crate::RequestCommand {
+    /// Returns the `previous_order_ids` before the first replace that its gateway knew as a duplicate.
+    pub fn get_valid_previous_ids(&self) -> &[OrderId] {
+        let links = self.chain_state.iter().flat_map(|state| &state.links);
+        let count = links.take(self.previous_order_ids.len()).position(|link| !link.1.is_valid());
+        &self.previous_order_ids[..count.unwrap_or(self.previous_order_ids.len())]
+    }
 }
 
 /// The replaces of one connection that have failed or have no outcome yet.
@@ -302,7 +322,10 @@ impl Renames {
             Action::Replace { .. } if has_label => MAX_REPLACE_CHAIN_LENGTH,
             _ => return Vec::new(),
         };
-        let links = self.iterate_links(get_named_key(request)).take(max_step_count);
+        // Only the ledger's later reports can make a link valid again, and only a cancel gets those.
+        let is_cancel = matches!(request.action, Action::Cancel { .. });
+        let links = (self.iterate_links(get_named_key(request)).take(max_step_count))
+            .take_while(|(_, link)| is_cancel || link.state.is_valid());
         let chain = Vec::from_iter(
             links.map_while(|(key, link)| Some((link.previous?.0, key.2, link.state))),
         );

@@ -32,7 +32,7 @@ impl Meter {
     }
 
     #[inline(never)]
-    fn add_charge(&mut self, session: SessionId) {
+    pub fn add_charge(&mut self, session: SessionId) {
         match self.charges.last_mut().filter(|charge| charge.session == session) {
             Some(charge) => charge.count += 1,
             None => self.charges.push(Charge { session, count: 1 }),

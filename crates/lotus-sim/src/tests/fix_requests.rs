@@ -203,6 +203,33 @@ fn cancels_an_order_by_a_replace_that_was_refused_after_a_logon() {
 }
 
 #[test]
+fn describes_no_other_order_when_it_rejects_a_request_for_a_forgotten_duplicated_id() {
+    for (message_type, fields) in [("F", "11=c|41=b"), ("G", "11=c|41=b|38=1"), ("H", "11=b")] {
+        run_scenario(|simulation| {
+            let (mut connection, symbol) = (
+                FixConnection::log_on(simulation, 1),
+                simulation.plan.probe_symbols[usize::from(TARGET)],
+            );
+            let terms = format!("55={symbol}|40=2|44=0.004|38=1");
+            connection.send_request(simulation, "D", 2, "11=a|38=9");
+            connection.send_message(simulation, "D", 3, &format!("11=b|54=2|{terms}"));
+            connection.send_request(simulation, "G", 4, "11=b|41=a|38=8");
+            // The first fills `b`, and the others displace it from the session's recent orders.
+            for number in 5..305 {
+                let fields = format!("11=i{number}|54=1|59=3|{terms}");
+                connection.send_message(simulation, "D", number, &fields);
+                connection.input.clear();
+                connection.expect_message(simulation, &format!("11=i{number}|151=0"))?;
+            }
+
+            connection.send_request(simulation, message_type, 305, fields);
+
+            connection.expect_message(simulation, "35=j|380=1")
+        });
+    }
+}
+
+#[test]
 fn reports_the_live_order_when_it_rejects_a_replace_of_a_failed_replace() {
     run_scenario(|simulation| {
         let mut connection = FixConnection::log_on(simulation, 1);

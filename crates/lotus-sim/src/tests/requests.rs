@@ -469,6 +469,56 @@ fn admits_a_first_cancel_after_repeated_cancels_of_other_orders() {
     assert_eq!(violations, Vec::<String>::new());
 }
 
+/// Runs `script` after order 1, a chain of throttled replaces from 101 over 141 to 1, and so many
+/// cancels of 141 that the session cannot pay for another.
+fn run_with_long_chain(script: impl FnOnce(&mut Simulation, Connection) -> Verdict) {
+    let limit_rate = |plan: &mut crate::plan::Plan| {
+        set_default_limits(&mut plan.venue);
+        (plan.protection.rate_limits.session_rate, plan.network.window_size) = (1, 256 << 10);
+    };
+    let violations = run_script_with_plan(0, limit_rate, |simulation| {
+        let (mut connection, symbol) =
+            (Connection::log_in(simulation, GATEWAYS[0], 1), simulation.plan.probe_symbols[0]);
+        connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        let replaces = (101..=140).map(|id| create_replace(id, id + 1, 10));
+        let actions = [create_order(1, SIDE, 10)].into_iter().chain(replaces);
+        let actions = actions.chain([create_replace(141, 1, 10)]).chain([create_cancel(141); 20]);
+        connection.send_requests(simulation, 1, actions.map(|action| (symbol, action)));
+        connection.receive_messages(simulation, ROUND_TRIP)?;
+        script(simulation, connection)
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn cancels_a_live_order_although_the_chain_of_its_id_exceeds_the_rate() {
+    run_with_long_chain(|simulation, mut connection| {
+        connection.send_action(simulation, 0, 100, create_cancel(1));
+
+        let messages = describe_messages(&connection.receive_messages(simulation, ROUND_TRIP)?);
+        check_messages(&messages, &["Report 100"])
+    });
+}
+
+#[test]
+fn charges_the_cancels_that_the_ledger_refuses_as_no_ops() {
+    run_with_long_chain(|simulation, mut connection| {
+        let (cancel, mut refusals) =
+            ((simulation.plan.probe_symbols[0], create_cancel(141)), Vec::new());
+        for first_id in (100..13_000).step_by(100) {
+            connection.send_requests(simulation, first_id, [cancel; 100]);
+            refusals = list_refusals(&connection.receive_messages(simulation, 5 * MILLISECOND)?);
+            let is_overloaded = |refusal: &(u64, _)| refusal.1 == RefuseReason::Overloaded;
+            assert!(first_id > 5000 || refusals.iter().all(is_overloaded), "{refusals:?}");
+        }
+        assert!(
+            refusals.iter().any(|refusal| refusal.1 == RefuseReason::Throttled),
+            "{refusals:?}"
+        );
+        Ok(())
+    });
+}
+
 #[test]
 fn accepts_an_order_between_cancels_of_reused_ids_and_a_mass_cancel_of_the_other_side() {
     let [first, second] = [1, 3].map(|id| create_order(id, SIDE, 10));
