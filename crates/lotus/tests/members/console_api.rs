@@ -3,6 +3,7 @@
 use crate::common::create_command;
 use crate::venue::*;
 use lotus_admin::{AdminClient, ClusterStatus, NodeFault};
+use lotus_client::SessionEvent;
 use lotus_testing::{Tool, retry_until_ok, wait_until};
 use lotus_types::Side;
 use serde_json::{Value, json};
@@ -185,13 +186,17 @@ fn drops_a_trade_whose_break_is_no_longer_in_a_nodes_memory() {
     let trades = console.wait_for_trades(&["3"]);
 
     venue.run_command(&format!("admin break-trade AAPL {}", trades[0]["sequence"]), 0);
-    // A node that restarts has only the messages after its last snapshot.
-    venue.run_command("admin end-day", 0);
-    venue.cluster.kill_nodes(&[0, 1, 2]).unwrap();
-    (0..3).for_each(|node| venue.cluster.start_node(node).unwrap());
-    // A failed query would drop the kept trades too.
-    venue.wait_until_replicated();
-    retry_until_ok(|| console.call_api("instrument", "MSFT".into()));
+    // Each order adds a feed message, and a node keeps about 32,768.
+    let (mut order_ids, mut accepted_count) = (2.., 0);
+    while accepted_count < 50_000 {
+        for order_id in order_ids.by_ref().take(500) {
+            buyer.send(SYMBOL, create_order(order_id, Side::Buy, 1, "8")).unwrap();
+        }
+        while buyer.get_state().get_outstanding_count() > 0 {
+            let event = buyer.receive(TIMEOUT).unwrap();
+            accepted_count += u32::from(matches!(event, Some(SessionEvent::Report { .. })));
+        }
+    }
 
     console.wait_for_trades(&[]);
 }
