@@ -50,6 +50,10 @@ impl DayModel {
         };
         let is_outside_collar = |phase| {
             let price = book.find_uncross_price(phase);
+            let extension_count = match phase {
+                TradingPhase::Closed if book.has_format_3_rules => extension_count.min(2),
+                _ => extension_count,
+            };
             price.is_some_and(|price| book.is_outside_collar(price, extension_count))
         };
         match control {

@@ -83,6 +83,11 @@ pub enum MarketCommand {
     /// Counts the scheduled day that ended at this time and that no partition is known to have had.
     /// It gets no boundary, which retention would count in place of a real day.
     SkipDay(Timestamp),
+    /// An `EndDay` of the day that an operator's request names, which all partitions must follow.
+    EndRequestedDay(u32),
+    /// A `CutJournal` that the other partitions have had, and that another follows at once.
+    /// Retention counts both as one.
+    CatchUpJournalCut(u32),
 }
 
 impl MarketCommand {
@@ -166,6 +171,14 @@ impl Ledger {
             MarketCommand::EndDay { day_number, scheduled_time } => {
                 self.start_day_ending(day_number, scheduled_time);
             }
+            MarketCommand::EndRequestedDay(day_number) => {
+                self.start_day_ending(day_number, None);
+                let schedule = &mut self.trading_day.schedule;
+                if day_number > schedule.operator_ended_day_number {
+                    schedule.operator_ended_day_number = day_number;
+                    schedule.operator_end_time = step.timestamp;
+                }
+            }
             MarketCommand::FinishDay => {
                 if self.trading_day.can_finish_day() {
                     let restatement = self.itch.start_next_session(step.timestamp);
@@ -185,10 +198,13 @@ impl Ledger {
                     self.trading_day.instruments[instrument as usize].is_halted_with_all = true;
                 }
             }
-            MarketCommand::CutJournal(cut_count) => {
+            MarketCommand::CutJournal(cut_count) | MarketCommand::CatchUpJournalCut(cut_count) => {
                 let day = &mut self.trading_day;
                 if day.journal_cuts.len() == cut_count as usize {
                     day.journal_cuts.push((day.get_day_number(), step.position.index));
+                    if matches!(command, MarketCommand::CatchUpJournalCut(_)) {
+                        day.uncounted_cuts.push(cut_count + 1);
+                    }
                 }
             }
             MarketCommand::Resume { instrument, .. }

@@ -33,6 +33,8 @@ pub struct TradingDay {
     pub instruments: Vec<InstrumentDay>,
     /// The schedule's progress, apart from `last_scheduled_time`.
     pub schedule: ScheduleState,
+    /// The indexes into `journal_cuts` that only complete the cut before them.
+    pub uncounted_cuts: Vec<u32>,
     /// Counts market commands, so that the leader knows when those that it proposed are applied.
     #[serde(skip)]
     pub command_count: u64,
@@ -54,6 +56,7 @@ impl Default for TradingDay {
             journal_cuts: Vec::new(),
             instruments: Vec::new(),
             schedule: ScheduleState::default(),
+            uncounted_cuts: Vec::new(),
             command_count: 0,
             revision: 0,
         }
@@ -75,6 +78,10 @@ pub struct ScheduleState {
     pub last_change_time: Timestamp,
     /// The last day that passed without opening or ending, or 0.
     pub(super) skipped_day_number: u32,
+    /// The last day that has ended at an operator's request, or 0.
+    pub operator_ended_day_number: u32,
+    /// The log time of that request.
+    pub operator_end_time: Timestamp,
 }
 
 /// An end of day that has begun.

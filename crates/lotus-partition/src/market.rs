@@ -316,7 +316,12 @@ impl MarketController {
 fn summarize_days(day: &TradingDay) -> VenueDays {
     let open_day_number = (!day.is_awaiting_open || day.is_ending()).then(|| day.get_day_number());
     let boundaries = day.boundaries.iter().rev().take(u32::BITS as usize);
-    let ended = VenueDays { ended_day_number: day.get_ended_day_number(), ..VenueDays::default() };
+    let ended = VenueDays {
+        ended_day_number: day.get_ended_day_number(),
+        operator_ended_day_number: day.schedule.operator_ended_day_number,
+        operator_end_time: day.schedule.operator_end_time.0,
+        ..VenueDays::default()
+    };
     (boundaries.map(|boundary| boundary.day_number).chain(open_day_number))
         .map(VenueDays::from_opened_day)
         .fold(ended, VenueDays::merge_days)

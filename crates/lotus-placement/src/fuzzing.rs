@@ -43,7 +43,7 @@ pub fn create_control_messages() -> Vec<Vec<u8>> {
         Message::Version(3),
         Message::VersionRequest,
         Message::StateQuery { query_time: 1 },
-        Message::StateAnswer { query_time: 1, version: 2, days: Default::default() },
+        Message::StateAnswer(Default::default()),
         Message::Fetch { after_version: 1 },
         Message::Page { after_version: 1, records, is_last: true },
         Message::Report(Report {

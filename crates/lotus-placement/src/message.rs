@@ -4,7 +4,7 @@ use super::Change;
 use super::planner::Report;
 use super::records::RecordList;
 use bytes::Bytes;
-use lotus_transport::{Peers, Service, VenueDays, wire};
+use lotus_transport::{Peers, Service, wire};
 use lotus_types::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -41,11 +41,7 @@ pub(super) enum Message {
     StateQuery {
         query_time: u64,
     },
-    StateAnswer {
-        query_time: u64,
-        version: u64,
-        days: VenueDays,
-    },
+    StateAnswer(super::synchronization::StateAnswer),
 }
 
 impl Message {

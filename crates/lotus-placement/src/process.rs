@@ -6,7 +6,7 @@ use super::gossip::{Gossip, create_page};
 use super::handle::Startup;
 use super::message::{Message, decode_value};
 use super::voter::Voter;
-use lotus_runtime::{Address, Context, Lane, Outcome, Process, Time};
+use lotus_runtime::{Address, Context, Lane, Outcome, Process};
 use lotus_transport::PeerHandler;
 use lotus_types::NodeId;
 use std::convert::Infallible;
@@ -75,13 +75,12 @@ impl ControlProcess {
             }
             Message::VersionRequest => self.send_version(from),
             Message::StateQuery { query_time } => {
-                let (version, days) = (self.control.get_version(), state.peers.get_days());
-                Message::StateAnswer { query_time, version, days }.send(&state.peers, from);
+                let answer = self.control.create_state_answer(query_time);
+                Message::StateAnswer(answer).send(&state.peers, from);
             }
-            Message::StateAnswer { query_time, version, days } => {
-                self.gossip.record_version(from, version);
-                state.peers.record_days(days);
-                let answer = (Time(query_time), version);
+            Message::StateAnswer(answer) => {
+                self.gossip.record_version(from, answer.version);
+                state.peers.record_days(answer.days);
                 state.synchronization.borrow_mut().answers.insert(from, answer);
             }
             Message::Fetch { after_version } => {

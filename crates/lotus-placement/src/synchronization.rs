@@ -3,46 +3,108 @@
 use super::Control;
 use super::message::Message;
 use lotus_runtime::Time;
-use lotus_transport::CONTROL_GROUP;
-use lotus_types::NodeId;
+use lotus_transport::{CONTROL_GROUP, VenueDays};
+use lotus_types::{NodeId, PartitionId};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(50);
 
+/// A node's answer to [`Message::StateQuery`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct StateAnswer {
+    /// The time of the query, on the clock of its sender.
+    pub query_time: u64,
+    pub version: u64,
+    pub days: VenueDays,
+    /// The control group's voters if the node leads it. A forced recovery changes them before the layout.
+    pub control_voters: Vec<NodeId>,
+    /// See [`Control::declare_synchronized`].
+    pub synchronized_partitions: Vec<PartitionId>,
+}
+
 /// The state of the exchange of [`Message::StateQuery`] and [`Message::StateAnswer`].
 #[derive(Default)]
 pub(super) struct Synchronization {
     last_query_time: Option<Time>,
-    /// Each peer's latest answer: the local time of its query, and the peer's version.
-    pub answers: BTreeMap<NodeId, (Time, u64)>,
+    /// Each peer's latest answer.
+    pub answers: BTreeMap<NodeId, StateAnswer>,
+    /// The arguments of [`Control::declare_synchronized`].
+    expiry_times: BTreeMap<PartitionId, Time>,
+}
+
+fn has_majority(nodes: &[NodeId], is_included: impl Fn(NodeId) -> bool) -> bool {
+    2 * nodes.iter().filter(|&&node| is_included(node)).count() > nodes.len()
 }
 
 impl Control {
-    /// Returns whether this node has the records and [days](lotus_transport::VenueDays) that a
-    /// majority of the control group's voters, or of all members, had at or after `start_time`.
+    /// Tells the peers that query this node before `expiry_time` that it has everything that a
+    /// leader of `partition` needs.
+    pub fn declare_synchronized(&self, partition: PartitionId, expiry_time: Time) {
+        self.0.synchronization.borrow_mut().expiry_times.insert(partition, expiry_time);
+    }
+
+    /// Returns whether most voters of the control group, or most members, are unsuspected.
+    pub fn can_reach_majority(&self) -> bool {
+        self.includes_majority(|node| !self.0.peers.is_suspected(node))
+    }
+
+    fn includes_majority(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
+        let placement = self.0.peers.get_placement();
+        let members = placement.iterate_nodes().filter(|&node| placement.is_member(node));
+        has_majority(placement.get_voters(CONTROL_GROUP), &is_included)
+            || has_majority(&Vec::from_iter(members), &is_included)
+    }
+
+    pub(super) fn create_state_answer(&self, query_time: u64) -> StateAnswer {
+        let (peers, synchronization) = (&self.0.peers, self.0.synchronization.borrow());
+        let group = self.get_group().filter(|group| group.get_serving_term().is_some());
+        let unexpired =
+            synchronization.expiry_times.iter().filter(|(_, time)| peers.get_time() <= **time);
+        StateAnswer {
+            query_time,
+            version: self.get_version(),
+            days: peers.get_days(),
+            control_voters: group.map(|group| group.get_voters()).unwrap_or_default(),
+            synchronized_partitions: unexpired.map(|(&partition, _)| partition).collect(),
+        }
+    }
+
+    /// Returns whether this node has the records and [days](VenueDays) of every reachable peer that
+    /// has answered since `start_time`. If `requires_majority`, those must include a majority of
+    /// the control group's voters or of all members, or a node that is synchronized for `partition`.
     /// If not, it queries the peers. It needs no leader of the control group.
-    pub fn poll_synchronization(&self, start_time: Time) -> bool {
-        let (peers, version) = (&self.0.peers, self.get_version());
+    pub fn poll_synchronization(
+        &self,
+        partition: PartitionId,
+        start_time: Time,
+        requires_majority: bool,
+    ) -> bool {
+        let (peers, local_answer) = (&self.0.peers, self.create_state_answer(start_time.0));
         let (placement, now) = (peers.get_placement(), peers.get_time());
-        let Synchronization { last_query_time, answers } =
+        let Synchronization { last_query_time, answers, .. } =
             &mut *self.0.synchronization.borrow_mut();
-        let find_version = |node| match node == peers.get_local_node() {
-            true => Some(version),
-            false => {
-                answers.get(&node).filter(|answer| answer.0 >= start_time).map(|answer| answer.1)
-            }
+        let find_answer = |node| match node == peers.get_local_node() {
+            true => Some(&local_answer),
+            false => answers.get(&node).filter(|answer| answer.query_time >= start_time.0),
         };
-        let has_majority = |nodes: &[NodeId]| {
-            let is_included =
-                |&&node: &&NodeId| find_version(node).is_some_and(|other| other <= version);
-            2 * nodes.iter().filter(is_included).count() > nodes.len()
+        let is_included =
+            |node| find_answer(node).is_some_and(|answer| answer.version <= local_answer.version);
+        let is_sufficient = |answer: &StateAnswer| {
+            answer.synchronized_partitions.contains(&partition)
+                || has_majority(&answer.control_voters, is_included)
         };
-        let members =
-            Vec::from_iter(placement.iterate_nodes().filter(|&node| placement.is_member(node)));
-        let is_source = |node| !peers.is_suspected(node) && find_version(node) > Some(version);
-        if (has_majority(placement.get_voters(CONTROL_GROUP)) || has_majority(&members))
-            && !members.iter().copied().any(is_source)
+        let is_source =
+            |node| !peers.is_suspected(node) && find_answer(node).is_some() && !is_included(node);
+        let members = || placement.iterate_nodes().filter(|&node| placement.is_member(node));
+        if (!requires_majority
+            || self.includes_majority(is_included)
+            || members()
+                .filter(|&node| is_included(node))
+                .filter_map(find_answer)
+                .any(is_sufficient))
+            && !members().any(is_source)
         {
             return true;
         }

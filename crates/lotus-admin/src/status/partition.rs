@@ -18,6 +18,9 @@ pub struct PartitionSummary {
     pub leader: Option<u16>,
     /// Whether it has a leader, and enough working disks with free space to accept orders.
     pub is_trading: bool,
+    /// Whether a replica has won the election of `term`. It need not accept orders yet.
+    #[serde(skip)]
+    is_elected: bool,
     /// The highest term of any replica.
     pub term: u64,
     /// The highest commit index of any replica.
@@ -94,6 +97,10 @@ impl PartitionSummary {
         };
         if self.leader.is_some() {
             "replicas whose disks are stalled or low on space".to_owned()
+        } else if self.is_elected {
+            "their leader to catch up with its log and with the reference data, which after an \
+             outage needs a majority of the control group's voters or of all nodes"
+                .to_owned()
         } else if !list_replicas(&format_variant(RecoveryPhase::LossProven)).is_empty() {
             "an operator, because committed entries are provably lost".to_owned()
         } else if let Some(replica) =
@@ -251,6 +258,9 @@ pub(super) fn summarize_group(
         id: PartitionId(group.0),
         leader,
         is_trading,
+        is_elected: views().any(|(_, ReplicaView { phase, replica })| {
+            phase == PartitionPhase::Standby && replica.is_serving && replica.term == term
+        }),
         term,
         commit_index,
         is_settled,

@@ -4,7 +4,7 @@
 
 use lotus_journal::StateFile;
 use lotus_ledger::encoding::append_encoded;
-use lotus_runtime::{Job, JobQueue, System, Time, Waker};
+use lotus_runtime::{ExitReason, Job, JobQueue, System, Time, Waker};
 use lotus_transport::{Peers, VenueDays};
 use std::time::Duration;
 
@@ -39,15 +39,17 @@ impl DayUpdater {
     }
 
     /// Stores `days` if they are new. Returns whether they have changed since the last call.
+    /// A failed write stops the node, unless the disk is full.
     pub fn update_days(&mut self, days: VenueDays, system: &System) -> bool {
         if let Some(result) = self.write_job.as_ref().and_then(Job::try_take) {
             self.write_job = None;
             match result {
                 Ok(Ok(written_days)) => self.stored_days = written_days,
-                failure => {
-                    tracing::warn!(?failure, "cannot store the venue days");
+                Ok(Err(error)) if error.is_disk_full() => {
                     self.retry_time = system.get_time() + RETRY_DELAY;
                 }
+                Ok(Err(error)) => system.stop_node(ExitReason::from_error(error)),
+                Err(panic) => system.stop_node(ExitReason::from_error(panic)),
             }
         }
         if days != self.stored_days

@@ -76,7 +76,7 @@ impl Follower {
         let has_new_days =
             self.days.borrow_mut().update_days(self.outages.peers.get_days(), context.get_system());
         for partition in partitions.list_partitions() {
-            if self.outages.poll_partition(partition.id) || has_new_days {
+            if self.outages.poll_partition(&partition) || has_new_days {
                 partition.request_market_poll();
             }
         }

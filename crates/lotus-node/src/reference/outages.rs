@@ -2,9 +2,13 @@
 //!
 //! After an outage of a partition, each replica's node must synchronize with a majority before that
 //! replica serves. A failover is no outage, so it needs no node but the replicas.
+//!
+//! A partition that was already trading without a majority, or that an operator has reduced to one
+//! voter, does not wait for one.
 
 use lotus_access::Reference;
 use lotus_ledger::Ledger;
+use lotus_partition::Partition;
 use lotus_runtime::Time;
 use lotus_transport::{GroupId, Peers};
 use lotus_types::PartitionId;
@@ -15,6 +19,10 @@ use std::time::Duration;
 
 /// A partition has had an outage if this node has observed no leader for longer than this.
 const MAX_FAILOVER_DURATION: Duration = Duration::from_secs(2);
+/// A leader that outlasts the loss of the majority by this long shows that the two are unrelated.
+const MIN_MINORITY_DURATION: Duration = Duration::from_secs(1);
+/// How long a partition that needs no majority waits for one after an outage.
+const RECONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct OutageState {
@@ -22,6 +30,10 @@ struct OutageState {
     leader_time: Option<Time>,
     /// The end of the last outage, until the node has synchronized after it.
     outage_end_time: Option<Time>,
+    /// Since when the node has observed the leader without reaching a majority.
+    minority_start_time: Option<Time>,
+    /// Whether that had lasted for [`MIN_MINORITY_DURATION`] when it was last synchronized.
+    has_traded_in_minority: bool,
     /// A term, and the version that the ledger must reflect in it. It is fixed, so that a series
     /// of changes cannot prolong a failover.
     required_version: Option<(u64, u64)>,
@@ -39,20 +51,46 @@ impl OutageTracker {
     }
 
     /// Returns whether a leader of `partition` has to wait for the node's synchronization.
-    pub fn poll_partition(&self, partition: PartitionId) -> bool {
-        self.peers.get_leader(GroupId(partition.0)).is_some() && !self.observe_leader(partition)
+    pub fn poll_partition(&self, partition: &Partition) -> bool {
+        let (id, group) = (partition.id, GroupId(partition.id.0));
+        if self.peers.get_leader(group).is_none() {
+            self.states.borrow_mut().entry(id).or_default().minority_start_time = None;
+            return false;
+        }
+        let is_forced = partition.group.get_voters() == [self.peers.get_local_node()]
+            && self.peers.get_placement().get_voters(group).len() > 1;
+        if is_forced {
+            self.states.borrow_mut().entry(id).or_default().has_traded_in_minority = true;
+        }
+        !self.observe_leader(id)
     }
 
     /// Returns whether the node has synchronized since the last outage of `partition`. Any gap
     /// between two calls can be an outage, which covers a pause of the node.
     fn observe_leader(&self, partition: PartitionId) -> bool {
         let (mut states, now) = (self.states.borrow_mut(), self.peers.get_time());
-        let state = states.entry(partition).or_default();
+        let (state, control) = (states.entry(partition).or_default(), &self.reference.control);
         if state.leader_time.replace(now).is_none_or(|time| now > time + MAX_FAILOVER_DURATION) {
             (state.outage_end_time, state.required_version) = (Some(now), None);
+            state.minority_start_time = None;
         }
-        state.outage_end_time.take_if(|time| self.reference.control.poll_synchronization(*time));
-        state.outage_end_time.is_none()
+        let can_reach_majority = control.can_reach_majority();
+        if let Some(end_time) = state.outage_end_time {
+            let requires_majority = can_reach_majority
+                || !state.has_traded_in_minority
+                || now < end_time + RECONNECT_TIMEOUT;
+            if !control.poll_synchronization(partition, end_time, requires_majority) {
+                return false;
+            }
+            state.outage_end_time = None;
+        }
+        if can_reach_majority {
+            (state.minority_start_time, state.has_traded_in_minority) = (None, false);
+        } else if now >= *state.minority_start_time.get_or_insert(now) + MIN_MINORITY_DURATION {
+            state.has_traded_in_minority = true;
+        }
+        control.declare_synchronized(partition, now + MAX_FAILOVER_DURATION);
+        true
     }
 
     /// Returns whether the leader of `partition` in `term` may act on `ledger`.

@@ -109,6 +109,9 @@ impl PartitionUpdater {
             progress.proposal = next_version.map(|_| (version, now + RETRY_INTERVAL));
             self.copy_events(reference, (partition, ledger), &changes, &mut commands);
             self.copy_records(reference, (partition, ledger), changes, &mut commands);
+            if next_version.is_some_and(|next_version| next_version < version) {
+                delist_unrecorded_instruments(reference, ledger, &mut commands);
+            }
             let set_version =
                 |version| ProtectionCommand::SetReferenceVersion(reference.cluster_id, version);
             commands.extend(next_version.map(set_version).map(Command::Protection));
@@ -261,12 +264,21 @@ fn remove_deleted_rows(
         commands.push(Command::Protection(ProtectionCommand::Revoke(sessions.into())));
     }
     if next_cursor.is_none() {
-        for symbol in ledger.get_instruments().iter().map(|instrument| instrument.symbol) {
-            if reference.find_record(RecordKey::Instrument(symbol)).is_none() {
-                tracing::warn!(%symbol, "delisting a deleted instrument");
-                commands.push(Command::Protection(ProtectionCommand::Delist(symbol)));
-            }
-        }
+        delist_unrecorded_instruments(reference, ledger, commands);
     }
     next_cursor
+}
+
+/// Delists the instruments whose rows were deleted, or whose records a forced recovery has discarded.
+fn delist_unrecorded_instruments(
+    reference: &Reference,
+    ledger: &Ledger,
+    commands: &mut Vec<Command>,
+) {
+    for symbol in ledger.get_instruments().iter().map(|instrument| instrument.symbol) {
+        if reference.find_record(RecordKey::Instrument(symbol)).is_none() {
+            tracing::warn!(%symbol, "delisting a deleted instrument");
+            commands.push(Command::Protection(ProtectionCommand::Delist(symbol)));
+        }
+    }
 }

@@ -33,12 +33,14 @@ pub(crate) struct PeriodEnd {
     part_number: Option<u32>,
     /// Whether the period continues, up to an end that this replica has not received.
     is_open: bool,
+    /// Whether it counts toward `retained_day_count`.
+    is_counted: bool,
 }
 
 impl PeriodEnd {
     /// Ends the received part of the current period at the snapshot `index`.
     pub fn create_open(index: u64, day_number: u32) -> Self {
-        Self { index, day_number, part_number: None, is_open: true }
+        Self { index, day_number, part_number: None, is_open: true, is_counted: true }
     }
 
     fn format_name(&self) -> String {
@@ -60,10 +62,13 @@ pub(crate) fn list_period_ends(day: &TradingDay) -> Vec<PeriodEnd> {
     let cuts = day.journal_cuts.iter().map(|&(day_number, index)| (day_number, index, false));
     let (mut ends, mut periods) = (Vec::from_iter(day_ends.chain(cuts)), Vec::new());
     ends.sort_unstable();
+    let uncounted_cuts =
+        || day.uncounted_cuts.iter().filter_map(|&cut| day.journal_cuts.get(cut as usize));
     for parts in ends.chunk_by(|left, right| left.0 == right.0) {
         for (number, &(day_number, index, is_day_end)) in (1..).zip(parts) {
             let part_number = (number > 1 || !is_day_end).then_some(number);
-            periods.push(PeriodEnd { index, day_number, part_number, is_open: false });
+            let is_counted = is_day_end || uncounted_cuts().all(|cut| cut.1 != index);
+            periods.push(PeriodEnd { index, day_number, part_number, is_open: false, is_counted });
         }
     }
     periods
@@ -193,8 +198,9 @@ impl ClosedDays {
         let Some((day, later_days)) = remaining_days.split_first() else { return Ok(()) };
         let period_start = earlier_days.last().map_or(1, |day| day.index);
         let start_index = period_start.max(first_retained_index);
+        let later_count = later_days.iter().filter(|later| later.is_counted).count();
         let is_expired =
-            self.options.retained_day_count.is_some_and(|count| later_days.len() >= count as usize);
+            self.options.retained_day_count.is_some_and(|count| later_count >= count as usize);
 
         if day.is_open && !is_expired {
             self.boundaries.pop();

@@ -34,7 +34,7 @@ impl Partition {
             || matches!(request, MarketRequest::SetPhase { .. } | MarketRequest::EndDay { .. });
         let (mut result, mut has_commands) = (Ok(false), false);
         self.propose_commands(|_, ledger| {
-            // Once one partition has committed the end, the others follow without the request.
+            // If the schedule has ended the day here, the others follow without the request too.
             if let MarketRequest::EndDay { day_number } = request
                 && let day = &ledger.trading_day
                 && day_number
@@ -44,8 +44,11 @@ impl Partition {
                         day.get_ended_day_number()
                     }
             {
-                let days =
-                    VenueDays { operator_ended_day_number: day_number, ..Default::default() };
+                let days = VenueDays {
+                    operator_ended_day_number: day_number,
+                    operator_end_time: self.get_wall_time().0,
+                    ..Default::default()
+                };
                 self.peers.record_days(days);
             }
             // A transition that was due before the request must not follow it in the log, and the
@@ -125,12 +128,12 @@ fn convert_request(
         MarketRequest::SetPhase { phase } => {
             MarketCommand::SetPhase { phase, scheduled_time: None }
         }
+        MarketRequest::EndDay { day_number } if day_number == current_number => {
+            return Ok((vec![MarketCommand::EndRequestedDay(day_number)], false));
+        }
         MarketRequest::EndDay { day_number } => {
             let is_behind = current_number < day_number && current_number <= venue_ended_day_number;
-            return Ok((
-                Vec::from_iter((is_behind || current_number == day_number).then_some(end_day)),
-                false,
-            ));
+            return Ok((Vec::from_iter(is_behind.then_some(end_day)), false));
         }
         MarketRequest::Halt { symbol } => MarketCommand::Halt(find(symbol)?),
         MarketRequest::Resume { symbol, auction_ms } => {
@@ -155,10 +158,11 @@ fn convert_request(
             ));
         }
         MarketRequest::CutJournal { cut_count } => {
-            return Ok((
-                vec![MarketCommand::CutJournal(cut_count.min(day.journal_cuts.len() as u32))],
-                false,
-            ));
+            let command = match day.journal_cuts.len() as u32 {
+                count if count < cut_count => MarketCommand::CatchUpJournalCut(count),
+                _ => MarketCommand::CutJournal(cut_count),
+            };
+            return Ok((vec![command], false));
         }
     };
     Ok((vec![command], true))

@@ -53,13 +53,12 @@ impl SchedulePlanner<'_> {
         // different day numbers within one session.
         if has_missed_end || venue.operator_ended_day_number >= day_number && !is_end_due(self.now)
         {
-            // Overdue transitions that have opened no later day elsewhere precede the operator's end.
-            let is_overdue = |time| add_duration(time, MAX_TRANSITION_SKEW) < self.now;
-            commands.retain(|command| {
-                venue.operator_ended_day_number == day_number
-                    && venue.opened_day_number == day_number
-                    && command.get_scheduled_time().is_some_and(is_overdue)
-            });
+            // The transitions before the operator's end belong to this day, and the others to the next.
+            commands.clear();
+            if venue.operator_ended_day_number == day_number {
+                let end_time = Timestamp(venue.operator_end_time).min(self.now);
+                (commands, _) = self.plan_transitions(calendar, end_time);
+            }
             commands.push(MarketCommand::EndDay { day_number, scheduled_time: None });
         }
         let next_time = next.map_or(Timestamp(u64::MAX), |(time, _)| time);

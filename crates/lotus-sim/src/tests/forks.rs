@@ -11,7 +11,7 @@ use crate::simulation::Simulation;
 use lotus_access::{RecordKey, ReferenceChange, ReferenceRecord};
 use lotus_placement::Control;
 use lotus_transport::{CONTROL_GROUP, GroupId};
-use lotus_types::{FirmId, JournalRecord, PartitionId, ProtectionEvent};
+use lotus_types::{FirmId, Instrument, JournalRecord, PartitionId, ProtectionEvent, Symbol};
 
 /// Runs for `duration`, and ignores the clients that report a lost history.
 fn run_without_clients(simulation: &mut Simulation, duration: u64) {
@@ -144,6 +144,19 @@ fn copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones() {
         assert!(simulation.change_reference(voters[1], change));
         simulation.run_for(3 * SECOND)?;
         assert_eq!(get_quantity_limit(simulation), Some(5));
+        let count_listings = |simulation: &Simulation| {
+            simulation.get_market_status(partition).map(|status| status.listed_instrument_count)
+        };
+        let listing_count = count_listings(simulation);
+        let symbol = (0..)
+            .map(|number| format!("NEW{number}").parse::<Symbol>().unwrap())
+            .find(|symbol| symbol.get_partition(simulation.plan.partition_count) == partition);
+        let instrument = Instrument { symbol: symbol.unwrap(), ..simulation.plan.instruments[0] };
+        assert!(
+            simulation.change_reference(voters[1], ReferenceChange::ListInstrument(instrument))
+        );
+        simulation.run_for(SECOND)?;
+        assert_eq!(count_listings(simulation), listing_count.map(|count| count + 1));
         let others = Vec::from_iter((0..10).filter(|node| !voters.contains(node)));
         simulation.start_fault(&create_kill(&others));
         simulation.end_fault(&create_kill(&voters[..1]));
@@ -152,6 +165,7 @@ fn copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones() {
         start_nodes(simulation, &others);
 
         assert_eq!(get_quantity_limit(simulation), expected);
+        assert_eq!(count_listings(simulation), listing_count);
         let leader = simulation.find_leader(partition).expect("the partition has a leader");
         let versions = simulation.nodes[leader].access_venue(simulation.now, |node| {
             (node.list_reference_versions(), node.get_reference().get_version())
@@ -161,4 +175,27 @@ fn copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones() {
         Ok(())
     });
     assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn trades_on_a_survivor_that_an_operator_has_made_the_only_voter() {
+    for forces_control_group in [true, false] {
+        let script = |simulation: &mut Simulation, _| {
+            simulation.run_for(SECOND)?;
+            simulation.start_fault(&create_kill(&[0, 1]));
+            run_without_clients(simulation, 4 * SECOND);
+            simulation.nodes[2].access_venue(simulation.now, |node| {
+                let control_group = node.get_control().get_group().expect("it is a voter");
+                assert!(!forces_control_group || control_group.force_sole_voter());
+                assert!(node.find_partition(PARTITION).unwrap().group.force_sole_voter());
+            });
+            simulation.network.wake_host(2, simulation.now);
+
+            run_without_clients(simulation, 3 * SECOND);
+
+            assert!(is_trading(simulation, PARTITION));
+            Ok(())
+        };
+        assert_eq!(run_script(0, |_| {}, script), Vec::<String>::new());
+    }
 }

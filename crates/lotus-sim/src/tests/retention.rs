@@ -81,6 +81,22 @@ fn archives_and_removes_days_while_replicas_lose_power_and_disks() {
     }
 }
 
+/// A forced recovery can leave a partition with fewer cuts than the others.
+#[test]
+fn counts_the_cuts_with_which_a_partition_catches_up_as_one() {
+    let violations = find_violations(0, set_retention, |simulation, Roles { leader, .. }| {
+        send_traffic(simulation, 500)?;
+
+        execute_request(simulation, MarketRequest::CutJournal { cut_count: 2 })?;
+        wait_for_days(simulation, &REPLICAS, 3)?;
+
+        assert_eq!(get_status(simulation, leader).history.first_index, 1);
+        execute_request(simulation, MarketRequest::CutJournal { cut_count: 3 })?;
+        wait_for_removal(simulation, &REPLICAS)
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
 #[test]
 fn stops_a_node_whose_disk_fails_on_the_snapshot_of_a_closed_day() {
     run_scenario(|simulation, Roles { third, .. }| {

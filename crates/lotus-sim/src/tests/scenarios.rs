@@ -135,6 +135,14 @@ pub(super) fn create_kill(nodes: &[HostIndex]) -> Fault {
     Fault::Stop { nodes: nodes.to_vec(), is_power_loss: false, damage: None }
 }
 
+/// Returns whether a replica of `partition` accepts orders.
+pub(super) fn is_trading(simulation: &Simulation, partition: PartitionId) -> bool {
+    let statuses = simulation.nodes.iter().filter_map(|node| node.get_status());
+    statuses.flat_map(|status| status.partitions).any(|status| {
+        status.partition == partition && status.phase == lotus_partition::PartitionPhase::Trading
+    })
+}
+
 /// Waits until the traffic of the start no longer keeps the links busy. On a busy link a silent
 /// leader is replaced within [`ROUND_TRIP`].
 pub(super) fn wait_for_quiet_links(simulation: &mut Simulation) -> Verdict {

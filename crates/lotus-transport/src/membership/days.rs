@@ -14,6 +14,8 @@ pub struct VenueDays {
     pub ended_day_number: u32,
     /// The last day whose end an operator has requested, and some partition has committed.
     pub operator_ended_day_number: u32,
+    /// The earliest wall time, in nanoseconds, at which a partition has committed that end.
+    pub operator_end_time: u64,
 }
 
 impl VenueDays {
@@ -24,6 +26,7 @@ impl VenueDays {
             opened_day_mask: 1,
             ended_day_number: 0,
             operator_ended_day_number: 0,
+            operator_end_time: 0,
         }
     }
 
@@ -40,12 +43,15 @@ impl VenueDays {
         let align_mask = |days: Self| {
             days.opened_day_mask.unbounded_shl(opened_day_number - days.opened_day_number)
         };
+        let operator_end = std::cmp::max_by_key(self, other, |days| {
+            (days.operator_ended_day_number, std::cmp::Reverse(days.operator_end_time))
+        });
         Self {
             opened_day_number,
             opened_day_mask: align_mask(self) | align_mask(other),
             ended_day_number: self.ended_day_number.max(other.ended_day_number),
-            operator_ended_day_number: (self.operator_ended_day_number)
-                .max(other.operator_ended_day_number),
+            operator_ended_day_number: operator_end.operator_ended_day_number,
+            operator_end_time: operator_end.operator_end_time,
         }
     }
 }

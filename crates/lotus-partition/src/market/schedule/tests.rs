@@ -40,6 +40,7 @@ struct Market {
     previous_calendar: Option<DailyCalendar>,
     venue_ended_day_number: u32,
     operator_ended_day_number: u32,
+    operator_end_hour: u64,
     now: Timestamp,
 }
 
@@ -53,6 +54,7 @@ impl Market {
             previous_calendar: None,
             venue_ended_day_number: 0,
             operator_ended_day_number: 0,
+            operator_end_hour: 0,
             now,
         };
         market.set_calendar(1, Some(calendar));
@@ -111,6 +113,7 @@ impl Market {
                 opened_day_mask: u32::MAX,
                 ended_day_number: self.venue_ended_day_number,
                 operator_ended_day_number: self.operator_ended_day_number,
+                operator_end_time: self.operator_end_hour * HOUR,
             },
             now: self.now,
         };
@@ -190,11 +193,23 @@ fn stays_closed_for_the_rest_of_a_day_whose_end_by_an_operator_it_has_missed() {
             (day_number, day_number);
 
         let start_hour = 24 * u64::from(day_number - 1);
+        market.operator_end_hour = start_hour + 11;
         let actual = [12, 19, 24 + 11].map(|hour| market.run_at(start_hour + hour));
 
         let expected = [Closed, Closed, Continuous].map(|phase| (day_number + 1, phase));
         assert_eq!(actual, expected, "stop_hour: {stop_hour}");
     }
+}
+
+#[test]
+fn opens_the_next_day_if_the_missed_end_by_an_operator_precedes_the_scheduled_open() {
+    let mut market = Market::new(REGULAR);
+    market.run_at(2);
+    market.set_phase(Continuous);
+    (market.venue_ended_day_number, market.operator_ended_day_number) = (1, 1);
+    market.operator_end_hour = 5;
+
+    assert_eq!(market.run_at(11), (2, Continuous));
 }
 
 #[test]

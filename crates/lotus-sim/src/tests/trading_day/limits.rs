@@ -95,6 +95,27 @@ fn widens_the_collar_of_a_close_twice_and_then_closes_without_trading() {
 }
 
 #[test]
+fn limits_the_collar_of_a_close_that_ends_an_extended_reopening() {
+    assert_correct(1, set_controls, |simulation, _| {
+        let symbol = simulation.plan.instruments[0].symbol;
+        set_reference_price(simulation, 10_000)?;
+        execute_request(simulation, MarketRequest::Halt { symbol })?;
+        execute_request(simulation, MarketRequest::Resume { symbol, auction_ms: Some(500) })?;
+        send_orders(simulation, &[(1, Buy, 6200, 1), (2, Sell, 6200, 1)])?;
+        let prefix = format!("halted {}", "reopening-auction ".repeat(4));
+        while describe_days(simulation) != prefix.trim_end() {
+            assert!(simulation.now < 10 * SECOND, "{}", describe_days(simulation));
+            simulation.run_for(100 * MILLISECOND)?;
+        }
+
+        set_phase(simulation, Closed)?;
+
+        assert_eq!(describe_days(simulation), format!("{prefix}halted closed"));
+        Ok(())
+    });
+}
+
+#[test]
 fn ends_an_extension_at_a_change_of_the_market() {
     for (auction, target, request, expected) in [
         (ClosingAuction, Closed, MarketRequest::EndDay { day_number: 1 }, " halted closed end"),

@@ -121,6 +121,107 @@ fn fails_over_without_a_majority_of_the_nodes_or_of_the_control_group() {
     );
 }
 
+/// Kills all nodes but one partition's replicas, runs `script` for those, and requires that they
+/// then trade.
+fn assert_trades_without_majority(script: impl Fn(&mut Simulation, &[usize]) -> Verdict) {
+    run_cluster(
+        (6, 2),
+        |_| {},
+        |simulation| {
+            let partition = find_remote_partition(simulation);
+            let replicas = list_voters(simulation, GroupId(partition.0));
+            let kill = create_kill(&list_other_nodes(simulation, &replicas));
+            simulation.start_fault(&kill);
+            simulation.run_for(3 * SECOND)?;
+
+            script(simulation, &replicas)?;
+            simulation.run_for(2 * SECOND)?;
+
+            assert!(simulation.find_leader(partition).is_some(), "no leader is elected");
+            assert!(is_trading(simulation, partition), "the elected leader does not trade");
+            simulation.end_fault(&kill);
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn resumes_after_a_pause_if_it_has_traded_without_a_majority() {
+    for range in [0..2, 1..3, 0..3] {
+        assert_trades_without_majority(|simulation, replicas| {
+            let nodes = replicas[range.clone()].to_vec();
+            run_fault(simulation, &Fault::Pause { nodes }, 3 * SECOND)
+        });
+    }
+}
+
+#[test]
+fn trades_on_replicas_that_restart_in_turn_without_a_majority() {
+    assert_trades_without_majority(|simulation, replicas| {
+        replicas.iter().try_for_each(|&node| {
+            run_fault(simulation, &create_kill(&[node]), 3 * SECOND)?;
+            simulation.run_for(3 * SECOND)
+        })
+    });
+}
+
+/// The restarted replicas cannot tell dead nodes from nodes that have revoked a firm behind a cut.
+#[test]
+#[should_panic(expected = "the elected leader does not trade")]
+fn known_issue_returning_partition_waits_for_majority() {
+    assert_trades_without_majority(|simulation, replicas| {
+        run_fault(simulation, &create_kill(replicas), SECOND)?;
+        simulation.run_for(8 * SECOND)
+    });
+}
+
+#[test]
+fn ends_a_missed_day_although_the_operators_request_is_not_repeated() {
+    run_cluster(
+        (6, 2),
+        |_| {},
+        |simulation| {
+            let partition = find_remote_partition(simulation);
+            let kill = create_kill(&list_voters(simulation, GroupId(partition.0)));
+            simulation.start_fault(&kill);
+            simulation.run_for(SECOND)?;
+            simulation.submit_market_request(MarketRequest::EndDay { day_number: 1 });
+            simulation.run_for(SECOND)?;
+
+            simulation.end_fault(&kill);
+            simulation.run_for(3 * SECOND)?;
+
+            assert_eq!(get_day_and_phase(simulation, partition), (2, Closed));
+            repeat_request(simulation, MarketRequest::SetPhase { phase: Continuous })
+        },
+    );
+}
+
+#[test]
+fn exits_after_a_failed_write_of_the_venues_days() {
+    for operation_count in 0..12 {
+        assert_correct(
+            0,
+            |_| {},
+            |simulation, _| {
+                simulation.run_for(SECOND)?;
+                let fault = Fault::FailDisk { node: GATEWAY, operation_count };
+                simulation.start_fault(&fault);
+                execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
+                simulation.run_for(100 * MILLISECOND)?;
+
+                let node = &simulation.nodes[GATEWAY];
+                assert!(
+                    !node.has_failed_disk() || !node.is_running(simulation.now),
+                    "the node runs after disk operation {operation_count} has failed"
+                );
+                simulation.end_fault(&fault);
+                Ok(())
+            },
+        );
+    }
+}
+
 #[test]
 fn ends_a_day_that_an_operator_has_ended_during_an_outage() {
     for (phase, restarts_all) in [(PreOpen, false), (Continuous, false), (Closed, true)] {
