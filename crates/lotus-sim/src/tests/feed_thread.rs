@@ -340,15 +340,25 @@ fn serves_neither_the_previous_day_nor_its_books_after_a_stall() {
         let records = simulation.read_journals().unwrap().remove(0);
         let is_feed = |record: &&_| matches!(record, lotus_types::JournalRecord::Feed(_));
         let day_start_number = records.iter().filter(is_feed).count() as u64 + 1;
-        for mut reader in readers {
-            let messages = reader.take_messages();
-            let is_expected = |message: &_| match *message {
-                ServerMessage::Subscribed { next_number, .. } => next_number == day_start_number,
-                ServerMessage::SubscribeRejected { .. } => Some(message) == messages.last(),
-                _ => false,
-            };
-            assert!(messages.iter().any(is_expected), "{messages:?}");
-        }
+        let [subscription, snapshot] = readers.map(|mut reader| {
+            let mut messages = reader.take_messages();
+            messages.retain(|message| {
+                !matches!(
+                    message,
+                    ServerMessage::FeedLoginAccepted { .. }
+                        | ServerMessage::ChannelInfo { .. }
+                        | ServerMessage::Heartbeat { .. }
+                )
+            });
+            messages
+        });
+        let is_expected = match subscription[..] {
+            [ServerMessage::Subscribed { next_number, .. }] => next_number == day_start_number,
+            [ServerMessage::SubscribeRejected { .. }] => true,
+            _ => false,
+        };
+        assert!(is_expected, "{subscription:?}");
+        assert!(matches!(snapshot[..], [ServerMessage::SubscribeRejected { .. }]), "{snapshot:?}");
         Ok(())
     });
 }
