@@ -25,6 +25,8 @@ pub(super) enum Message {
     /// The sender's log has an entry at `index` that an operator forced without a quorum.
     Forced {
         index: u64,
+        /// The term of the override, or of a later entry that the sender has committed.
+        term: u64,
     },
     Probe {
         nonce: u64,
@@ -99,6 +101,8 @@ pub(super) struct ChunkHeader {
     pub archived_index: u64,
     /// The voters that have reported a complete history to the sender's current process.
     pub complete_voters: NodeSet,
+    /// If `content` is a gap that the sender has counted as lost, the nodes that lack it too.
+    pub lacking_nodes: NodeSet,
     pub piece_count: usize,
     pub content: ChunkContent,
 }

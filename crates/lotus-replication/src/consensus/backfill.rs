@@ -24,6 +24,14 @@ struct ExpiredGap {
     sources: NodeSet,
 }
 
+struct UnfilledGap {
+    indexes: RangeInclusive<u64>,
+    /// The nodes that had the same gap in the last transfer or, if it `has_been_lost`, in any since.
+    sources: NodeSet,
+    /// Whether every possible holder has lacked it at some time. No node can gain it after that.
+    has_been_lost: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Backfill {
     coverage: Coverage,
@@ -40,8 +48,7 @@ pub(super) struct Backfill {
     expired_gaps: Vec<ExpiredGap>,
     /// Whether the archive has yet to be told of a change of `expired_gaps` or `lost_gaps`.
     has_expiry_changed: bool,
-    /// Gaps with the peers that had the same gap in the last transfer.
-    unfilled_gaps: Vec<(RangeInclusive<u64>, NodeSet)>,
+    unfilled_gaps: Vec<UnfilledGap>,
     /// Those of `unfilled_gaps` that every possible holder lacks.
     lost_gaps: Vec<RangeInclusive<u64>>,
     ticks_since_attempt: u32,
@@ -75,23 +82,30 @@ impl Backfill {
 
     /// Records that `sources` lack `indexes` without an expiry, unless those are only a part of a gap.
     pub fn set_lacking_sources(&mut self, indexes: RangeInclusive<u64>, sources: NodeSet) {
-        let earlier = self.unfilled_gaps.extract_if(.., |(gap, _)| *gap == indexes).next();
-        // A peer that is down cannot have gained entries that nobody holds.
-        let earlier = earlier.filter(|_| self.lost_gaps.contains(&indexes));
-        let sources = sources | earlier.map(|(_, sources)| sources).unwrap_or_default();
-        if !sources.is_empty() && self.coverage.gaps.contains(&indexes) {
-            self.unfilled_gaps.push((indexes, sources));
+        if let Some(gap) = self.unfilled_gaps.iter_mut().find(|gap| gap.indexes == indexes) {
+            gap.sources = if gap.has_been_lost { gap.sources | sources } else { sources };
+        } else if self.coverage.gaps.contains(&indexes) {
+            self.unfilled_gaps.push(UnfilledGap { indexes, sources, has_been_lost: false });
         }
+    }
+
+    /// Returns the other nodes that lack the gap with `index`, if that has been lost. A new replica
+    /// cannot ask those that have died since.
+    pub fn find_lacking_nodes(&self, index: u64) -> NodeSet {
+        let gap = self.unfilled_gaps.iter().find(|gap| gap.indexes.contains(&index));
+        gap.filter(|gap| gap.has_been_lost).map_or(NodeSet::default(), |gap| gap.sources)
     }
 
     /// Counts those gaps as lost that each of `required_sources` lacks without an expiry.
     pub fn update_lost_gaps(&mut self, required_sources: NodeSet) {
-        let lost_gaps = (self.unfilled_gaps.iter())
-            .filter(|(gap, sources)| {
-                (required_sources - *sources).is_empty() && !self.is_expired(*gap.start())
-            })
-            .map(|(gap, _)| gap.clone());
-        let mut lost_gaps = Vec::from_iter(lost_gaps);
+        let mut lost_gaps = Vec::new();
+        for gap in &mut self.unfilled_gaps {
+            if !gap.sources.is_empty() && (required_sources - gap.sources).is_empty() {
+                gap.has_been_lost = true;
+                lost_gaps.push(gap.indexes.clone());
+            }
+        }
+        lost_gaps.retain(|gap| !self.is_expired(*gap.start()));
         lost_gaps.sort_unstable_by_key(|gap| *gap.start());
         self.has_expiry_changed |= lost_gaps != self.lost_gaps;
         self.lost_gaps = lost_gaps;
@@ -141,7 +155,7 @@ impl Backfill {
         if coverage != self.coverage {
             let was_restoring = self.is_restoring();
             self.retain_expired_gaps(|gap| coverage.gaps.contains(&gap.indexes));
-            self.unfilled_gaps.retain(|(gap, _)| coverage.gaps.contains(gap));
+            self.unfilled_gaps.retain(|gap| coverage.gaps.contains(&gap.indexes));
             (self.coverage, self.attempt_count, self.is_waiting) = (coverage, 0, false);
             self.is_restoring = was_restoring && !self.is_complete();
         }

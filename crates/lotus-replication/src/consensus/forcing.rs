@@ -1,7 +1,7 @@
 //! The operator's overrides. Each can lose acknowledged entries, so each raises the term's
 //! [fork count](lotus_journal::get_fork_count), from which the application learns of it.
 
-use lotus_journal::{Configuration, compute_override_term};
+use lotus_journal::{Configuration, compute_override_term, get_fork_count};
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
@@ -118,22 +118,26 @@ pub fn force_sole_voter(
         forced_range: core.raft.get_log().compute_forced_range(forced_index),
         ..create_configuration(&[core.env.node])
     });
-    core.peers.broadcast(&mut core.env, &Message::Forced { index: forced_index });
+    let message = Message::Forced { index: forced_index, term: core.raft.get_term() };
+    core.peers.broadcast(&mut core.env, &message);
     true
 }
 
 pub fn report_forced_index(core: &mut Core, node: NodeId) {
     let index = core.raft.get_log().get_committed_configuration().forced_range.get_end_index();
     if index > 0 {
-        core.env.send(node, Message::Forced { index });
+        let term = core.raft.get_log().get_commit_position().term;
+        core.env.send(node, Message::Forced { index, term });
     }
 }
 
 /// Withdraws this replica if it has committed another entry than the forced one at `index`.
-/// Raft would take its commit index as proof that the two logs agree.
-pub fn handle_forced(core: &mut Core, recovery: &mut Recovery, index: u64) {
+/// Raft would take its commit index as proof that the two logs agree. If it has committed an entry
+/// of a later override than that of `term`, the sender's history is the discarded one.
+pub fn handle_forced(core: &mut Core, recovery: &mut Recovery, index: u64, term: u64) {
     let log = core.raft.get_log();
     if log.hard_state.commit >= index
+        && get_fork_count(term) >= get_fork_count(log.get_commit_position().term)
         && log.get_committed_configuration().forced_range.get_end_index() < index
     {
         recovery.loss.withdraw_as_diverged(core);

@@ -160,8 +160,8 @@ impl Consensus {
             Message::ReadinessRequest => {
                 self.core.env.send(from, Message::Readiness(self.core.peers.own_readiness));
             }
-            Message::Forced { index } => {
-                forcing::handle_forced(&mut self.core, &mut self.recovery, index)
+            Message::Forced { index, term } => {
+                forcing::handle_forced(&mut self.core, &mut self.recovery, index, term)
             }
             Message::Committed(position) => {
                 self.recovery.loss.handle_committed_position(&mut self.core, position)

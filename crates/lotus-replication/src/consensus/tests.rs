@@ -429,6 +429,7 @@ fn rejects_deposed_leader_after_catching_up_from_archive() {
         first_index: 1,
         archived_index: 4,
         complete_voters: NodeSet::default(),
+        lacking_nodes: NodeSet::default(),
         piece_count: 1,
         content,
     };

@@ -274,7 +274,12 @@ impl Transfers {
             ChunkContent::Gap { next } if self.backfill.is_expired(next.index - 1) => next.index,
             _ => self.backfill.get_coverage().first_index,
         };
+        let lacking_nodes = match content {
+            ChunkContent::Gap { next } => self.backfill.find_lacking_nodes(next.index - 1),
+            _ => NodeSet::default(),
+        };
         let header = ChunkHeader {
+            lacking_nodes,
             nonce,
             term: core.raft.get_term(),
             first_index,
@@ -347,15 +352,17 @@ impl Transfers {
             }
             (Purpose::Backfill(_), ChunkContent::Gap { .. }, _)
             | (Purpose::Backfill(_), ChunkContent::Nothing, Some(_)) => {
-                return self.handle_absent_range(core, retained_index);
+                let nodes = header.lacking_nodes | source.into();
+                return self.handle_absent_range(core, retained_index, nodes);
             }
-            // A retiring replica that has lost its disk gets no entries, so it stays empty.
+            // A retiring replica that has lost its disk gets no entries, so it stays empty. That
+            // proves no loss, because its volume may merely be unmounted.
             (Purpose::Backfill(_), ChunkContent::Nothing, None)
                 if header.archived_index == 0
                     && (core.peers.get_retiring_nodes() - core.peers.get_voters())
                         .contains(source) =>
             {
-                return self.handle_absent_range(core, None);
+                return self.handle_absent_range(core, None, NodeSet::default());
             }
             _ => {}
         }
@@ -401,7 +408,7 @@ impl Transfers {
         };
         if lacks_start_snapshot {
             (transfer.next_index, transfer.may_skip) = (start, true);
-            self.handle_absent_range(core, None);
+            self.handle_absent_range(core, None, source.into());
         }
         self.update_archive(core, update);
     }

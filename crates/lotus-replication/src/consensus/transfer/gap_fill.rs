@@ -11,13 +11,16 @@ pub(super) struct GapFill {
     pub last_index: u64,
     /// The sources that have answered that they lack the requested entry.
     lacking_sources: NodeSet,
+    /// The nodes whose archives are known to have the same gap.
+    nodes_with_gap: NodeSet,
     /// The lowest index at which the history of a source continues after an expiry of the gap.
     retained_index: Option<u64>,
 }
 
 impl GapFill {
     pub fn new(last_index: u64) -> Self {
-        Self { last_index, lacking_sources: NodeSet::default(), retained_index: None }
+        let (lacking_sources, nodes_with_gap) = Default::default();
+        Self { last_index, lacking_sources, nodes_with_gap, retained_index: None }
     }
 }
 
@@ -39,8 +42,13 @@ impl Transfer {
 
 impl Transfers {
     /// Handles a source that lacks the requested entry. If it has expired there, the source's
-    /// history continues at `retained_index`.
-    pub(super) fn handle_absent_range(&mut self, core: &mut Core, retained_index: Option<u64>) {
+    /// history continues at `retained_index`. Its answer shows that `nodes_with_gap` have the gap.
+    pub(super) fn handle_absent_range(
+        &mut self,
+        core: &mut Core,
+        retained_index: Option<u64>,
+        nodes_with_gap: NodeSet,
+    ) {
         let Some(transfer) = &mut self.transfer else { return };
         let Purpose::Backfill(fill) = &mut transfer.purpose else { return self.leave_source(core) };
         match retained_index {
@@ -59,6 +67,7 @@ impl Transfers {
             }
             _ => {
                 fill.lacking_sources = fill.lacking_sources | transfer.source.into();
+                fill.nodes_with_gap = fill.nodes_with_gap | nodes_with_gap;
                 fill.retained_index = fill.retained_index.into_iter().chain(retained_index).min();
                 self.leave_source(core);
             }
@@ -67,9 +76,9 @@ impl Transfers {
 
     /// Handles the end of a transfer in which no source has sent the entry at `first_index`.
     pub(super) fn handle_unfilled_gap(&mut self, core: &mut Core, first_index: u64, fill: GapFill) {
-        let GapFill { last_index, lacking_sources, retained_index } = fill;
+        let GapFill { last_index, lacking_sources, nodes_with_gap, retained_index } = fill;
         let have_answered = |nodes: NodeSet| (nodes - lacking_sources).is_empty();
-        let sources = if retained_index.is_none() { lacking_sources } else { NodeSet::default() };
+        let sources = if retained_index.is_none() { nodes_with_gap } else { NodeSet::default() };
         self.backfill.set_lacking_sources(first_index..=last_index, sources);
         if retained_index.is_none() || !have_answered(select_required_sources(core)) {
             return;

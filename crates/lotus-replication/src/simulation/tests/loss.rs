@@ -343,3 +343,29 @@ fn ignores_evidence_from_an_earlier_override_that_its_disks_predate() {
         scenario.finish();
     }
 }
+
+#[test]
+fn withdraws_for_the_forced_index_of_a_later_override_but_not_of_an_earlier_one() {
+    const TIME_NS: u64 = 1_800_000_000_000_000_000;
+    let mut scenario = Scenario::start();
+    scenario.stop_load();
+    scenario.advance(ELECTION_TIMEOUT);
+    scenario.inject(&[Crash(1), Crash(2)]);
+    (1..3).for_each(|node| scenario.0.nodes[node].disk = Disk::default());
+    scenario.advance(5 * ELECTION_TIMEOUT);
+    scenario.0.apply_input(0, |it, now| assert!(it.force_sole_voter(now, TIME_NS))).unwrap();
+    scenario.finish();
+
+    for (time_ns, expected) in
+        [(TIME_NS - 1_000_000_000, None), (TIME_NS + 1_000_000_000, Some(RecoveryPhase::Diverged))]
+    {
+        let term = lotus_journal::compute_override_term(0, time_ns, 1);
+        let message =
+            crate::message::Message::Forced { index: scenario.get_status(1).commit_index, term };
+        let sender = lotus_types::NodeId(2);
+
+        scenario.0.apply_input(1, |it, now| it.handle_message(now, sender, message)).unwrap();
+
+        assert_eq!(scenario.get_status(1).recovery, expected);
+    }
+}

@@ -113,3 +113,54 @@ fn expires_a_gap_although_a_retiring_replica_is_empty() {
     let status = scenario.get_status(1);
     assert_eq!((status.readiness, status.history.first_index), (Readiness::Ready, 1200));
 }
+
+/// Returns a group of nodes 0 to 2, all of which lack the entries before 200, and a spare node 3.
+fn start_with_lost_gap() -> Scenario {
+    let mut scenario = Scenario::start_with(|parameters| {
+        (parameters.snapshot_interval, parameters.spare_count) = (200, 1);
+    });
+    scenario.wait_until(20 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > 1700);
+    scenario.stop_load();
+    for node in 0..3 {
+        scenario.0.nodes[node].disk.archive.entries.retain(|&index, _| index >= 200);
+        scenario.0.report_coverage(node);
+    }
+    scenario.advance(10 * ELECTION_TIMEOUT);
+    scenario
+}
+
+#[test]
+fn counts_no_gap_as_lost_while_a_retiring_replica_is_empty() {
+    let mut scenario = start_with_lost_gap();
+    scenario.inject(&[Wipe(3), Start(3)]);
+    scenario.0.get_running(0).consensus.set_retiring_nodes(lotus_types::NodeId(3).into());
+
+    scenario.advance(30 * ELECTION_TIMEOUT);
+
+    assert_eq!(scenario.0.get_consensus(0).unwrap().list_lost_gaps(), []);
+}
+
+#[test]
+fn learns_from_a_peer_that_a_dead_replica_lacks_a_lost_gap() {
+    let mut scenario = start_with_lost_gap();
+
+    scenario.inject(&[Crash(2), Crash(0), Start(0)]);
+    scenario.advance(30 * ELECTION_TIMEOUT);
+
+    assert_eq!(scenario.0.get_consensus(0).unwrap().list_lost_gaps(), [1..=199]);
+}
+
+#[test]
+fn remembers_that_a_dead_replica_lacks_a_lost_gap_while_it_awaits_a_new_one() {
+    let mut scenario = start_with_lost_gap();
+    scenario.inject(&[Crash(2)]);
+
+    for retiring_nodes in [lotus_types::NodeId(3).into(), Default::default()] {
+        for node in [0, 1] {
+            scenario.0.get_running(node).consensus.set_retiring_nodes(retiring_nodes);
+        }
+        scenario.advance(30 * ELECTION_TIMEOUT);
+    }
+
+    assert_eq!(scenario.0.get_consensus(0).unwrap().list_lost_gaps(), [1..=199]);
+}
