@@ -211,3 +211,30 @@ fn copies_the_entries_after_a_lost_gap_if_a_peer_has_removed_the_day_first() {
     assert_eq!(list_archived_days(&log), expected);
     assert_eq!(replica.archive.get_coverage().first_index, 9);
 }
+
+#[test]
+fn finds_the_trades_of_a_day_that_ends_before_a_lost_gap() {
+    let mut log = TestLog::new();
+    let append_trade = |log: &mut TestLog, order_id| {
+        log.append_actions(1, [create_order(order_id, Side::Buy, 5)]);
+        log.append_actions(2, [create_order(order_id, Side::Sell, 5)]);
+    };
+    append_trade(&mut log, 1);
+    end_day(&mut log, 1);
+    let replica = log.copy_to_directory("/replica");
+    append_trade(&mut log, 2);
+    append_trade(&mut log, 3);
+    let index = log.get_history().get_last_index();
+    replica.archive.write_snapshot(index, &log.apply_entries(&mut ()).encode_snapshot()).unwrap();
+    end_day(&mut log, 2);
+    replica.archive.append(&log.archive.read(index, usize::MAX).unwrap()).unwrap();
+    replica.archive.set_lost_gaps(replica.archive.get_coverage().gaps);
+
+    let [first_day, second_day] = [1, 2].map(|day_number| {
+        replica.get_history().find_trades(TradeQuery { day_number, firm: None, after_index: 0 })
+    });
+
+    let page = first_day.unwrap();
+    assert_eq!((page.sides.len(), page.has_day_ended), (2, true));
+    assert!(matches!(second_day, Err(HistoryError::Expired(_))), "{second_day:?}");
+}

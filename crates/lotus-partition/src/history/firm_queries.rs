@@ -1,7 +1,7 @@
 //! A firm's old drop copies, and a day's trades. These block, so they run as background jobs.
 
 use super::queries::{MAX_RESULT_COUNT, precedes_trades};
-use super::{ArchivedReplay, History, HistoryError, LogView, apply_log_slices};
+use super::{ArchivedReplay, History, HistoryError, LogView, apply_log_slices, load_latest_state};
 use lotus_ledger::{Ledger, OutputSink, Replay, RoutedReport};
 use lotus_types::{DayBoundary, DropCopy, FirmId, LabeledReport, ReportKind, SessionId};
 use serde::{Deserialize, Serialize};
@@ -100,10 +100,30 @@ impl History {
     /// Replays the log for one page of the trades that `query` selects.
     pub fn find_trades(&self, query: TradeQuery) -> Result<TradePage, HistoryError> {
         let mut replay = self.start_replay(|ledger| query.can_start_from(ledger))?;
-        if !query.can_start_from(&replay.ledger) {
-            return Err(self.explain_late_start(&replay));
+        if query.can_start_from(&replay.ledger) {
+            return collect_trades(&mut replay, &self.log, query);
         }
-        collect_trades(&mut replay, &self.log, query)
+        let error = self.explain_late_start(&replay);
+        drop(replay);
+        match error {
+            HistoryError::Expired(_) => self.find_trades_before_gap(query).ok_or(error),
+            _ => Err(error),
+        }
+    }
+
+    /// Returns the page if the archive holds all of it before one of its gaps.
+    fn find_trades_before_gap(&self, query: TradeQuery) -> Option<TradePage> {
+        let archive = &self.log.archive;
+        let mut replay = archive.get_coverage().gaps.iter().rev().find_map(|gap| {
+            let last_index =
+                Some(gap.start() - 1).filter(|&index| archive.contains_entry(index))?;
+            let log = LogView::new(archive.clone(), last_index, Vec::new());
+            let replay = load_latest_state(&log, self.hash_seed, |it| query.can_start_from(it));
+            replay.ok().filter(|replay| query.can_start_from(&replay.ledger))
+        })?;
+        replay.ledger.set_amendments(&self.amendments).ok()?;
+        // With the whole log, the gap is an error and not the end of the trades.
+        collect_trades(&mut replay, &self.log, query).ok()
     }
 
     /// Like [`find_trades`](Self::find_trades), for a page that starts in the archived parts.
