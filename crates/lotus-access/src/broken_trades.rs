@@ -15,9 +15,9 @@ pub struct BreakLog {
 }
 
 impl BreakLog {
-    /// Returns whether a connection of `session` must be logged out after the placeholder of `trade`,
-    /// and records that logout. A replay causes only the first one, so that a client which always
-    /// starts at one number can stay.
+    /// Returns whether a connection of `session` must be logged out after the placeholder of `trade`.
+    /// Only the first replay does that, so that a client which always starts at one number can stay.
+    /// A live logout does not count, because a failed connection can lose it.
     #[cold]
     pub fn claim_logout(
         &self,
@@ -26,7 +26,7 @@ impl BreakLog {
         is_drop_copy: bool,
         is_live: bool,
     ) -> bool {
-        self.logouts.borrow_mut().insert((trade, session, is_drop_copy)) || is_live
+        is_live || self.logouts.borrow_mut().insert((trade, session, is_drop_copy))
     }
 
     /// Warns the operator, once, that `session` gets a placeholder instead of the break of `trade`.

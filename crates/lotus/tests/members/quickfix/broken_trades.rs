@@ -156,14 +156,19 @@ fn logs_out_version_1_at_a_live_break_and_logs_its_replays_once() {
 
     venue.run_operator_command("admin break-trade AAPL 3", 0);
 
-    for (stream, number) in streams.iter().zip(trade_numbers) {
-        read_message_name(stream, &[], number + 1);
-        exchange_until(
-            stream,
-            &[],
-            |message| matches!(message, ServerMessage::Logout { text, .. } if text.contains("AAPL#3")),
-        );
-    }
+    let assert_logouts = |streams: &[_]| {
+        for (stream, number) in streams.iter().zip(trade_numbers) {
+            read_message_name(stream, &[], number + 1);
+            exchange_until(
+                stream,
+                &[],
+                |message| matches!(message, ServerMessage::Logout { text, .. } if text.contains("AAPL#3")),
+            );
+        }
+    };
+    assert_logouts(&streams);
+    // A failed connection may have lost the live logout.
+    assert_logouts(&open_streams(&venue, 1));
     for (stream, number) in open_streams(&venue, 1).iter().zip(trade_numbers) {
         read_message_name(stream, &[], number + 1);
         exchange_until(stream, &[ClientMessage::Heartbeat { client_time: 7 }], |message| {
