@@ -7,7 +7,7 @@
 **Cause.** A cut is a log entry, and a full replica stores none. `rolling-restart`, which applies the setting, waited for those
 replicas to become ready.
 
-**Fix.** `cut-journal` first releases the reserve of each full disk that a quorum needs, if its node has `retained_days`. The
+**Fix.** `cut-journal` first releases the reserve of each full disk, if its node has `retained_days`. The
 replicas treat that disk as `critical`, so orders stay refused, until it has an eighth of `disk_reserve_size` left or leaves the
 level. Raft sees only an existing change of level. `rolling-restart` takes full nodes first, and waits neither for their own
 replicas nor for a group that full disks have stopped; for that group it equals a stop and start of the cluster. It still does not

@@ -1,7 +1,7 @@
 //! Reads and changes the trading day of a whole cluster through the admin API.
 
 use crate::broadcast::{call_all_nodes, list_responsive_nodes};
-use crate::{AdminClient, ClusterStatus, PartitionSummary};
+use crate::{AdminClient, ClusterStatus};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
 use lotus_partition::{MarketRequest, MarketStatus};
@@ -60,22 +60,15 @@ pub fn wait_for_market_status(
     Ok(statuses)
 }
 
-/// Lets the full disks on which a partition's quorum depends use a part of their reserve, so that
-/// the partition can commit a cut of its journal.
+/// Lets the full disks use a part of their reserve, so that they can store a cut of the journal.
 pub fn release_disk_reserves(config: &ClusterConfig) -> Result<()> {
     let responsive_nodes = list_responsive_nodes(config)?;
     let is_responsive = |id| responsive_nodes.iter().any(|node| node.id == id);
     let status = ClusterStatus::fetch_nodes(config, NODE_TIMEOUT, is_responsive);
     for node in status.nodes.iter().filter(|node| status.is_disk_full(node.id)) {
-        let needs_node = |group: &PartitionSummary| {
-            group.replicas.iter().any(|replica| replica.node == node.id)
-                && status.depends_on_full_disks(group)
-        };
-        if status.partitions.iter().any(needs_node) {
-            (AdminClient::for_cluster(config, node.admin_address))
-                .post_json::<()>("/release-reserve", &())
-                .with_context(|| format!("cannot release the disk reserve of node {}", node.id))?;
-        }
+        (AdminClient::for_cluster(config, node.admin_address))
+            .post_json::<()>("/release-reserve", &())
+            .with_context(|| format!("cannot release the disk reserve of node {}", node.id))?;
     }
     Ok(())
 }

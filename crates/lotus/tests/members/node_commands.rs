@@ -186,6 +186,26 @@ fn restarts_nodes_and_cuts_the_journal_although_most_disks_are_full() {
 }
 
 #[test]
+fn cuts_the_journal_on_a_full_disk_that_no_quorum_needs() {
+    let venue = start_venue(|_| {});
+    submit_action(&mut venue.connect_client(1, 0), create_order(1, Side::Buy, 1, "99"));
+    restart_with_reserve(&venue, &[2], FULL_DISK_FACTOR);
+    venue.wait_for_status(|status| status.is_disk_full(2));
+    let mut settings = lotus_admin::load_cluster_config(venue.directory.path()).unwrap().settings;
+    (settings.retained_days, settings.discard_unarchived_days) = (Some(0), true);
+    lotus_config::update_settings(venue.cluster.get_config(), &settings).unwrap();
+
+    venue.assert_output("admin rolling-restart --node 2", 0, "Restarted node 2");
+    venue.assert_output("admin cut-journal", 0, "The journal is cut");
+
+    venue.wait_for_status(|status| {
+        let replicas = status.nodes[2].parsed_status.iter().flat_map(|node| &node.partitions);
+        let cut_replicas = replicas.filter(|it| it.replica.history.first_index > 1);
+        cut_replicas.count() == usize::from(PARTITION_COUNT)
+    });
+}
+
+#[test]
 fn restarts_the_only_node_with_a_full_disk_but_no_node_of_the_remaining_quorum() {
     let venue = start_venue(|_| {});
     restart_with_reserve(&venue, &[2], FULL_DISK_FACTOR);
@@ -548,6 +568,30 @@ fn restarts_no_node_beside_the_hung_disk_of_an_idle_cluster() {
     // The command fails if it runs, so that no node is ever stopped.
     let command = "admin rolling-restart --node 0 --timeout 0 --command false";
     wait_until(|| venue.run_operator_command(command, 1).contains("node 2 stalled"));
+
+    venue.cluster.kill_nodes(&[2]).unwrap();
+}
+
+#[test]
+fn restarts_no_node_beside_an_idle_hung_disk_whose_probed_partition_it_lacks() {
+    let venue = start_venue(|_| {});
+    let _added_nodes = AddedNodes(&venue);
+    venue.run_operator_command("admin add-node --zone 0", 0);
+    let list_nodes = |status: &ClusterStatus, index: usize| {
+        Vec::from_iter(status.partitions[index].replicas.iter().map(|replica| replica.node))
+    };
+    let status = venue.wait_for_status(|status| {
+        (0..3).any(|index| list_nodes(status, index).contains(&3))
+            && status.partitions.iter().all(|group| group.replicas.len() == 3)
+            && status.is_replicated()
+    });
+    let probed = status.nodes[2].parsed_status.as_ref().unwrap().partitions[0].partition;
+    let node = if list_nodes(&status, probed.0.into()).contains(&0) { 3 } else { 0 };
+    venue.run_operator_command("fault slow-disk=600000:node=2", 0);
+
+    // The command fails if it runs, so that no node is ever stopped.
+    let command = format!("admin rolling-restart --node {node} --timeout 0 --command false");
+    wait_until(|| venue.run_operator_command(&command, 1).contains("node 2 stalled"));
 
     venue.cluster.kill_nodes(&[2]).unwrap();
 }

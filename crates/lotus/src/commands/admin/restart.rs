@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use lotus_admin::{AdminClient, ClusterStatus, PartitionSummary, ReplicaSummary};
 use lotus_config::{ClusterConfig, NodeConfig};
 use lotus_transport::REPLICATION_FACTOR;
+use lotus_types::NodeId;
 use serde_json::json;
 use std::path::PathBuf;
 use std::process::Command;
@@ -52,9 +53,11 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
     for node in &nodes {
         let id = node.id;
         check_redundancy(&cluster.status, id)?;
-        cluster.probe_disks();
+        let failed_nodes = cluster.probe_disks();
+        check_peer_disks(&cluster.status, id, |peer| failed_nodes.contains(&peer))?;
         wait_until(&mut cluster, timeout_seconds, |status| {
-            check_readiness(status, id, Stage::BeforeStop)
+            check_readiness(status, id, Stage::BeforeStop)?;
+            check_peer_disks(status, id, |peer| status.is_disk_stalled(peer))
         })?;
         let get_incarnation = |status: &ClusterStatus| {
             Some(status.nodes.get(usize::from(id))?.parsed_status.as_ref()?.membership.incarnation)
@@ -119,6 +122,22 @@ fn check_redundancy(status: &ClusterStatus, node: u16) -> Result<()> {
     })
 }
 
+/// Fails if another node of a group of `node` `has_hung_disk`. An idle replica on it looks ready.
+fn check_peer_disks(
+    status: &ClusterStatus,
+    node: u16,
+    has_hung_disk: impl Fn(NodeId) -> bool,
+) -> Result<()> {
+    let peers = iterate_groups(status, node).flat_map(|group| &group.replicas).map(|it| it.node);
+    for peer in peers.filter(|&peer| peer != node && !status.is_disk_full(peer)) {
+        ensure!(
+            !has_hung_disk(NodeId(peer)),
+            "the disk of node {peer} stalled, and it shares a group with node {node}"
+        );
+    }
+    Ok(())
+}
+
 /// Returns whether either end of the link between `nodes` reports that it needs no relay.
 fn has_direct_fallback(status: &ClusterStatus, nodes: [u16; 2]) -> bool {
     let answers = status.iterate_answers().filter(|(report, _)| nodes.contains(&report.id));
@@ -157,8 +176,14 @@ fn check_readiness(status: &ClusterStatus, node: u16, stage: Stage) -> Result<()
         if status.depends_on_full_disks(group) {
             return Ok(());
         }
+        let mut blocking_replicas = group.replicas.iter().filter(|replica| !is_ready(replica));
+        let remark = match blocking_replicas.any(|replica| status.is_disk_full(replica.node)) {
+            true => "; free the full disk, with `lotus admin cut-journal` if no day has closed",
+            false => "",
+        };
         ensure!(
             group.leader.is_some() && group.replicas.iter().all(is_ready),
+            "{}{remark}",
             group.describe_group()
         );
         check_relays(status, group, node)
