@@ -169,29 +169,39 @@ pub fn fetch_open_orders(
 }
 
 /// Searches from `first_day_number`, by default the previous day. Fails if it finds no order.
+/// If it finds orders only once it omits the archived parts of a cut day, it also returns the
+/// error of the complete search.
 pub fn fetch_traces(
     config: &ClusterConfig,
     filter: TraceFilter,
     first_day_number: Option<u32>,
     timeouts: impl Into<QueryTimeouts>,
-) -> Result<Vec<TraceView>> {
+) -> Result<(Vec<TraceView>, Option<anyhow::Error>)> {
     let current_day = fetch_market_status(config)?.iter().map(|status| status.day_number).max();
     let first_day_number = first_day_number.unwrap_or(current_day.unwrap_or_default().max(2) - 1);
-    let (query, mut traces) = (TraceQuery { filter, first_day_number }, Vec::new());
-    query_partitions(
-        config,
-        query.filter.symbol,
-        ("traces", &query),
-        timeouts.into(),
-        |answer: Vec<_>| traces.extend(answer),
-    )?;
+    let (query, timeouts) = (TraceQuery { filter, first_day_number }, timeouts.into());
+    let search = |resource| {
+        let mut traces = Vec::new();
+        let collect = |answer: Vec<_>| traces.extend(answer);
+        query_partitions(config, query.filter.symbol, (resource, &query), timeouts, collect)?;
+        anyhow::Ok(traces)
+    };
+    let traces = match search("traces") {
+        Err(error) if config.settings.archive_directory.is_some() => {
+            return match search("retained-traces") {
+                Ok(traces) if !traces.is_empty() => Ok((traces, Some(error))),
+                _ => Err(error),
+            };
+        }
+        result => result?,
+    };
     ensure!(
         !traces.is_empty(),
         "the retained journal has no order {:?} since day {first_day_number}; \
          retention may have removed it, and a refused request is never journaled",
         query.filter.id
     );
-    Ok(traces)
+    Ok((traces, None))
 }
 
 /// Cancels one order, which `id` names by its current number, its `ClOrdID` or FIX's `OrderID`.

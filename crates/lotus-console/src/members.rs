@@ -73,7 +73,10 @@ impl Console {
             SearchKind::Traces => {
                 ensure!(!id.is_empty(), "A trace needs an order id, a ClOrdID or an OrderID.");
                 let filter = TraceFilter { id: id.clone(), symbol, session };
-                let mut traces = fetch_traces(&self.config, filter, None, QUERY_TIMEOUTS)?;
+                let (mut traces, archive_error) =
+                    fetch_traces(&self.config, filter, None, QUERY_TIMEOUTS)?;
+                // The page cannot mark a trace as incomplete.
+                archive_error.map_or(Ok(()), Err)?;
                 if let Some(firm) = firm {
                     let directory = Directory::fetch_with_logins(&self.config)?;
                     directory.find_firm(firm)?;

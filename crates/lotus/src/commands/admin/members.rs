@@ -122,9 +122,15 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Trace { id, symbol, session, first_day_number, target } => {
             let filter = TraceFilter { id, symbol, session: session.map(SessionId) };
-            let traces = run_with_progress("Replaying the journal", || {
+            let (traces, archive_error) = run_with_progress("Replaying the journal", || {
                 fetch_traces(&target.load_config()?, filter, first_day_number, target.timeout)
             })?;
+            if let Some(error) = archive_error {
+                eprintln!(
+                    "warning: this trace is without the archived parts of a cut day, so earlier \
+                     reports and orders may be missing: {error:#}"
+                );
+            }
             traces.iter().try_for_each(print_trace)
         }
     }

@@ -239,3 +239,25 @@ fn refuses_orders_but_not_cancels_while_the_disks_are_below_the_reserve() {
     venue.cluster.stop().unwrap();
     assert_eq!(list_trade_quantities(venue.directory.path()), [7]);
 }
+
+#[test]
+fn traces_an_order_of_the_retained_history_while_the_archive_directory_hangs() {
+    let archive = tempfile::tempdir().unwrap();
+    let venue = start_venue_with_removed_part(|settings| {
+        settings.archive_directory = Some(archive.path().to_owned())
+    });
+    venue.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);
+    venue.run_command("order new buy AAPL 1 98 --order-id 77", 0);
+    venue.wait_until_replicated();
+    // Opening a FIFO blocks like a hung mount.
+    let script =
+        r#"for path in "$0"/*/day-*/*/log/manifest; do rm "$path" && mkfifo "$path"; done"#;
+    assert!(
+        Command::new("sh").args(["-c", script]).arg(archive.path()).status().unwrap().success()
+    );
+
+    let text = venue.run_operator_command("admin trace 77 --symbol AAPL --timeout 5", 0);
+
+    assert!(text.contains("accepted") && text.contains("without the archived parts"), "{text}");
+    venue.cluster.kill_nodes(&Vec::from_iter(venue.cluster.get_node_ids())).unwrap();
+}

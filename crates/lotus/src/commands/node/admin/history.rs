@@ -32,6 +32,7 @@ pub(super) fn create_routes() -> Router<Api> {
         .route("/partitions/{partition}/trades", get(get_applied_index).post(query_trades))
         .route("/partitions/{partition}/orders", post(query_orders))
         .route("/partitions/{partition}/traces", post(query_traces))
+        .route("/partitions/{partition}/retained-traces", post(query_retained_traces))
         .route("/partitions/{partition}/broken-trades", post(break_trade))
 }
 
@@ -121,6 +122,15 @@ async fn query_orders(
     let history = api.capture_history(partition).await?;
     let (orders, total_count) = api.run_scan(move || history.find_open_orders(query)).await?;
     Ok(Json(OrderList { orders: orders.iter().map(create_order_view).collect(), total_count }))
+}
+
+async fn query_retained_traces(
+    State(mut api): State<Api>,
+    partition: Path<PartitionId>,
+    query: Json<TraceQuery>,
+) -> Answer<Vec<TraceView>> {
+    api.archive_directory = None;
+    query_traces(State(api), partition, query).await
 }
 
 async fn query_traces(
