@@ -163,7 +163,7 @@ fn names_a_logins_file_that_is_a_link_without_a_target() {
     std::os::unix::fs::symlink("../moved/logins.csv", path).unwrap();
     let replacement = format!("admin replace-secret 3 --secret-file {}.secret", path.display());
 
-    for command in [&replacement, "admin apply-files"] {
+    for command in [&replacement, "admin apply-files", "admin write-files"] {
         let output = venue.run_operator_command(command, 0);
         assert!(output.contains("../moved/logins.csv is missing"), "{output}");
     }

@@ -140,6 +140,9 @@ fn write_files(target: &Target) -> Result<()> {
     let _lock = target.lock_directory()?;
     let config = target.load_config()?;
     let directory = Directory::fetch_with_logins(&config)?;
+    if let Err(error) = config.check_logins_link() {
+        eprintln!("warning: {error}");
+    }
     let mut files = ReferenceFiles::from_directory(&directory);
     files.insert_secrets_from(&config.logins_file)?;
     for key in files.add_missing_firms().iter().map(ReferenceRecord::get_key) {
