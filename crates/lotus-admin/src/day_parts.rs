@@ -113,7 +113,10 @@ impl DayParts {
     }
 }
 
-fn open_partition(directory: &Path, partition: PartitionId) -> Result<Option<ClusterJournals>> {
+pub(crate) fn open_partition(
+    directory: &Path,
+    partition: PartitionId,
+) -> Result<Option<ClusterJournals>> {
     let mut copies = Copies::default();
     copies.read_directory(directory, |id| id == partition)?;
     Ok((!copies.finished.is_empty()).then(|| copies.into_journals()))

@@ -29,3 +29,28 @@ impl IncompleteDay {
         Some(Self { intact_directory: directory.with_file_name(name), first_directory })
     }
 }
+
+/// Returns the name of the day of a directory, and a key in the order of that day's entries.
+fn parse_position(path: &Path) -> Option<(&str, (u64, u64))> {
+    let name = path.file_name()?.to_str()?;
+    let intact_name = parse_intact_name(path).unwrap_or(name);
+    let parse_number = |prefix| {
+        let (_, suffix) = name.split_once(prefix)?;
+        suffix.split('-').next()?.parse().ok()
+    };
+    let position = (parse_number("-part-").unwrap_or(1), parse_number("-from-").unwrap_or(0));
+    Some((intact_name.split("-part-").next()?, position))
+}
+
+/// If the canonical `directory` holds pieces, returns the other directories of its day that can
+/// have later entries.
+pub(crate) fn list_later_directories(directory: &Path) -> Vec<PathBuf> {
+    let Some((day, position)) = parse_intact_name(directory).and(parse_position(directory)) else {
+        return Vec::new();
+    };
+    let entries = directory.parent().into_iter().flat_map(Path::read_dir).flatten().flatten();
+    let is_later = |path: &PathBuf| {
+        path != directory && parse_position(path).is_some_and(|it| it.0 == day && it.1 >= position)
+    };
+    entries.map(|entry| entry.path()).filter(is_later).collect()
+}

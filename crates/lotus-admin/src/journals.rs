@@ -14,7 +14,7 @@ use lotus_partition::audit::ClusterJournals;
 use lotus_placement::{Layout, check_founding};
 use lotus_replication::{can_commit_alone, detect_data_loss, is_initial_state};
 use lotus_transport::NodeSet;
-use lotus_types::{NodeId, PartitionId};
+use lotus_types::{JournalRecord, NodeId, PartitionId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -29,6 +29,8 @@ pub struct OpenedJournals {
     ended_partitions: Vec<u16>,
     /// The other parts, if this is a part of an archived day.
     pub day_parts: Option<DayParts>,
+    /// The rest of the day, if this is a piece of one.
+    later_directories: Vec<PathBuf>,
     /// Why each unreadable data directory could not be read.
     pub errors: Vec<anyhow::Error>,
     /// The nodes whose data directory is missing or empty.
@@ -43,6 +45,21 @@ impl OpenedJournals {
     /// Iterates over the partitions that have a history here.
     pub fn iterate_partitions(&self) -> impl Iterator<Item = PartitionId> {
         (0..self.partition_count).filter(|id| !self.ended_partitions.contains(id)).map(PartitionId)
+    }
+
+    /// If this is a piece of a day, passes the records of `partition` in the later pieces and parts
+    /// of that day to `visit`, in any order.
+    pub fn replay_later_directories(
+        &self,
+        partition: PartitionId,
+        mut visit: impl FnMut(JournalRecord),
+    ) -> Result<()> {
+        for directory in &self.later_directories {
+            if let Some(journals) = crate::day_parts::open_partition(directory, partition)? {
+                journals.replay_partition(partition, &mut visit)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -120,6 +137,7 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
         partition_count,
         ended_partitions: Vec::new(),
         day_parts: None,
+        later_directories: Vec::new(),
         errors,
         empty_nodes,
         missing_data,
@@ -225,9 +243,38 @@ pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
         journals: copies.into_journals(),
         ended_partitions,
         day_parts,
+        later_directories: crate::incomplete_days::list_later_directories(&path),
         errors: Vec::new(),
         empty_nodes: Vec::new(),
         missing_data: defects.into_iter().collect(),
         is_unused_restore: false,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_journal::{Configuration, create_store, read_store};
+    use lotus_transport::{Placement, PlacementNode};
+
+    #[test]
+    fn fails_if_the_missing_logs_are_a_majority_before_or_after_a_joint_configuration() {
+        let (directory, group) = (tempfile::tempdir().unwrap(), GroupId(0));
+        // Node 3 replaces node 2.
+        let joint = Configuration { voters: 0b1111, nonvoters: 0b1100, ..Configuration::default() };
+        let nodes = [0, 1, 2].map(|zone| PlacementNode { zone, is_matching: true });
+        let layout = Layout::new(Placement::new(&nodes, 1).unwrap());
+        for (nodes, expected) in [([0, 1], true), ([0, 2], false)] {
+            let stores = nodes.map(|node_id| {
+                let path = directory.path().join(format!("{expected}-{node_id}"));
+                let identity = Identity { cluster_id: ClusterId([1; 16]), node_id };
+                create_store(Arc::new(OsFileSystem), &path, identity, &[(group, joint)]).unwrap();
+                (node_id, read_store(Arc::new(OsFileSystem), &path, identity).unwrap())
+            });
+
+            let result = check_replicas(group, &layout, &stores, true);
+
+            assert_eq!(result.is_ok(), expected, "{nodes:?}: {result:?}");
+        }
+    }
 }

@@ -5,10 +5,11 @@ use serde::{Deserialize, Serialize};
 use lotus_types::NodeId;
 
 /// The Raft role of a replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     /// Replicates the leader's log, or waits for a leader.
+    #[default]
     Follower,
     /// Has requested votes or pre-votes.
     Candidate,
@@ -17,10 +18,11 @@ pub enum Role {
 }
 
 /// How suitable a replica is as leader, from least to most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Readiness {
     /// It may not vote yet, is catching up from an archive, or has not reported.
+    #[default]
     Unavailable,
     /// Its disk has stopped completing writes, or is full.
     Stalled,
@@ -69,7 +71,7 @@ pub struct FollowerStatus {
 }
 
 /// How much of its group's history a replica holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryStatus {
     /// The first retained index.
     pub first_index: u64,
@@ -86,7 +88,7 @@ pub struct HistoryStatus {
 }
 
 /// The state of one replica of a group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupStatus {
     /// The Raft role.
     pub role: Role,

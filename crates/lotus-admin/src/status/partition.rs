@@ -267,3 +267,34 @@ pub(super) fn summarize_group(
         replicas,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_replication::FollowerStatus;
+
+    #[test]
+    fn requires_working_disks_in_a_quorum_of_a_joint_configuration() {
+        for (stalled_nodes, expected) in [(&[2, 3][..], true), (&[1], true), (&[1, 3], false)] {
+            let create_follower = |node| FollowerStatus {
+                node: NodeId(node),
+                matched_index: 0,
+                lag: 0,
+                is_caught_up: true,
+                readiness: match stalled_nodes.contains(&node) {
+                    true => Readiness::Stalled,
+                    false => Readiness::Ready,
+                },
+            };
+            let leader = GroupStatus {
+                readiness: Readiness::Ready,
+                voters: [0, 1, 2, 3].map(NodeId).into(),
+                paired_voters: [2, 3].map(NodeId).into(),
+                followers: [1, 2, 3].map(create_follower).into(),
+                ..GroupStatus::default()
+            };
+
+            assert_eq!(has_working_disks(&leader), expected, "{stalled_nodes:?}");
+        }
+    }
+}

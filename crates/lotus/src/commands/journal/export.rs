@@ -84,11 +84,11 @@ pub fn write_rows(opened: &OpenedJournals, kind: Kind) -> Result<()> {
 
 /// A break follows its trade in the log, so it takes a replay of its own to know it in time.
 fn find_broken_trades(
-    OpenedJournals { journals, day_parts, .. }: &OpenedJournals,
+    opened @ OpenedJournals { journals, day_parts, .. }: &OpenedJournals,
     partition: PartitionId,
 ) -> Result<HashSet<(Symbol, Sequence)>> {
     let mut trades = HashSet::new();
-    let visit = |record| {
+    let mut visit = |record| {
         if let JournalRecord::Feed(message) = record
             && let FeedEvent::TradeBroken { trade_sequence } = message.event
         {
@@ -103,7 +103,13 @@ fn find_broken_trades(
             );
         }
     } else {
-        journals.replay_partition(partition, visit)?;
+        journals.replay_partition(partition, &mut visit)?;
+        if let Err(error) = opened.replay_later_directories(partition, visit) {
+            eprintln!(
+                "warning: the rest of this day cannot be read for partition {partition}, and may \
+                 break some of these trades: {error:#}"
+            );
+        }
     }
     // The trade can be in an earlier part of a day whose journal was cut.
     for (symbol, sequence) in &trades {

@@ -68,3 +68,26 @@ impl fmt::Display for Survivor {
         )
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_a_survivor_only_without_a_quorum_of_a_joint_configuration() {
+        let status = GroupStatus {
+            voters: [0, 1, 2, 3].map(NodeId).into(),
+            paired_voters: [2, 3].map(NodeId).into(),
+            last_index: 1,
+            can_force_sole_voter: true,
+            ..GroupStatus::default()
+        };
+        for (nodes, expected_count) in
+            [(&[0, 1][..], 0), (&[0, 2, 3], 0), (&[0, 2], 1), (&[2, 3], 1)]
+        {
+            let replicas = nodes.iter().map(|&node| (GroupId(0), node, status.clone()));
+
+            assert_eq!(find_survivors(replicas.collect()).len(), expected_count, "{nodes:?}");
+        }
+    }
+}
