@@ -6,7 +6,7 @@
 
 **Cause.** Active logins were imported only from that file, and the check of retired secrets needs a current record to compare with.
 
-**Fix.** The restored records, which take precedence over the files, include each login that has a retired secret. An edit of such a
-login before the first start needs `apply-files` after it, as the manual says.
+**Fix.** The restored records, which take precedence over the files, include each login that has a retired secret. It is imported
+[only if the file has one of those secrets](bug-restore_overrides_newer_secret.md).
 
 **Test.** `keeps_a_replaced_secret_out_of_the_first_start_after_a_restore` in `crates/lotus/tests/members/storage/copies.rs`.

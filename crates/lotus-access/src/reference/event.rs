@@ -81,6 +81,14 @@ fn get_fingerprint(record: &ReferenceRecord) -> Option<[u8; 8]> {
     login.hashes?.to_bytes().first_chunk().copied()
 }
 
+impl ReferenceRecord {
+    /// Returns whether this is a list of retired secrets that has the secret of `login`.
+    pub fn has_retired_secret_of(&self, login: &Self) -> bool {
+        matches!(self, Self::RetiredSecrets(_, fingerprints)
+            if get_fingerprint(login).is_some_and(|secret| fingerprints.contains(&secret)))
+    }
+}
+
 impl Reference {
     /// Returns the retained changes of the schedule that are later than `after`, oldest first.
     pub fn list_schedule_changes(&self, after: Timestamp) -> Vec<SettingsChange> {

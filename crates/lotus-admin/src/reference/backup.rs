@@ -5,12 +5,14 @@
 
 use super::{Directory, ReferenceFiles};
 use crate::read_json;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 use lotus_access::{RecordKey, ReferenceRecord};
 use lotus_config::{
     ClusterConfig, Settings, Transaction, WriteMode, read_firms, read_instruments, read_login_rows,
     write_file,
 };
+use lotus_journal::ClusterId;
+use serde_json::{Value, json};
 use std::path::Path;
 
 /// The file of a backup with the limits of firms, and with everything that is revoked or delisted.
@@ -64,7 +66,7 @@ impl BackupReference {
         };
         files.update_rows(records.iter());
         records.extend(files.add_missing_firms());
-        // An outdated logins file at the first start must not reinstate a retired secret.
+        // For `load_initial_records`, in case the logins file then has a retired secret.
         let directory = files.create_directory();
         let logins = records.iter().filter_map(|record| match record {
             ReferenceRecord::RetiredSecrets(session, _) => {
@@ -95,29 +97,61 @@ impl BackupReference {
             &config.logins_file,
             &config.get_login_hashes_file(),
         ])?;
-        write_file(&path, &serde_json::to_vec(&self.records)?, WriteMode::Replace)?;
+        let cluster_id = ClusterId(config.cluster_id).to_string();
+        let value = json!({ "cluster_id": cluster_id, "records": self.records });
+        write_file(&path, &serde_json::to_vec(&value)?, WriteMode::Replace)?;
         self.files.store_files(config)
     }
 }
 
+/// Returns `None` if the file is absent, or was left by another cluster.
+fn read_restored_records(config: &ClusterConfig) -> Result<Option<Vec<ReferenceRecord>>> {
+    let path = config.path.with_file_name(RESTORED_RECORDS_FILE);
+    if !path.exists() {
+        return Ok(None);
+    }
+    let mut value: Value = read_json(&path)?;
+    // Releases before 0.3.0 wrote only the list.
+    if let Some(cluster_id) = value["cluster_id"].as_str() {
+        if cluster_id != ClusterId(config.cluster_id).to_string() {
+            return Ok(None);
+        }
+        value = value["records"].take();
+    }
+    serde_json::from_value(value).with_context(|| format!("cannot parse {}", path.display()))
+}
+
+/// Removes each active login of the backup, unless `files` would give it a retired secret.
+fn remove_superseded_logins(records: &mut Vec<ReferenceRecord>, files: &ReferenceFiles) {
+    let (mut backup, rows) = (Directory::default(), files.create_directory());
+    backup.extend(records.iter().cloned());
+    records.retain(|record| {
+        let RecordKey::Login(session) = record.get_key() else { return true };
+        let row = rows.find_record(record.get_key());
+        !backup.is_active(record)
+            || backup
+                .find_record(RecordKey::RetiredSecrets(session))
+                .is_none_or(|retired| row.is_some_and(|login| retired.has_retired_secret_of(login)))
+    });
+}
+
 /// Returns what a node imports into a control group that has no settings yet, or `None` if it lacks
-/// one of the CSV files. Of two records with the same key, the first counts.
+/// one of the CSV files, or the records of its restore. Of two records with the same key, the first
+/// counts.
 pub fn load_initial_records(config: &ClusterConfig) -> Result<Option<Vec<ReferenceRecord>>> {
     let files = ReferenceFiles::load(config)?;
     if files.instruments.is_none() || files.firms.is_none() || files.logins.is_none() {
         return Ok(None);
     }
-    let path = config.path.with_file_name(RESTORED_RECORDS_FILE);
-    let is_restored = path.exists();
-    ensure!(
-        is_restored || !config.is_restored,
-        "{} is missing, but the first start after a restore needs its revocations and limits; copy \
-         it from the restored directory",
-        path.display()
-    );
+    let records = read_restored_records(config)?;
+    let is_restored = records.is_some();
+    if config.is_restored && !is_restored {
+        return Ok(None);
+    }
     let instruments = files.instruments.as_deref().unwrap_or_default();
     lotus_config::check_totals_row(&config.instruments_file, instruments, |_| is_restored)?;
-    let mut records = if is_restored { read_json(&path)? } else { Vec::new() };
+    let mut records = records.unwrap_or_default();
+    remove_superseded_logins(&mut records, &files);
     records.push(ReferenceRecord::Settings(config.settings.format_venue_settings()));
     records.extend(files.iterate_records());
     Ok(Some(records))

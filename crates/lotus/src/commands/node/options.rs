@@ -85,7 +85,15 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
         },
         feed_addresses: config.nodes.iter().map(|node| node.feed_address).collect(),
         load_initial_records: Rc::new(move || {
-            lotus_admin::load_initial_records(&loader_config).map_err(|error| format!("{error:#}"))
+            let records = lotus_admin::load_initial_records(&loader_config);
+            if loader_config.is_restored && matches!(records, Ok(None)) {
+                tracing::warn!(
+                    "this node imports no reference data, because a CSV file or this cluster's \
+                     restored-reference.json is missing; the first start after a restore waits for \
+                     a node that has them"
+                );
+            }
+            records.map_err(|error| format!("{error:#}"))
         }),
     })
 }

@@ -269,6 +269,9 @@ fn exports_no_trade_that_a_later_part_of_the_day_breaks() {
         .map(|name| venue.wait_for_archived_copies(name, 9));
 
     assert_eq!(list_trade_quantities(&first_part), [4]);
+    let piece = first_part.with_file_name("incomplete-day-000001-part-000001");
+    fs::rename(first_part, &piece).unwrap();
+    assert_eq!(list_trade_quantities(&piece), [4]);
 }
 
 #[test]
@@ -367,9 +370,46 @@ fn imports_nothing_after_a_restore_without_the_restored_records() {
 
         fs::remove_file(directory.join("restored-reference.json")).unwrap();
 
-        let error = lotus_admin::load_initial_records(&config).err().unwrap().to_string();
-        assert!(error.contains("restored-reference.json is missing"), "{error}");
+        assert_eq!(lotus_admin::load_initial_records(&config).unwrap(), None);
     }
+}
+
+#[test]
+fn imports_no_restored_records_of_another_cluster() {
+    let venue = Venue::start();
+    venue.run_operator_command("admin revoke-firm 1", 0);
+    let backup = venue.write_backup("backup");
+    let [restored, new] = ["restored", "new"].map(|name| backup.with_file_name(name));
+    restore_backup(&backup, &restored, 0);
+    run_lotus(INIT, &new, 0);
+    let config = lotus_admin::load_cluster_config(&new).unwrap();
+    let expected = lotus_admin::load_initial_records(&config).unwrap();
+
+    let [source, target] = [restored, new].map(|path| path.join("restored-reference.json"));
+    fs::copy(source, target).unwrap();
+
+    assert_eq!(lotus_admin::load_initial_records(&config).unwrap(), expected);
+}
+
+#[test]
+fn follows_a_newer_logins_file_at_the_first_start_after_a_restore() {
+    let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    let replace_secret = |session: u32, name: &str| {
+        let path = venue.directory.path().join(name);
+        let command = format!("admin replace-secret {session} --secret-file {}", path.display());
+        venue.run_command(&command, 0);
+    };
+    replace_secret(0, "deleted.secret");
+    replace_secret(1, "leaked.secret");
+    restore_backup(&venue.write_backup("backup"), restored.path(), 0);
+    replace_secret(1, "current.secret");
+    let text = fs::read_to_string(&venue.cluster.get_config().logins_file).unwrap();
+    let rows = text.split_inclusive('\n').filter(|row| !row.starts_with("0,"));
+    drop(venue);
+
+    fs::write(restored.path().join("logins.csv"), String::from_iter(rows)).unwrap();
+
+    Venue::open(restored).assert_output("admin apply-files", 0, "The files agree with the venue");
 }
 
 #[test]
