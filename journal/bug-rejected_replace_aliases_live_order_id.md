@@ -17,8 +17,7 @@
     defeat the throttle.
   - A refused replace has no position in the log. A fill whose report reaches the gateway after the replace counts as
     later, so the cancel removes nothing. The member cannot have known that the id was free.
-  - A FIX replace from before the `Logon` may precede the connection's reports. Unless the replay shows that it was
-    never journaled, its link does not count if the session's recent orders show that either id has ended.
+  - A FIX replace from before the `Logon` may precede the connection's reports. [The replay decides](bug-resent_replace_aliases_filled_order.md) for it.
   - Cost: each replica keeps its last 1,024 id changes, and up to 16,384 of the last 100 ms, at 48 bytes in memory and
     about 20 in a snapshot. Keeping 2 s made small snapshots ten times larger, and slowed their transfer. A cancel
     that needs an older report is refused as `Overloaded`. A cancel journals about 2 more bytes for each earlier id.

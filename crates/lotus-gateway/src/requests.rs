@@ -191,18 +191,17 @@ impl Member {
         if self.move_phase == MovePhase::Closing && !request.action.is_cancel() {
             return self.refuse(request, RefuseReason::Unavailable, Duration::ZERO);
         }
-        let id_count = self.renames.count_charged_ids(request);
-        let admit_ids = |count| match &self.throttle {
-            Some(throttle) => throttle.admit(request, count, now),
-            None => Ok(()),
-        };
+        let max_id_count = (self.throttle.as_ref().filter(|_| !self.renames.is_empty()))
+            .map_or(usize::MAX, |throttle| throttle.count_affordable_ids(&request.action, now));
+        let (id_count, is_complete) = self.renames.count_charged_ids(request, max_id_count);
         // A cancel whose own id is live needs no chain, and only the ledger knows whether it is.
-        let omits_chain = match id_count.map(admit_ids) {
-            Some(Err(delay)) if !matches!(request.action, Action::Cancel { .. }) => {
-                return self.refuse(request, RefuseReason::Throttled, delay);
-            }
-            result => result != Some(Ok(())),
-        };
+        let omits_chain = !is_complete;
+        if let Some(throttle) = &self.throttle
+            && let Err(delay) = throttle.admit(request, id_count, now)
+            && !omits_chain
+        {
+            return self.refuse(request, RefuseReason::Throttled, delay);
+        }
         let Attachment { in_flight, answered_count, .. } =
             &self.attachments[usize::from(partition.0)];
         let get_oldest_send_time = || Some(in_flight.front()?.sent?.1);

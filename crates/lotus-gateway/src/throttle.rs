@@ -124,6 +124,20 @@ impl Throttle {
         Ok(())
     }
 
+    /// Returns the number of earlier ids beyond which [`admit`](Self::admit) refuses `action` now.
+    pub fn count_affordable_ids(&self, action: &Action, now: Time) -> usize {
+        let credit = (self.get_credit(), &self.session_buckets.requests, 0);
+        let limits = self.iterate_limits(action, 1).map(|(rate, bucket)| (rate, bucket, 1));
+        let is_limited = (limits.chain([credit]))
+            .any(|(rate, bucket, count)| rate.reserve(bucket, count, now).is_err());
+        if is_limited { FREE_ID_COUNT } else { usize::MAX }
+    }
+
+    fn get_credit(&self) -> Rate {
+        let burst = self.session_rate.extend_burst(self.partition_count).burst + MAX_DEBT;
+        Rate { burst, ..self.session_rate }
+    }
+
     /// Returns the time until `action` would pass once for each partition, unless it does now.
     pub fn find_wildcard_delay(&self, action: &Action, now: Time) -> Option<Duration> {
         let limits = self.iterate_limits(action, self.partition_count);
@@ -163,10 +177,7 @@ impl Throttle {
     /// session fails it, so orders never get a cancel refused.
     #[cold]
     fn borrow_tokens(&self, count: u32, now: Time) -> Result<(), Duration> {
-        let credit = Rate {
-            burst: self.session_rate.extend_burst(self.partition_count).burst + MAX_DEBT,
-            ..self.session_rate
-        };
+        let credit = self.get_credit();
         credit.reserve(&self.session_buckets.requests, 0, now)?;
         for (rate, bucket) in self.get_request_limits() {
             let full_time = bucket.get().max(now) + (rate.interval * count).min(BURST);

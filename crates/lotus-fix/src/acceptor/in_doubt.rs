@@ -6,7 +6,10 @@
 
 use super::requests::get_message_type;
 use crate::SECOND;
-use lotus_types::{OrderId, PartitionId, Request, RequestLabel, Symbol};
+use lotus_types::{
+    CancelReason, Liquidity, OrderId, PartitionId, Quantity, Report, ReportKind, Request,
+    RequestLabel, Symbol,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -48,8 +51,12 @@ pub(super) struct ResentRequest {
 pub(super) struct InDoubt {
     /// From the confirmed position to the `Logon`.
     pub numbers: Range<u32>,
-    /// Whether each request with a report has succeeded.
-    journaled: BTreeMap<RequestKey, bool>,
+    /// Whether each request with a report has succeeded, and the number of that report, or
+    /// 0 for a summary.
+    journaled: BTreeMap<RequestKey, (bool, u64)>,
+    /// By order id and report number: whether a replayed report takes that id from an order or gives
+    /// it to one, and the message number of its request.
+    id_changes: BTreeMap<(Symbol, OrderId, u64), (bool, Option<u32>)>,
     /// The partitions whose replay has omitted reports.
     pub incomplete_partitions: BTreeSet<PartitionId>,
     /// When input is read again, while `waiting` is full.
@@ -65,12 +72,60 @@ impl InDoubt {
         Self { numbers, ..Self::default() }
     }
 
-    pub fn record_outcome(&mut self, label: &RequestLabel, has_succeeded: bool) {
+    pub fn record_outcome(
+        &mut self,
+        label: &RequestLabel,
+        has_succeeded: bool,
+        report_number: u64,
+    ) {
         if self.numbers.contains(&label.message_number)
             && self.journaled.len() < MAX_JOURNALED_COUNT
         {
-            self.journaled.insert(get_request_key(label), has_succeeded);
+            self.journaled.insert(get_request_key(label), (has_succeeded, report_number));
         }
+    }
+
+    /// Records the ids that a replayed report changes. `label` is that of its request.
+    pub fn record_id_changes(&mut self, report: &Report, label: Option<&RequestLabel>) {
+        if self.numbers.is_empty() || self.id_changes.len() >= MAX_JOURNALED_COUNT {
+            return;
+        }
+        let (lost_id, created_id) = match report.kind {
+            ReportKind::Accepted { order_id, .. } => (None, Some(order_id)),
+            ReportKind::Replaced { order_id, new_order_id, .. } => {
+                (Some(order_id), Some(new_order_id))
+            }
+            // The order ends in the command that has created its id.
+            ReportKind::Canceled { reason: CancelReason::Unfilled, .. }
+            | ReportKind::Executed { liquidity: Liquidity::Taker, .. } => return,
+            ReportKind::Canceled { order_id, .. }
+            | ReportKind::Executed { order_id, open_quantity: Quantity(0), .. } => {
+                (Some(order_id), None)
+            }
+            _ => return,
+        };
+        let message_number = label.map(|label| label.message_number);
+        for (order_id, is_loss) in [(lost_id, true), (created_id, false)] {
+            let key = order_id.map(|order_id| (report.symbol, order_id, report.number));
+            self.id_changes.extend(key.map(|key| (key, (is_loss, message_number))));
+        }
+    }
+
+    /// Returns whether an order may have lost the id that `request` creates, before any got it again.
+    /// A request without a report counts as directly behind the earlier ones that changed the id.
+    pub fn is_duplicate(&self, label: &RequestLabel, request: &Request) -> bool {
+        let Some(order_id) = request.action.get_created_order_id() else { return false };
+        let get_key = |number| (request.symbol, order_id, number);
+        let journaled_number =
+            self.journaled.get(&get_request_key(label)).map(|&(_, number)| number);
+        let number = journaled_number.unwrap_or_else(|| {
+            let is_earlier = |number| (self.numbers.start..label.message_number).contains(&number);
+            let mut changes = (self.id_changes.range(get_key(0)..=get_key(u64::MAX)).rev())
+                .inspect(|_| lotus_types::charge_reductions(1));
+            changes.find(|(_, change)| change.1.is_some_and(is_earlier)).map_or(0, |(key, _)| key.2)
+        });
+        let next_change = self.id_changes.range(get_key(number + 1)..=get_key(u64::MAX)).next();
+        next_change.map_or(self.id_changes.len() >= MAX_JOURNALED_COUNT, |(_, change)| change.0)
     }
 
     /// Returns whether an outcome in `partition`, or in any partition, may be unrecorded.
@@ -84,7 +139,7 @@ impl InDoubt {
 
     /// Returns whether the request has succeeded, if it has a report.
     pub fn find_outcome(&self, label: &RequestLabel) -> Option<bool> {
-        self.journaled.get(&get_request_key(label)).copied()
+        self.journaled.get(&get_request_key(label)).map(|&(has_succeeded, _)| has_succeeded)
     }
 
     pub fn add_waiting(&mut self, request: ResentRequest, now: u64) {

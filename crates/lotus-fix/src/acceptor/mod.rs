@@ -83,8 +83,15 @@ pub enum Effect {
     RecordRefusal(Symbol, Action),
     /// Record a request from before the `Logon`, whose id is its message number, for the same purpose.
     RecordResend(Request),
-    /// Record whether the original of such a request has succeeded, or `None` without a report.
-    ResolveResend(Request, Option<bool>),
+    /// Record what the replay has shown about the original of such a request.
+    ResolveResend {
+        /// What was recorded.
+        request: Request,
+        /// Whether it is known to have succeeded.
+        has_succeeded: bool,
+        /// Whether the id that it creates then named an order which has since lost it.
+        is_duplicate: bool,
+    },
     /// Replay this partition at once, because a response depends on it.
     Attach(PartitionId),
     /// Deliver the reports after these numbers, which are indexed by partition, again.

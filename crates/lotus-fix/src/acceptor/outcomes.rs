@@ -218,10 +218,12 @@ impl Application {
         }
         if !is_resend {
             return;
+        } else if !is_rewound {
+            self.in_doubt.record_id_changes(report, labels.request.as_ref());
         }
         if let Some(request) = labels.request.as_ref().filter(|label| !has_summary(label.kind)) {
-            self.in_doubt
-                .record_outcome(request, !matches!(report.kind, ReportKind::Rejected { .. }));
+            let has_succeeded = !matches!(report.kind, ReportKind::Rejected { .. });
+            self.in_doubt.record_outcome(request, has_succeeded, number);
         }
         let request_kind = labels.request.map(|label| label.kind);
         if self.restatements.record_report(partition, report, request_kind) {
@@ -307,7 +309,11 @@ impl Application {
     /// Answers a resent request from before the `Logon`. A refusal needs a complete replay.
     pub fn resolve_in_doubt(&mut self, sender: &mut Sender, resent: &ResentRequest) {
         let (request, outcome) = (&resent.label, self.in_doubt.find_outcome(&resent.label));
-        let create_effect = |recorded| Effect::ResolveResend(recorded, outcome);
+        let create_effect = |recorded| Effect::ResolveResend {
+            request: recorded,
+            has_succeeded: outcome == Some(true),
+            is_duplicate: self.in_doubt.is_duplicate(request, &recorded),
+        };
         sender.effects.extend(resent.recorded.map(create_effect));
         let is_unknown = resent.may_precede_replay
             || !self.is_replayed(resent.partition)

@@ -122,7 +122,7 @@ impl Application {
             progress.unwrap_or_default();
         let is_interrupted = outcome_count < count_parts(request.kind, self.partitions.len());
         let refusal = refusal.or(is_interrupted.then_some((RefuseReason::DeadlineExpired, 0)));
-        self.in_doubt.record_outcome(request, refusal.is_none());
+        self.in_doubt.record_outcome(request, refusal.is_none(), 0);
         if let (Some(refusal), 0) = (refusal, canceled_count) {
             return self.refuse_request(sender, request, refusal, is_resend);
         }

@@ -85,8 +85,8 @@ impl FixState {
                 ),
                 Effect::RecordRefusal(symbol, action) => member.record_refusal(symbol, action),
                 Effect::RecordResend(request) => member.renames.record_resend(&request),
-                Effect::ResolveResend(request, has_succeeded) => {
-                    member.renames.resolve_resend(&request, has_succeeded)
+                Effect::ResolveResend { request, has_succeeded, is_duplicate } => {
+                    member.renames.resolve_resend(&request, has_succeeded, is_duplicate)
                 }
                 Effect::Attach(partition) => member.require_attachment(partition),
                 Effect::Rewind(report_numbers) => member.rewind_reports(&report_numbers),

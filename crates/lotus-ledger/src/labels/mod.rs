@@ -95,11 +95,12 @@ impl LabelTable {
         (!is_client_order_id).then_some(action)
     }
 
-    /// Returns whether the session's recent orders show that an order has had and lost `order_id`.
-    pub fn has_ended(&self, session: SessionId, order_id: OrderId, symbol: Symbol) -> bool {
-        let recent_orders = self.recent_orders.find_session(session);
-        let resolution = recent_orders.and_then(|orders| orders.resolve_id(order_id, symbol));
-        !matches!(resolution, None | Some(Resolution::Final(TargetState::Unknown)))
+    /// Returns false if the session's recent orders show that no order has had and lost `order_id`.
+    pub fn may_have_ended(&self, session: SessionId, order_id: OrderId, symbol: Symbol) -> bool {
+        self.recent_orders.find_session(session).is_none_or(|orders| {
+            orders.get_default_state() != TargetState::NeverEntered
+                || orders.resolve_id(order_id, symbol).is_some()
+        })
     }
 
     /// Follows a report's change to its order, and sets its labels.

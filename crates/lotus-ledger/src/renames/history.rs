@@ -67,7 +67,8 @@ impl Ledger {
     }
 
     /// Returns the id of the order that `cancel` removes, which is the id that it names if there is
-    /// none. Returns `None` if that depends on an omitted chain, or a report that is not retained.
+    /// none. Returns `None` if that depends on an omitted chain, a report that is not retained,
+    /// or one that the gateway has yet to replay.
     #[cold]
     pub(crate) fn resolve_chain<S>(
         &self,
@@ -104,18 +105,21 @@ impl Ledger {
         for &change in changes.iter().rev() {
             renames.apply_change(symbol, change, |_| true);
         }
-        let has_ended = |order_id| self.sessions.labels.has_ended(session, order_id, symbol);
-        let mut candidates = renames
-            .iterate_links((symbol, named_id, cancel.request_id))
-            .map_while(|((_, new_id, _), link)| {
-                let (order_id, _) = link.get_valid_previous()?;
-                let may_be_reused =
-                    link.state == NewIdState::InDoubt && (has_ended(new_id) || has_ended(order_id));
-                (!may_be_reused).then_some(order_id)
-            });
-        step.read_book(cancel.instrument, |book| {
-            candidates.find(|&order_id| book.contains_order(session, order_id)).or(Some(named_id))
-        })
+        let may_have_ended =
+            |order_id| self.sessions.labels.may_have_ended(session, order_id, symbol);
+        let (mut is_certain, links) =
+            (true, renames.iterate_links((symbol, named_id, cancel.request_id)));
+        let mut candidates = links.map_while(|((_, new_id, _), link)| {
+            let (order_id, _) = link.get_valid_previous()?;
+            is_certain = is_certain
+                && !(link.state == NewIdState::InDoubt
+                    && (may_have_ended(new_id) || may_have_ended(order_id)));
+            Some((order_id, is_certain))
+        });
+        let found = step.read_book(cancel.instrument, |book| {
+            candidates.find(|&(order_id, _)| book.contains_order(session, order_id))
+        })?;
+        Ok(found.map_or(Some(named_id), |(order_id, is_certain)| is_certain.then_some(order_id)))
     }
 
     /// Returns the selected changes of the connection's reports after `report_number`, newest first,

@@ -34,7 +34,7 @@ type Key = (Symbol, OrderId, RequestId);
 enum NewIdState {
     /// No order with this id has ended since the replace.
     Unused,
-    /// The replace was resent after a FIX `Logon`, and may precede this connection's reports.
+    /// The replace was resent after a FIX `Logon`, and the replay has not shown its outcome yet.
     InDoubt,
     /// An order with this id has ended. Only a later report can show that this preceded the replace.
     Ended,
@@ -117,17 +117,16 @@ impl Renames {
         self.insert_replace(request, NewIdState::InDoubt);
     }
 
-    /// Records whether the original of a resent request has succeeded, or `None` if it has no report.
-    pub fn resolve_resend(&mut self, request: &Request, has_succeeded: Option<bool>) {
+    /// Records what the replay has shown about the original of a resent request. `is_duplicate` tells
+    /// whether the id that it creates then named an order which has since lost it.
+    pub fn resolve_resend(&mut self, request: &Request, has_succeeded: bool, is_duplicate: bool) {
         let Some(key) = get_created_key(request) else { return };
-        if has_succeeded == Some(true) {
+        if has_succeeded {
             let is_replace = matches!(request.action, Action::Replace { .. });
             return self.record_creation(key, is_replace.then(|| request.action.get_order_id()));
         }
-        if let Some(link) = self.links.get_mut(&key)
-            && (has_succeeded, link.state) == (None, NewIdState::InDoubt)
-        {
-            link.state = NewIdState::Unused;
+        if let Some(link) = self.links.get_mut(&key).filter(|link| link.state.is_valid()) {
+            link.state = if is_duplicate { NewIdState::Ended } else { NewIdState::Unused };
         }
         self.handle_outcome(request);
     }
@@ -262,26 +261,36 @@ impl Renames {
         }
     }
 
-    /// Returns the number of earlier ids of `request` that count towards its session's rate. Each
-    /// replace pays for its id in the first cancel. Returns `None` if the chain is too long to send.
+    /// Returns the number of earlier ids of `request` that count towards its session's rate, and
+    /// whether its chain can be sent. Each replace pays for its id in the first cancel. It stops at
+    /// the first id beyond `max_count`, so that the session also pays for the time of this call.
     #[inline]
-    pub fn count_charged_ids(&mut self, request: &Request) -> Option<usize> {
-        if self.is_empty() || !request.action.is_cancel() {
-            return Some(0);
+    pub fn count_charged_ids(&mut self, request: &Request, max_count: usize) -> (usize, bool) {
+        use lotus_types::ProtectionAction::OrderStatus;
+        let max_length = match request.action {
+            _ if self.is_empty() => return (0, true),
+            Action::Cancel { .. } => MAX_CHAIN_LENGTH + 1,
+            Action::Protection(OrderStatus { .. }) => {
+                let links = self.iterate_links(get_named_key(request));
+                let links = links.take_while(|(_, link)| link.get_valid_previous().is_some());
+                let count =
+                    links.take(MAX_STATUS_CHAIN_LENGTH.min(max_count.saturating_add(1))).count();
+                charge_reductions(count);
+                return (count, true);
+            }
+            _ => return (0, true),
+        };
+        let (mut length, mut count, mut next) = (0, 0, self.find_link(get_named_key(request)));
+        while let Some((key, link @ Link { previous: Some(_), .. })) = next
+            && length < max_length
+            && count <= max_count
+        {
+            self.links.insert(key, Link { has_cancel: true, ..link });
+            (length, count) = (length + 1, count + usize::from(link.has_cancel));
+            next = self.find_parent(key.0, link);
         }
-        let chain = self.list_links(request, false);
-        if chain.is_empty() || request.action.is_status_request() {
-            return Some(chain.len());
-        } else if chain.len() > MAX_CHAIN_LENGTH {
-            return None;
-        }
-        let links = self.iterate_links(get_named_key(request));
-        let is_new = |link: Link| link.previous.is_some() && !link.has_cancel;
-        let new_keys = Vec::from_iter(links.filter_map(|(key, link)| is_new(link).then_some(key)));
-        for key in &new_keys {
-            self.links.entry(*key).and_modify(|link| link.has_cancel = true);
-        }
-        Some(chain.len().saturating_sub(new_keys.len()))
+        charge_reductions(length);
+        (count, length < max_length && count <= max_count)
     }
 
     /// Returns the ids to journal with `request`, newest first, and their state if it is a cancel.

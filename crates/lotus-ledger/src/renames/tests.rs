@@ -80,9 +80,21 @@ fn carries_every_id_of_unanswered_replaces_or_refuses_the_cancel() {
     let counts = [1, 2].map(|offset| {
         let (order_id, side) = (OrderId(MAX_CHAIN_LENGTH as u64 + offset), Side::Buy);
         let cancel = create_request(u64::MAX, Action::Cancel { order_id, side });
-        record_rows(&rows, true).count_charged_ids(&cancel)
+        record_rows(&rows, true).count_charged_ids(&cancel, usize::MAX)
     });
-    assert_eq!(counts, [Some(0), None]);
+    assert_eq!(counts, [(0, true), (0, false)]);
+}
+
+#[test]
+fn stops_counting_the_ids_of_a_repeated_cancel_beyond_those_that_its_session_can_pay_for() {
+    let mut renames = record_rows(&Vec::from_iter((1..4000).map(|id| (id, id + 1, None))), true);
+    let cancel =
+        create_request(u64::MAX, Action::Cancel { order_id: OrderId(4000), side: Side::Buy });
+    assert_eq!(renames.count_charged_ids(&cancel, 8), (0, true));
+
+    let start_count = lotus_types::get_reduction_count();
+    assert_eq!(renames.count_charged_ids(&cancel, 8), (9, false));
+    assert_eq!(lotus_types::get_reduction_count() - start_count, 9);
 }
 
 #[test]

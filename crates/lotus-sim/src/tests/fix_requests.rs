@@ -202,6 +202,72 @@ fn cancels_an_order_by_a_replace_that_was_refused_after_a_logon() {
     });
 }
 
+/// Sends `requests` from message 2 on, resends the last but one after a new logon, and
+/// expects the response `expected` to a cancel of `b`.
+fn cancel_after_resend(requests: &[(&str, &str)], is_lost: bool, expected: &str) {
+    run_scenario(|simulation| {
+        let symbol = simulation.plan.probe_symbols[usize::from(TARGET)];
+        let (first, resent_number) = (FixConnection::log_on(simulation, 1), requests.len() as u32);
+        let format_fields = |fields| format!("55={symbol}|40=2|38=1|{fields}");
+        for (number, &(message_type, fields)) in (2..).zip(requests) {
+            match is_lost && number == resent_number {
+                true => first.send_message(simulation, "0", number, ""),
+                false => {
+                    first.send_message(simulation, message_type, number, &format_fields(fields))
+                }
+            }
+            simulation.run_for(ROUND_TRIP)?;
+        }
+        simulation.network.close(first.endpoint, simulation.now);
+        simulation.run_for(ROUND_TRIP)?;
+
+        let logon_number = requests.len() as u32 + 2;
+        let mut second = FixConnection::log_on(simulation, logon_number);
+        second.send_message(simulation, "4", 1, &format!("123=Y|36={resent_number}"));
+        let fields = format_fields(requests[resent_number as usize - 2].1);
+        second.send_message(simulation, "G", resent_number, &fields);
+        second.send_message(
+            simulation,
+            "4",
+            resent_number + 1,
+            &format!("123=Y|36={}", logon_number + 1),
+        );
+        second.expect_message(simulation, if is_lost { "379=b|380=4" } else { "35=9|11=b" })?;
+        simulation.run_for(ROUND_TRIP)?;
+        second.send_request(simulation, "F", logon_number + 1, "11=c|41=b");
+
+        second.expect_message(simulation, expected)
+    });
+}
+
+#[test]
+fn cancels_no_other_order_after_a_resent_replace_onto_an_id_that_was_then_filled() {
+    let requests = [
+        ("D", "11=a|54=2|44=0.005"),
+        ("D", "11=b|54=2|44=0.004"),
+        ("G", "11=b|41=a|54=2|44=0.006"),
+        ("D", "11=i|54=1|44=0.004|59=3"),
+    ];
+    for is_lost in [false, true] {
+        cancel_after_resend(&requests, is_lost, "35=9|11=c|39=2");
+    }
+}
+
+#[test]
+fn cancels_the_order_of_a_resent_replace_whose_ids_earlier_orders_have_had() {
+    let requests = [
+        ("D", "11=a|54=2|44=0.005"),
+        ("G", "11=b|41=a|54=2|44=0.006"),
+        ("F", "11=x|41=b|54=2"),
+        ("D", "11=a|54=2|44=0.005"),
+        ("G", "11=b|41=a|54=1|44=0.006"),
+        ("0", ""),
+    ];
+    for is_lost in [false, true] {
+        cancel_after_resend(&requests, is_lost, "150=4|11=c|41=a");
+    }
+}
+
 #[test]
 fn describes_no_other_order_when_it_rejects_a_request_for_a_forgotten_duplicated_id() {
     for (message_type, fields) in [("F", "11=c|41=b"), ("G", "11=c|41=b|38=1"), ("H", "11=b")] {

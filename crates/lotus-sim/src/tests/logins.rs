@@ -454,6 +454,43 @@ fn applies_a_kill_switch_during_a_replay_and_reports_it_afterwards() {
 }
 
 #[test]
+fn refuses_an_order_that_waits_for_a_replay_only_for_a_mass_cancel_of_its_side() {
+    let extend_deadline = |venue: &mut VenueOptions| {
+        (venue.order_deadline, venue.cancel_deadline) =
+            (Duration::from_secs(2), Duration::from_secs(2))
+    };
+    for (side, expected) in [
+        (Some(Side::Buy), None),
+        (Some(Side::Sell), Some("Refused 2001")),
+        (None, Some("Refused 2001")),
+    ] {
+        let violations = run_script_with_options(0, extend_deadline, |simulation| {
+            create_history(simulation, 2000)?;
+            let links = list_links(&Vec::from_iter(0..GATEWAYS[0]), &GATEWAYS);
+            simulation.start_fault(&Fault::Delay { links, delay: 20 * MILLISECOND });
+            let mut connection = Connection::log_in(simulation, GATEWAYS[1], 2);
+            connection.receive_messages(simulation, 60 * MILLISECOND)?;
+            let scope = CancelScope::Session;
+
+            connection.send_order(simulation, TARGET, 2001);
+            let action = Action::Protection(ProtectionAction::MassCancel { scope, side });
+            connection.send_action(simulation, TARGET, 2002, action);
+
+            let mut messages = Vec::new();
+            for _ in 0..50 {
+                messages.extend(describe_messages(
+                    &connection.receive_messages(simulation, MILLISECOND)?,
+                ));
+            }
+            let refusal = messages.iter().find(|message| message.starts_with("Refused"));
+            assert_eq!(refusal.map(String::as_str), expected);
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new());
+    }
+}
+
+#[test]
 fn repeats_a_kill_switch_that_a_failover_loses_during_a_replay() {
     for is_journaled in [false, true] {
         let extend_deadline =

@@ -529,6 +529,11 @@ fn accepts_an_order_between_cancels_of_reused_ids_and_a_mass_cancel_of_the_other
         let actions = [&actions, later_actions, &[mass_cancel, create_cancel(3)]].concat();
         assert_canceled_ids(&actions, &[1, 3]);
     }
+    // The order reaches the partition first, so a mass cancel of its side removes it.
+    for side in [Some(SIDE), None] {
+        let mass_cancel = Action::Protection(ProtectionAction::MassCancel { scope, side });
+        assert_canceled_ids(&[&actions[..], &[mass_cancel]].concat(), &[1, 3]);
+    }
 }
 
 #[test]
