@@ -87,6 +87,27 @@ impl RoundTrip {
     }
 }
 
+/// Counts the local node's consecutive ticks at which a peer was silent. A pause of any length adds
+/// one tick, so repeated pauses neither prevent a suspicion nor cause one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SilentTicks {
+    /// The link's last input as of the previous tick, or `None` if there was no link.
+    last_input: Option<Time>,
+    count: u32,
+}
+
+impl SilentTicks {
+    pub fn record_tick(&mut self, is_silent: bool, last_input: Option<Time>) {
+        let has_new_input = std::mem::replace(&mut self.last_input, last_input) != last_input;
+        self.count = if is_silent && !has_new_input { self.count.saturating_add(1) } else { 0 };
+    }
+
+    /// Returns whether the counted ticks would span more than `timeout` without any pause.
+    pub fn has_exceeded_timeout(&self, timeout: Duration, options: &DetectorOptions) -> bool {
+        options.heartbeat_interval.saturating_mul(self.count.saturating_sub(1)) > timeout
+    }
+}
+
 /// Notices when the local node did not run. Silence during that time says nothing about a peer,
 /// and nor does a reset: peers reset their links to a paused node.
 #[derive(Clone, Copy, Debug)]

@@ -208,6 +208,7 @@ impl MembershipProcess {
     fn handle_tick(&mut self) {
         let peers = &self.peers;
         for node in peers.iterate_remote_nodes() {
+            peers.count_silent_tick(node);
             peers.update_suspicion(node);
             peers.reset_link_if_overdue(node);
             peers.send_due_keepalive(node);

@@ -20,7 +20,7 @@ pub(crate) use activity::LinkActivity;
 pub(crate) use clock::RemoteClock;
 pub use days::VenueDays;
 pub use detector::DetectorOptions;
-pub(crate) use detector::RoundTrip;
+pub(crate) use detector::{RoundTrip, SilentTicks};
 pub(crate) use heartbeat::MembershipProcess;
 pub(crate) use lateness::Silence;
 pub use speed::LinkSpeed;

@@ -156,12 +156,31 @@ impl Peers {
         pause.has_listened_for(self.get_failure_timeout(node), self.get_time())
     }
 
+    /// Must precede `update_suspicion` at each tick. An idle link does not count, because a host
+    /// that pauses both of its ends also postpones its rare heartbeats.
+    pub(super) fn count_silent_tick(&self, node: NodeId) {
+        let is_monitored = self.state.view.borrow().monitored_peers.contains(node);
+        let is_silent = is_monitored && self.is_silent(node);
+        let (now, mut peer) = (self.get_time(), self.get_peer(node).borrow_mut());
+        let link = peer.link.as_mut().filter(|_| is_silent);
+        let last_input = link.map(|link| link.observe_last_input(now));
+        peer.silent_ticks.record_tick(is_silent, last_input);
+    }
+
+    /// Returns whether no pause of the local node explains why `node` is unreachable.
+    fn is_silence_confirmed(&self, node: NodeId) -> bool {
+        let silent_ticks = self.get_peer(node).borrow().silent_ticks;
+        self.has_listened_to(node)
+            || silent_ticks
+                .has_exceeded_timeout(self.get_failure_timeout(node), &self.state.detector)
+    }
+
     /// Starts or ends the suspicion of the remote `node`, according to the state of its link.
     pub(crate) fn update_suspicion(&self, node: NodeId) {
         let is_unreachable = self.is_silent(node)
             || self.read_link(node, |link| link.is_local_node_silent) == Some(true);
         if is_unreachable == self.is_suspected(node)
-            || is_unreachable && !self.has_listened_to(node)
+            || is_unreachable && !self.is_silence_confirmed(node)
         {
             return;
         }

@@ -8,7 +8,7 @@ use super::handshake::Authenticator;
 use super::link::{CONGESTION_BYTES, Link, LinkError};
 use super::loopback::Loopback;
 use super::wire::{self, Claims, FrameKind, GroupIds};
-use crate::membership::{LinkSpeed, RemoteClock, View};
+use crate::membership::{LinkSpeed, RemoteClock, SilentTicks, View};
 use crate::{ClusterOptions, DetectorOptions, GroupId, MAX_NODE_COUNT, NodeId, NodeSet};
 use lotus_runtime::{Supervisor, System, Time, Waker};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,7 @@ pub(crate) struct Peer {
     /// The clock of the incarnation at the other end of the latest link.
     pub clock: RemoteClock,
     pub suspected_since: Option<Time>,
+    pub silent_ticks: SilentTicks,
     /// From the latest heartbeat.
     pub claims: Claims,
     /// From the latest heartbeat.
@@ -128,6 +129,7 @@ impl Peers {
             link: None,
             clock: RemoteClock::default(),
             suspected_since: (other != node).then_some(now),
+            silent_ticks: SilentTicks::default(),
             claims: Claims::new(),
             published_groups: GroupIds::new(),
             direct_peers: NodeSet::default(),

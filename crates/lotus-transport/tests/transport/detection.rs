@@ -90,6 +90,44 @@ fn suspects_a_node_that_died_during_its_own_pause_after_listening_for_a_timeout(
     assert!(fixture.is_suspected(0, 1));
 }
 
+/// Runs `nodes` for 3 ms after each of `pause_count` pauses of `duration`.
+fn repeat_pauses(fixture: &mut Fixture, nodes: &[usize], pause_count: u32, duration: Duration) {
+    for _ in 0..pause_count {
+        nodes.iter().for_each(|&node| fixture.harness.set_paused(node, true));
+        fixture.advance(duration);
+        nodes.iter().for_each(|&node| fixture.harness.set_paused(node, false));
+        fixture.advance(milliseconds(3));
+    }
+}
+
+#[test]
+fn suspects_a_failed_voter_although_the_local_node_never_runs_for_a_timeout() {
+    for is_crashed in [false, true] {
+        let mut fixture = Fixture::start_connected(3);
+        repeat_pauses(&mut fixture, &[0], 1, milliseconds(40));
+        match is_crashed {
+            true => fixture.harness.crash_node(1),
+            false => fixture.harness.set_paused(1, true),
+        }
+
+        repeat_pauses(&mut fixture, &[0], 8, milliseconds(40));
+
+        assert!(fixture.is_suspected(0, 1), "is_crashed {is_crashed}");
+        assert_eq!(fixture.get_suspicion_counts()[0], 1);
+    }
+}
+
+#[test]
+fn suspects_nobody_while_the_whole_host_pauses_repeatedly() {
+    for duration in [40, 70, 200].map(milliseconds) {
+        let mut fixture = Fixture::start_connected(3);
+
+        repeat_pauses(&mut fixture, &[0, 1, 2], 30, duration);
+
+        assert_eq!(fixture.get_suspicion_counts(), [0, 0, 0], "pauses of {duration:?}");
+    }
+}
+
 #[test]
 fn notices_each_kind_of_cut_at_both_ends_and_drops_the_frames_that_it_held() {
     for directions in [&[(0, 1)][..], &[(1, 0)], &[(0, 1), (1, 0)]] {
