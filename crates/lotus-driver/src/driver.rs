@@ -174,7 +174,7 @@ impl Driver {
     }
 
     /// Reads input, runs one turn and sends output, or waits if there is nothing to do. Returns
-    /// within about 3 ms when idle, so the caller can poll its own flags and queues in the loop.
+    /// within about 0.5 ms when idle, so the caller can poll its own flags and queues in the loop.
     pub fn run_iteration(&mut self) -> io::Result<()> {
         // The clock is read first: a pause before the poll then makes input older, never newer.
         let now = self.runtime.get_system().get_time();
@@ -266,13 +266,11 @@ impl Driver {
     fn wait_for_event(&mut self, deadline: Time) -> io::Result<()> {
         let now = self.runtime.get_system().get_time();
         if !self.spin_policy.should_spin(now, || self.sleeper.get_run_delay()) {
-            let is_quiet = !self.spin_policy.is_busy(now);
             self.last_poll_time = self.sleeper.sleep(
                 self.poll.registry(),
                 self.network.get_peer_socket(),
                 self.last_poll_time,
                 deadline,
-                is_quiet,
             )?;
         }
         Ok(())

@@ -36,7 +36,7 @@ impl SpinPolicy {
     }
 
     /// Returns whether requests are frequent.
-    pub fn is_busy(&self, now: Time) -> bool {
+    fn is_busy(&self, now: Time) -> bool {
         self.activity_end - now > BUSY_THRESHOLD
     }
 
