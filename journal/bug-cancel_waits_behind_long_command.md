@@ -5,5 +5,10 @@ Status: open
 - **Found by** the benchmarks and the independent test of the timing promises.
 - **Symptom.** A cancel waits 0.4 to 1.2 s behind a mass cancel of a million orders, or a large sweep.
 - **Cause.** A partition applies its commands in order, each to its end.
-- **Not fixed.** No change was tried.
+- **Why it is not split.** Splitting helps only if the other firm's cancel is applied between two parts. That contradicts two promises: "Nothing else happens in the
+  partition between its first and last cancel" in `docs/members/protection.md`, and "atomic per partition" for a mass cancel or kill switch in
+  `docs/concepts/guarantees.md`. Nor can the cancel be ordered first, once the long command has published a numbered event. An order that sweeps the book
+  cannot be split either: the cancel may be of an order that it has yet to reach, which price-time priority gives to the earlier command.
+  Expiries and revocations have no such promise.
+- **Not fixed.** What remains is speed: cheaper events, or computing a later command's answer and sequence number before the long one has ended. Neither was tried.
 - **Test.** The known-issue script `cancel_waits_behind_long_command.py`. With 300,000 orders a release build shows 65 ms, against 4 ms without the trigger.

@@ -8,5 +8,7 @@ Status: open
 - **Why no fix is complete.**
   - *The acknowledgement.* Take a run in which an order is accepted in time, and a second that is equal until the acknowledgement is about to leave, when its sender stops. The other nodes cannot tell that from a sender that stopped just after sending, so they must keep the order. The member of the second run learns of it only when the fault ends. A logged confirmation that the commit was timely would narrow the gap, but costs each order a second commit, to which the same argument applies.
   - *FIX.* The gateway sees only arrival time minus `SendingTime`, which is the delay plus the clock offset. A delay that is constant since the `Logon` gives the same values as a slow clock. Only requiring synchronized clocks would separate them.
-  - *An idle node.* A stall of its virtual CPU that the kernel's statistics miss can hide up to one sleep of 3 ms. This part can be fixed, by sleeping only 450 µs at a time, for several percent of a core on every idle node. That was not tried.
-- **Test.** The known-issue script `order_accepted_late.py`, for the first case.
+- **Fixed: an idle node.** It slept for 3 ms and dated input from the kernel's scheduler statistics, which miss a stall of a virtual CPU. An order could then be
+  sequenced up to 3 ms after its deadline. Every sleep now lasts at most 450 µs and dates input to its start, which assumes nothing. An idle node of a debug build
+  now uses 11 to 13% of a core instead of 9 to 11%.
+- **Tests.** `dates_no_event_after_its_time_if_a_stall_follows_it` for the idle node. The known-issue script `order_accepted_late.py` shows the late acknowledgement.

@@ -4,6 +4,13 @@ Status: open
 
 - **Found by** the benchmarks and the independent test of the timing promises.
 - **Symptom.** A rolling restart missed 5 ms in 44 of 138 seconds, and a drain missed 1.3% or more of a second.
-- **Cause.** Not isolated.
-- **Not fixed.** No change was tried.
+- **Cause.** No step was found that refuses.
+  - The simulator ran 16 nodes with syncs of up to 0.6 ms and 16,000 orders/s through four restarts and a drain. In 8 seeds no order was refused or took over 5 ms.
+  - On 6 simulated nodes, syncs of up to 1 ms also missed nothing in 4 seeds. With 1.5 ms, 4 of about 130,000 orders took 5.2 to 5.7 ms, and none was refused.
+  - On 6 real nodes of a busy host, with `order_deadline=200ms` and `failure_timeout=1s`, a drain refused none of 36,426 requests and a rolling restart none of 139,348.
+
+  An order that meets a hand-over waits for up to two further commits. That suggests that the misses are those of commits that are already near the deadline.
+  The measured rolling restart had 0.9% of steal time, and about 1% causes misses without any operation. The simulated nodes had unlimited CPU time, so the cost of moving
+  thousands of sessions is not excluded.
+- **Not fixed.** No defect was found, so no change was tried.
 - **Test.** The known-issue script `planned_operations_refuse_orders.py`. An idle release build of its three nodes passes. A debug build on a busy host misses 5 ms also without the trigger.
