@@ -25,7 +25,10 @@ Status: open
   | 100 ms | 1,069 ms | 754 ms |
 
   With pauses of up to 100 ms, members still have gaps of 1.5 s or more between answers. Those pauses exceed the failure timeout, so both survivors fail too.
+- **Failed attempt.** At first only a tick could reset the count. A link that started and ended between two ticks went unnoticed, so 30 pauses of 400 ms of the
+  whole host gave each node 50 false suspicions. Every heartbeat now resets it.
 - **Not fixed.** The second and third need two faults in one group. Admitting orders in the second would acknowledge each after at least ten deadlines,
   against the promise that none is accepted late; a longer `order_deadline` admits them. The third shrinks only with fewer or faster syncs. No change was tried for either.
-- **Tests.** `suspects_a_failed_voter_although_the_local_node_never_runs_for_a_timeout` and `suspects_nobody_while_the_whole_host_pauses_repeatedly`.
+- **Tests.** `suspects_a_failed_voter_although_the_local_node_never_runs_for_a_timeout`, `suspects_nobody_while_the_whole_host_pauses_repeatedly`
+  and `does_not_suspect_a_returned_node_because_of_a_local_pause_before_the_next_tick`.
   The known-issue script `failover_exceeds_one_second.py` shows the second cause.

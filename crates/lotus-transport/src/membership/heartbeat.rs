@@ -1,8 +1,8 @@
 //! Sends and receives heartbeats, and applies the timeouts at every tick.
 
-use super::RemoteClock;
 use super::activity::IDLE_TICK_COUNT;
 use super::speed::SpeedEstimator;
+use super::{RemoteClock, SilentTicks};
 use crate::transport::LinkError;
 use crate::wire::{Heartbeat, Probe};
 use crate::{NodeId, Peers};
@@ -122,6 +122,8 @@ impl Peers {
                 link.sample_time = self.get_time();
             }
         }
+        // A link can start and end between two ticks, which both find none.
+        peer.silent_ticks = SilentTicks::default();
         peer.direct_peers = heartbeat.direct_peers;
         peer.published_groups = heartbeat.published_groups;
         peer.is_gateway = heartbeat.is_gateway;

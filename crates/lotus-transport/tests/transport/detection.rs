@@ -119,13 +119,27 @@ fn suspects_a_failed_voter_although_the_local_node_never_runs_for_a_timeout() {
 
 #[test]
 fn suspects_nobody_while_the_whole_host_pauses_repeatedly() {
-    for duration in [40, 70, 200].map(milliseconds) {
+    for duration in [40, 70, 200, 400].map(milliseconds) {
         let mut fixture = Fixture::start_connected(3);
 
         repeat_pauses(&mut fixture, &[0, 1, 2], 30, duration);
 
         assert_eq!(fixture.get_suspicion_counts(), [0, 0, 0], "pauses of {duration:?}");
     }
+}
+
+#[test]
+fn does_not_suspect_a_returned_node_because_of_a_local_pause_before_the_next_tick() {
+    let mut fixture = Fixture::start_connected(3);
+    fixture.harness.crash_node(1);
+    fixture.advance(milliseconds(200));
+    fixture.restart_node(1);
+    fixture.wait_until(Duration::from_secs(1), |fixture| fixture.are_linked(0, 1));
+
+    repeat_pauses(&mut fixture, &[0], 1, milliseconds(400));
+    fixture.advance(milliseconds(200));
+
+    assert_eq!(fixture.get_suspicion_counts()[0], 1);
 }
 
 #[test]
