@@ -80,10 +80,12 @@ impl Hosting {
         if self.layout_version == Some(layout.version) {
             return false;
         }
-        // Version 0 is computed from the cluster file, so it shows no registration.
+        // Version 0 is computed from the cluster file, so it shows no registration. The placement
+        // also has the nodes that have only connected, which proves none.
         let placement = self.control.0.peers.get_placement();
         let is_unknown = |node: &NodeId| {
             !placement.is_founder(*node)
+                && self.control.0.peers.has_address(*node)
                 && (layout.version == 0 || node.get_index() >= layout.placement.get_node_count())
         };
         self.replicas.set_unknown_nodes(placement.iterate_nodes().filter(is_unknown).collect());

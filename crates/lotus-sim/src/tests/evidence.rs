@@ -103,3 +103,26 @@ fn founds_no_second_group_on_disks_that_predate_a_node_of_the_cluster_file() {
         });
     }
 }
+
+#[test]
+fn restarts_a_quorum_although_an_unregistered_node_has_connected() {
+    let add_spares = |plan: &mut Plan| (0..2).for_each(|zone| add_spare_node(plan, zone));
+    run_cluster((3, 1), add_spares, |simulation| {
+        // Nodes 1 and 2 miss the registration of node 3, and fetch it after node 4 has connected.
+        let restarted_nodes = [1, 2];
+        restarted_nodes.iter().for_each(|&node| simulation.nodes[node].back_up_disk());
+        simulation.start_admin_action(0, AdminAction::Join);
+        simulation.complete_administration()?;
+        let cut = Fault::Cut { links: list_two_way_links(&[0, 3], &[1, 2, 4]) };
+        simulation.start_fault(&cut);
+        simulation.nodes[4].is_absent = false;
+        simulation.network.wake_host(4, simulation.now);
+        roll_back_replicas(simulation, &restarted_nodes)?;
+        simulation.nodes[4].is_absent = true;
+        simulation.nodes[4].stop(false, &mut simulation.network, simulation.now);
+
+        simulation.end_fault(&cut);
+
+        simulation.wait_until_healthy()
+    });
+}

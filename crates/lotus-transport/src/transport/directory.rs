@@ -96,7 +96,8 @@ impl Peers {
         self.find_link_process(node).map_or(Waker::noop(), |address| address.get_waker())
     }
 
-    pub(super) fn has_address(&self, node: NodeId) -> bool {
+    /// Returns whether the cluster file or a layout has listed `node`.
+    pub fn has_address(&self, node: NodeId) -> bool {
         node.get_index() < self.state.directory.borrow().addresses.len()
     }
 
