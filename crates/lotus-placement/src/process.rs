@@ -28,7 +28,12 @@ impl PeerHandler for Handler {
     }
 
     fn handle_link_change(&self, node: NodeId) {
-        let _ = self.0.call(|process, _| process.send_version(node));
+        let _ = self.0.call(|process, context| {
+            process.send_version(node);
+            // The answer has the clocks of the nodes that this one has not heard since its start.
+            let query = Message::StateQuery { query_time: context.get_time().0 };
+            query.send(&process.control.0.peers, node);
+        });
     }
 }
 
@@ -81,6 +86,7 @@ impl ControlProcess {
             Message::StateAnswer(answer) => {
                 self.gossip.record_version(from, answer.version);
                 state.peers.record_days(answer.days);
+                state.peers.record_relayed_wall_times(&answer.wall_times);
                 state.synchronization.borrow_mut().answers.insert(from, answer);
             }
             Message::Fetch { after_version } => {

@@ -3,10 +3,10 @@
 use super::Control;
 use super::message::Message;
 use lotus_runtime::Time;
-use lotus_transport::{CONTROL_GROUP, VenueDays};
+use lotus_transport::{CONTROL_GROUP, GroupId, VenueDays};
 use lotus_types::{NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(50);
@@ -22,6 +22,10 @@ pub(super) struct StateAnswer {
     pub control_voters: Vec<NodeId>,
     /// See [`Control::declare_synchronized`].
     pub synchronized_partitions: Vec<PartitionId>,
+    /// See [`Control::set_minority_trading`].
+    pub minority_partitions: BTreeSet<PartitionId>,
+    /// See [`Peers::list_wall_times`](lotus_transport::Peers::list_wall_times).
+    pub wall_times: BTreeMap<NodeId, u64>,
 }
 
 /// The state of the exchange of [`Message::StateQuery`] and [`Message::StateAnswer`].
@@ -32,6 +36,8 @@ pub(super) struct Synchronization {
     pub answers: BTreeMap<NodeId, StateAnswer>,
     /// The arguments of [`Control::declare_synchronized`].
     expiry_times: BTreeMap<PartitionId, Time>,
+    /// See [`Control::set_minority_trading`].
+    minority_partitions: BTreeSet<PartitionId>,
 }
 
 fn has_majority(nodes: &[NodeId], is_included: impl Fn(NodeId) -> bool) -> bool {
@@ -43,6 +49,30 @@ impl Control {
     /// leader of `partition` needs.
     pub fn declare_synchronized(&self, partition: PartitionId, expiry_time: Time) {
         self.0.synchronization.borrow_mut().expiry_times.insert(partition, expiry_time);
+    }
+
+    /// Records whether `partition` was trading without a majority when this node last observed it.
+    pub fn set_minority_trading(&self, partition: PartitionId, is_in_minority: bool) {
+        let partitions = &mut self.0.synchronization.borrow_mut().minority_partitions;
+        if is_in_minority {
+            partitions.insert(partition);
+        } else {
+            partitions.remove(&partition);
+        }
+    }
+
+    /// Returns whether most voters of `partition` have answered since `start_time` that it was
+    /// trading without a majority. Fewer can have been absent while the others reached one.
+    pub fn has_traded_in_minority(&self, partition: PartitionId, start_time: Time) -> bool {
+        let (peers, synchronization) = (&self.0.peers, self.0.synchronization.borrow());
+        has_majority(peers.get_placement().get_voters(GroupId(partition.0)), |node| {
+            if node == peers.get_local_node() {
+                return synchronization.minority_partitions.contains(&partition);
+            }
+            synchronization.answers.get(&node).is_some_and(|answer| {
+                answer.query_time >= start_time.0 && answer.minority_partitions.contains(&partition)
+            })
+        })
     }
 
     /// Returns whether most voters of the control group, or most members, are unsuspected.
@@ -68,6 +98,8 @@ impl Control {
             days: peers.get_days(),
             control_voters: group.map(|group| group.get_voters()).unwrap_or_default(),
             synchronized_partitions: unexpired.map(|(&partition, _)| partition).collect(),
+            minority_partitions: synchronization.minority_partitions.clone(),
+            wall_times: peers.list_wall_times(),
         }
     }
 

@@ -32,8 +32,8 @@ struct OutageState {
     outage_end_time: Option<Time>,
     /// Since when the node has observed the leader without reaching a majority.
     minority_start_time: Option<Time>,
-    /// Whether that had lasted for [`MIN_MINORITY_DURATION`] when it was last synchronized.
-    has_traded_in_minority: bool,
+    /// Whether an operator has made this node the only voter since it last reached a majority.
+    is_forced: bool,
     /// A term, and the version that the ledger must reflect in it. It is fixed, so that a series
     /// of changes cannot prolong a failover.
     required_version: Option<(u64, u64)>,
@@ -60,7 +60,7 @@ impl OutageTracker {
         let is_forced = partition.group.get_voters() == [self.peers.get_local_node()]
             && self.peers.get_placement().get_voters(group).len() > 1;
         if is_forced {
-            self.states.borrow_mut().entry(id).or_default().has_traded_in_minority = true;
+            self.states.borrow_mut().entry(id).or_default().is_forced = true;
         }
         !self.observe_leader(id)
     }
@@ -77,17 +77,18 @@ impl OutageTracker {
         let can_reach_majority = control.can_reach_majority();
         if let Some(end_time) = state.outage_end_time {
             let requires_majority = can_reach_majority
-                || !state.has_traded_in_minority
-                || now < end_time + RECONNECT_TIMEOUT;
+                || now < end_time + RECONNECT_TIMEOUT
+                || !(state.is_forced || control.has_traded_in_minority(partition, end_time));
             if !control.poll_synchronization(partition, end_time, requires_majority) {
                 return false;
             }
             state.outage_end_time = None;
         }
         if can_reach_majority {
-            (state.minority_start_time, state.has_traded_in_minority) = (None, false);
+            (state.minority_start_time, state.is_forced) = (None, false);
+            control.set_minority_trading(partition, false);
         } else if now >= *state.minority_start_time.get_or_insert(now) + MIN_MINORITY_DURATION {
-            state.has_traded_in_minority = true;
+            control.set_minority_trading(partition, true);
         }
         control.declare_synchronized(partition, now + MAX_FAILOVER_DURATION);
         true

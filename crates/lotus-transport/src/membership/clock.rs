@@ -33,6 +33,8 @@ pub(crate) struct RemoteClock {
     pending_echo: Option<Echo>,
     /// The remote wall time in the latest heartbeat, and when that was read.
     wall_sample: Option<(u64, Time)>,
+    /// The same from a third node. It counts only without a `wall_sample`.
+    relayed_wall_sample: Option<(u64, Time)>,
 }
 
 impl RemoteClock {
@@ -61,9 +63,19 @@ impl RemoteClock {
         Some(Duration::from_nanos(clamp_to_u64(upper_offset - sample.offset)))
     }
 
+    /// Records a third node's estimate of the remote wall time, which was read at `now`.
+    pub fn record_relayed_wall_time(&mut self, wall_time: u64, now: Time) {
+        self.relayed_wall_sample = Some((wall_time, now));
+    }
+
+    /// Returns whether a heartbeat has been recorded.
+    pub fn has_heartbeat(&self) -> bool {
+        self.wall_sample.is_some()
+    }
+
     /// Returns the remote wall time at `now`, early by the delay of the latest heartbeat.
     pub fn estimate_wall_time(&self, now: Time) -> Option<u64> {
-        let (wall_time, read_time) = self.wall_sample?;
+        let (wall_time, read_time) = self.wall_sample.or(self.relayed_wall_sample)?;
         Some(wall_time.saturating_add(now.0.saturating_sub(read_time.0)))
     }
 

@@ -165,6 +165,72 @@ fn trades_on_replicas_that_restart_in_turn_without_a_majority() {
     });
 }
 
+/// Lets a partition trade behind a cut, and runs `start_outage` with its replicas and that cut. It
+/// must end the cut, and return the faults that stop the replicas. A firm is then revoked, and the
+/// replicas return behind the cut.
+fn assert_waits_for_revocation(
+    start_outage: impl Fn(&mut Simulation, &[usize], &Fault) -> Result<Vec<Fault>, Vec<String>>,
+) {
+    run_cluster(
+        (6, 2),
+        |_| {},
+        |simulation| {
+            simulation.set_trading(false);
+            let partition = find_remote_partition(simulation);
+            let replicas = list_voters(simulation, GroupId(partition.0));
+            let others = list_other_nodes(simulation, &replicas);
+            let cut = Fault::Cut { links: list_two_way_links(&replicas, &others) };
+            let member = simulation.plan.member_count;
+            simulation.access_member(member, crate::client::Member::disconnect);
+            simulation.start_fault(&cut);
+            simulation.run_for(2 * SECOND)?;
+            let faults = start_outage(simulation, &replicas, &cut)?;
+            simulation.run_for(SECOND)?;
+            let firm = simulation.plan.get_firm(member);
+            for is_revoked in [true, false] {
+                let change = ReferenceChange::SetFirmRevoked(firm, is_revoked);
+                assert!(simulation.change_reference(others[0], change));
+                simulation.run_for(SECOND)?;
+            }
+
+            simulation.start_fault(&cut);
+            faults.iter().for_each(|fault| simulation.end_fault(fault));
+            simulation.run_for(5 * SECOND)?;
+
+            assert!(simulation.find_leader(partition).is_some(), "no leader is elected");
+            assert!(!is_trading(simulation, partition), "it trades without the revocation");
+            simulation.end_fault(&cut);
+            simulation.run_for(3 * SECOND)?;
+            assert!(is_trading(simulation, partition));
+            simulation.access_member(member, |member, context| member.reconnect(false, context));
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn waits_for_a_revocation_although_a_replica_was_paused_during_an_earlier_cut() {
+    assert_waits_for_revocation(|simulation, replicas, cut| {
+        let (pause, kill) =
+            (Fault::Pause { nodes: replicas[2..].to_vec() }, create_kill(&replicas[..2]));
+        simulation.start_fault(&pause);
+        simulation.end_fault(cut);
+        simulation.run_for(2 * SECOND)?;
+        simulation.start_fault(&kill);
+        Ok(vec![pause, kill])
+    });
+}
+
+#[test]
+fn waits_for_a_revocation_although_its_replicas_stopped_during_an_earlier_cut() {
+    assert_waits_for_revocation(|simulation, replicas, cut| {
+        let kill = create_kill(replicas);
+        simulation.start_fault(&kill);
+        simulation.end_fault(cut);
+        Ok(vec![kill])
+    });
+}
+
 /// The restarted replicas cannot tell dead nodes from nodes that have revoked a firm behind a cut.
 #[test]
 #[should_panic(expected = "the elected leader does not trade")]
@@ -320,6 +386,39 @@ fn skips_a_missed_day_that_the_other_partitions_have_skipped() {
             });
             assert_eq!(ended_days.flatten(), Some(vec![1, 3]), "return_time: {return_time}");
             Ok(())
+        });
+    }
+}
+
+#[test]
+fn ends_the_day_on_time_when_replicas_with_wrong_clocks_restart_in_turn() {
+    let schedule_days = |plan: &mut Plan| {
+        let transitions = [(11, Transition::EndDay), (13, Transition::EnterPhase(Continuous))];
+        plan.market.calendar =
+            Some(create_calendar(transitions.map(|(second, next)| (second * SECOND, next))));
+    };
+    for offset in [86_400, -86_400].map(|seconds| seconds * SECOND as i64) {
+        run_cluster((6, 1), schedule_days, |simulation| {
+            simulation.set_trading(false);
+            let replicas = list_voters(simulation, GroupId(0));
+            let kill = create_kill(&list_other_nodes(simulation, &replicas));
+            for &node in &replicas[..2] {
+                simulation.start_fault(&Fault::StepClock { node, offset });
+            }
+            simulation.start_fault(&kill);
+
+            for &node in &replicas {
+                run_fault(simulation, &create_kill(&[node]), 100 * MILLISECOND)?;
+                simulation.run_for(SECOND)?;
+            }
+
+            for (time_ms, expected) in [(9_800, 1), (12_200, 2)] {
+                run_until(simulation, time_ms * MILLISECOND)?;
+                let (day_number, _) = get_day_and_phase(simulation, PARTITION);
+                assert_eq!(day_number, expected, "offset: {offset}");
+            }
+            simulation.end_fault(&kill);
+            run_until(simulation, 15 * SECOND)
         });
     }
 }
