@@ -38,6 +38,36 @@ Confirming each of 60,000 sessions every second would journal up to 180,000 comm
 orders. A gateway therefore starts at most 100 timed confirmations per second. A quiet venue repeats one
 second of reports, and a gateway with 3,750 active sessions 38 s, or 4,096 messages of a busy session.
 
+## When a resent request is refused
+
+Four fixes inferred from the member's numbers and clocks which engine had sent a request, and each missed a case. The
+present rule describes the reports instead, and makes no assumption about engines, numberings or clock offsets.
+
+**Invariant.** A checkpoint's `omitted_requests` contain the number and `SendingTime` of every request that has a report
+within its confirmed report numbers. A resent request is refused only if it is outside that set, its partition has
+replayed without skipping a report, and that replay had no report of it.
+
+**Proof.** The set is empty while the report numbers are 0, and nothing removes an element: a restart keeps the set, and
+merging two bounds enlarges it. The report numbers rise only at a confirmation, which adds the connection's own set as it
+was when those numbers were noted. Both are stored in one write. The connection's numbers advance in two ways:
+
+1. It sends a report. The label has the request's number. The request id is at least its `SendingTime` in microseconds,
+   because the executing connection chose it so. The report thus supplies both bounds, whoever reads it.
+2. It skips reports that have expired or are void. Their requests have arrived, and were accepted only with a
+   `SendingTime` within 2 minutes of a gateway's clock. It adds every number, up to 4 minutes from now.
+
+So an executed request outside the set has its reports in the replay, and no earlier connection can add one later.
+
+**A single engine keeps its refusals.** Within one numbering, a request that it can still resend has a higher number than
+any with a confirmed report. Against an earlier numbering it has a later time. The set keeps four bounds and merges the
+two oldest, so the newest stay exact.
+
+**Assumptions.** A resend has the original's number and time; a restart also adds the set's times under every number, for
+engines that renumber. Gateways' clocks differ by under 2 minutes. Release 0.2.0 kept no set and chose lower ids, so
+reading its checkpoint adds the numbers below the confirmed one, and raises all time bounds to 4 minutes from then. What a
+second engine confirmed above that number under 0.2.0 is not recorded; doubting everything instead would withhold a single
+engine's refusals in every upgrade.
+
 ## Text order ids
 
 - **A table in the gateway** is lost with it, and rebuilding it needs the entry of every live order.

@@ -5,7 +5,9 @@ use crate::machine::convert_to_ns;
 use crate::retry::Timeout;
 use crate::{ConnectionId, DisconnectReason, SessionEvent, SessionOptions};
 use lotus_fix::message_type::*;
-use lotus_fix::{Disconnect, FieldError, Link, Message, Output, REPLAY_COMPLETE_ID, Received, tag};
+use lotus_fix::{
+    Disconnect, FieldError, Link, Message, Output, REPLAY_COMPLETE_ID, Received, RequestIds, tag,
+};
 use lotus_protocol::LogoutReason;
 use lotus_types::RequestId;
 
@@ -14,7 +16,7 @@ pub(super) struct Connection {
     pub id: ConnectionId,
     pub link: Link,
     /// The venue's request id of a message is this plus its number.
-    pub request_id_offset: u64,
+    pub request_ids: RequestIds,
     /// When the venue's `Logon` arrived.
     pub login_time: Option<u64>,
     pub is_logging_out: bool,
@@ -45,7 +47,7 @@ fn convert_disconnect(disconnect: Disconnect) -> DisconnectReason {
 
 impl Connection {
     pub fn get_next_request_id(&self) -> RequestId {
-        RequestId(self.request_id_offset + u64::from(self.link.get_next_outbound()))
+        self.request_ids.get_id(self.link.get_next_outbound())
     }
 
     pub fn await_response(&mut self, now: u64, options: &SessionOptions) {

@@ -15,7 +15,7 @@ use crate::{
 use connection::Connection;
 use ledger::Ledger;
 use lotus_fix::{
-    CompId, Frame, Link, Message, Output, VENUE_COMP_ID, message_type, split_frame, tag,
+    CompId, Frame, Link, Message, Output, RequestIds, VENUE_COMP_ID, message_type, split_frame, tag,
 };
 use lotus_types::{Action, FirmId, Request, Symbol, Timestamp};
 use rand::SeedableRng;
@@ -125,6 +125,8 @@ impl FixSessionState {
         if self.ledger.outstanding_count >= self.options.max_outstanding_count {
             return Err(SendError::TooManyOutstanding(self.options.max_outstanding_count));
         }
+        let sending_time = Timestamp(self.output.wall_time.0 / MILLISECOND * MILLISECOND);
+        connection.request_ids.add_request(connection.link.get_next_outbound(), sending_time);
         let request = Request { request_id: connection.get_next_request_id(), symbol, action };
         let sent = self.ledger.send_request(
             &mut connection.link,
@@ -203,7 +205,7 @@ impl FixSessionState {
         self.connection = Some(Connection {
             id: self.commands.connect(self.get_gateway()),
             link,
-            request_id_offset: epoch.saturating_sub(next_outbound.into()),
+            request_ids: RequestIds::new(next_outbound, epoch),
             login_time: None,
             is_logging_out: false,
             is_replay_complete: false,

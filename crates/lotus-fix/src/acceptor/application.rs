@@ -4,6 +4,7 @@ use super::checkpoint::{Checkpoint, Confirmation};
 use super::in_doubt::{InDoubt, ResentRequest};
 use super::member_clock::{MIN_ORDER_LIFETIME, MemberClock};
 use super::report_log::ReportLog;
+use super::request_ids::RequestIds;
 use super::requests::{DecodedRequest, decode_request};
 use super::resend::ResendQueue;
 use super::restatements::Restatements;
@@ -59,6 +60,7 @@ pub(super) struct Application {
     /// The `outbound_number` that the member has last confirmed, which a rewind does not lower.
     pub confirmed_number: u32,
     pub confirmation: Confirmation,
+    request_ids: RequestIds,
     /// The last report sent, indexed by partition.
     pub report_numbers: Vec<u64>,
     pub partitions: Vec<PartitionProgress>,
@@ -105,6 +107,7 @@ impl Application {
             has_new_position: true,
             confirmed_number: confirmed.outbound_number,
             confirmation: Confirmation::default(),
+            request_ids: RequestIds::new(logon.number, logon.epoch),
             report_numbers: confirmed.report_numbers.clone(),
             partitions: confirmed.report_numbers.iter().map(create_progress).collect(),
             is_replay_awaited: false,
@@ -161,8 +164,8 @@ impl Application {
                 if let Some(position) = candidate.take_if(|next| Some(next.outbound_number) == id) {
                     self.report_log.drop_entries_before(position.outbound_number);
                     self.confirmed_number = position.outbound_number;
-                    let request_time = &mut self.checkpoint.epochs.confirmed_request_time;
-                    *request_time = self.confirmation.candidate_request_time.max(*request_time);
+                    let omitted_requests = &mut self.checkpoint.epochs.omitted_requests;
+                    omitted_requests.add_all(&self.confirmation.candidate_requests);
                     (self.checkpoint.confirmed, self.has_new_position) = (position, true);
                 }
             }
@@ -254,8 +257,9 @@ impl Application {
         let is_duplicate = message.get_flag(tag::POSS_DUP_FLAG)?;
         let original_time =
             if is_duplicate { message.get_field(tag::ORIG_SENDING_TIME)? } else { sending_time };
-        let highest_time = &mut self.confirmation.highest_request_time;
-        *highest_time = original_time.0.min(sending_time.0).max(*highest_time);
+        if number >= self.logon.number {
+            self.request_ids.add_request(number, original_time.min(sending_time));
+        }
         let refusal = symbol.map(|symbol| Effect::RecordRefusal(symbol, action));
         if message.get_flag(tag::POSS_RESEND)? && !action.is_cancel() {
             // Finished orders are not kept, so only the member can know whether this is a copy.
@@ -272,7 +276,8 @@ impl Application {
                 action,
             });
             sender.effects.extend(recorded.map(Effect::RecordResend));
-            let may_precede_replay = self.checkpoint.epochs.may_omit_report(number, original_time);
+            let may_precede_replay =
+                self.checkpoint.epochs.omitted_requests.contains(number, original_time);
             let resent = ResentRequest { label, may_precede_replay, symbol, partition, recorded };
             if self.is_replayed(partition) || self.in_doubt.is_full() {
                 self.resolve_in_doubt(sender, &resent);
@@ -302,8 +307,7 @@ impl Application {
                 true => arrival_time,
                 false => self.estimate_send_time(sender, original_time, arrival_time),
             };
-            let min_request_id =
-                RequestId(self.logon.epoch + u64::from(number - self.logon.number));
+            let min_request_id = self.request_ids.get_id(number);
             sender.effects.extend(partitions.map(|partition| {
                 let symbol = symbol.unwrap_or_else(|| Symbol::create_wildcard(partition));
                 Effect::Submit(LabeledRequest {

@@ -2,14 +2,11 @@
 //! reasons.
 
 use super::Logon;
+use super::request_bounds::RequestBounds;
 use crate::{Disconnect, MILLISECOND, SECOND};
-use lotus_types::Timestamp;
 use serde::{Deserialize, Serialize};
-use std::ops::RangeInclusive;
 
 const DAY: u64 = 24 * 60 * 60 * SECOND;
-/// The most by which two accepted clocks of a member differ.
-const MAX_MEMBER_SKEW: u64 = 240 * SECOND;
 /// A checkpoint reserves this many outbound numbers, so they jump by at most this after a failure.
 pub(super) const RESERVED_NUMBER_COUNT: u32 = 100_000;
 /// A confirmation starts this long after the first message that it will cover.
@@ -33,8 +30,7 @@ pub struct StoredState<'a> {
 /// A point from which a session can resume.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Position {
-    /// The member has the response to every request below this number. No request from this number
-    /// on has a report within `report_numbers`, unless [`Epochs::may_omit_report`].
+    /// The member has the response to every request below this number.
     pub inbound_number: u32,
     /// The member has processed every message below this number.
     pub outbound_number: u32,
@@ -62,46 +58,8 @@ pub(super) struct Epochs {
     pub start: Option<u64>,
     /// The highest login epoch that is known to have held the session, in any protocol.
     pub highest_login: u64,
-    /// A request with an earlier `SendingTime`, in nanoseconds, may precede the last restart of the
-    /// numbers. Its report can then be missing from the replay, so it is never refused.
-    pub restart_time: u64,
-    /// The highest `SendingTime` of a confirmed request.
-    pub confirmed_request_time: u64,
-    pub foreign_requests: Option<ForeignRequests>,
-}
-
-/// Bounds the requests whose reports a connection has replayed although its `Logon` had no higher
-/// number, as that of a standby or a restart can. Its confirmation removes those reports from later
-/// replays, while the engine that sent the requests can still resend them.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct ForeignRequests {
-    first_number: u32,
-    last_number: u32,
-    /// None has a later `SendingTime`, in nanoseconds.
-    max_sending_time: u64,
-}
-
-impl Epochs {
-    /// Adds the requests in `numbers`, which had arrived by the venue's `time`.
-    pub fn add_foreign_requests(&mut self, numbers: RangeInclusive<u32>, time: Timestamp) {
-        let ((first_number, last_number), max_sending_time) =
-            (numbers.into_inner(), time.0 + MAX_MEMBER_SKEW);
-        let added = ForeignRequests { first_number, last_number, max_sending_time };
-        let known = self.foreign_requests.get_or_insert(added);
-        known.first_number = known.first_number.min(first_number);
-        known.last_number = known.last_number.max(last_number);
-        known.max_sending_time = known.max_sending_time.max(max_sending_time);
-    }
-
-    /// Returns whether the replay may lack the report of the request `number`, which was first sent
-    /// at `sending_time`.
-    pub fn may_omit_report(&self, number: u32, Timestamp(sending_time): Timestamp) -> bool {
-        sending_time < self.restart_time
-            || self.foreign_requests.is_some_and(|requests| {
-                (requests.first_number..=requests.last_number).contains(&number)
-                    && sending_time <= requests.max_sending_time
-            })
-    }
+    /// Contains every request with a report within the confirmed `report_numbers`.
+    pub omitted_requests: RequestBounds,
 }
 
 impl Checkpoint {
@@ -115,7 +73,7 @@ impl Checkpoint {
         let today = logon.sending_time.0 / DAY;
         let checkpoint = match bytes {
             [] => Self::new(today, vec![0; partition_count.into()]),
-            _ => Self::decode_fields(bytes).map_err(|error| {
+            _ => Self::decode_fields(bytes, logon).map_err(|error| {
                 Disconnect::Violation(format!("unreadable checkpoint: {error}"))
             })?,
         };
@@ -128,20 +86,21 @@ impl Checkpoint {
             return Ok(checkpoint);
         }
         let mut restarted = Self::new(today, checkpoint.confirmed.report_numbers);
-        // A standby with stale numbers looks the same, and its primary can have another clock.
-        let skew = if logon.number == 1 { 0 } else { MAX_MEMBER_SKEW };
-        let Epochs { restart_time, confirmed_request_time, .. } = checkpoint.epochs;
-        let restart_time =
-            (logon.sending_time.0 + skew).max(confirmed_request_time + 1).max(restart_time);
-        restarted.epochs = Epochs { start: None, restart_time, ..checkpoint.epochs };
+        restarted.epochs = Epochs { start: None, ..checkpoint.epochs };
+        restarted.epochs.omitted_requests.add_renumbered_copies(logon.sending_time);
         Ok(restarted)
     }
 
-    fn decode_fields(bytes: &[u8]) -> postcard::Result<Self> {
-        Ok(match postcard::take_from_bytes(bytes)? {
-            (checkpoint, []) => checkpoint,
-            (checkpoint, rest) => Self { epochs: postcard::from_bytes(rest)?, ..checkpoint },
-        })
+    fn decode_fields(bytes: &[u8], logon: &Logon) -> postcard::Result<Self> {
+        let (mut checkpoint, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        if rest.is_empty() {
+            let inbound_number = checkpoint.confirmed.inbound_number;
+            checkpoint.epochs.omitted_requests =
+                RequestBounds::from_legacy_position(inbound_number, logon.read_time);
+        } else {
+            checkpoint.epochs = postcard::from_bytes(rest)?;
+        }
+        Ok(checkpoint)
     }
 
     pub fn encode(&self) -> Option<Vec<u8>> {
@@ -176,10 +135,10 @@ pub(super) struct Confirmation {
     /// Its `outbound_number` is that of its first `TestRequest`, or 0 before there is one.
     pub candidate: Option<Position>,
     test_request_time: u64,
-    /// The highest original `SendingTime` of the connection's requests, in nanoseconds.
-    pub highest_request_time: u64,
-    /// `highest_request_time` when `candidate` was noted.
-    pub candidate_request_time: u64,
+    /// Contains the request of every report that the connection has sent or skipped.
+    pub reported_requests: RequestBounds,
+    /// `reported_requests` when `candidate` was noted.
+    pub candidate_requests: RequestBounds,
 }
 
 impl Confirmation {
@@ -212,7 +171,7 @@ impl Confirmation {
 
     pub fn start(&mut self, now: u64, inbound_number: u32, report_numbers: Vec<u64>) {
         self.candidate = Some(Position { inbound_number, outbound_number: 0, report_numbers });
-        self.candidate_request_time = self.highest_request_time;
+        self.candidate_requests = self.reported_requests;
         // An unused slot is kept, so that a session never holds two.
         self.start_time.take_if(|start_time| *start_time <= now);
         (self.unconfirmed_count, self.test_request_time) = (0, 0);

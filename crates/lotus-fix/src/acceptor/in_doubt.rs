@@ -1,8 +1,8 @@
 //! Requests that were first sent before this connection's `Logon`.
 //!
 //! They are never executed. Once a partition has attached this connection, no earlier one can add
-//! to its log, and its replay starts before the first report that such a request can have. So the
-//! request either has a report in that replay, or has had no effect and never will.
+//! to its log. Unless the checkpoint's `omitted_requests` contain such a request, it then either has
+//! a report in the replay, or has had no effect and never will.
 
 use super::requests::get_message_type;
 use crate::SECOND;

@@ -7,6 +7,8 @@ mod logon;
 mod member_clock;
 mod outcomes;
 mod report_log;
+mod request_bounds;
+mod request_ids;
 mod requests;
 mod resend;
 mod responses;
@@ -18,6 +20,7 @@ pub use checkpoint::StoredState;
 pub use logon::{Logon, VENUE_COMP_ID};
 pub use member_clock::MIN_ORDER_LIFETIME;
 pub use outcomes::Decline;
+pub use request_ids::RequestIds;
 
 use crate::{
     Disconnect, FieldError, Handler, Link, Message, Output, Received, SECOND, message_type, tag,
@@ -66,7 +69,8 @@ pub struct LabeledRequest {
     pub action: Action,
     /// To be returned with the outcome.
     pub label: RequestLabel,
-    /// The request takes the first unused id from this one.
+    /// The request takes the first unused id from this one, which is not below its `SendingTime` in
+    /// microseconds. Its report thus bounds that time for every later connection.
     pub min_request_id: RequestId,
     /// The time from which its deadline counts.
     pub arrival_time: u64,
@@ -119,11 +123,7 @@ impl Acceptor {
         let mut checkpoint = Checkpoint::decode(stored, &logon, partition_count)?;
         // The previous connection can store a checkpoint between the check and its displacement.
         let inbound_number = &mut checkpoint.confirmed.inbound_number;
-        if logon.number < *inbound_number {
-            let numbers = logon.number..=*inbound_number - 1;
-            checkpoint.epochs.add_foreign_requests(numbers, output.wall_time);
-            *inbound_number = logon.number;
-        }
+        *inbound_number = logon.number.min(*inbound_number);
         checkpoint.next_outbound = checkpoint.next_outbound.max(logon.next_expected.unwrap_or(1));
         let mut link = Link::new(
             logon::get_comp_ids(logon.comp_id),

@@ -11,7 +11,7 @@ use crate::message_type::{
 use crate::{ReportId, tag};
 use lotus_types::{
     Fork, LabeledReport, OrderId, PartitionId, RefuseReason, RejectReason, ReportKind,
-    ReportLabels, RequestKind, RequestLabel, Symbol, TargetState,
+    ReportLabels, RequestKind, RequestLabel, Symbol, TargetState, Timestamp,
 };
 
 /// Odd, so that different order ids have different products.
@@ -40,7 +40,7 @@ impl Acceptor {
         partition: PartitionId,
         last_report_number: u64,
     ) {
-        self.application.skip_reports(partition, last_report_number);
+        self.application.skip_reports(partition, last_report_number, context.output.wall_time);
         let text = format_args!(
             "the reports of partition {partition} up to number {last_report_number} are no longer retained"
         );
@@ -55,7 +55,7 @@ impl Acceptor {
         partition: PartitionId,
         Fork { last_number, generation }: Fork,
     ) {
-        self.application.skip_reports(partition, generation);
+        self.application.skip_reports(partition, generation, context.output.wall_time);
         let text = format_args!(
             "partition {partition} was restored or recovered; its reports numbered above \
              {last_number} and up to {generation} are void"
@@ -135,7 +135,8 @@ impl Application {
     }
 
     /// Continues after the report `number`, because those up to it no longer exist.
-    fn skip_reports(&mut self, partition: PartitionId, number: u64) {
+    fn skip_reports(&mut self, partition: PartitionId, number: u64, wall_time: Timestamp) {
+        self.confirmation.reported_requests.add_arrived_requests(wall_time);
         self.report_numbers[usize::from(partition.0)] = number;
         self.confirmation.count_message();
         self.in_doubt.incomplete_partitions.insert(partition);
@@ -171,13 +172,9 @@ impl Application {
 
         let default_labels = ReportLabels::default();
         let labels = labels.as_deref().unwrap_or(&default_labels);
-        if let Some(RequestLabel { message_number, .. }) = labels.request
-            && is_resend
-            && !is_rewound
-            && message_number >= self.logon.number
-        {
-            let numbers = message_number..=message_number;
-            self.checkpoint.epochs.add_foreign_requests(numbers, sender.output.wall_time);
+        if let (Some(request), Some(request_id)) = (&labels.request, report.kind.get_request_id()) {
+            let requests = &mut self.confirmation.reported_requests;
+            requests.add_request(request.message_number, request_id, sender.output.wall_time);
         }
         let id = match labels.is_format_1 {
             true => ResponseId::Format1Report(report_id),

@@ -28,7 +28,7 @@ pub fn create_frame(fields: &str) -> Vec<u8> {
 pub struct Gateway {
     pub context: AcceptorContext,
     pub acceptor: Option<Acceptor>,
-    checkpoint: Vec<u8>,
+    pub checkpoint: Vec<u8>,
     login_epoch: u64,
     /// What a `Logon` is checked against, if not `checkpoint`.
     pub previewed_checkpoint: Option<Vec<u8>>,

@@ -4,5 +4,6 @@ mod bounded_work;
 mod expiry;
 mod fixture;
 mod recovery;
+mod refusal_model;
 mod rewinds;
 mod session;
