@@ -37,6 +37,11 @@ bool hasType(const FIX::Message& message, const char* type) {
     return message.getHeader().getField(FIX::FIELD::MsgType) == type;
 }
 
+// Messages have the number 1 until the venue has answered a Logon.
+bool isResetPending(const FIX::Message& message) {
+    return message.getHeader().getField(FIX::FIELD::MsgSeqNum) == "1";
+}
+
 class Member : public FIX::NullApplication {
    public:
     explicit Member(std::string secret) : secret_(std::move(secret)) {}
@@ -56,14 +61,21 @@ class Member : public FIX::NullApplication {
         if (hasType(message, FIX::MsgType_Logon)) {
             message.setField(FIX::Password(secret_));
             // QuickFIX restarts its numbers at StartTime without saying so.
-            if (message.getHeader().getField(FIX::FIELD::MsgSeqNum) == "1")
-                message.setField(FIX::ResetSeqNumFlag(true));
+            if (isResetPending(message)) message.setField(FIX::ResetSeqNumFlag(true));
         }
         // QuickFIX rejects a message that its dictionary does not allow.
         if (hasType(message, FIX::MsgType_Reject)) printMessage("sent", message);
     }
 
-    void fromAdmin(const FIX::Message& message, const FIX::SessionID&) noexcept override {
+    // The reset discards such a request, so the venue will not refuse it.
+    void toApp(FIX::Message& message, const FIX::SessionID&) noexcept override {
+        if (isResetPending(message)) printMessage("discarded", message);
+    }
+
+    void fromAdmin(const FIX::Message& message, const FIX::SessionID& id) noexcept override {
+        FIX::Session& session = *FIX::Session::lookupSession(id);
+        if (hasType(message, FIX::MsgType_Logon) && session.getExpectedSenderNum() == 1)
+            session.setNextSenderMsgSeqNum(2);
         if (hasType(message, FIX::MsgType_Reject)) printMessage("received", message);
         if (hasType(message, FIX::MsgType_Logout)) printMessage("logout", message);
     }
@@ -85,9 +97,15 @@ class RedactingStore : public FIX::FileStore {
 
     bool set(int number, const std::string& text) noexcept override {
         FIX::Message message(text, false);
+        if (message.isApp() && isResetPending(message)) return true;
         if (!message.isSetField(FIX::FIELD::Password)) return FileStore::set(number, text);
         message.removeField(FIX::FIELD::Password);
         return FileStore::set(number, message.toString());
+    }
+
+    // Only the venue's Logon ends a reset, so every attempt repeats it, also after a crash.
+    void incrNextSenderMsgSeqNum() noexcept override {
+        if (getNextSenderMsgSeqNum() > 1) FileStore::incrNextSenderMsgSeqNum();
     }
 };
 

@@ -15,7 +15,7 @@ use lotus_types::RequestId;
 pub(super) struct Connection {
     pub id: ConnectionId,
     pub link: Link,
-    /// The venue's request id of a message is this plus its number.
+    /// The ids that the venue gives to this connection's requests.
     pub request_ids: RequestIds,
     /// When the venue's `Logon` arrived.
     pub login_time: Option<u64>,

@@ -50,6 +50,20 @@ fn refuses_an_order_that_the_network_delayed_and_executes_the_cancel_after_it() 
 
 #[test]
 fn logs_on_at_once_after_the_engine_has_restarted_its_numbers_on_the_same_date() {
+    check_logon_after_reset(QuickFix::start);
+}
+
+#[test]
+fn repeats_a_reset_that_the_first_gateway_has_not_answered() {
+    let silent_gateway = TcpListener::bind("127.0.0.1:0").unwrap();
+    check_logon_after_reset(|venue| {
+        let mut addresses = venue.cluster.get_config().list_fix_addresses();
+        addresses[0] = silent_gateway.local_addr().unwrap();
+        QuickFix::start_at(venue, &addresses, 1)
+    });
+}
+
+fn check_logon_after_reset(start_client: impl FnOnce(&Venue) -> QuickFix) {
     let venue = Venue::start();
     let mut fix = QuickFix::log_on(&venue);
     fix.exchange_messages(&format!("35=D|11=a|{BUY}|59=1"), "150=0");
@@ -57,7 +71,7 @@ fn logs_on_at_once_after_the_engine_has_restarted_its_numbers_on_the_same_date()
     // QuickFIX empties its store at each StartTime.
     std::fs::remove_dir_all(venue.directory.path().join("store")).unwrap();
 
-    let mut fix = QuickFix::start(&venue);
+    let mut fix = start_client(&venue);
 
     loop {
         match fix.0.read_line().as_str() {
