@@ -32,5 +32,6 @@ pub use founding::{FoundingError, check_founding, check_founding_record, record_
 pub use handle::{Control, ControlOptions, ControlStatus};
 pub use hosting::GroupHost;
 pub use layout::{JoinedNode, Layout, LayoutChange};
+pub use message::announces_records;
 pub use records::Record;
 pub use submission::Submission;

@@ -60,3 +60,8 @@ pub(super) fn encode_value(value: &impl Serialize) -> Bytes {
 pub(super) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     wire::decode_value(wire::FrameKind::Data(Service::Control), bytes).ok()
 }
+
+/// Returns whether `frame`, of [`Service::Control`], says that its sender has control records.
+pub fn announces_records(frame: &[u8]) -> bool {
+    matches!(decode_value(frame), Some(Message::Version(1..)))
+}

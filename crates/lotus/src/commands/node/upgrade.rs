@@ -9,13 +9,15 @@ use lotus_admin::Interrupt;
 use lotus_config::ClusterConfig;
 use lotus_driver::Driver;
 use lotus_journal::{ClusterId, FileSystem, Identity, OsFileSystem, StateFile};
-use lotus_placement::{Layout, check_founding};
+use lotus_placement::{Layout, announces_records, check_founding};
 use lotus_runtime::SupervisorOptions;
-use lotus_transport::Cluster;
+use lotus_transport::{Cluster, PeerHandler, RemovalProbe, Service};
 use lotus_types::NodeId;
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -44,8 +46,21 @@ pub fn check_rolling_upgrade(config: &ClusterConfig, node_id: u16) -> Result<()>
     Ok(())
 }
 
+/// Whether a peer has control records. It has them from a node that has passed
+/// [`wait_for_majority`], and this node's saved layout may be too old to show that majority.
+#[derive(Default)]
+struct UpgradeEvidence(Cell<bool>);
+
+impl PeerHandler for UpgradeEvidence {
+    fn handle_frame(&self, _: NodeId, frame: &[u8]) {
+        self.0.set(self.0.get() || announces_records(frame));
+    }
+
+    fn handle_link_change(&self, _: NodeId) {}
+}
+
 /// If an incompatible release opened the data directory last, runs only the peer transport until
-/// most members have connected. Returns false after a signal.
+/// most members have connected, here or at a peer. Returns false after a signal or a removal.
 pub fn wait_for_majority(
     config: &ClusterConfig,
     node_id: u16,
@@ -67,6 +82,10 @@ pub fn wait_for_majority(
     if let Some(Layout { placement, joined_nodes, .. }) = Layout::read_saved(state_file) {
         peers.set_placement(placement, |node| joined_nodes[&node].peer_address);
     }
+    let (evidence, mut removal_probe) =
+        (Rc::new(UpgradeEvidence::default()), RemovalProbe::default());
+    peers.register(Service::Control, evidence.clone());
+    let mut is_removed = false;
     let mut upgraded_nodes = BTreeSet::from([NodeId(node_id)]);
     let mut warning_time = Instant::now();
     while interrupt.check().is_ok() {
@@ -80,7 +99,11 @@ pub fn wait_for_majority(
         let members = placement.iterate_nodes().filter(|&node| placement.is_member(node));
         let (upgraded, missing): (Vec<_>, Vec<_>) =
             members.map(|node| node.0).partition(|&id| upgraded_nodes.contains(&NodeId(id)));
-        if upgraded.len() > missing.len() {
+        is_removed = removal_probe.poll_removal(&peers);
+        if is_removed {
+            tracing::warn!("stopping, because this node was removed from the cluster");
+            break;
+        } else if upgraded.len() > missing.len() || evidence.0.get() {
             break;
         } else if Instant::now() >= warning_time {
             tracing::warn!(
@@ -91,5 +114,5 @@ pub fn wait_for_majority(
         }
     }
     driver.shut_down();
-    Ok(interrupt.check().is_ok())
+    Ok(!is_removed && interrupt.check().is_ok())
 }

@@ -7,6 +7,7 @@ use lotus_admin::LocalCluster;
 use lotus_journal::{FileSystem, OsFileSystem};
 use lotus_testing::{get_repository_path, list_files, retry_until_ok};
 use std::fs;
+use std::path::{Path, PathBuf};
 
 /// `journal/format-3.md` lists what its log contains.
 const FIXTURE_PATH: &str = "crates/lotus/tests/histories/format-2.tar.gz";
@@ -61,6 +62,79 @@ fn leaves_the_data_directory_unchanged_until_most_nodes_are_upgraded() {
     });
     cluster.stop().unwrap();
     assert!(read_files() == expected, "the node changed its data directory");
+}
+
+/// Upgrades the cluster, adds `count` nodes to zone 0, and stops node 0, which then gets its old
+/// data directory back.
+fn upgrade_without_first_node(directory: &Path, count: u16) -> StoppingCluster {
+    let cluster = StoppingCluster(directory.to_owned());
+    cluster.open().start().unwrap();
+    cluster.open().wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    (0..count).for_each(|_| _ = run_lotus("admin add-node --zone 0", directory, 0));
+    cluster.open().stop_nodes(&[0]).unwrap();
+    let (original, path) = (extract_cluster(FIXTURE_PATH), directory.join("node-0/data"));
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(original.path().join("node-0/data"), path).unwrap();
+    cluster
+}
+
+/// Stops the nodes of a directory, including added ones, when it is dropped.
+struct StoppingCluster(PathBuf);
+
+impl StoppingCluster {
+    fn open(&self) -> LocalCluster {
+        LocalCluster::open(&self.0).unwrap().with_executable(LOTUS)
+    }
+
+    /// Starts node 0 with `cluster_file`, and waits until its log has `expected`.
+    fn start_first_node(&self, cluster_file: &[u8], expected: &str) {
+        let path = self.0.join("outdated.toml");
+        lotus_config::write_file(&path, cluster_file, lotus_config::WriteMode::Create).unwrap();
+        let node_file = "cluster_file = \"../outdated.toml\"\nnode = 0\n";
+        fs::write(self.0.join("node-0/node.toml"), node_file).unwrap();
+        let mut command = create_command("node --config");
+        command.arg(self.0.join("node-0/node.toml"));
+        let log_path = self.0.join("outdated.log");
+        let log = fs::File::create(&log_path).unwrap();
+        let mut child = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
+        let result = std::panic::catch_unwind(|| {
+            retry_until_ok(|| {
+                let text = fs::read_to_string(&log_path).unwrap();
+                text.contains(expected).then_some(()).ok_or(text)
+            })
+        });
+        child.kill().unwrap();
+        child.wait().unwrap();
+        result.unwrap();
+    }
+}
+
+impl Drop for StoppingCluster {
+    fn drop(&mut self) {
+        let _ = self.open().stop();
+    }
+}
+
+#[test]
+fn stops_a_node_that_was_removed_before_its_upgrade() {
+    let directory = extract_cluster(FIXTURE_PATH);
+    let cluster_file = fs::read(directory.path().join("cluster.toml")).unwrap();
+    let cluster = upgrade_without_first_node(directory.path(), 1);
+
+    run_lotus("admin remove 0", directory.path(), 0);
+
+    cluster.start_first_node(&cluster_file, "this node was removed");
+}
+
+#[test]
+fn upgrades_a_node_that_reaches_an_upgraded_peer_but_not_most_nodes() {
+    let directory = extract_cluster(FIXTURE_PATH);
+    let cluster_file = fs::read(directory.path().join("cluster.toml")).unwrap();
+    let cluster = upgrade_without_first_node(directory.path(), 2);
+
+    cluster.open().kill_nodes(&[1, 2, 3]).unwrap();
+
+    cluster.start_first_node(&cluster_file, "started node 0");
 }
 
 #[test]
