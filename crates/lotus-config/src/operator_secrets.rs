@@ -13,12 +13,22 @@ use std::{fs, io};
 
 /// Holds the path of the secrets directory, absolute or relative to the cluster directory.
 const SECRETS_PATH_FILE_NAME: &str = "secrets.path";
+/// Holds the absolute path of the authority's key, for another cluster that gets a copy of `tls`.
+const CA_KEY_PATH_FILE_NAME: &str = "tls/ca-key.path";
+
+/// Returns the path that `file` holds, or `None` if `file` does not exist.
+fn read_path_file(file: &Path) -> Result<Option<PathBuf>, ConfigError> {
+    let text = file.exists().then(|| read_text(file)).transpose()?;
+    Ok(text.map(|text| file.with_file_name(text.trim_end_matches(['\r', '\n']))))
+}
+
+fn write_path_file(file: &Path, path: &Path, mode: WriteMode) -> Result<(), ConfigError> {
+    write_file(file, &[path.as_os_str().as_bytes(), b"\n"].concat(), mode)
+}
 
 /// Returns the secrets directory of `cluster_file`, if it has one. The directory may not exist.
 pub(crate) fn read_secrets_directory(cluster_file: &Path) -> Result<Option<PathBuf>, ConfigError> {
-    let path = cluster_file.with_file_name(SECRETS_PATH_FILE_NAME);
-    let text = path.exists().then(|| read_text(&path)).transpose()?;
-    Ok(text.map(|text| path.with_file_name(text.trim_end_matches(['\r', '\n']))))
+    read_path_file(&cluster_file.with_file_name(SECRETS_PATH_FILE_NAME))
 }
 
 /// Returns `path` if it exists or there is no `secrets_directory`, and else its file name there.
@@ -47,8 +57,10 @@ impl ClusterConfig {
             if !root.starts_with(&directory)
                 && crate::create_directories(&secrets_directory).is_ok()
             {
-                transaction.track_new_paths([directory.join(SECRETS_PATH_FILE_NAME)])?;
+                let names = [SECRETS_PATH_FILE_NAME, CA_KEY_PATH_FILE_NAME];
+                transaction.track_new_paths(names.map(|name| directory.join(name)))?;
                 self.move_files(&directory, &secrets_directory)?;
+                self.write_ca_key_path(&secrets_directory)?;
                 return Ok(Some(secrets_directory));
             }
         }
@@ -69,6 +81,19 @@ impl ClusterConfig {
         Err(ConfigError::new(&self.path, cause))
     }
 
+    /// Records the path of the authority's key, if that is in `secrets_directory`.
+    pub(crate) fn write_ca_key_path(&self, secrets_directory: &Path) -> Result<(), ConfigError> {
+        let Ok(key_file) = secrets_directory.join("ca.key").canonicalize() else { return Ok(()) };
+        let file = self.path.with_file_name(CA_KEY_PATH_FILE_NAME);
+        write_path_file(&file, &key_file, WriteMode::Replace)
+    }
+
+    /// Returns the key file of the cluster that created the directory `tls`, if it still exists.
+    pub(crate) fn find_original_ca_key(&self) -> Result<Option<PathBuf>, ConfigError> {
+        let key_file = read_path_file(&self.path.with_file_name(CA_KEY_PATH_FILE_NAME))?;
+        Ok(key_file.filter(|path| path.exists()))
+    }
+
     fn move_files(&self, directory: &Path, secrets_directory: &Path) -> Result<(), ConfigError> {
         fs::set_permissions(secrets_directory, fs::Permissions::from_mode(0o700))
             .map_err(|error| ConfigError::new(secrets_directory, error))?;
@@ -77,8 +102,7 @@ impl ClusterConfig {
             Ok(suffix) => Path::new("..").join(suffix),
             Err(_) => secrets_directory.to_owned(),
         };
-        let text = [stored_path.as_os_str().as_bytes(), b"\n"].concat();
-        write_file(&directory.join(SECRETS_PATH_FILE_NAME), &text, WriteMode::Create)?;
+        write_path_file(&directory.join(SECRETS_PATH_FILE_NAME), &stored_path, WriteMode::Create)?;
         // A cluster in plain text on loopback is for development, and has no other machine.
         let keeps_link = self.is_local() && !self.settings.force_tls;
         for path in [&self.logins_file, &self.get_ca_key_file()] {

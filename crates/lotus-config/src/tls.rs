@@ -135,14 +135,27 @@ impl ClusterConfig {
             let issued = Authority::generate(&name).map_err(convert_error)?;
             write_file(&key_file, issued.key.as_bytes(), WriteMode::Replace)?;
             write_file(&ca_file, issued.certificate.as_bytes(), WriteMode::Replace)?;
+            self.secrets_directory.iter().try_for_each(|path| self.write_ca_key_path(path))?;
         }
-        check_permissions(&key_file)?;
-        let authority = Authority::load(&read_text(&ca_file)?, &read_text(&key_file)?);
-        authority.map_err(convert_error)?.ok_or_else(|| self.create_authority_error())
+        if let Some(authority) = self.load_authority(&key_file)? {
+            return Ok(authority);
+        }
+        // After a restore, `tls` may be a copy of the old cluster's, whose key is not inside it.
+        let authority = self.find_original_ca_key()?.map(|path| self.load_authority(&path));
+        authority.transpose()?.flatten().ok_or_else(|| self.create_authority_error())
+    }
+
+    /// Returns `None` if no certificate of the CA file belongs to `key_file`.
+    fn load_authority(&self, key_file: &Path) -> Result<Option<Authority>, ConfigError> {
+        check_permissions(key_file)?;
+        Authority::load(&read_text(&self.get_ca_file())?, &read_text(key_file)?)
+            .map_err(|error| ConfigError::new(key_file, error))
     }
 
     fn create_authority_error(&self) -> ConfigError {
-        ConfigError::new(&self.get_ca_file(), "no valid authority here belongs to ca.key")
+        let key_file = self.get_ca_key_file();
+        let cause = format!("no valid authority here belongs to {}", key_file.display());
+        ConfigError::new(&self.get_ca_file(), cause)
     }
 }
 

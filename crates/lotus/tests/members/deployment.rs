@@ -219,7 +219,6 @@ fn issues_a_certificate_with_the_authority_of_an_earlier_cluster() {
     workspace.run_command(INIT);
     workspace.run_command(&INIT.replace("cluster", "restored"));
     run_shell(&workspace.get_path(""), "rm -r restored/tls; cp -a cluster/tls restored");
-    run_shell(&workspace.get_path(""), "cp cluster.secrets/*/ca.key restored.secrets/*/");
 
     workspace.run_command("certificate --dir restored --node 0");
 
