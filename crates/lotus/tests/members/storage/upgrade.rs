@@ -7,7 +7,7 @@ use lotus_admin::LocalCluster;
 use lotus_journal::{FileSystem, OsFileSystem};
 use lotus_testing::{get_repository_path, list_files, retry_until_ok};
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 /// `journal/format-3.md` lists what its log contains.
 const FIXTURE_PATH: &str = "crates/lotus/tests/histories/format-2.tar.gz";
@@ -67,11 +67,11 @@ fn leaves_the_data_directory_unchanged_until_most_nodes_are_upgraded() {
 /// Upgrades the cluster, adds `count` nodes to zone 0, and stops node 0, which then gets its old
 /// data directory back.
 fn upgrade_without_first_node(directory: &Path, count: u16) -> StoppingCluster {
-    let cluster = StoppingCluster(directory.to_owned());
-    cluster.open().start().unwrap();
-    cluster.open().wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    let cluster = StoppingCluster(LocalCluster::open(directory).unwrap().with_executable(LOTUS));
+    cluster.0.start().unwrap();
+    cluster.0.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
     (0..count).for_each(|_| _ = run_lotus("admin add-node --zone 0", directory, 0));
-    cluster.open().stop_nodes(&[0]).unwrap();
+    cluster.0.stop_nodes(&[0]).unwrap();
     let (original, path) = (extract_cluster(FIXTURE_PATH), directory.join("node-0/data"));
     fs::remove_dir_all(&path).unwrap();
     fs::rename(original.path().join("node-0/data"), path).unwrap();
@@ -79,22 +79,22 @@ fn upgrade_without_first_node(directory: &Path, count: u16) -> StoppingCluster {
 }
 
 /// Stops the nodes of a directory, including added ones, when it is dropped.
-struct StoppingCluster(PathBuf);
+struct StoppingCluster(LocalCluster);
 
 impl StoppingCluster {
     fn open(&self) -> LocalCluster {
-        LocalCluster::open(&self.0).unwrap().with_executable(LOTUS)
+        LocalCluster::open(self.0.get_directory()).unwrap().with_executable(LOTUS)
     }
 
     /// Starts node 0 with `cluster_file`, and waits until its log has `expected`.
     fn start_first_node(&self, cluster_file: &[u8], expected: &str) {
-        let path = self.0.join("outdated.toml");
+        let path = self.0.get_directory().join("outdated.toml");
         lotus_config::write_file(&path, cluster_file, lotus_config::WriteMode::Create).unwrap();
         let node_file = "cluster_file = \"../outdated.toml\"\nnode = 0\n";
-        fs::write(self.0.join("node-0/node.toml"), node_file).unwrap();
+        fs::write(self.0.get_directory().join("node-0/node.toml"), node_file).unwrap();
         let mut command = create_command("node --config");
-        command.arg(self.0.join("node-0/node.toml"));
-        let log_path = self.0.join("outdated.log");
+        command.arg(self.0.get_directory().join("node-0/node.toml"));
+        let log_path = self.0.get_directory().join("outdated.log");
         let log = fs::File::create(&log_path).unwrap();
         let mut child = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
         let result = std::panic::catch_unwind(|| {
@@ -132,7 +132,8 @@ fn upgrades_a_node_that_reaches_an_upgraded_peer_but_not_most_nodes() {
     let cluster_file = fs::read(directory.path().join("cluster.toml")).unwrap();
     let cluster = upgrade_without_first_node(directory.path(), 2);
 
-    cluster.open().kill_nodes(&[1, 2, 3]).unwrap();
+    cluster.0.kill_nodes(&[1, 2]).unwrap();
+    cluster.open().kill_nodes(&[3]).unwrap();
 
     cluster.start_first_node(&cluster_file, "started node 0");
 }
