@@ -76,7 +76,7 @@ pub(super) fn merge_retired_secrets(
     ReferenceRecord::RetiredSecrets(session, newer)
 }
 
-fn get_fingerprint(record: &ReferenceRecord) -> Option<[u8; 8]> {
+pub(super) fn get_fingerprint(record: &ReferenceRecord) -> Option<[u8; 8]> {
     let ReferenceRecord::Login(_, login) = record else { return None };
     login.hashes?.to_bytes().first_chunk().copied()
 }

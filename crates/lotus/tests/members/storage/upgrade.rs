@@ -163,6 +163,19 @@ fn names_and_removes_the_stored_records_of_release_0_1_0_that_have_no_row() {
     assert!(text.contains("0 of 0 open orders"), "{text}");
 }
 
+#[test]
+fn refuses_the_secret_in_a_row_that_release_0_1_0_had_overridden() {
+    let directory = extract_cluster("crates/lotus/tests/histories/format-1-deleted-rows.tar.gz");
+    let path = directory.path().join("logins.csv");
+    let text = format!("{}3,3,{}\n", fs::read_to_string(&path).unwrap(), "5a".repeat(32));
+    fs::write(path, text).unwrap();
+    let venue = Venue::open(directory);
+
+    let text = venue.run_operator_command("admin apply-files --confirm", 1);
+
+    assert!(text.contains("session 3 was replaced or revoked earlier"), "{text}");
+}
+
 /// Release 0.1.0 replaced the secret of session 3 and changed the tick size of `OLD`. Each has one
 /// resting order, and their rows were deleted from the files after the stop.
 #[test]
