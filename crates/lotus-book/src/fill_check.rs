@@ -64,6 +64,9 @@ impl FirmDepth {
     }
 
     /// Takes one step in building it. Returns whether it is complete.
+    ///
+    /// An empty depth is not stored, so building it again takes a single step. A complete
+    /// preparation thus stays complete while the book is unchanged.
     fn build(&mut self, pool: &mut OrderPool, book: BookIndex, side: Side, firm: FirmId) -> bool {
         let Some((mut selection, mut is_selected)) = self.missing_orders.take() else {
             return true;
@@ -76,7 +79,11 @@ impl FirmDepth {
         } else {
             let filter =
                 OrderFilter { books: book..book + 1, side: Some(side), is_day_only: false };
-            is_selected = selection.add_owner(pool, Owner::Firm(firm), &filter);
+            // One call covers at most one class: the day orders or the others.
+            is_selected = (0..2).any(|_| selection.add_owner(pool, Owner::Firm(firm), &filter));
+            if is_selected && selection.get_next_book().is_none() {
+                return true;
+            }
         }
         self.missing_orders = Some((selection, is_selected));
         false

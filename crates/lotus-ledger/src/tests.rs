@@ -5,6 +5,7 @@ mod cancel_chains;
 mod event_allowance;
 mod format_3;
 mod look_ahead;
+mod preparations;
 mod sweep_positions;
 mod venue;
 
