@@ -4,7 +4,8 @@ Status: open
 
 - **Found by** the benchmarks and the independent test of the timing promises.
 - **Symptom.** A rolling restart missed 5 ms in 44 of 138 seconds, and a drain missed 1.3% or more of a second.
-- **Cause.** No step was found that refuses.
+- **Cause.** One step refuses by design: a session that has not moved after 250 ms gets `Unavailable` for its orders until it has every outcome. A FIX or
+  version 1 session cannot be asked to pause, so this affects one that always has a request in flight. Its effect was not measured. No other step was found that refuses.
   - The simulator ran 16 nodes with syncs of up to 0.6 ms and 16,000 orders/s through four restarts and a drain. In 8 seeds no order was refused or took over 5 ms.
   - On 6 simulated nodes, syncs of up to 1 ms also missed nothing in 4 seeds. With 1.5 ms, 4 of about 130,000 orders took 5.2 to 5.7 ms, and none was refused.
   - On 6 real nodes of a busy host, with `order_deadline=200ms` and `failure_timeout=1s`, a drain refused none of 36,426 requests and a rolling restart none of 139,348.
