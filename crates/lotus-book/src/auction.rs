@@ -62,7 +62,8 @@ pub(crate) fn find_lowest_value(values: Range<u64>, is_reached: impl Fn(u64) -> 
 
 impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     /// Returns whether the collar forbids an uncross at `price` after `extension_count` extensions.
-    pub fn is_outside_collar(&self, price: Price, extension_count: u8) -> bool {
+    /// If `is_closing`, a volatility auction has the collar of the close that takes it over.
+    pub fn is_outside_collar(&self, price: Price, extension_count: u8, is_closing: bool) -> bool {
         let rules = self.head.state.rules;
         if rules.auction_collar_bps == 0 {
             return false;
@@ -72,6 +73,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         let mut width = self.get_width(center, rules.auction_collar_bps).saturating_mul(factor);
         if self.head.state.phase == TradingPhase::VolatilityAuction
             && rules.volatility_band_bps != 0
+            && !is_closing
         {
             width = width.saturating_add(self.get_width(center, rules.volatility_band_bps));
         }

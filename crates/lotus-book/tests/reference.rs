@@ -83,9 +83,11 @@ impl BookPair {
         let price = self.book.start_phase_change(phase).get_uncross().map(|(_, price)| price);
         assert_eq!(price, self.reference.find_uncross_price(phase));
         let Some(price) = price else { return };
+        let is_closing = phase == TradingPhase::Closed;
         for extension_count in [0, 1, 4, 5, u8::MAX] {
-            let expected = self.reference.is_outside_collar(price, extension_count.into());
-            assert_eq!(self.book.is_outside_collar(price, extension_count), expected);
+            let expected =
+                self.reference.is_outside_collar(price, extension_count.into(), is_closing);
+            assert_eq!(self.book.is_outside_collar(price, extension_count, is_closing), expected);
         }
     }
 

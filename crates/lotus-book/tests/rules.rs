@@ -226,7 +226,7 @@ fn widens_the_collar_four_times_and_by_the_volatility_band() {
         let mut book = create_book(CONTROLS, &TRADE_AT_100);
         apply_control(&mut book, BookControl::SetPhase(phase));
         let actual = [99 - width, 100 - width, 100 + width, 101 + width]
-            .map(|price| book.is_outside_collar(Price(price), extension_count));
+            .map(|price| book.is_outside_collar(Price(price), extension_count, false));
         assert_eq!(actual, [true, false, false, true], "{phase} {extension_count}");
     }
 }
@@ -244,7 +244,7 @@ fn requires_half_of_each_side_to_confirm_a_first_price() {
             ] {
                 enter_order(&mut book, 0, order, |_, _| {});
             }
-            assert_eq!(book.is_outside_collar(Price(100), 0), expected);
+            assert_eq!(book.is_outside_collar(Price(100), 0, false), expected);
         }
     }
 }

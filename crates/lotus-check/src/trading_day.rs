@@ -50,11 +50,9 @@ impl DayModel {
         };
         let is_outside_collar = |phase| {
             let price = book.find_uncross_price(phase);
-            let extension_count = match phase {
-                TradingPhase::Closed if book.has_format_3_rules => extension_count.min(2),
-                _ => extension_count,
-            };
-            price.is_some_and(|price| book.is_outside_collar(price, extension_count))
+            let is_closing = phase == TradingPhase::Closed && book.has_format_3_rules;
+            let extension_count = if is_closing { extension_count.min(2) } else { extension_count };
+            price.is_some_and(|price| book.is_outside_collar(price, extension_count, is_closing))
         };
         match control {
             _ if symbol.is_reserved() => None,

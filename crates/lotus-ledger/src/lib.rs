@@ -45,7 +45,7 @@ pub use firm_sessions::FirmReportCounter;
 pub use format1::Format1Attach;
 pub use generation::{Amendments, GenerationStart, NumberedStream};
 pub use itch::{ItchChannel, ItchSessions};
-pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
+pub use market::{EXPIRIES_PER_COMMAND, MAX_UNCROSS_DELAY_MS, MarketCommand};
 pub use output::{GatewayState, OutputSink, RoutedReport};
 pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
 pub use renames::{ChainState, Renames};

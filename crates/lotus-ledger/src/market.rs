@@ -15,7 +15,7 @@ pub const EXPIRIES_PER_COMMAND: usize = 128;
 
 /// An auction is abandoned this long after the scheduled end of its day, which exceeds a failover.
 /// It is part of the journal format.
-const MAX_UNCROSS_DELAY_MS: u32 = 5000;
+pub const MAX_UNCROSS_DELAY_MS: u32 = 5000;
 
 /// The order of fields and variants is part of the journal format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +88,9 @@ pub enum MarketCommand {
     /// A `CutJournal` that the other partitions have had, and that another follows at once.
     /// Retention counts both as one.
     CatchUpJournalCut(u32),
+    /// An operator's `EndDay` that the partition has missed until after a scheduled end of day.
+    /// It abandons auctions as that would, but does not advance the schedule.
+    EndOverdueDay(u32),
 }
 
 impl MarketCommand {
@@ -177,6 +180,12 @@ impl Ledger {
                 if day_number > schedule.operator_ended_day_number {
                     schedule.operator_ended_day_number = day_number;
                     schedule.operator_end_time = step.timestamp;
+                }
+            }
+            MarketCommand::EndOverdueDay(day_number) => {
+                self.start_day_ending(day_number, None);
+                if let Some(ending) = &mut self.trading_day.ending {
+                    ending.abandons_auctions |= ending.day_number == day_number;
                 }
             }
             MarketCommand::FinishDay => {

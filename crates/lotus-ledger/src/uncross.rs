@@ -128,11 +128,9 @@ impl Ledger {
         let mut state = self.trading_day.instruments[instrument as usize];
         let count = state.extension.map_or(0, |extension| extension.count);
         // A close can take over a reopening that has had more extensions.
-        let count = match auction {
-            Auction::Closing if self.has_format_3_rules => count.min(MAX_CLOSING_EXTENSION_COUNT),
-            _ => count,
-        };
-        if !step.read_book(instrument, |book| book.is_outside_collar(price, count))? {
+        let is_closing = auction == Auction::Closing && self.has_format_3_rules;
+        let count = if is_closing { count.min(MAX_CLOSING_EXTENSION_COUNT) } else { count };
+        if !step.read_book(instrument, |book| book.is_outside_collar(price, count, is_closing))? {
             return Ok(false);
         }
         state.phase = match auction {

@@ -84,13 +84,13 @@ impl ReferenceBook {
     }
 
     /// Returns whether the collar forbids an uncross at `price` after `extension_count` extensions.
-    pub fn is_outside_collar(&self, price: Price, extension_count: u64) -> bool {
+    pub fn is_outside_collar(&self, price: Price, extension_count: u64, is_closing: bool) -> bool {
         let center = self.get_reference_price().unwrap_or(price);
         let get_width =
             |basis_points| Some(self.worsen_price(center, Side::Buy, basis_points)?.0 - center.0);
         let Some(step) = get_width(self.rules.auction_collar_bps) else { return false };
         let mut width = step * (extension_count + 1).min(5);
-        if self.phase == TradingPhase::VolatilityAuction {
+        if self.phase == TradingPhase::VolatilityAuction && !is_closing {
             width += get_width(self.rules.volatility_band_bps).unwrap_or(0);
         }
         if let Some(reference_price) = self.get_reference_price() {

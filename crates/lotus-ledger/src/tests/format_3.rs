@@ -175,6 +175,30 @@ fn finds_a_finished_order_by_the_name_of_the_request_that_ended_it() {
 }
 
 #[test]
+fn closes_a_volatility_auction_within_the_collar_of_a_close() {
+    let actual = run_in_both_formats(|venue| {
+        let rules = TradingRules {
+            auction_collar_bps: 1000,
+            volatility_band_bps: 1000,
+            ..TradingRules::default()
+        };
+        let price = ProtectionCommand::SetInitialPrice("S0".parse().unwrap(), Price(100));
+        venue.apply_commands([
+            Command::Market(MarketCommand::SetRules(rules)),
+            Command::Protection(price),
+        ]);
+        venue.enter_order(1, (Sell, 115, 1));
+        venue.enter_order(2, (Buy, 115, 1));
+        assert_eq!(venue.replay.books.get_book(0).get_phase(), TradingPhase::VolatilityAuction);
+
+        venue.apply_commands(create_phase_change(TradingPhase::Closed));
+
+        venue.get_last_price()
+    });
+    assert_eq!(actual, [Some(115), None]);
+}
+
+#[test]
 fn values_a_market_purchase_without_the_offers_that_it_cancels() {
     for (prevention, own_price, other_price, expected) in [
         (CancelResting, 10_000, 10_500, [Some(10_500), None]),

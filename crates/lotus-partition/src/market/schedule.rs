@@ -6,7 +6,7 @@
 #[cfg(test)]
 mod tests;
 
-use lotus_ledger::{MarketCommand, TradingDay};
+use lotus_ledger::{MAX_UNCROSS_DELAY_MS, MarketCommand, TradingDay};
 use lotus_transport::VenueDays;
 use lotus_types::{Timestamp, TradingCalendar, TradingPhase, Transition};
 use std::time::Duration;
@@ -34,36 +34,63 @@ impl SchedulePlanner<'_> {
     pub fn plan_commands(&self) -> (Vec<MarketCommand>, Timestamp) {
         let (day, calendar) = (self.day, self.calendar);
         let is_first_schedule = calendar.is_some() && day.last_scheduled_time.is_none();
-        let change_time = day.schedule.changes.front().map(|change| change.time);
+        let change_time = (day.schedule.changes.front().map(|change| change.time))
+            .or(is_first_schedule.then_some(self.now));
         if day.is_ending() {
             return (Vec::new(), Timestamp(0));
-        } else if let Some(time) = change_time.or(is_first_schedule.then_some(self.now)) {
+        } else if let Some(commands) = self.plan_requested_end(change_time) {
+            return (commands, Timestamp(0));
+        } else if let Some(time) = change_time {
             return (self.plan_change(time), Timestamp(0));
         }
         let (mut commands, next) = self.plan_transitions(calendar, self.now);
-        let is_end_due = |limit| {
-            next.is_some_and(|(time, transition)| transition == Transition::EndDay && time <= limit)
-        };
-        let (day_number, venue) = (day.get_day_number(), self.venue_days);
         // Another partition's clock may have reached an end of day that this one is about to count.
-        let has_missed_end = day.is_awaiting_open
-            && venue.ended_day_number >= day_number
-            && !is_end_due(add_duration(self.now, MAX_TRANSITION_SKEW));
+        let is_end_due = next.is_some_and(|(time, transition)| {
+            transition == Transition::EndDay && time <= add_duration(self.now, MAX_TRANSITION_SKEW)
+        });
+        let day_number = day.get_day_number();
         // Only an operator's end applies to an open day, because release 0.2.0 can have left
         // different day numbers within one session.
-        if has_missed_end || venue.operator_ended_day_number >= day_number && !is_end_due(self.now)
-        {
-            // The transitions before the operator's end belong to this day, and the others to the next.
-            commands.clear();
-            if venue.operator_ended_day_number == day_number {
-                let end_time = Timestamp(venue.operator_end_time).min(self.now);
-                (commands, _) = self.plan_transitions(calendar, end_time);
-            }
-            commands.push(MarketCommand::EndDay { day_number, scheduled_time: None });
+        if day.is_awaiting_open && self.venue_days.ended_day_number >= day_number && !is_end_due {
+            commands = vec![MarketCommand::EndDay { day_number, scheduled_time: None }];
         }
         let next_time = next.map_or(Timestamp(u64::MAX), |(time, _)| time);
         let next_time = if commands.is_empty() { next_time } else { Timestamp(0) };
         (commands, next_time)
+    }
+
+    /// Returns the commands for an operator's end of day that the partition has missed, unless the
+    /// change of the settings at `change_time` or a scheduled end of day precedes it.
+    fn plan_requested_end(&self, change_time: Option<Timestamp>) -> Option<Vec<MarketCommand>> {
+        let (day_number, venue) = (self.day.get_day_number(), self.venue_days);
+        let end_time = Timestamp(venue.operator_end_time).min(self.now);
+        if venue.operator_ended_day_number < day_number
+            || change_time.is_some_and(|time| time <= end_time)
+        {
+            return None;
+        }
+        let calendar = if change_time.is_some() { self.previous_calendar } else { self.calendar };
+        // The transitions before the operator's end belong to its day, and the others to the next.
+        let (mut commands, next) = self.plan_transitions(calendar, end_time);
+        if next.is_some_and(|(time, _)| time <= end_time) {
+            return None;
+        } else if venue.operator_ended_day_number > day_number {
+            commands.clear();
+        }
+        let limit = subtract_duration(self.now, Duration::from_millis(MAX_UNCROSS_DELAY_MS.into()));
+        let has_end = |calendar: Option<_>, start, end| {
+            (calendar.into_iter().flat_map(|calendar| iterate_transitions(calendar, start)))
+                .take_while(|&(time, _)| time < end)
+                .any(|(_, transition)| transition == Transition::EndDay)
+        };
+        let change_time = change_time.unwrap_or(limit).min(limit);
+        let is_overdue =
+            has_end(calendar, end_time, change_time) || has_end(self.calendar, change_time, limit);
+        commands.push(match is_overdue {
+            true => MarketCommand::EndOverdueDay(day_number),
+            false => MarketCommand::EndDay { day_number, scheduled_time: None },
+        });
+        Some(commands)
     }
 
     /// Returns the first end of day that is due at `end_time`, or else the last phase. It also

@@ -212,6 +212,76 @@ fn opens_the_next_day_if_the_missed_end_by_an_operator_precedes_the_scheduled_op
     assert_eq!(market.run_at(11), (2, Continuous));
 }
 
+/// Returns a market whose day, opened by an operator at hour 2, the venue ends at `end_hour`.
+fn create_market_before_end(end_hour: u64) -> Market {
+    let mut market = Market::new(REGULAR);
+    market.run_at(2);
+    market.set_phase(Continuous);
+    Market {
+        venue_ended_day_number: 1,
+        operator_ended_day_number: 1,
+        operator_end_hour: end_hour,
+        ..market
+    }
+}
+
+fn assert_missed_end_has_no_effect(change: Option<(u64, DailyCalendar)>) {
+    for end_hour in [3, 5, 7, 11, 17] {
+        for restart_hour in end_hour.max(change.map_or(0, |change| change.0))..72 {
+            let [expected, actual] = [false, true].map(|misses_end| {
+                let mut market = create_market_before_end(end_hour);
+                let change_calendar = |market: &mut Market, is_before_end| {
+                    if let Some((hour, calendar)) = change
+                        && (hour < end_hour) == is_before_end
+                    {
+                        market.set_calendar(hour, Some(calendar));
+                    }
+                };
+                change_calendar(&mut market, true);
+                if !misses_end {
+                    (market.venue_ended_day_number, market.operator_ended_day_number) = (0, 0);
+                    market.run_at(end_hour);
+                    market.apply_command(Command::Market(MarketCommand::EndRequestedDay(1)));
+                    (market.venue_ended_day_number, market.operator_ended_day_number) = (1, 1);
+                }
+                change_calendar(&mut market, false);
+                Vec::from_iter((restart_hour..96).map(|hour| market.run_at(hour)))
+            });
+            assert_eq!(
+                actual, expected,
+                "end at {end_hour}, restart at {restart_hour}, {change:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn counts_the_scheduled_days_after_a_missed_end_by_an_operator() {
+    assert_missed_end_has_no_effect(None);
+}
+
+#[test]
+fn orders_a_missed_end_by_an_operator_and_a_change_of_the_settings_by_time() {
+    for calendar in [REGULAR, create_calendar([4, 5, 6, 20, 21, 22])] {
+        for change_hour in [4, 9, 19, 24 + 11] {
+            assert_missed_end_has_no_effect(Some((change_hour, calendar)));
+        }
+    }
+}
+
+#[test]
+fn uncrosses_at_a_missed_end_by_an_operator_only_until_the_scheduled_end() {
+    for (restart_hour, expected) in [(4, true), (18, true), (19, false)] {
+        let mut market = create_market_before_end(3);
+        market.set_phase(ClosingAuction);
+        market.enter_crossing_orders();
+
+        market.run_at(restart_hour);
+
+        assert_eq!(market.has_traded(), expected, "restart_hour: {restart_hour}");
+    }
+}
+
 #[test]
 fn keeps_the_phase_of_a_started_day_under_later_opening_hours() {
     for (phase, change_hour) in [(Closed, 11), (Closed, 15), (Continuous, 11), (Continuous, 12)] {
