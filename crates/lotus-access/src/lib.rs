@@ -18,5 +18,5 @@ pub use logins::{Grant, LOGIN_PAGE_COUNT, LoginRecord, LoginTable, Logins, Secre
 pub use reference::{
     AffectedLogins, ChangeRequest, FirmLimits, FirmRecord, Importer, ListingRecord,
     PartitionChanges, PreparedChange, RecordKey, Reference, ReferenceChange, ReferenceError,
-    ReferenceEvent, ReferenceRecord, StoredRecords,
+    ReferenceEvent, ReferenceRecord, StoredRecords, get_fingerprint, merge_retired_secrets,
 };

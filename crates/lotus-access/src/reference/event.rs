@@ -64,7 +64,7 @@ impl ReferenceEvent {
 }
 
 /// Returns the record with the fingerprints of both lists, without the oldest if it is full.
-pub(super) fn merge_retired_secrets(
+pub fn merge_retired_secrets(
     session: SessionId,
     mut newer: Vec<[u8; 8]>,
     mut older: Vec<[u8; 8]>,
@@ -76,7 +76,8 @@ pub(super) fn merge_retired_secrets(
     ReferenceRecord::RetiredSecrets(session, newer)
 }
 
-pub(super) fn get_fingerprint(record: &ReferenceRecord) -> Option<[u8; 8]> {
+/// Returns what a list of retired secrets would hold for `record`, if it is a login with a secret.
+pub fn get_fingerprint(record: &ReferenceRecord) -> Option<[u8; 8]> {
     let ReferenceRecord::Login(_, login) = record else { return None };
     login.hashes?.to_bytes().first_chunk().copied()
 }
@@ -147,12 +148,12 @@ impl Reference {
         current: Option<&ReferenceRecord>,
         new: &ReferenceRecord,
     ) -> Result<Option<RecordWrite>, String> {
-        let changed_record =
-            current.filter(|&current| get_fingerprint(current) != get_fingerprint(new));
-        let (Some(changed_record), RecordKey::Login(session)) = (changed_record, new.get_key())
-        else {
+        let RecordKey::Login(session) = new.get_key() else { return Ok(None) };
+        let current_secret = current.and_then(get_fingerprint);
+        // A restore can leave a list without a login. A refusal would stop the initial import.
+        if current_secret == get_fingerprint(new) || current.is_none() && !self.is_imported() {
             return Ok(None);
-        };
+        }
         let key = RecordKey::RetiredSecrets(session);
         let retired_secrets = match self.find_record(key) {
             Some(ReferenceRecord::RetiredSecrets(_, fingerprints)) => fingerprints,
@@ -163,7 +164,7 @@ impl Reference {
                 "the new secret of session {session} was replaced or revoked earlier"
             ));
         }
-        let Some(ended_secret) = get_fingerprint(changed_record) else { return Ok(None) };
+        let Some(ended_secret) = current_secret else { return Ok(None) };
         let record = merge_retired_secrets(session, vec![ended_secret], retired_secrets);
         Ok(Some(self.create_write(key.format_stored_key(), &record)))
     }

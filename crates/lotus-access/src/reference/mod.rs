@@ -11,7 +11,7 @@ mod record;
 mod request;
 
 pub use change::{PreparedChange, ReferenceChange, ReferenceError};
-pub use event::ReferenceEvent;
+pub use event::{ReferenceEvent, get_fingerprint, merge_retired_secrets};
 pub use importer::Importer;
 pub use record::{
     FirmLimits, FirmRecord, ListingRecord, RecordKey, ReferenceRecord, StoredRecords,

@@ -6,12 +6,14 @@
 use super::{Directory, ReferenceFiles};
 use crate::read_json;
 use anyhow::{Context, Result};
-use lotus_access::{RecordKey, ReferenceRecord};
+use lotus_access::{RecordKey, ReferenceRecord, get_fingerprint, merge_retired_secrets};
 use lotus_config::{
     ClusterConfig, Settings, Transaction, WriteMode, read_firms, read_instruments, read_login_rows,
     write_file,
 };
 use lotus_journal::ClusterId;
+use lotus_types::SessionId;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::path::Path;
 
@@ -42,6 +44,16 @@ pub(crate) fn back_up_reference(
     let text = serde_json::to_vec(&Vec::from_iter(directory.iterate_records().filter(is_missing)))?;
     write_file(&backup_directory.join(BACKUP_RECORDS_FILE), &text, WriteMode::Create)?;
     directory.resolve_settings(&config.settings)
+}
+
+/// The contents of [`RESTORED_RECORDS_FILE`].
+#[derive(Default, Serialize, Deserialize)]
+struct RestoredRecords {
+    cluster_id: String,
+    records: Vec<ReferenceRecord>,
+    /// The secrets that were in effect at the backup.
+    #[serde(default)]
+    secret_fingerprints: Vec<(SessionId, u64)>,
 }
 
 /// The instruments, firms and logins of a backup.
@@ -98,27 +110,53 @@ impl BackupReference {
             &config.get_login_hashes_file(),
         ])?;
         let cluster_id = ClusterId(config.cluster_id).to_string();
-        let value = json!({ "cluster_id": cluster_id, "records": self.records });
+        let secret_fingerprints =
+            Vec::from_iter(self.files.iterate_records().filter_map(|record| {
+                let RecordKey::Login(session) = record.get_key() else { return None };
+                Some((session, u64::from_le_bytes(get_fingerprint(&record)?)))
+            }));
+        let value = RestoredRecords { cluster_id, records: self.records, secret_fingerprints };
         write_file(&path, &serde_json::to_vec(&value)?, WriteMode::Replace)?;
         self.files.store_files(config)
     }
 }
 
 /// Returns `None` if the file is absent, or was left by another cluster.
-fn read_restored_records(config: &ClusterConfig) -> Result<Option<Vec<ReferenceRecord>>> {
+fn read_restored_records(config: &ClusterConfig) -> Result<Option<RestoredRecords>> {
     let path = config.path.with_file_name(RESTORED_RECORDS_FILE);
     if !path.exists() {
         return Ok(None);
     }
     let mut value: Value = read_json(&path)?;
+    let cluster_id = ClusterId(config.cluster_id).to_string();
     // Releases before 0.3.0 wrote only the list.
-    if let Some(cluster_id) = value["cluster_id"].as_str() {
-        if cluster_id != ClusterId(config.cluster_id).to_string() {
-            return Ok(None);
-        }
-        value = value["records"].take();
+    if value.is_array() {
+        value = json!({ "cluster_id": cluster_id, "records": value });
     }
-    serde_json::from_value(value).with_context(|| format!("cannot parse {}", path.display()))
+    let restored: RestoredRecords = serde_json::from_value(value)
+        .with_context(|| format!("cannot parse {}", path.display()))?;
+    Ok((restored.cluster_id == cluster_id).then_some(restored))
+}
+
+/// Returns the lists of retired secrets that gain a secret of the backup, because the row in `files`
+/// has another or is missing.
+fn retire_superseded_secrets(
+    restored: &RestoredRecords,
+    files: &ReferenceFiles,
+) -> Vec<ReferenceRecord> {
+    let mut imported = files.create_directory();
+    imported.extend(restored.records.iter().cloned());
+    let lists = restored.secret_fingerprints.iter().filter_map(|&(session, fingerprint)| {
+        let fingerprint = fingerprint.to_le_bytes();
+        let older = match imported.find_record(RecordKey::RetiredSecrets(session)) {
+            Some(ReferenceRecord::RetiredSecrets(_, fingerprints)) => fingerprints.clone(),
+            _ => Vec::new(),
+        };
+        let current = imported.find_record(RecordKey::Login(session)).and_then(get_fingerprint);
+        (current != Some(fingerprint))
+            .then(|| merge_retired_secrets(session, vec![fingerprint], older))
+    });
+    lists.collect()
 }
 
 /// Removes each active login of the backup, unless `files` would give it a retired secret.
@@ -150,8 +188,10 @@ pub fn load_initial_records(config: &ClusterConfig) -> Result<Option<Vec<Referen
     }
     let instruments = files.instruments.as_deref().unwrap_or_default();
     lotus_config::check_totals_row(&config.instruments_file, instruments, |_| is_restored)?;
-    let mut records = records.unwrap_or_default();
-    remove_superseded_logins(&mut records, &files);
+    let mut restored = records.unwrap_or_default();
+    remove_superseded_logins(&mut restored.records, &files);
+    let mut records = retire_superseded_secrets(&restored, &files);
+    records.extend(restored.records);
     records.push(ReferenceRecord::Settings(config.settings.format_venue_settings()));
     records.extend(files.iterate_records());
     Ok(Some(records))

@@ -413,6 +413,33 @@ fn follows_a_newer_logins_file_at_the_first_start_after_a_restore() {
 }
 
 #[test]
+fn retires_the_secrets_of_a_backup_that_a_newer_logins_file_replaces_or_omits() {
+    let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    restore_backup(&venue.write_backup("backup"), restored.path(), 0);
+    let read_logins = || fs::read_to_string(&venue.cluster.get_config().logins_file).unwrap();
+    let (outdated_text, path) = (read_logins(), restored.path().join("logins.csv"));
+    let secret_file = venue.directory.path().join("new.secret");
+    venue
+        .run_command(&format!("admin replace-secret 1 --secret-file {}", secret_file.display()), 0);
+    let omit_row = |text: &str, prefix: &str| {
+        String::from_iter(text.split_inclusive('\n').filter(|row| !row.starts_with(prefix)))
+    };
+    let text = omit_row(&read_logins(), "0,");
+    drop(venue);
+    fs::write(&path, &text).unwrap();
+    let venue = Venue::open(restored);
+
+    for prefix in ["1,", "0,"] {
+        let outdated_row = outdated_text.lines().find(|row| row.starts_with(prefix)).unwrap();
+        fs::write(&path, omit_row(&text, prefix) + outdated_row).unwrap();
+
+        let output = venue.run_operator_command("admin apply-files --confirm", 1);
+
+        assert!(output.contains("was replaced or revoked earlier"), "{output}");
+    }
+}
+
+#[test]
 fn keeps_a_replaced_secret_out_of_the_first_start_after_a_restore() {
     let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
     let outdated_file = fs::read(&venue.cluster.get_config().logins_file).unwrap();
