@@ -524,7 +524,13 @@ fn applies_no_request_behind_a_fence_that_proves_a_loss() {
             REPLICAS.iter().for_each(|&node| simulation.nodes[node].damage_disk(Damage::Rollback));
             simulation.run_for(ROUND_TRIP)?;
             send_order(simulation, 2)?;
+            // The leader would drop a request that arrives before its node has synchronized.
+            let links = list_two_way_links(&[simulation.nodes.len() - 1], &REPLICAS);
+            let gateway_cut = Fault::Cut { links };
+            simulation.start_fault(&gateway_cut);
             simulation.end_fault(&create_kill(&REPLICAS));
+            simulation.run_for(10 * ROUND_TRIP)?;
+            simulation.end_fault(&gateway_cut);
             simulation.run_for(3 * SECOND)?;
             assert!(has_proven_loss(simulation, PARTITION));
 

@@ -69,11 +69,10 @@ fn renumbers_nothing_at_a_second_forced_recovery_without_requests_in_flight() {
 
 #[test]
 fn archives_a_part_that_ends_in_the_forced_entries_with_their_new_numbers() {
-    run_operations(
-        0,
-        Some(0),
-        &[Operation::ForceRecovery(Survivor::Leader, InFlight::TradeAndCut)],
-    );
+    // The old numbers of a deposed leader's entries collide with those of a confirmed trade.
+    for survivor in [Survivor::Leader, Survivor::DeposedLeader] {
+        run_operations(0, Some(0), &[Operation::ForceRecovery(survivor, InFlight::TradeAndCut)]);
+    }
 }
 
 #[test]
