@@ -101,7 +101,7 @@ impl ElectionLog {
             let cause = format!("lost node {id}: {}", self.peers.describe_suspicion(leader));
             (now - self.peers.estimate_detection_delay(leader), cause)
         } else if self.peers.is_late(leader) {
-            let cause = format!("node {id} stalled for two order deadlines");
+            let cause = format!("node {id} stopped answering on a busy link");
             (now - self.peers.estimate_detection_delay(leader), cause)
         } else {
             (now, format!("node {id} stopped leading"))
