@@ -42,10 +42,11 @@ fn parse_position(path: &Path) -> Option<(&str, (u64, u64))> {
     Some((intact_name.split("-part-").next()?, position))
 }
 
-/// If the canonical `directory` holds pieces, returns the other directories of its day that can
-/// have later entries.
-pub(crate) fn list_later_directories(directory: &Path) -> Vec<PathBuf> {
-    let Some((day, position)) = parse_intact_name(directory).and(parse_position(directory)) else {
+/// If the canonical `directory` is a part of a day or holds pieces, returns the other directories of
+/// that day that can have later entries.
+pub(crate) fn list_later_directories(directory: &Path, is_part: bool) -> Vec<PathBuf> {
+    let is_partial_day = is_part || parse_intact_name(directory).is_some();
+    let Some((day, position)) = parse_position(directory).filter(|_| is_partial_day) else {
         return Vec::new();
     };
     let entries = directory.parent().into_iter().flat_map(Path::read_dir).flatten().flatten();

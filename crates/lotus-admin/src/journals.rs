@@ -29,7 +29,7 @@ pub struct OpenedJournals {
     ended_partitions: Vec<u16>,
     /// The other parts, if this is a part of an archived day.
     pub day_parts: Option<DayParts>,
-    /// The rest of the day, if this is a piece of one.
+    /// The rest of the day, if this is a part or piece of one.
     later_directories: Vec<PathBuf>,
     /// Why each unreadable data directory could not be read.
     pub errors: Vec<anyhow::Error>,
@@ -47,8 +47,8 @@ impl OpenedJournals {
         (0..self.partition_count).filter(|id| !self.ended_partitions.contains(id)).map(PartitionId)
     }
 
-    /// If this is a piece of a day, passes the records of `partition` in the later pieces and parts
-    /// of that day to `visit`, in any order.
+    /// If this is a part or piece of a day, passes the records of `partition` in the later pieces and
+    /// parts of that day to `visit`, in any order.
     pub fn replay_later_directories(
         &self,
         partition: PartitionId,
@@ -242,8 +242,11 @@ pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
         partition_count: copies.finished[0].name.partition_count,
         journals: copies.into_journals(),
         ended_partitions,
+        later_directories: crate::incomplete_days::list_later_directories(
+            &path,
+            day_parts.is_some(),
+        ),
         day_parts,
-        later_directories: crate::incomplete_days::list_later_directories(&path),
         errors: Vec::new(),
         empty_nodes: Vec::new(),
         missing_data: defects.into_iter().collect(),

@@ -95,8 +95,10 @@ fn find_broken_trades(
             trades.insert((message.symbol, trade_sequence));
         }
     };
+    let mut has_day_ended = false;
     if let Some(parts) = day_parts {
-        if !parts.replay_to_day_end(journals, partition, visit)? {
+        has_day_ended = parts.replay_to_day_end(journals, partition, &mut visit)?;
+        if !has_day_ended {
             eprintln!(
                 "warning: the rest of this day is not archived here for partition {partition}, and \
                  may break some of these trades"
@@ -104,12 +106,12 @@ fn find_broken_trades(
         }
     } else {
         journals.replay_partition(partition, &mut visit)?;
-        if let Err(error) = opened.replay_later_directories(partition, visit) {
-            eprintln!(
-                "warning: the rest of this day cannot be read for partition {partition}, and may \
-                 break some of these trades: {error:#}"
-            );
-        }
+    }
+    if !has_day_ended && let Err(error) = opened.replay_later_directories(partition, visit) {
+        eprintln!(
+            "warning: the rest of this day cannot be read for partition {partition}, and may \
+             break some of these trades: {error:#}"
+        );
     }
     // The trade can be in an earlier part of a day whose journal was cut.
     for (symbol, sequence) in &trades {

@@ -265,10 +265,15 @@ fn exports_no_trade_that_a_later_part_of_the_day_breaks() {
         venue.run_operator_command(&format!("admin {command}"), 0);
     }
 
-    let [first_part, _] = ["day-000001-part-000001", "day-000001-part-000002"]
+    let [first_part, last_part] = ["day-000001-part-000001", "day-000001-part-000002"]
         .map(|name| venue.wait_for_archived_copies(name, 9));
+    venue.cluster.stop().unwrap();
 
     assert_eq!(list_trade_quantities(&first_part), [4]);
+    let last_piece = last_part.with_file_name("incomplete-day-000001-part-000002");
+    fs::rename(&last_part, &last_piece).unwrap();
+    assert_eq!(list_trade_quantities(&first_part), [4]);
+    fs::rename(last_piece, last_part).unwrap();
     let piece = first_part.with_file_name("incomplete-day-000001-part-000001");
     fs::rename(first_part, &piece).unwrap();
     assert_eq!(list_trade_quantities(&piece), [4]);
