@@ -27,11 +27,42 @@ struct Progress {
     scan_cursor: Option<usize>,
     /// The version up to which the records were copied again, after the ledger's was discarded.
     recopied_version: u64,
+    /// A discarded version of the ledger, and the `scan_cursor` of the search for discarded logins.
+    discarded_scan: Option<(u64, Option<usize>)>,
     /// The ledger's version at the last proposal, and when that proposal is repeated.
     proposal: Option<(u64, Time)>,
 }
 
 impl Progress {
+    /// Takes one step in revoking the sessions whose logins a forced recovery has discarded along
+    /// with the ledger's `version`. Returns false if no step remains.
+    fn revoke_discarded_logins(
+        &mut self,
+        reference: &Reference,
+        (ledger, version): (&Ledger, u64),
+        commands: &mut Vec<Command>,
+    ) -> bool {
+        if reference.control.find_version_before_fork(version).is_none() {
+            return false;
+        }
+        self.discarded_scan.take_if(|scan| scan.0 != version);
+        let (_, next_cursor) = self.discarded_scan.get_or_insert((version, Some(0)));
+        let Some(cursor) = *next_cursor else { return false };
+        let mut sessions = Vec::new();
+        *next_cursor = ledger.sessions.scan_records(cursor, SESSION_BATCH_LENGTH, |record| {
+            // The id can have been given to another firm since.
+            let firm = reference.logins.find_record(record.session).map(|login| login.firm);
+            if firm != Some(ledger.sessions.get_firm(record.session)) {
+                sessions.push(record.session);
+            }
+        });
+        if !sessions.is_empty() {
+            tracing::warn!(?sessions, "revoking the sessions of discarded logins");
+            commands.push(Command::Protection(ProtectionCommand::Revoke(sessions.into())));
+        }
+        true
+    }
+
     /// Returns the next changes for a ledger at `version`, and its version after them if that is
     /// another. A ledger that reflects discarded records first gets all surviving ones again.
     fn read_changes(
@@ -93,8 +124,13 @@ impl PartitionUpdater {
         version: u64,
         now: Time,
     ) -> Option<Vec<Command>> {
-        let create_progress =
-            || Progress { term, scan_cursor: Some(0), recopied_version: 0, proposal: None };
+        let create_progress = || Progress {
+            term,
+            scan_cursor: Some(0),
+            recopied_version: 0,
+            discarded_scan: None,
+            proposal: None,
+        };
         let progress = self.progress.entry(partition).or_insert_with(create_progress);
         if progress.term != term {
             *progress = create_progress();
@@ -104,7 +140,7 @@ impl PartitionUpdater {
             progress.scan_cursor = remove_deleted_rows(reference, ledger, cursor, &mut commands);
         } else if progress.proposal.is_some_and(|(base, time)| base == version && now < time) {
             return None;
-        } else {
+        } else if !progress.revoke_discarded_logins(reference, (ledger, version), &mut commands) {
             let (changes, next_version) = progress.read_changes(reference, version);
             progress.proposal = next_version.map(|_| (version, now + RETRY_INTERVAL));
             self.copy_events(reference, (partition, ledger), &changes, &mut commands);

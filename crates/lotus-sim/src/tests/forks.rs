@@ -1,17 +1,20 @@
 //! Nodes that return with a history that a forced recovery has discarded.
 
 use super::generations::add_other_partitions;
+use super::logins::Connection;
 use super::scenarios::*;
 use crate::fault::Fault;
 use crate::node::Damage;
-use crate::plan::Plan;
+use crate::plan::{Plan, SECRET};
 use crate::random::SECOND;
 use crate::reference::EDITED_SETTINGS;
 use crate::simulation::Simulation;
-use lotus_access::{RecordKey, ReferenceChange, ReferenceRecord};
+use lotus_access::{RecordKey, ReferenceChange, ReferenceRecord, SecretHashes};
 use lotus_placement::Control;
 use lotus_transport::{CONTROL_GROUP, GroupId};
-use lotus_types::{FirmId, Instrument, JournalRecord, PartitionId, ProtectionEvent, Symbol};
+use lotus_types::{
+    FirmId, Instrument, JournalRecord, PartitionId, ProtectionEvent, SessionId, Side, Symbol,
+};
 
 /// Runs for `duration`, and ignores the clients that report a lost history.
 fn run_without_clients(simulation: &mut Simulation, duration: u64) {
@@ -119,6 +122,7 @@ fn copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones() {
     let adjust_plan = |plan: &mut Plan| {
         add_other_partitions(plan);
         plan.edited_rules.protection.risk_limits.max_order_quantity = 5;
+        plan.venue.session_heartbeat_interval = std::time::Duration::from_secs(10);
     };
     let violations = run_script(0, adjust_plan, |simulation, _| {
         let placement = simulation.refresh_layout().placement.clone();
@@ -157,6 +161,29 @@ fn copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones() {
         );
         simulation.run_for(SECOND)?;
         assert_eq!(count_listings(simulation), listing_count.map(|count| count + 1));
+        let sessions @ [_, discarded_session] = [0, 99].map(SessionId);
+        let change =
+            ReferenceChange::AddLogin(discarded_session, FirmId(1), SecretHashes::compute(&SECRET));
+        assert!(simulation.change_reference(voters[1], change));
+        simulation.access_member(0, crate::client::Member::disconnect);
+        simulation.run_for(SECOND)?;
+        simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
+        for session in sessions {
+            let login_epoch = (crate::clock::WALL_TIME_ORIGIN + simulation.now) / 1000;
+            let connection = Connection::log_in_as(simulation, session, 9, login_epoch, Vec::new());
+            simulation.run_for(SECOND / 2)?;
+            connection.send_action(simulation, partition.0, 1, create_order(1, Side::Buy, 1));
+            simulation.run_for(ROUND_TRIP)?;
+        }
+        let count_open_orders = |simulation: &mut Simulation| {
+            let leader = simulation.find_leader(partition)?;
+            simulation.nodes[leader].access_venue(simulation.now, |node| {
+                node.find_partition(partition)?.access_ledger(|ledger| {
+                    sessions.map(|session| ledger.sessions.get(session).unwrap().open_order_count)
+                })
+            })?
+        };
+        assert_eq!(count_open_orders(simulation), Some([1, 1]));
         let others = Vec::from_iter((0..10).filter(|node| !voters.contains(node)));
         simulation.start_fault(&create_kill(&others));
         simulation.end_fault(&create_kill(&voters[..1]));
@@ -166,6 +193,7 @@ fn copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones() {
 
         assert_eq!(get_quantity_limit(simulation), expected);
         assert_eq!(count_listings(simulation), listing_count);
+        assert_eq!(count_open_orders(simulation), Some([1, 0]));
         let leader = simulation.find_leader(partition).expect("the partition has a leader");
         let versions = simulation.nodes[leader].access_venue(simulation.now, |node| {
             (node.list_reference_versions(), node.get_reference().get_version())
