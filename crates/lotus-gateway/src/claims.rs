@@ -61,7 +61,7 @@ impl ClaimCheck {
 
 impl Drop for ClaimCheck {
     fn drop(&mut self) {
-        self.gateway.pending_logons.borrow_mut().remove(&self.token);
+        self.gateway.pending_logons.borrow_mut().remove(&(self.session, self.token));
     }
 }
 
@@ -73,7 +73,7 @@ impl Gateway {
         result: Option<Result<(), AttachError>>,
     ) {
         charge_reductions(1);
-        let Some(address) = self.pending_logons.borrow().get(&claim.token).cloned() else { return };
+        let Some(address) = self.find_pending_logon(claim.session, claim.token) else { return };
         let _ = address.call(|session, context| {
             let Some((check, _)) = session.pending_login.as_deref_mut() else { return };
             match result {
@@ -119,7 +119,7 @@ impl Session {
             let claim = ReportClaim { session, token, number: position.last_report_number };
             gateway.send_upstream(position.partition, stream, &Upstream::CheckClaim(claim));
         }
-        gateway.pending_logons.borrow_mut().insert(token, context.get_address().clone());
+        gateway.pending_logons.borrow_mut().insert((session, token), context.get_address().clone());
         // Requests that directly follow the login keep the rest of their deadline.
         let deadline = context.get_time() + (gateway.options.order_deadline / 2).min(MAX_WAIT);
         context.set_timer(deadline);

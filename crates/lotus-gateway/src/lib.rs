@@ -45,7 +45,6 @@ use attacher::Attacher;
 use forwarder::Forwarder;
 use lotus_access::{Acceptor, AddressBook, Logout, Reference};
 use lotus_options::VenueOptions;
-use lotus_protocol::LogoutReason;
 use lotus_runtime::{
     Address, Class, ProcessOptions, Restart, Strategy, Supervisor, SupervisorOptions, System,
 };
@@ -100,8 +99,8 @@ pub struct Gateway {
     drop_queue: RefCell<drop_queue::DropQueue>,
     listing: RefCell<moves::GatewayListing>,
     fix_context: RefCell<lotus_fix::AcceptorContext>,
-    /// The connections whose login is being checked, by token. They are not in `directory`.
-    pending_logons: RefCell<FxHashMap<u64, Address<Session>>>,
+    /// The connections whose login is being checked, by session and token. They are not in `directory`.
+    pending_logons: RefCell<BTreeMap<(SessionId, u64), Address<Session>>>,
 }
 
 impl Gateway {
@@ -200,18 +199,30 @@ impl Gateway {
         self.directory.borrow().len()
     }
 
-    /// Applies a change of its login or firm to the session's connection. Returns false if it has
-    /// none here.
-    pub fn apply_login_change(&self, session: SessionId) -> bool {
-        let Some(address) = self.find_session(session) else { return false };
-        let _ = address.call(|session, context| {
-            session.run_as_member(context, |member| {
-                member.throttle = self.create_throttle(member.session, member.firm);
-                let is_current = self.reference.logins.is_current(&member.grant);
-                is_current.then_some(()).ok_or_else(|| LogoutReason::Revoked.into())
+    /// Returns whether any connection is logged in, or waits to take its session.
+    pub fn has_authenticated_connections(&self) -> bool {
+        self.get_session_count() > 0 || !self.pending_logons.borrow().is_empty()
+    }
+
+    /// Applies a change of its login or firm to the session's connections, including those that wait
+    /// to take the session. Returns their number.
+    pub fn apply_login_change(&self, session: SessionId) -> usize {
+        let mut addresses = Vec::from_iter(self.find_session(session));
+        let keys = (session, 0)..=(session, u64::MAX);
+        addresses.extend(self.pending_logons.borrow().range(keys).map(|entry| entry.1.clone()));
+        for address in &addresses {
+            let _ = address.call(|session, context| {
+                session.run_as_member(context, |member| {
+                    member.throttle = self.create_throttle(member.session, member.firm);
+                    member.check_grant()
+                });
             });
-        });
-        true
+        }
+        addresses.len()
+    }
+
+    fn find_pending_logon(&self, session: SessionId, token: u64) -> Option<Address<Session>> {
+        self.pending_logons.borrow().get(&(session, token)).cloned()
     }
 
     fn create_throttle(&self, session: SessionId, firm: FirmId) -> Option<Box<throttle::Throttle>> {

@@ -129,10 +129,18 @@ impl Member {
         }
     }
 
+    /// Fails if the credentials of this connection have been revoked or replaced.
+    pub fn check_grant(&self) -> Result<(), Logout> {
+        let is_current = self.gateway.reference.logins.is_current(&self.grant);
+        is_current.then_some(()).ok_or_else(|| LogoutReason::Revoked.into())
+    }
+
     /// Takes the session from the gateway's other connection, unless that has happened.
     pub fn register_connection(&mut self) -> Result<(), Logout> {
         let Some(address) = self.unregistered_address.take() else { return Ok(()) };
-        self.gateway.pending_logons.borrow_mut().remove(&self.login.token);
+        self.gateway.pending_logons.borrow_mut().remove(&(self.session, self.login.token));
+        // Login changes reach the connections in slices, so one may still be queued.
+        self.check_grant()?;
         if self.gateway.peers.should_move_clients() {
             return Err(LogoutReason::Move.into());
         }
@@ -288,7 +296,7 @@ impl Member {
 impl Drop for Member {
     fn drop(&mut self) {
         if self.unregistered_address.is_some() {
-            self.gateway.pending_logons.borrow_mut().remove(&self.login.token);
+            self.gateway.pending_logons.borrow_mut().remove(&(self.session, self.login.token));
         }
         if let Some(serial) = self.serial {
             let lease = self.lease_guard.as_ref().and_then(|guard| guard.get_unannounced_close());

@@ -125,7 +125,7 @@ impl Session {
                 gateway
                     .pending_logons
                     .borrow_mut()
-                    .insert(login.token, context.get_address().clone());
+                    .insert((session, login.token), context.get_address().clone());
                 Ok(member)
             }
             Err(epoch) => Err(Logout::with_value(LogoutReason::Superseded, epoch)),

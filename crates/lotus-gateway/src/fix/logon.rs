@@ -26,14 +26,14 @@ pub(crate) struct PendingLogon {
 
 impl Drop for PendingLogon {
     fn drop(&mut self) {
-        self.gateway.pending_logons.borrow_mut().remove(&self.token);
+        self.gateway.pending_logons.borrow_mut().remove(&(self.logon.session, self.token));
     }
 }
 
 impl Gateway {
     pub(crate) fn handle_checkpoint(&self, partition: PartitionId, reply: CheckpointReply) {
         charge_reductions(2);
-        let unregistered = self.pending_logons.borrow().get(&reply.token).cloned();
+        let unregistered = self.find_pending_logon(reply.session, reply.token);
         let Some(address) = unregistered.or_else(|| self.find_session(reply.session)) else {
             return;
         };
@@ -46,7 +46,7 @@ impl Gateway {
     }
 
     pub(crate) fn handle_checkpoint_preview(&self, partition: PartitionId, reply: CheckpointReply) {
-        let Some(address) = self.pending_logons.borrow().get(&reply.token).cloned() else { return };
+        let Some(address) = self.find_pending_logon(reply.session, reply.token) else { return };
         let _ = address.call(|session, context| session.decide_logon(partition, reply, context));
     }
 }
@@ -73,7 +73,10 @@ impl Session {
         let (gateway, token) = (self.gateway.clone(), self.gateway.system.generate_random());
         let reader = (logon.session, Login { epoch: logon.epoch, token });
         let register = Register::new(&gateway, reader, RegisterKind::FixPreview);
-        gateway.pending_logons.borrow_mut().insert(token, context.get_address().clone());
+        gateway
+            .pending_logons
+            .borrow_mut()
+            .insert((logon.session, token), context.get_address().clone());
         let pending = PendingLogon { register, logon, token, gateway };
         self.fix = Some(FixState::CheckingLogon(Box::new(pending)));
         Ok(())

@@ -37,15 +37,16 @@ impl SessionUpdater {
         gateway: Option<&Gateway>,
         system: &System,
     ) -> bool {
-        let Some(gateway) = gateway.filter(|gateway| gateway.get_session_count() > 0) else {
+        let Some(gateway) = gateway.filter(|gateway| gateway.has_authenticated_connections())
+        else {
             (self.affected, self.pages) = Default::default();
             return false;
         };
         while !system.should_yield() && self.has_work() {
             let AffectedLogins { sessions, firms, has_all_firms } = &mut self.affected;
             if let Some(session) = sessions.pop_front() {
-                let is_connected = gateway.apply_login_change(session);
-                charge_reductions(if is_connected { CONNECTION_REDUCTIONS } else { 1 });
+                let connection_count = gateway.apply_login_change(session);
+                charge_reductions((connection_count * CONNECTION_REDUCTIONS).max(1));
             } else if let Some(page_index) = self.pages.next() {
                 logins.visit_page(page_index, |session, firm| {
                     if self.firms.as_ref().is_none_or(|firms| firms.contains(&firm)) {

@@ -1,7 +1,8 @@
 //! FIX requests that the simulated member never sends. Messages are text, with `|` as the delimiter.
 
 use super::logins::{
-    Connection, GATEWAYS, TARGET, check_messages, describe_messages, run_script_with_plan,
+    ADDED_SESSION, Connection, GATEWAYS, TARGET, add_session, check_messages, describe_messages,
+    run_script_with_plan,
 };
 use super::scenarios::ROUND_TRIP;
 use crate::clock::WALL_TIME_ORIGIN;
@@ -16,6 +17,7 @@ use lotus_types::{SessionId, Timestamp};
 const TERMS: &str = "54=2|40=2|44=0.005";
 
 struct FixConnection {
+    session: SessionId,
     endpoint: EndpointId,
     input: String,
     /// How far its clock is ahead.
@@ -32,7 +34,7 @@ impl FixConnection {
         let (host, address) =
             (simulation.plan.get_member_host(0), get_address(GATEWAYS[0], Service::Fix));
         let endpoint = simulation.network.connect(host, address, simulation.now);
-        Self { endpoint, input: String::new(), clock_offset }
+        Self { session: SessionId(0), endpoint, input: String::new(), clock_offset }
     }
 
     fn log_on_with_offset(simulation: &mut Simulation, number: u32, clock_offset: u64) -> Self {
@@ -53,8 +55,11 @@ impl FixConnection {
         number: u32,
         fields: &str,
     ) {
-        let (mut output, ids) =
-            (Output::default(), ["0", VENUE_COMP_ID].map(|id| CompId::from(id).unwrap()));
+        let sender_id = self.session.0.to_string();
+        let (mut output, ids) = (
+            Output::default(),
+            [sender_id.as_str(), VENUE_COMP_ID].map(|id| CompId::from(id).unwrap()),
+        );
         output.wall_time = Timestamp(WALL_TIME_ORIGIN + simulation.now + self.clock_offset);
         Link::new(ids, 1, number, 30, 0).send_message(&mut output, message_type, |writer| {
             for (tag, value) in fields.split('|').filter_map(|field| field.split_once('=')) {
@@ -348,6 +353,43 @@ fn takes_the_session_from_a_login_with_a_faster_clock_at_its_own_gateway() {
             &["Superseded"],
         )
     });
+}
+
+#[test]
+fn revokes_a_logon_that_waits_behind_a_native_connection() {
+    for is_native_closed in [false, true] {
+        run_scenario(|simulation| {
+            add_session(simulation)?;
+            let epoch = (WALL_TIME_ORIGIN + 3_600_000 * MILLISECOND) / 1000;
+            let mut native =
+                Connection::log_in_as(simulation, ADDED_SESSION, GATEWAYS[0], epoch, Vec::new());
+            native.receive_messages(simulation, 2 * ROUND_TRIP)?;
+            let log_on = |simulation: &mut Simulation, number| {
+                let connection = FixConnection {
+                    session: ADDED_SESSION,
+                    ..FixConnection::connect(simulation, 0)
+                };
+                let fields = format!("98=0|108=30|554={}", SECRET.expose_hex());
+                connection.send_message(simulation, "A", number, &fields);
+                connection
+            };
+            log_on(simulation, 1).expect_message(simulation, "35=5")?;
+            simulation.run_for(ROUND_TRIP)?;
+            let mut connection = log_on(simulation, 2);
+            connection.expect_message(simulation, "35=1|112=Logon")?;
+            if is_native_closed {
+                native.close(simulation);
+                simulation.run_for(ROUND_TRIP)?;
+            }
+
+            let revocation = lotus_access::ReferenceChange::SetSecret(ADDED_SESSION, None);
+            assert!(simulation.change_reference(0, revocation));
+
+            connection.expect_message(simulation, "35=5")?;
+            assert!(connection.input.contains("58=Revoked"), "{}", connection.input);
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -812,10 +812,10 @@ fn keeps_a_stale_login_out_of_the_partitions_that_a_later_one_has_not_used() {
 }
 
 /// No simulated client uses these.
-const ADDED_SESSION: SessionId = SessionId(900);
+pub(super) const ADDED_SESSION: SessionId = SessionId(900);
 const ADDED_FIRM: FirmId = FirmId(9);
 
-fn add_session(simulation: &mut Simulation) -> Verdict {
+pub(super) fn add_session(simulation: &mut Simulation) -> Verdict {
     let login =
         ReferenceChange::AddLogin(ADDED_SESSION, ADDED_FIRM, SecretHashes::compute(&SECRET));
     [ReferenceChange::AddFirm(ADDED_FIRM, "Added".into()), login].into_iter().try_for_each(
