@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
-/// Failed replaces remembered per connection. Overflow forgets the oldest.
+/// Failed replaces remembered per connection. One that a later replace still needs stays twice as long.
 const FAILED_CAPACITY: usize = 4096;
 /// A cancel carries its whole chain, because any id in it may be the live one. A chain is longer than
 /// this only while replaces have no outcome, and is then omitted.
@@ -244,21 +244,40 @@ impl Renames {
     #[inline(never)]
     fn record_failure(&mut self, key: Key) {
         self.failed.push_back(key);
-        if self.failed.len() > FAILED_CAPACITY
-            && let Some(oldest) = self.failed.pop_front()
-            && let Some(&link) = self.links.get(&oldest)
-        {
-            // A chain of failures of any length still ends at the id that its order has.
-            let successor =
-                self.find_successor(oldest).filter(|&key| self.find_successor(key).is_some());
-            if let Some(successor) = successor
-                && let Some((parent, _)) = self.find_parent(oldest.0, self.links[&successor])
-                && parent == oldest
-            {
-                self.set_previous(successor, link.get_valid_previous());
+        if let Some(index) = self.failed.len().checked_sub(FAILED_CAPACITY + 1) {
+            let expired = self.failed[index];
+            // Its removal must not expose an earlier replace that creates the same id.
+            if self.bypass_link(expired) && self.find_link(expired).is_none() {
+                self.remove_link(expired);
             }
+        }
+        if self.failed.len() > 2 * FAILED_CAPACITY
+            && let Some(oldest) = self.failed.pop_front()
+        {
+            self.bypass_link(oldest);
             self.remove_link(oldest);
         }
+    }
+
+    /// Gives the previous id of the link at `key` to those of its successors that have one themselves,
+    /// so that a chain of any length ends at the id that its order has. The others keep the id of
+    /// `key`, which may be the live one. Returns whether no successor is left.
+    fn bypass_link(&mut self, key: Key) -> bool {
+        let link = self.links.get(&key).copied();
+        let Some(link) = link.filter(|link| link.get_valid_previous().is_some()) else {
+            return true;
+        };
+        let find_parent_key = |successor| Some(self.find_parent(key.0, self.links[&successor])?.0);
+        let (inner_keys, leaf_keys): (Vec<Key>, Vec<Key>) = (self.iterate_successors(key))
+            .inspect(|_| charge_reductions(1))
+            .map(|successor| (successor, find_parent_key(successor)))
+            .take_while(|&(_, parent)| parent <= Some(key))
+            .filter_map(|(successor, parent)| (parent == Some(key)).then_some(successor))
+            .partition(|&successor| self.iterate_successors(successor).next().is_some());
+        for successor in inner_keys {
+            self.set_previous(successor, link.previous);
+        }
+        leaf_keys.is_empty()
     }
 
     /// Returns the number of earlier ids of `request` that count towards its session's rate, and
@@ -360,10 +379,10 @@ impl Renames {
             .and_then(|(order_id, request_id)| self.find_link((symbol, order_id, request_id)))
     }
 
-    /// Returns the first replace of the id of `key` after the request of `key`.
-    fn find_successor(&self, key @ (symbol, ..): Key) -> Option<Key> {
-        let mut later = self.by_previous_id.range(get_later_keys(key));
-        later.next().map(|(&(.., request_id), &new_id)| (symbol, new_id, request_id))
+    /// Iterates over the replaces of the id of `key` after the request of `key`.
+    fn iterate_successors(&self, key @ (symbol, ..): Key) -> impl Iterator<Item = Key> {
+        let later = self.by_previous_id.range(get_later_keys(key));
+        later.map(move |(&(.., request_id), &new_id)| (symbol, new_id, request_id))
     }
 
     fn set_previous(

@@ -127,3 +127,29 @@ fn resolves_each_id_as_of_the_replace_that_named_it() {
     assert_chain(&failures, 3, &[2, 1]);
     assert_chain(&[&failures[..], &[(0, 2, Some(Succeeded))]].concat(), 3, &[1]);
 }
+
+/// Returns the failures of each group of replaces, followed by that many of another order.
+fn interleave_failures(groups: &[(&[(u64, u64)], usize)]) -> Vec<Row> {
+    let pairs = groups.iter().flat_map(|&(pairs, other_count)| {
+        pairs.iter().copied().chain((1000..).map(|id| (100, id)).take(other_count))
+    });
+    pairs.map(|(from, to)| (from, to, Some(Failed))).collect()
+}
+
+#[test]
+fn keeps_the_first_id_of_every_recent_failure_when_its_first_link_expires() {
+    let rows = interleave_failures(&[(&[(1, 2)], 4000), (&[(2, 3), (2, 4), (4, 5)], 4000)]);
+    assert_chain(&rows, 3, &[2, 1]);
+    assert_chain(&rows, 5, &[4, 1]);
+
+    let gap = FAILED_CAPACITY - 1;
+    let rows = interleave_failures(&[(&[(1, 2)], gap), (&[(2, 3)], gap), (&[(3, 4)], gap)]);
+    assert_chain(&rows[..2 * FAILED_CAPACITY], 3, &[2, 1]);
+    assert_chain(&rows, 4, &[3, 1]);
+    assert_eq!(record_rows(&rows, false).links.len(), FAILED_CAPACITY + 1);
+}
+
+#[test]
+fn never_resolves_an_id_through_an_older_failure_than_its_last() {
+    assert_chain(&interleave_failures(&[(&[(1, 2), (2, 3), (7, 2)], FAILED_CAPACITY)]), 2, &[7]);
+}
