@@ -251,3 +251,22 @@ fn refuses_a_cancel_only_while_its_order_depends_on_reports_that_are_not_retaine
     connection.observe_reports(usize::MAX);
     assert_eq!(find_canceled_id(&connection.cancel_order(2)), Some(1));
 }
+
+#[test]
+#[should_panic(expected = "the cancel has removed order Some(1)")]
+fn known_issue_expired_duplicate_replace_redirects_cancel() {
+    let mut connection = Connection::new();
+    for id in [1, 2] {
+        connection.apply_action(SESSION, create_quote(id, Side::Buy, 1));
+    }
+    connection.observe_reports(usize::MAX);
+    let other_pairs = (1000..).map(|id| (100, id)).take(4094);
+    for (order_id, new_order_id) in [(1, 2), (2, 3), (3, 4)].into_iter().chain(other_pairs) {
+        let request = connection.record_request(create_replace(order_id, new_order_id, 1));
+        connection.renames.handle_outcome(&request);
+    }
+
+    let canceled_id = find_canceled_id(&connection.cancel_order(4));
+
+    assert_eq!(canceled_id, Some(2), "the cancel has removed order {canceled_id:?}");
+}
