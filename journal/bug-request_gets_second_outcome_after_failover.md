@@ -9,7 +9,8 @@ Status: open
   found no outcome.
 - **Fix.** The summary takes its id and time from its journaled reports. A request in an unlisted symbol is rejected,
   under the same id, wherever it would be refused, so every gateway gives the same outcome. It still changes if the
-  symbol is listed or delisted between the two answers; both outcomes mean that the request had no effect. The next
+  symbol is listed or delisted between the two answers, and for a
+  [cancel or status request](bug-stale_gateway_denies_live_order.md); both outcomes mean that the request had no effect. The next
   gateway cannot know which answer was sent unless each was stored first, and a refusal must also work while no
   partition can store anything.
 - **Test.** `repeats_the_summary_of_a_mass_cancel_with_its_id_and_time` in

@@ -6,7 +6,7 @@ use lotus_ledger::CheckpointReply;
 use lotus_protocol::{BrokenTrade, ServerMessage};
 use lotus_runtime::Time;
 use lotus_types::{
-    Action, Fork, LabeledReport, PartitionId, Report, ReportLabels, Request, RequestId,
+    Action, Fork, LabeledReport, OrderId, PartitionId, Report, ReportLabels, Request, RequestId,
     RequestLabel, Symbol,
 };
 use std::collections::{BTreeMap, VecDeque};
@@ -146,15 +146,18 @@ impl Member {
             }
         }
         self.handle_request(&request, arrival_time, expiry);
+        self.renames
+            .set_native_id(&request, OrderId::parse_native_id(&label.original_client_order_id));
     }
 
     /// Records a request that the front end has refused. Its id follows those of the requests that
     /// are resent after a `Logon`, which are their message numbers.
-    pub fn record_refusal(&mut self, symbol: Symbol, action: Action) {
+    pub fn record_refusal(&mut self, symbol: Symbol, action: Action, native_id: Option<OrderId>) {
         self.last_request_id =
             RequestId(self.last_request_id.0.max(u32::MAX.into()).saturating_add(1));
         let request = Request { request_id: self.last_request_id, symbol, action };
         self.renames.handle_request(&request);
+        self.renames.set_native_id(&request, native_id);
         self.renames.handle_outcome(&request);
     }
 

@@ -99,6 +99,7 @@ pub struct RequestCommand {
     pub action: Action,
     /// For a cancel: the order's earlier ids, newest first, where the replace that renamed it
     /// had failed or had no outcome yet. Without `chain_state` the cancel removes the first live one.
+    /// With a `label`, the oldest may be followed by the native id that its FIX name can also mean.
     pub previous_order_ids: Box<[OrderId]>,
     /// Since format 3, a cancel with `previous_order_ids` has it. Only the packed record stores it.
     #[serde(skip)]

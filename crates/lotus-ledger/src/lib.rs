@@ -299,6 +299,15 @@ impl Ledger {
         if self.has_debts() && self.decline_if_in_debt(command, step.sink) {
             return Ok(());
         }
+        let (native_command, mut command) = (&mut None, command);
+        if command.label.is_some()
+            && command.previous_order_ids.len() > 1
+            && let Some(instrument) = self.instruments.get(command.instrument as usize)
+            && let Some(resolved) =
+                self.sessions.labels.resolve_native_chain(command, instrument.symbol)
+        {
+            command = native_command.insert(resolved);
+        }
         let mut target_id = None;
         if let Some(state) = &command.chain_state {
             target_id = self.resolve_chain((command, state), step)?;
@@ -312,7 +321,7 @@ impl Ledger {
         let Some((firm, open_order_count)) = self.sessions.admit_request(command) else {
             return Ok(());
         };
-        let (resolved_command, mut command) = (&mut None, command);
+        let resolved_command = &mut None;
         if let (Some(order_id), Action::Cancel { side, .. }) = (target_id, command.action)
             && order_id != command.action.get_order_id()
         {

@@ -23,6 +23,19 @@ impl OrderId {
         number.map_or_else(|| Self::from_client_order_id(text), Self)
     }
 
+    /// Returns the id of 2^63 or more that `text` is in canonical decimal form. Reports give that name
+    /// to a native order, although it has another id as a `ClOrdID`.
+    pub fn parse_native_id(text: &str) -> Option<Self> {
+        let is_native =
+            |number: &u64| i64::try_from(*number).is_err() && number.to_string() == text;
+        text.parse().ok().filter(is_native).map(Self)
+    }
+
+    /// Returns the id that the decimal form of this one has as a `ClOrdID`, if that differs.
+    pub fn hash_decimal_name(self) -> Option<Self> {
+        i64::try_from(self.0).is_err().then(|| Self::from_client_order_id(&self.0.to_string()))
+    }
+
     /// Returns the number by which books know `client_order_id`. A decimal number below 2^63
     /// without a leading zero is itself. Any other text gets 63 bits of its BLAKE3 hash, plus 2^63.
     pub fn from_client_order_id(client_order_id: &str) -> Self {

@@ -17,7 +17,7 @@ use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, TEST_REQUEST,
 };
 use crate::{Disconnect, FieldError, Output, Received, SECOND, Writer, tag};
-use lotus_types::{PartitionId, RefuseReason, Request, RequestId, Symbol, Timestamp};
+use lotus_types::{OrderId, PartitionId, RefuseReason, Request, RequestId, Symbol, Timestamp};
 use std::ops::Range;
 
 /// Starts the `TestReqID` of a probe of the member's clock.
@@ -260,7 +260,8 @@ impl Application {
         if number >= self.logon.number {
             self.request_ids.add_request(number, original_time.min(sending_time));
         }
-        let refusal = symbol.map(|symbol| Effect::RecordRefusal(symbol, action));
+        let native_id = OrderId::parse_native_id(&label.original_client_order_id);
+        let refusal = symbol.map(|symbol| Effect::RecordRefusal(symbol, action, native_id));
         if message.get_flag(tag::POSS_RESEND)? && !action.is_cancel() {
             // Finished orders are not kept, so only the member can know whether this is a copy.
             self.reject_without_outcome(
@@ -275,7 +276,7 @@ impl Application {
                 symbol,
                 action,
             });
-            sender.effects.extend(recorded.map(Effect::RecordResend));
+            sender.effects.extend(recorded.map(|request| Effect::RecordResend(request, native_id)));
             let may_precede_replay =
                 self.checkpoint.epochs.omitted_requests.contains(number, original_time);
             let resent = ResentRequest { label, may_precede_replay, symbol, partition, recorded };

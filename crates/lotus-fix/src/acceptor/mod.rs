@@ -28,7 +28,9 @@ use crate::{
 use application::Application;
 use checkpoint::{Checkpoint, RESERVED_NUMBER_COUNT};
 use in_doubt::InDoubt;
-use lotus_types::{Action, PartitionId, Request, RequestId, RequestKind, RequestLabel, Symbol};
+use lotus_types::{
+    Action, OrderId, PartitionId, Request, RequestId, RequestKind, RequestLabel, Symbol,
+};
 
 use std::collections::VecDeque;
 use store::{MessageStore, StoredMessage};
@@ -84,9 +86,10 @@ pub enum Effect {
     /// Execute a request.
     Submit(LabeledRequest),
     /// Record a request that the acceptor has refused, so that a cancel can follow a failed replace.
-    RecordRefusal(Symbol, Action),
+    /// The id is the [native one](OrderId::parse_native_id) that its `OrigClOrdID` may mean.
+    RecordRefusal(Symbol, Action, Option<OrderId>),
     /// Record a request from before the `Logon`, whose id is its message number, for the same purpose.
-    RecordResend(Request),
+    RecordResend(Request, Option<OrderId>),
     /// Record what the replay has shown about the original of such a request.
     ResolveResend {
         /// What was recorded.

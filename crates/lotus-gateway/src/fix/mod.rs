@@ -83,8 +83,13 @@ impl FixState {
                     Time(request.arrival_time),
                     Time(request.send_time) + get_order_lifetime(member),
                 ),
-                Effect::RecordRefusal(symbol, action) => member.record_refusal(symbol, action),
-                Effect::RecordResend(request) => member.renames.record_resend(&request),
+                Effect::RecordRefusal(symbol, action, native_id) => {
+                    member.record_refusal(symbol, action, native_id)
+                }
+                Effect::RecordResend(request, native_id) => {
+                    member.renames.record_resend(&request);
+                    member.renames.set_native_id(&request, native_id);
+                }
                 Effect::ResolveResend { request, has_succeeded, is_duplicate } => {
                     member.renames.resolve_resend(&request, has_succeeded, is_duplicate)
                 }
@@ -243,6 +248,8 @@ fn create_symbol_check(reference: Rc<Reference>) -> SymbolCheck {
             Some(ReferenceRecord::Listing(listing)) => {
                 listing.is_delisted && matches!(kind, RequestKind::New(_) | RequestKind::Replace(_))
             }
+            // This node may lack a new listing, and a rejection would say that the order never existed.
+            None if matches!(kind, RequestKind::Cancel | RequestKind::Status) => false,
             record => record.is_none() && reference.is_imported() && !symbol.is_reserved(),
         }
     }))

@@ -84,15 +84,36 @@ impl LabelTable {
             }
             _ => return None,
         };
-        let native_id =
-            OrderId(name.parse().ok().filter(|&number| i64::try_from(number).is_err())?);
-        let recent_orders = self.recent_orders.find_session(command.session);
+        let native_id = OrderId::parse_native_id(name)?;
         let is_client_order_id = *order_id != OrderId::from_client_order_id(name)
-            || native_id != OrderId::from_operator_text(name)
-            || self.orders.contains_key(&(command.session, *order_id, symbol))
-            || recent_orders.is_some_and(|orders| orders.resolve_id(*order_id, symbol).is_some());
+            || self.has_order(command.session, *order_id, symbol);
         *order_id = native_id;
         (!is_client_order_id).then_some(action)
+    }
+
+    /// If the chain of a labeled request ends with both ids that such a name can mean, returns the
+    /// request with only the one that [`Self::resolve_native_id`] would select.
+    #[cold]
+    pub fn resolve_native_chain(
+        &self,
+        command: &RequestCommand,
+        symbol: Symbol,
+    ) -> Option<RequestCommand> {
+        let [ref later_ids @ .., hashed_id, native_id] = *command.previous_order_ids else {
+            return None;
+        };
+        (self.has_format_3_rules && native_id.hash_decimal_name() == Some(hashed_id)).then(|| {
+            let has_fix_order = self.has_order(command.session, hashed_id, symbol);
+            let order_ids = [later_ids, &[if has_fix_order { hashed_id } else { native_id }]];
+            RequestCommand { previous_order_ids: order_ids.concat().into(), ..command.clone() }
+        })
+    }
+
+    /// Returns whether `order_id` names a live order with a label, or a recent order.
+    fn has_order(&self, session: SessionId, order_id: OrderId, symbol: Symbol) -> bool {
+        let recent_orders = self.recent_orders.find_session(session);
+        self.orders.contains_key(&(session, order_id, symbol))
+            || recent_orders.is_some_and(|orders| orders.resolve_id(order_id, symbol).is_some())
     }
 
     /// Returns false if the session's recent orders show that no order has had and lost `order_id`.

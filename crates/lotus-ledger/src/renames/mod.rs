@@ -52,6 +52,8 @@ impl NewIdState {
 struct Link {
     /// The replaced id, and the request as of which it is meant. `None` once another order has it.
     previous: Option<(OrderId, RequestId)>,
+    /// The other id that the FIX name of the replaced id can mean. Only the ledger knows which it does.
+    native_id: Option<OrderId>,
     state: NewIdState,
     /// Whether the chain of a cancel has included it.
     has_cancel: bool,
@@ -60,6 +62,12 @@ struct Link {
 impl Link {
     fn get_valid_previous(self) -> Option<(OrderId, RequestId)> {
         self.previous.filter(|_| self.state.is_valid())
+    }
+
+    fn replaces_id(self, order_id: OrderId) -> bool {
+        self.get_valid_previous().is_some_and(|(previous_id, _)| {
+            previous_id == order_id || self.native_id == Some(order_id)
+        })
     }
 }
 
@@ -117,6 +125,13 @@ impl Renames {
         self.insert_replace(request, NewIdState::InDoubt);
     }
 
+    /// Records that the `OrigClOrdID` of the recorded `request` may also mean `native_id`.
+    pub fn set_native_id(&mut self, request: &Request, native_id: Option<OrderId>) {
+        if let Some(link) = get_created_key(request).and_then(|key| self.links.get_mut(&key)) {
+            link.native_id = native_id;
+        }
+    }
+
     /// Records what the replay has shown about the original of a resent request. `is_duplicate` tells
     /// whether the id that it creates then named an order which has since lost it.
     pub fn resolve_resend(&mut self, request: &Request, has_succeeded: bool, is_duplicate: bool) {
@@ -143,7 +158,7 @@ impl Renames {
     #[inline(never)]
     fn insert_link(&mut self, key: Key, previous_id: OrderId, state: NewIdState) {
         self.remove_link(key);
-        self.links.insert(key, Link { previous: None, state, has_cancel: false });
+        self.links.insert(key, Link { previous: None, native_id: None, state, has_cancel: false });
         self.set_previous(key, Some((previous_id, key.2)));
     }
 
@@ -189,7 +204,10 @@ impl Renames {
                 }
             }
             IdChange::Rejected(request_id, order_id) => {
-                if let Some(&new_id) = self.by_previous_id.get(&(symbol, order_id, request_id))
+                let find_new_id =
+                    |order_id| self.by_previous_id.get(&(symbol, order_id, request_id));
+                if let Some(&new_id) =
+                    find_new_id(order_id).or_else(|| find_new_id(order_id.hash_decimal_name()?))
                     && let Some(link) = self.links.get_mut(&(symbol, new_id, request_id))
                 {
                     link.state = NewIdState::Unused;
@@ -223,10 +241,10 @@ impl Renames {
         charge_reductions(dependents.len());
         for dependent in dependents {
             let parent = self.find_parent(symbol, self.links[&dependent]);
-            let previous = parent.and_then(|(_, link)| link.get_valid_previous());
+            let parent = parent.map(|(_, link)| link);
             // The retry of a failed replace gives the id to the order that it stood for.
-            if previous.is_none_or(|(order_id, _)| Some(order_id) != source_id) {
-                self.set_previous(dependent, previous);
+            if parent.zip(source_id).is_none_or(|(link, order_id)| !link.replaces_id(order_id)) {
+                self.inherit_previous(dependent, parent);
             }
         }
         self.remove_link(key);
@@ -275,7 +293,7 @@ impl Renames {
             .filter_map(|(successor, parent)| (parent == Some(key)).then_some(successor))
             .partition(|&successor| self.iterate_successors(successor).next().is_some());
         for successor in inner_keys {
-            self.set_previous(successor, link.previous);
+            self.inherit_previous(successor, Some(link));
         }
         leaf_keys.is_empty()
     }
@@ -324,7 +342,7 @@ impl Renames {
         if self.is_empty() {
             return (Vec::new(), None);
         }
-        let chain = self.list_links(request, has_label);
+        let (chain, native_id) = self.list_links(request, has_label);
         let is_cancel = matches!(request.action, Action::Cancel { .. });
         let state = (is_cancel && !chain.is_empty()).then(|| {
             let mut later_id = request.request_id;
@@ -333,32 +351,36 @@ impl Renames {
             });
             ChainState { report_number, links: links.collect() }
         });
-        (chain.iter().map(|&(order_id, ..)| order_id).collect(), state)
+        (chain.iter().map(|&(order_id, ..)| order_id).chain(native_id).collect(), state)
     }
 
-    /// Returns the previous id, the request id and the state of each replace in the chain of `request`.
+    /// Returns the previous id, the request id and the state of each replace in the chain of `request`,
+    /// and the `native_id` of the oldest.
     #[inline(never)]
     fn list_links(
         &self,
         request: &Request,
         has_label: bool,
-    ) -> Vec<(OrderId, RequestId, NewIdState)> {
+    ) -> (Vec<(OrderId, RequestId, NewIdState)>, Option<OrderId>) {
         use lotus_types::ProtectionAction::OrderStatus;
         let max_step_count = match request.action {
             Action::Cancel { .. } => usize::MAX,
             Action::Protection(OrderStatus { .. }) => MAX_STATUS_CHAIN_LENGTH,
             Action::Replace { .. } if has_label => MAX_REPLACE_CHAIN_LENGTH,
-            _ => return Vec::new(),
+            _ => return (Vec::new(), None),
         };
         // Only the ledger's later reports can make a link valid again, and only a cancel gets those.
         let is_cancel = matches!(request.action, Action::Cancel { .. });
         let links = (self.iterate_links(get_named_key(request)).take(max_step_count))
             .take_while(|(_, link)| is_cancel || link.state.is_valid());
-        let chain = Vec::from_iter(
-            links.map_while(|(key, link)| Some((link.previous?.0, key.2, link.state))),
-        );
+        let mut native_id = None;
+        let chain = Vec::from_iter(links.map_while(|(key, link)| {
+            let (previous_id, _) = link.previous?;
+            native_id = link.native_id;
+            Some((previous_id, key.2, link.state))
+        }));
         charge_reductions(chain.len());
-        chain
+        (chain, native_id)
     }
 
     /// Iterates from the id of `key` to the ids that it has replaced.
@@ -383,6 +405,14 @@ impl Renames {
     fn iterate_successors(&self, key @ (symbol, ..): Key) -> impl Iterator<Item = Key> {
         let later = self.by_previous_id.range(get_later_keys(key));
         later.map(move |(&(.., request_id), &new_id)| (symbol, new_id, request_id))
+    }
+
+    /// Makes the link at `key` replace the id that `parent` does, if any.
+    fn inherit_previous(&mut self, key: Key, parent: Option<Link>) {
+        self.set_previous(key, parent.and_then(Link::get_valid_previous));
+        self.links
+            .entry(key)
+            .and_modify(|link| link.native_id = parent.and_then(|parent| parent.native_id));
     }
 
     fn set_previous(

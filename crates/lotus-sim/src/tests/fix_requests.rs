@@ -4,15 +4,16 @@ use super::logins::{
     ADDED_SESSION, Connection, GATEWAYS, TARGET, add_session, check_messages, describe_messages,
     run_script_with_plan,
 };
-use super::scenarios::ROUND_TRIP;
+use super::scenarios::{ROUND_TRIP, create_order};
 use crate::clock::WALL_TIME_ORIGIN;
 use crate::fault::{Fault, list_links};
 use crate::network::{EndpointId, Segment, Service, get_address};
 use crate::plan::SECRET;
-use crate::random::MILLISECOND;
+use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
+use lotus_access::ReferenceChange;
 use lotus_fix::{CompId, Link, Output, VENUE_COMP_ID};
-use lotus_types::{SessionId, Timestamp};
+use lotus_types::{SessionId, Side, Timestamp};
 
 const TERMS: &str = "54=2|40=2|44=0.005";
 
@@ -360,7 +361,7 @@ fn revokes_a_logon_that_waits_behind_a_native_connection() {
     for is_native_closed in [false, true] {
         run_scenario(|simulation| {
             add_session(simulation)?;
-            let epoch = (WALL_TIME_ORIGIN + 3_600_000 * MILLISECOND) / 1000;
+            let epoch = (WALL_TIME_ORIGIN + 3600 * SECOND) / 1000;
             let mut native =
                 Connection::log_in_as(simulation, ADDED_SESSION, GATEWAYS[0], epoch, Vec::new());
             native.receive_messages(simulation, 2 * ROUND_TRIP)?;
@@ -382,7 +383,7 @@ fn revokes_a_logon_that_waits_behind_a_native_connection() {
                 simulation.run_for(ROUND_TRIP)?;
             }
 
-            let revocation = lotus_access::ReferenceChange::SetSecret(ADDED_SESSION, None);
+            let revocation = ReferenceChange::SetSecret(ADDED_SESSION, None);
             assert!(simulation.change_reference(0, revocation));
 
             connection.expect_message(simulation, "35=5")?;
@@ -390,6 +391,89 @@ fn revokes_a_logon_that_waits_behind_a_native_connection() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn follows_a_failed_replace_to_a_native_order_with_a_high_id() {
+    let name = (1 << 63) + 5;
+    let cases = ["rejected", "resent", "retried", "live FIX order", "ended FIX order"];
+    for (case, interval) in cases.into_iter().flat_map(|case| [(case, 0), (case, ROUND_TRIP)]) {
+        run_scenario(|simulation| {
+            let mut native = Connection::log_in_as(
+                simulation,
+                SessionId(0),
+                GATEWAYS[0],
+                (WALL_TIME_ORIGIN + simulation.now) / 1000,
+                Vec::new(),
+            );
+            native.send_action(simulation, TARGET, 1, create_order(name, Side::Sell, 10));
+            check_messages(
+                &describe_messages(&native.receive_messages(simulation, ROUND_TRIP)?).split_off(1),
+                &["Report 1"],
+            )?;
+            native.close(simulation);
+            let logon_number = if case == "resent" { 3 } else { 1 };
+            let mut connection = FixConnection::log_on(simulation, logon_number);
+            connection.expect_message(simulation, "35=A")?;
+            simulation.run_for(2 * ROUND_TRIP)?;
+            if case == "resent" {
+                connection.send_message(simulation, "4", 1, "123=Y|36=2");
+            }
+            let has_fix_order = case.ends_with("FIX order");
+            let mut requests =
+                Vec::from_iter(has_fix_order.then(|| ("D", format!("11={name}|38=7"))));
+            // A replace cannot change the time in force.
+            requests.push(("G", format!("11=B|41={name}|38=10|59=1")));
+            requests.extend((case == "ended FIX order").then(|| ("F", format!("11=X|41={name}"))));
+            requests.push(("G", "11=C|41=B|38=10".to_owned()));
+            requests.extend((case == "retried").then(|| ("G", format!("11=B|41={name}|38=10"))));
+            requests.push(("F", "11=D|41=C".to_owned()));
+
+            let numbers = (2..).filter(|&number| number != logon_number);
+            for (number, (message_type, fields)) in numbers.zip(requests) {
+                connection.send_request(simulation, message_type, number, &fields);
+                simulation.run_for(interval)?;
+            }
+
+            match case {
+                "ended FIX order" => connection.expect_message(simulation, "35=9|11=D"),
+                "live FIX order" => connection.expect_message(simulation, "150=4|11=D|38=7"),
+                _ => connection.expect_message(simulation, "150=4|11=D|38=10"),
+            }
+        });
+    }
+}
+
+#[test]
+fn never_denies_an_order_because_the_gateway_lacks_its_listing() {
+    run_scenario(|simulation| {
+        // This delays the merge of the records that the gateway misses.
+        let queue = lotus_runtime::JobQueue::Rebuild(u16::MAX);
+        simulation.nodes[GATEWAYS[0]].occupy_job_queue(queue, simulation.now, 10 * SECOND);
+        let pause = Fault::Pause { nodes: vec![GATEWAYS[0]] };
+        simulation.start_fault(&pause);
+        super::control_log::write_many_records(simulation, 4)?;
+        let instrument = lotus_types::Instrument {
+            symbol: "ADDED".parse().unwrap(),
+            tick_size: lotus_types::Price(1),
+            lot_size: lotus_types::Quantity(1),
+        };
+        assert!(simulation.change_reference(0, ReferenceChange::ListInstrument(instrument)));
+        simulation.run_for(SECOND)?;
+        simulation.end_fault(&pause);
+        simulation.run_for(3 * SECOND)?;
+        let mut first = FixConnection::log_on(simulation, 1);
+        first.send_message(simulation, "D", 2, &format!("11=a|55=ADDED|38=1|{TERMS}"));
+        first.expect_message(simulation, "150=0|11=a")?;
+        simulation.network.close(first.endpoint, simulation.now);
+        simulation.run_for(ROUND_TRIP)?;
+
+        let mut second = FixConnection::log_on(simulation, 4);
+        second.send_message(simulation, "4", 1, "123=Y|36=3");
+        second.send_message(simulation, "F", 3, "11=b|41=a|55=ADDED|54=2");
+
+        second.expect_message(simulation, "379=b|380=4")
+    });
 }
 
 #[test]
