@@ -525,13 +525,13 @@ fn applies_no_request_behind_a_fence_that_proves_a_loss() {
             simulation.run_for(ROUND_TRIP)?;
             send_order(simulation, 2)?;
             // The leader would drop a request that arrives before its node has synchronized.
-            let links = list_two_way_links(&[simulation.nodes.len() - 1], &REPLICAS);
-            let gateway_cut = Fault::Cut { links };
-            simulation.start_fault(&gateway_cut);
+            let gateway = simulation.nodes.len() - 1;
+            let links = list_two_way_links(&[gateway], &Vec::from_iter(0..gateway));
+            let gateway_delay = Fault::Delay { links, delay: ROUND_TRIP / 2 };
+            simulation.start_fault(&gateway_delay);
             simulation.end_fault(&create_kill(&REPLICAS));
-            simulation.run_for(10 * ROUND_TRIP)?;
-            simulation.end_fault(&gateway_cut);
             simulation.run_for(3 * SECOND)?;
+            simulation.end_fault(&gateway_delay);
             assert!(has_proven_loss(simulation, PARTITION));
 
             let now = simulation.now;
