@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::testing::{TestLog, create_order, create_request};
+use lotus_journal::ForcedRange;
 use lotus_ledger::{Command, ItchChannel, MarketCommand};
 use lotus_types::{Action, FirmId, Side, TimeInForce, TradingPhase};
 
@@ -91,6 +92,19 @@ fn numbers_the_drop_copies_of_a_renumbered_entry_in_its_generation() {
 
     let numbers = Vec::from_iter(copies.iter().map(|copy| [copy.number, copy.report.number]));
     assert_eq!(numbers, [1001, 1002, 1003, 1004].map(|number| [number; 2]));
+}
+
+#[test]
+fn renumbers_no_entry_up_to_the_newest_snapshot_before_the_end_of_a_forced_range() {
+    let (log, index) = create_second_day();
+    let view = log.get_history().log;
+    let find_first_index = |first_index, end_index| {
+        view.find_first_forced_index(ForcedRange::new(first_index, end_index), 0).unwrap()
+    };
+
+    assert_eq!(find_first_index(2, index + 3), Some(index + 1));
+    assert_eq!(find_first_index(index + 2, index + 3), Some(index + 2));
+    assert_eq!(find_first_index(2, index), Some(2));
 }
 
 #[test]
