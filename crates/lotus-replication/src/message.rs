@@ -99,7 +99,7 @@ pub(super) struct ChunkHeader {
     pub first_index: u64,
     /// The last index of the sender's archive.
     pub archived_index: u64,
-    /// The voters that have reported a complete history to the sender's current process.
+    /// The voters whose last reports to the sender's current process show a complete history.
     pub complete_voters: NodeSet,
     /// If `content` is a gap that the sender has counted as lost, the nodes that lack it too.
     pub lacking_nodes: NodeSet,

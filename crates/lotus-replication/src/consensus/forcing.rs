@@ -8,6 +8,7 @@ use lotus_types::NodeId;
 use super::core::Core;
 use super::recovery::{Markers, Recovery};
 use super::transfer::Transfers;
+use super::vote_gate::Floor;
 use crate::configuration::{ConfigurationExt, create_configuration};
 use crate::message::Message;
 use crate::raft_adapter::get_raft_id;
@@ -52,8 +53,11 @@ pub fn can_force_recovery(core: &Core, recovery: &Recovery) -> bool {
     let Some(summary) = recovery.prober.summarize_round(core) else { return false };
     let voters = summary.configuration.get_voters();
     let reachable_nodes = core.peers.select_nodes(|peer| peer.view.is_reachable());
+    // A holder that has restarted since its answer can have lost the unsynced end of its log.
+    let is_floor_held =
+        |floor: Floor| reachable_nodes.contains(floor.holder) && summary.last >= floor.position;
     let is_waiting = !summary.nodes_with_data_loss.is_empty()
-        || core.gate.get_floor().is_none_or(|floor| !reachable_nodes.contains(floor.holder));
+        || !core.gate.get_floor().is_some_and(is_floor_held);
     let is_about_to_complete = summary.awaits_evidence
         && (summary.missing_nodes | summary.nodes_with_data_loss).is_empty();
     is_waiting

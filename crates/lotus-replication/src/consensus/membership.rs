@@ -89,12 +89,28 @@ fn find_replaced_voter(core: &Core, transfers: &Transfers, new_voter: NodeId) ->
     if voters.len() != target_set.len() || voters.len() % 2 == 0 || voters.len() == 1 {
         return None;
     }
-    let available = core.peers.select_nodes(Peer::is_available);
     let complete = select_complete_replicas(core, transfers);
     (voters - target_set).iter().min_by_key(|&node| {
         let is_other_zone = core.peers.get_zone(node) != core.peers.get_zone(new_voter);
-        (available.contains(node), is_other_zone, complete.contains(node), node == core.env.node)
+        (get_health(core, node), is_other_zone, complete.contains(node), node == core.env.node)
     })
+}
+
+/// How far a voter has failed, from worst to best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Health {
+    Unavailable,
+    Stalled,
+    Healthy,
+}
+
+/// This leader counts as healthy, because it hands over if it is not.
+fn get_health(core: &Core, node: NodeId) -> Health {
+    match core.peers.find_peer(node) {
+        Some(peer) if !peer.is_available() => Health::Unavailable,
+        Some(peer) if peer.readiness == Readiness::Stalled => Health::Stalled,
+        _ => Health::Healthy,
+    }
 }
 
 /// Returns a voter that the group can spare. This leader comes last.
@@ -117,20 +133,24 @@ pub fn find_leaving_voter(core: &Core, transfers: &Transfers) -> Option<NodeId> 
 
 /// Returns the paired voter whose demotion ends the joint configuration. Either is safe, so the
 /// replacement is undone if only the new voter has failed. A complete replica stays until the other
-/// is complete too.
+/// is complete too, and has synced the joint configuration.
 fn find_leaving_paired_voter(core: &Core, transfers: &Transfers) -> Option<NodeId> {
     let (target_set, paired_voters) = (core.peers.get_target_set(), core.peers.get_paired_voters());
-    let available = core.peers.select_nodes(Peer::is_available);
     let complete = select_complete_replicas(core, transfers);
     let leaving = paired_voters.iter().min_by_key(|&node| {
-        let [is_available, is_target, is_complete] =
-            [available, target_set, complete].map(|nodes| nodes.contains(node));
-        (is_available, is_target, is_complete, node == core.env.node)
+        let [is_target, is_complete] = [target_set, complete].map(|nodes| nodes.contains(node));
+        (get_health(core, node), is_target, is_complete, node == core.env.node)
     })?;
-    if paired_voters & complete != leaving.into() {
+    let staying = (paired_voters - leaving.into()).iter().next()?;
+    if !complete.contains(leaving) {
         return Some(leaving);
     }
+    if complete.contains(staying) {
+        // A disk that has just hung is not yet reported as stalled.
+        let has_synced_step = core.raft.get_matched_index(staying) >= core.get_change_index();
+        return has_synced_step.then_some(leaving);
+    }
     // No other step is possible meanwhile, so healing undoes the replacement.
-    let is_healing = !(core.peers.get_voters() - target_set - available).is_empty();
-    (paired_voters - complete).iter().next().filter(|_| is_healing)
+    let mut surplus = (core.peers.get_voters() - target_set).iter();
+    surplus.any(|node| get_health(core, node) != Health::Healthy).then_some(staying)
 }

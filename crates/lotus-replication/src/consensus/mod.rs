@@ -360,6 +360,9 @@ impl Consensus {
     fn handle_readiness(&mut self, from: NodeId, readiness: Readiness) {
         let peer = self.core.peers.get_peer_mut(from);
         peer.has_been_ready |= readiness == Readiness::Ready;
+        // A replica that has restarted, possibly with another disk, first reports `Unavailable`.
+        peer.has_been_ready &=
+            !matches!(readiness, Readiness::Unavailable | Readiness::Backfilling);
         if readiness != peer.readiness {
             peer.record_failure();
             let was_stalled =

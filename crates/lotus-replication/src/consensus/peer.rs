@@ -63,7 +63,7 @@ pub(super) struct Peer {
     pub idle_ticks: u32,
     pub view: PeerView,
     pub readiness: Readiness,
-    /// Whether the peer has ever reported that it is ready, and so that its history is complete.
+    /// Whether the peer has reported a complete history, and no restart, catch-up or gap since.
     pub has_been_ready: bool,
     /// Whether the peer stopped being ready, reachable or leader after it had been ready.
     pub has_failed: bool,

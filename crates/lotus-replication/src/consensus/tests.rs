@@ -1,5 +1,6 @@
 //! Checks single rules on one replica whose peers are scripted.
 
+mod overrides;
 pub(crate) mod probing;
 
 use std::time::Duration;

@@ -65,7 +65,7 @@ impl ArchiveModel {
     }
 
     /// Returns whether a snapshot and the entries after it yield the state at `index`.
-    fn can_rebuild(&self, index: u64) -> bool {
+    pub fn can_rebuild(&self, index: u64) -> bool {
         let start = self.snapshots.range(..=index).next_back().map_or(0, |start| *start);
         (start + 1..=index).all(|index| self.entries.contains_key(&index))
     }

@@ -317,8 +317,13 @@ impl FaultPlan {
     }
 
     pub fn run(&self, world: &mut World) -> Result<(), Failure> {
-        let mut repairs = Vec::new();
-        while world.summary.event_count < self.event_count {
+        self.run_events(world, self.event_count)
+    }
+
+    /// Injects faults during the next `event_count` events.
+    pub fn run_events(&self, world: &mut World, event_count: u64) -> Result<(), Failure> {
+        let (mut repairs, end_count) = (Vec::new(), world.summary.event_count + event_count);
+        while world.summary.event_count < end_count {
             world.step()?;
             while let Some(index) = repairs.iter().position(|(time, _)| *time <= world.now) {
                 world.inject_fault(repairs.swap_remove(index).1)?;

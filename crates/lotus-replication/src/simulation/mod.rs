@@ -4,7 +4,8 @@
 //! seed draws its own timing, size limits and mix of faults, injects those faults, ends them all,
 //! and then requires progress. Disks are emptied, damaged or rolled back only within the promise:
 //! never while that would leave a majority of any configuration, past or present, with data loss
-//! that Recovery has not repaired yet, or remove the last copy of an archived entry.
+//! that Recovery has not repaired yet, or remove the last copy of an archived entry. Groups
+//! with fixed voters then lose some of them permanently, and an operator [forces](overrides) them.
 
 mod archive;
 mod checker;
@@ -12,6 +13,7 @@ mod disk;
 mod faults;
 mod membership;
 mod network;
+mod overrides;
 mod parameters;
 #[cfg(test)]
 mod tests;
@@ -57,6 +59,8 @@ pub struct Summary {
     pub installed_snapshot_count: u64,
     /// The times that retention removed a prefix of an archive.
     pub removed_prefix_count: u64,
+    /// The overrides that replicas accepted.
+    pub override_count: u64,
 }
 
 /// A broken promise.
@@ -88,6 +92,8 @@ pub enum ViolationKind {
     IncompleteHistory,
     /// A replica removed an archived entry because a peer had removed it.
     RemovedHistory,
+    /// An override kept the numbers of an entry at whose index another had been committed.
+    ReusedIndex,
     /// An assertion failed.
     Panic,
 }
@@ -113,7 +119,8 @@ pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violat
         plan.run(&mut world)?;
         world.end_faults()?;
         world.check_progress()?;
-        world.check_restart_without_former_members()
+        world.check_restart_without_former_members()?;
+        world.check_override(&plan)
     }));
     let (kind, description) = match result {
         Ok(Ok(())) => return Ok(world.get_summary()),

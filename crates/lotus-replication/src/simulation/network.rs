@@ -151,7 +151,8 @@ impl World {
                 self.send_on_link(to, from, |link| Packet::Claim(link, claim));
                 Ok(())
             }
-            Some(Packet::Close(link)) if own_link == Some(link) => {
+            // A reset can also lose the `Close` of an earlier link.
+            Some(Packet::Close(link)) if own_link.is_some_and(|own_link| own_link <= link) => {
                 self.update_view(to, from, |view| *view = PeerView::default())
             }
             Some(Packet::Claim(link, term)) if own_link == Some(link) => {

@@ -25,6 +25,7 @@ fn keeps_promises_on_first_seeds() {
     assert!(summaries.iter().any(|summary| summary.lost_disk_count > 0));
     assert!(summaries.iter().any(|summary| summary.installed_snapshot_count > 0));
     assert!(summaries.iter().any(|summary| summary.removed_prefix_count > 0));
+    assert!(summaries.iter().filter(|summary| summary.override_count > 0).count() > 100);
     assert!(summaries.iter().filter(|summary| summary.voter_change_count > 1).count() > 100);
     assert_eq!(run(7), summaries[7], "a seed must determine its run");
 }

@@ -21,7 +21,7 @@ use crate::message::Message;
 use lotus_types::NodeId;
 
 /// How long the group may take to recover completely once the faults have ended.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// The nodes are assigned to the zones in turn.
 const ZONE_COUNT: u16 = 3;
 
@@ -399,9 +399,21 @@ impl World {
         self.nodes[node].running.as_mut().expect("the node is running")
     }
 
+    /// Requires that the group settles and that each target voter obtains the whole history.
+    pub fn check_progress(&mut self) -> Result<(), Failure> {
+        self.check_settlement()?;
+        self.check_histories()
+    }
+
+    pub fn describe_stall(&self) -> Failure {
+        let get_status = |node| self.get_consensus(node).map(Consensus::get_status);
+        let statuses: Vec<_> = (0..self.nodes.len()).map(get_status).collect();
+        (ViolationKind::NoProgress, format!("{statuses:?}"))
+    }
+
     /// Requires that the target voters become the only members, that each of them recovers, that
     /// the preferred leader serves, and that every voter learns of the commit of all its entries.
-    pub fn check_progress(&mut self) -> Result<(), Failure> {
+    pub fn check_settlement(&mut self) -> Result<(), Failure> {
         let old_count = self.checker.committed.len() as u64;
         let voters: Vec<usize> = self.target.iter().map(|voter| voter.get_index()).collect();
         let is_healthy = |world: &World| {
@@ -421,11 +433,14 @@ impl World {
         for is_proposing in [true, false] {
             self.is_proposing = is_proposing;
             if !self.run_until(PROGRESS_TIMEOUT, is_healthy)? {
-                let get_status = |node| self.get_consensus(node).map(Consensus::get_status);
-                let statuses: Vec<_> = (0..self.nodes.len()).map(get_status).collect();
-                return Err((ViolationKind::NoProgress, format!("{statuses:?}")));
+                return Err(self.describe_stall());
             }
         }
+        Ok(())
+    }
+
+    fn check_histories(&mut self) -> Result<(), Failure> {
+        let voters: Vec<usize> = self.target.iter().map(|voter| voter.get_index()).collect();
         let has_changed_voters = self.get_summary().voter_change_count > 0;
         let check_histories = |world: &World| {
             let mut results = voters.iter().map(|&node| world.check_history(node));

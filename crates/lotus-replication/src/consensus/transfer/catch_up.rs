@@ -11,12 +11,14 @@
 //!
 //! If the source has a gap there, the entry after the gap shows which of them are committed, and
 //! the replica archives those itself. Entries that no peer confirms are given up only if every
-//! target voter has answered, or if a silent one has a complete history and so another copy.
+//! target voter has answered, if a silent one has a complete history and so another copy, if
+//! retention has removed them on a source, or if an override cannot complete otherwise.
 
 use lotus_journal::{LogPosition, get_fork_count};
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
+use crate::Readiness;
 use crate::chunk::{ArchiveQuery, ChunkContent};
 use crate::message::{ChunkHeader, Message};
 
@@ -39,6 +41,8 @@ pub(super) struct CatchUp {
     lagging_sources: NodeSet,
     /// The voters that a source has seen with a complete history.
     complete_voters: NodeSet,
+    /// Whether a source lacks uncommitted entries of the log only because of retention.
+    is_tail_expired: bool,
     /// Whether the uncommitted entries of the log may be discarded.
     is_tail_abandoned: bool,
 }
@@ -47,9 +51,15 @@ impl CatchUp {
     /// Records what the `header` of any answer from `source` shows about other copies of the log.
     pub(super) fn record_source(&mut self, core: &Core, source: NodeId, header: &ChunkHeader) {
         self.complete_voters = self.complete_voters | header.complete_voters;
-        if header.archived_index <= core.raft.get_log().archived_index {
+        let log = core.raft.get_log();
+        if header.archived_index <= log.archived_index {
             self.lagging_sources = self.lagging_sources | source.into();
         }
+        // A source without a gap holds the entries from `header.first_index` on.
+        let is_complete =
+            core.peers.find_peer(source).is_some_and(|peer| peer.readiness == Readiness::Ready);
+        let max_index = if is_complete { log.hard_state.commit + 1 } else { log.get_last_index() };
+        self.is_tail_expired |= header.first_index > max_index;
     }
 }
 
@@ -93,6 +103,7 @@ impl Transfers {
                 gap_sources: NodeSet::default(),
                 lagging_sources: NodeSet::default(),
                 complete_voters: NodeSet::default(),
+                is_tail_expired: false,
                 is_tail_abandoned: false,
             };
             let next_index = core.raft.get_log().archived_index + 1;
@@ -193,6 +204,7 @@ impl Transfers {
         {
             catch_up.source_index = header.archived_index;
             catch_up.gap_sources = NodeSet::default();
+            catch_up.is_tail_expired = false;
             if let ChunkContent::Entries { first_index, .. } = header.content
                 && first_index > next_index
             {
@@ -220,7 +232,11 @@ pub(super) fn abandon_unconfirmed_tail(core: &Core, catch_up: &mut CatchUp) -> b
     let gap_sources = catch_up.gap_sources;
     let may_confirm = |peer: &Peer| peer.is_healthy_source() && !gap_sources.contains(peer.node);
     let answerers = gap_sources | catch_up.lagging_sources | core.env.node.into();
-    let may_be_last_copy = (catch_up.complete_voters - answerers).is_empty()
+    // The operator has given up the silent voters, and no leader can replace them before this ends.
+    let blocks_override = catch_up.is_urgent && core.raft.get_log().is_fork_uncommitted();
+    let may_be_last_copy = !catch_up.is_tail_expired
+        && !blocks_override
+        && (catch_up.complete_voters - answerers).is_empty()
         && !(core.peers.get_target_set() - answerers).is_empty();
     let is_abandoned = !catch_up.is_tail_abandoned
         && !may_be_last_copy

@@ -369,3 +369,22 @@ fn withdraws_for_the_forced_index_of_a_later_override_but_not_of_an_earlier_one(
         assert_eq!(scenario.get_status(1).recovery, expected);
     }
 }
+
+#[test]
+fn completes_an_override_although_the_uncommitted_entries_of_a_survivor_have_expired() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+    scenario.inject(&[Crash(1)]);
+    scenario.wait_until(20 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > 1700);
+    scenario.stop_load();
+    scenario.0.expire_entries(0, 1200);
+    scenario.inject(&[Crash(0), Crash(2), Start(0), Start(1)]);
+    scenario.assert_waiting(&[0, 1], RecoveryPhase::Probing);
+    let GroupStatus { commit_index, last_index, .. } = scenario.get_status(1);
+    assert!(commit_index < last_index);
+
+    scenario.force_recovery(0);
+    scenario.force_recovery(1);
+
+    scenario.wait_for_leader(0, 5 * ELECTION_TIMEOUT);
+    scenario.finish();
+}

@@ -76,8 +76,8 @@ fn catches_up_when_its_log_continues_into_a_gap_of_every_archive() {
     scenario.finish();
 }
 
-#[test]
-fn keeps_the_last_copy_of_an_entry_until_a_backfilling_voter_returns_and_confirms_it() {
+/// Returns a group whose isolated node 1 does not know that the returned index has been committed.
+fn start_with_unconfirmed_entry() -> (Scenario, u64) {
     let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
     scenario.stop_load();
     let [entry, _] = [0, 0].map(|node| scenario.propose(node));
@@ -87,9 +87,16 @@ fn keeps_the_last_copy_of_an_entry_until_a_backfilling_voter_returns_and_confirm
     scenario.advance(MILLISECOND);
     scenario.inject(&[RequestHandover(0)]);
     scenario.advance(50 * ELECTION_TIMEOUT);
-    // Node 2 has skipped the entry, and node 0 loses it before the backfill.
-    scenario.0.nodes[2].disk.archive.entries.remove(&entry.index).unwrap();
-    scenario.0.report_coverage(2);
+    (scenario, entry.index)
+}
+
+fn remove_archived_entry(scenario: &mut Scenario, node: usize, index: u64) {
+    scenario.0.nodes[node].disk.archive.entries.remove(&index).unwrap();
+    scenario.0.report_coverage(node);
+}
+
+/// Empties the disk of node 0, and connects node 1 only until it has answered the probe.
+fn rebuild_first_node(scenario: &mut Scenario) {
     scenario.inject(&[Wipe(0)]);
     scenario.advance(MILLISECOND);
     scenario.0.network.get_channel(0, 1).packets.clear();
@@ -97,13 +104,77 @@ fn keeps_the_last_copy_of_an_entry_until_a_backfilling_voter_returns_and_confirm
     scenario.advance(2 * MILLISECOND);
     scenario.set_isolated(1, true);
     scenario.wait_until(5 * ELECTION_TIMEOUT, |world| !world.nodes[0].has_lost_data);
-    assert!(scenario.get_status(1).commit_index < entry.index);
+}
 
+/// Crashes node 2, and connects node 1, which has not committed `index`, to node 0.
+fn catch_up_from_first_node(scenario: &mut Scenario, index: u64) {
+    assert!(scenario.get_status(1).commit_index < index);
     scenario.inject(&[Crash(2), SetCut(0, 1, false), SetCut(1, 0, false)]);
     scenario.0.network.get_channel(2, 1).packets.clear();
     scenario.advance(5 * ELECTION_TIMEOUT);
+}
+
+/// Returns a group in which node 1 has the last copy of an entry, and only the crashed node 2 can
+/// confirm its commit.
+fn start_with_unconfirmed_last_copy() -> Scenario {
+    let (mut scenario, index) = start_with_unconfirmed_entry();
+    // Node 2 has skipped the entry, and node 0 loses it before the backfill.
+    remove_archived_entry(&mut scenario, 2, index);
+    rebuild_first_node(&mut scenario);
+    catch_up_from_first_node(&mut scenario, index);
+    scenario
+}
+
+#[test]
+fn keeps_the_last_copy_of_an_entry_if_the_silent_voter_has_reported_a_gap_since_it_was_ready() {
+    let (mut scenario, index) = start_with_unconfirmed_entry();
+    remove_archived_entry(&mut scenario, 2, index);
+    // The gap of node 0 ends in a later term, so it confirms nothing.
+    (index..index + 50).for_each(|index| remove_archived_entry(&mut scenario, 0, index));
+    scenario.wait_until(ELECTION_TIMEOUT, |world| {
+        world.get_consensus(2).unwrap().get_status().readiness == Readiness::Backfilling
+    });
+    scenario.advance(MILLISECOND);
+    scenario.0.network.get_channel(0, 1).packets.clear();
+    scenario.inject(&[ResetLink(0, 1)]);
+
+    catch_up_from_first_node(&mut scenario, index);
 
     scenario.finish();
+}
+
+#[test]
+#[should_panic(expected = "has discarded the last copy")]
+fn known_issue_second_disk_loss_discards_unconfirmed_entries() {
+    let (mut scenario, index) = start_with_unconfirmed_entry();
+    rebuild_first_node(&mut scenario);
+    scenario.inject(&[Crash(2)]);
+    scenario.0.nodes[2].disk = Default::default();
+    assert!(scenario.get_status(1).last_index >= index);
+
+    catch_up_from_first_node(&mut scenario, index);
+    scenario.0.end_faults().unwrap();
+    scenario.0.check_settlement().unwrap();
+
+    let is_archived = scenario.0.nodes[1].disk.archive.entries.contains_key(&index);
+    assert!(is_archived, "node 1 has discarded the last copy of entry {index}");
+}
+
+#[test]
+fn keeps_the_last_copy_of_an_entry_until_a_backfilling_voter_returns_and_confirms_it() {
+    start_with_unconfirmed_last_copy().finish();
+}
+
+#[test]
+fn completes_an_override_although_only_the_failed_voter_can_confirm_an_entry() {
+    let mut scenario = start_with_unconfirmed_last_copy();
+    scenario.inject(&[Crash(0), Start(0)]);
+    scenario.advance(5 * ELECTION_TIMEOUT);
+    let old_count = scenario.0.checker.committed.len();
+
+    scenario.0.apply_input(0, |replica, now| assert!(replica.force_recovery(now, 0))).unwrap();
+
+    scenario.wait_until(5 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > old_count);
 }
 
 #[test]
@@ -403,6 +474,47 @@ fn keeps_the_old_voter_if_only_the_new_one_fails_while_they_are_paired() {
     scenario.inject(&[Crash(0)]);
 
     scenario.wait_for_leader(1, ELECTION_TIMEOUT);
+    scenario.finish();
+}
+
+#[test]
+fn keeps_the_old_voter_if_the_disk_of_the_new_one_hangs_while_they_are_paired() {
+    let mut scenario = Scenario::start_with_paired_voters();
+    // An ineligible new voter prolongs the pairing until the hang is reported.
+    scenario.inject(&[SetEligible(5, false), SetDiskHung(5, true)]);
+    scenario.advance(3 * ELECTION_TIMEOUT);
+    assert_eq!(scenario.get_status(5).readiness, Readiness::Stalled);
+
+    scenario.inject(&[Crash(1)]);
+
+    assert!(scenario.measure_longest_gap(2 * ELECTION_TIMEOUT) < 5 * MILLISECOND);
+    scenario.finish();
+}
+
+#[test]
+fn keeps_the_old_voter_if_the_hang_of_the_new_one_is_reported_after_their_pairing_commits() {
+    let mut scenario = Scenario::start_with_paired_voters();
+
+    scenario.inject(&[SetDiskHung(5, true)]);
+    scenario.advance(3 * ELECTION_TIMEOUT);
+
+    assert_eq!(scenario.get_status(0).voters, [0, 1, 2].map(NodeId));
+    scenario.finish();
+}
+
+#[test]
+fn replaces_a_voter_with_a_hung_disk_while_a_pair_awaits_its_new_voter() {
+    let mut scenario = Scenario::start_with_paired_voters();
+    scenario.inject(&[SetEligible(5, false)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    assert_eq!(scenario.get_status(0).paired_voters.len(), 2);
+
+    scenario.inject(&[SetDiskHung(1, true)]);
+
+    scenario.set_target(&[0, 4, 5]);
+    scenario.wait_until(8 * ELECTION_TIMEOUT, |world| {
+        !world.get_consensus(0).unwrap().list_voters().contains(&NodeId(1))
+    });
     scenario.finish();
 }
 

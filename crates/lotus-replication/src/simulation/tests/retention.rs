@@ -46,6 +46,29 @@ fn keeps_its_entries_and_is_ready_when_every_peer_has_removed_the_next_ones() {
 }
 
 #[test]
+fn awaits_no_dead_voter_for_uncommitted_entries_that_its_source_has_removed() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+    scenario.propose(0);
+    scenario.advance(MILLISECOND / 5);
+    scenario.set_isolated(1, true);
+    scenario.wait_until(20 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > 1700);
+    scenario.0.expire_entries(0, 1200);
+    // After its restart, node 0 does not know that node 2 has been ready.
+    scenario.inject(&[Crash(2)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    scenario.inject(&[RestartProcess(0)]);
+    scenario.0.network.get_channel(0, 1).packets.clear();
+    let GroupStatus { commit_index, last_index, .. } = scenario.get_status(1);
+    assert!(commit_index < last_index);
+    let old_count = scenario.0.checker.committed.len();
+
+    scenario.inject(&[SetCut(0, 1, false), SetCut(1, 0, false), ResetLink(0, 1)]);
+
+    scenario.wait_until(10 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > old_count);
+    scenario.finish();
+}
+
+#[test]
 fn completes_a_backfill_from_sources_that_each_lack_a_part_of_the_gap() {
     for seed in [28_616, 900_013_259, 900_036_007, 900_040_732, 900_054_080, 900_078_683] {
         assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);

@@ -1,0 +1,130 @@
+//! The last phase of a seed: voters fail permanently during faults, and an operator forces the rest.
+
+use lotus_journal::Entry;
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::disk::Disk;
+use super::faults::{Fault, FaultPlan};
+use super::parameters::ELECTION_TIMEOUT;
+use super::world::{PROGRESS_TIMEOUT, World};
+use super::{Failure, ViolationKind};
+use crate::consensus::Consensus;
+
+/// The events with faults before the permanent failure, at most.
+const MAX_EVENT_COUNT: u64 = 1200;
+/// The Unix time at which a seed starts.
+const START_TIME_NS: u64 = 1_800_000_000_000_000_000;
+
+impl World {
+    /// Requires that the survivors resume without the failed voters, that they lose only entries
+    /// that their most recent log lacks, and that those voters can join again with empty disks.
+    pub fn check_override(&mut self, plan: &FaultPlan) -> Result<(), Failure> {
+        let node_count = self.nodes.len();
+        if self.parameters.spare_count > 0 || node_count < 3 {
+            return Ok(());
+        }
+        self.is_proposing = true;
+        let event_count = self.random.random_range(0..MAX_EVENT_COUNT);
+        plan.run_events(self, event_count)?;
+        self.end_faults()?;
+
+        let mut nodes = Vec::from_iter(0..node_count);
+        nodes.shuffle(&mut self.random);
+        let survivor_count = if self.random.random() { 1 } else { node_count / 2 + 1 };
+        let (survivors, failed_nodes) = nodes.split_at(survivor_count);
+        failed_nodes.iter().try_for_each(|&node| self.inject_fault(Fault::Crash(node)))?;
+        for &node in survivors {
+            if self.random.random_ratio(2, 3) {
+                self.inject_fault(Fault::Crash(node))?;
+                self.inject_fault(Fault::Start(node))?;
+            }
+        }
+        self.run_until(2 * self.parameters.detection_delay + ELECTION_TIMEOUT, |_| false)?;
+        let get_last_position =
+            |&&node: &&usize| self.get_survivor(node).get_log().get_last_position();
+        let best_node = *survivors.iter().max_by_key(get_last_position).expect("a node survives");
+        let archive = &self.nodes[best_node].disk.archive;
+        // Only a restore helps if that node has no log, or a damaged entry after its newest snapshot.
+        if self.get_survivor(best_node).list_voters().is_empty()
+            || !archive.can_rebuild(archive.get_last_position().index)
+        {
+            return Ok(());
+        }
+
+        let old_entries = self.checker.committed.clone();
+        if survivor_count == 1 || survivors.iter().any(|&node| self.nodes[node].has_lost_data) {
+            self.discard_lost_entries(best_node);
+        }
+        let kept_count = self.checker.committed.len();
+        self.force_survivors(survivors)?;
+        if let Some((lost_entry, _)) = old_entries.get(kept_count) {
+            self.check_forced_range(lost_entry)?;
+        }
+
+        for &node in failed_nodes {
+            self.nodes[node].disk = Disk::default();
+            self.inject_fault(Fault::Start(node))?;
+        }
+        self.check_settlement()
+    }
+
+    fn get_survivor(&self, node: usize) -> &Consensus {
+        self.get_consensus(node).expect("every survivor is running")
+    }
+
+    /// Makes the checker forget the committed entries that the log of `node` lacks.
+    fn discard_lost_entries(&mut self, node: usize) {
+        let log = self.get_survivor(node).get_log();
+        let is_kept = |(entry, _): &&(Entry, u64)| {
+            entry.index <= log.get_base().index || log.contains_position(entry.get_position())
+        };
+        let kept_count = self.checker.committed.iter().take_while(is_kept).count();
+        self.checker.committed.truncate(kept_count);
+    }
+
+    /// Forces each survivor that accepts it, as the operator's command does, until all commit again.
+    fn force_survivors(&mut self, survivors: &[usize]) -> Result<(), Failure> {
+        let (deadline, old_count) = (self.now + PROGRESS_TIMEOUT, self.checker.committed.len());
+        let has_resumed = |world: &World| {
+            world.find_leader().is_some()
+                && survivors.iter().map(|&node| world.get_survivor(node)).all(|replica| {
+                    let commit = replica.get_log().get_commit_position();
+                    !replica.is_recovering()
+                        && commit.index > old_count as u64
+                        && commit.term == replica.get_term()
+                })
+        };
+        while self.now < deadline {
+            for &node in survivors {
+                let mut is_forced = false;
+                self.apply_input(node, |replica, now| {
+                    let wall_time_ns = START_TIME_NS + now.0;
+                    is_forced = match survivors.len() {
+                        1 => replica.force_sole_voter(now, wall_time_ns),
+                        _ => replica.force_recovery(now, wall_time_ns),
+                    };
+                })?;
+                self.summary.override_count += u64::from(is_forced);
+                self.trace(format_args!("node {node}: is_forced = {is_forced}"));
+            }
+            if self.run_until(2 * ELECTION_TIMEOUT, has_resumed)? {
+                return Ok(());
+            }
+        }
+        Err(self.describe_stall())
+    }
+
+    /// Requires that the entry that has replaced `lost_entry` is renumbered or follows an override.
+    fn check_forced_range(&self, lost_entry: &Entry) -> Result<(), Failure> {
+        let entries = self.checker.committed.iter().map(|(entry, _)| entry);
+        let mut ranges = entries.map(|entry| entry.configuration.forced_range);
+        let range = ranges.find(|range| range.get_end_index() > 0);
+        let first_index =
+            range.map(|range| range.get_first_index().unwrap_or(range.get_end_index()));
+        if first_index.is_some_and(|index| index <= lost_entry.index) {
+            return Ok(());
+        }
+        Err((ViolationKind::ReusedIndex, format!("{range:?} starts after the lost {lost_entry:?}")))
+    }
+}
