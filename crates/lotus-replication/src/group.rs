@@ -279,7 +279,11 @@ impl Group {
         let Ok(wall_time_ns) = self.address.call(|process, _| process.get_wall_time()) else {
             return false;
         };
-        self.call(|consensus, now| function(consensus, now, wall_time_ns)) == Some(true)
+        let is_applied = self.call(|consensus, now| {
+            consensus.handle_archive_end(now, self.state.archive.get_end());
+            function(consensus, now, wall_time_ns)
+        });
+        is_applied == Some(true)
     }
 
     /// Returns the state of this replica, for operators.

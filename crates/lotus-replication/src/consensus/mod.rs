@@ -285,6 +285,16 @@ impl Consensus {
         self.core.adopt_archive_end(last);
     }
 
+    /// Must precede an override: a job that [`restart`](Self::restart) has forgotten can have
+    /// extended the archive beyond the log, up to `end`.
+    pub fn handle_archive_end(&mut self, now: Time, end: ArchiveEnd) {
+        self.core.env.now = now;
+        // A pending update reports the end itself, and a catch-up adds nothing to a leader's log.
+        if !self.transfers.has_pending_update() && !self.core.raft.is_leader() {
+            self.core.adopt_archive_end(end);
+        }
+    }
+
     /// Reports the current view of any other `node`. A new link must be reported before any
     /// message that arrives on it and before any effect is sent on it.
     pub fn update_peer(&mut self, now: Time, node: NodeId, view: PeerView) {

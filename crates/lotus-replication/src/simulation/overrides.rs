@@ -73,11 +73,12 @@ impl World {
         self.get_consensus(node).expect("every survivor is running")
     }
 
-    /// Makes the checker forget the committed entries that the log of `node` lacks.
+    /// Makes the checker forget the committed entries that the log and the archive of `node` lack.
     fn discard_lost_entries(&mut self, node: usize) {
         let log = self.get_survivor(node).get_log();
+        let archived_index = self.nodes[node].disk.archive.get_last_position().index;
         let is_kept = |(entry, _): &&(Entry, u64)| {
-            entry.index <= log.get_base().index || log.contains_position(entry.get_position())
+            entry.index <= archived_index || log.contains_position(entry.get_position())
         };
         let kept_count = self.checker.committed.iter().take_while(is_kept).count();
         self.checker.committed.truncate(kept_count);
@@ -97,8 +98,9 @@ impl World {
         };
         while self.now < deadline {
             for &node in survivors {
-                let mut is_forced = false;
+                let (mut is_forced, end) = (false, self.nodes[node].disk.archive.get_end());
                 self.apply_input(node, |replica, now| {
+                    replica.handle_archive_end(now, end);
                     let wall_time_ns = START_TIME_NS + now.0;
                     is_forced = match survivors.len() {
                         1 => replica.force_sole_voter(now, wall_time_ns),

@@ -43,6 +43,11 @@ fn expires_a_gap_whose_entries_a_peer_stores_only_before_its_first_index() {
 }
 
 #[test]
+fn keeps_entries_in_an_override_that_a_job_of_a_crashed_process_has_archived() {
+    assert_eq!(run_seed(52_165, SimulationOptions::default()).err(), None);
+}
+
+#[test]
 fn completes_a_backfill_of_hundreds_of_snapshots() {
     assert_eq!(run_seed(99_406, SimulationOptions::default()).err(), None);
 }
