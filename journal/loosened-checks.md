@@ -31,6 +31,9 @@ that id (`exempts_only_the_max_request_id_if_the_recording_omits_it`).
 
 **The FIX proof-of-loss scenario** restarted all ten nodes. It now also runs in its earlier form, in which six stay up.
 
+**The removal of a possible last holder** was tested with that node running, and failed whenever the node proved first that it lacked the
+entries too, which makes its removal safe. The node now holds the entries and is down, as in the manual's case. The assertions are unchanged.
+
 **Learners** were all exempt from `check_surviving_history`. Only one that has left its group is exempt now.
 
 ## Not changed

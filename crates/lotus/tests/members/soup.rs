@@ -99,6 +99,7 @@ fn reports_a_broken_trade_in_the_native_sessions_of_both_versions() {
 
     let run_feed =
         |options: &str| venue.run_command(&format!("feed AAPL --from 4 --count 1{options}"), 0);
+    assert!(run_feed("").contains("broken"), "{}", run_feed(""));
     assert_eq!(run_feed(" --transport soup"), run_feed(""));
     assert_eq!(run_feed(" --transport mold"), run_feed(""));
 

@@ -186,15 +186,21 @@ fn removes_the_possible_last_holder_of_history_only_if_the_operator_accepts_the_
         venue.wait_for_status(|_| find_file(archive, "damaged-1-entries").is_some());
         wait_until_recovered(&venue);
     }
+    // Node 0 keeps the last copy and stays down, so the others need a forced recovery.
     venue.cluster.stop().unwrap();
-    for archive in &archives {
+    for archive in &archives[1..] {
         fs::remove_file(find_file(archive, "entries").unwrap()).unwrap();
     }
-    venue.cluster.start().unwrap();
+    (1..=2).for_each(|node| venue.cluster.start_node(node).unwrap());
     venue.wait_for_status(|status| {
-        let replicas = &status.partitions[partition].replicas;
-        status.check_trading().is_ok()
-            && replicas.iter().all(|it| it.missing_entry_count > 0 && it.waiting_for.is_empty())
+        let mut replicas = status.iterate_groups().flat_map(|group| &group.replicas);
+        replicas.all(|it| it.node == 0 || it.can_force_recovery)
+    });
+    venue.run_operator_command("admin force-recovery --accept-data-loss", 0);
+    venue.wait_for_status(|status| {
+        let mut replicas = status.partitions[partition].replicas.iter().filter(|it| it.node != 0);
+        status.iterate_groups().all(|group| group.leader.is_some())
+            && replicas.all(|it| it.missing_entry_count > 0 && it.waiting_for.is_empty())
     });
     venue.run_operator_command("admin add-node --zone 0", 0);
 
