@@ -67,10 +67,17 @@ class Member : public FIX::NullApplication {
         if (hasType(message, FIX::MsgType_Reject)) printMessage("sent", message);
     }
 
-    // The reset discards such a request, so the venue will not refuse it.
-    void toApp(FIX::Message& message, const FIX::SessionID&) noexcept override {
-        if (isResetPending(message)) printMessage("discarded", message);
+// QuickFIX 1.15 requires this exception specification.
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wdeprecated"
+    // The reset discards such a request, so the venue will not refuse it. Without the exception,
+    // QuickFIX would still send it if the venue's Logon arrives meanwhile.
+    void toApp(FIX::Message& message, const FIX::SessionID&) throw(FIX::DoNotSend) override {
+        if (!isResetPending(message)) return;
+        printMessage("discarded", message);
+        throw FIX::DoNotSend();
     }
+#pragma GCC diagnostic pop
 
     void fromAdmin(const FIX::Message& message, const FIX::SessionID& id) noexcept override {
         FIX::Session& session = *FIX::Session::lookupSession(id);

@@ -63,6 +63,27 @@ fn repeats_a_reset_that_the_first_gateway_has_not_answered() {
     });
 }
 
+#[test]
+fn sends_no_discarded_request_that_overlaps_the_reply_to_a_reset() {
+    let venue = Venue::start();
+    for round in 0..10 {
+        let mut fix = QuickFix::start(&venue);
+        (0..600)
+            .for_each(|index| fix.0.write_line(&format!("35=H|11={round}-{index}|55=AAPL|54=1")));
+        while fix.0.read_line() != "logon" {}
+        fix.0.write_line(&format!("35=H|11={round}-last|55=AAPL|54=1"));
+        loop {
+            let line = fix.0.read_line();
+            assert!(!line.contains("too low"), "{line}");
+            if line.starts_with("received") && line.contains(&format!("={round}-last|")) {
+                break;
+            }
+        }
+        fix.0.wait_for_success();
+        std::fs::remove_dir_all(venue.directory.path().join("store")).unwrap();
+    }
+}
+
 fn check_logon_after_reset(start_client: impl FnOnce(&Venue) -> QuickFix) {
     let venue = Venue::start();
     let mut fix = QuickFix::log_on(&venue);
