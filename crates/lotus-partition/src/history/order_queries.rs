@@ -147,6 +147,10 @@ impl TraceSearch {
                     ArchivedReplay { replay, parts: self.parts } = archived;
                     replay.ledger.set_amendments(&history.amendments)?;
                 }
+                // A part is missing or unreadable, so the trace could omit reports.
+                if !precedes_trades(&replay.ledger, day_number) {
+                    return Err(HistoryError::Expired(replay.ledger.applied_index));
+                }
             }
             if (2..=self.first_day_number).contains(&day_number)
                 && tracer.needs_earlier_start(&replay)

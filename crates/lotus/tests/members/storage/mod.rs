@@ -261,3 +261,17 @@ fn traces_an_order_of_the_retained_history_while_the_archive_directory_hangs() {
     assert!(text.contains("accepted") && text.contains("without the archived parts"), "{text}");
     venue.cluster.kill_nodes(&Vec::from_iter(venue.cluster.get_node_ids())).unwrap();
 }
+
+#[test]
+fn warns_of_an_incomplete_trace_while_the_archive_directory_is_missing() {
+    let (archive, unmounted) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let path = archive.path().join("archive");
+    let venue =
+        start_venue_with_removed_part(|settings| settings.archive_directory = Some(path.clone()));
+    venue.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);
+    std::fs::rename(path, unmounted.path().join("archive")).unwrap();
+
+    let text = venue.run_operator_command("admin trace 1 --symbol AAPL --timeout 5", 0);
+
+    assert!(text.contains("without the archived parts"), "{text}");
+}
