@@ -54,6 +54,9 @@ struct RestoredRecords {
     /// The secrets that were in effect at the backup.
     #[serde(default)]
     secret_fingerprints: Vec<(SessionId, u64)>,
+    /// Each row of the backup as revoked or delisted, in case the files of the first start omit it.
+    #[serde(default)]
+    fallback_records: Vec<ReferenceRecord>,
 }
 
 /// The instruments, firms and logins of a backup.
@@ -115,10 +118,29 @@ impl BackupReference {
                 let RecordKey::Login(session) = record.get_key() else { return None };
                 Some((session, u64::from_le_bytes(get_fingerprint(&record)?)))
             }));
-        let value = RestoredRecords { cluster_id, records: self.records, secret_fingerprints };
+        let fallback_records = self.files.iterate_records().filter_map(deactivate_record).collect();
+        let value = RestoredRecords {
+            cluster_id,
+            records: self.records,
+            secret_fingerprints,
+            fallback_records,
+        };
         write_file(&path, &serde_json::to_vec(&value)?, WriteMode::Replace)?;
         self.files.store_files(config)
     }
+}
+
+/// Returns `record` as revoked or delisted, or `None` if it needs no row.
+fn deactivate_record(mut record: ReferenceRecord) -> Option<ReferenceRecord> {
+    match &mut record {
+        ReferenceRecord::Listing(listing) if !listing.instrument.symbol.is_reserved() => {
+            listing.is_delisted = true;
+        }
+        ReferenceRecord::Firm(_, firm) => firm.is_revoked = true,
+        ReferenceRecord::Login(_, login) => login.hashes = None,
+        _ => return None,
+    }
+    Some(record)
 }
 
 /// Returns `None` if the file is absent, or was left by another cluster.
@@ -194,5 +216,6 @@ pub fn load_initial_records(config: &ClusterConfig) -> Result<Option<Vec<Referen
     records.extend(restored.records);
     records.push(ReferenceRecord::Settings(config.settings.format_venue_settings()));
     records.extend(files.iterate_records());
+    records.extend(restored.fallback_records);
     Ok(Some(records))
 }

@@ -434,14 +434,22 @@ fn retires_the_secrets_of_a_backup_that_a_newer_logins_file_replaces_or_omits() 
     fs::write(&path, &text).unwrap();
     let venue = Venue::open(restored);
 
-    for prefix in ["1,", "0,"] {
+    for (prefix, status, expected) in [
+        ("1,", 1, "was replaced or revoked earlier"),
+        ("0,", 0, "session 0 is in the file, but revoked in the venue"),
+    ] {
         let outdated_row = outdated_text.lines().find(|row| row.starts_with(prefix)).unwrap();
         fs::write(&path, omit_row(&text, prefix) + outdated_row).unwrap();
 
-        let output = venue.run_operator_command("admin apply-files --confirm", 1);
+        let output = venue.run_operator_command("admin apply-files --confirm", status);
 
-        assert!(output.contains("was replaced or revoked earlier"), "{output}");
+        assert!(output.contains(expected), "{output}");
     }
+    let logins = venue.run_operator_command("admin logins", 0);
+    assert!(
+        logins.lines().any(|row| row.starts_with("0,") && row.ends_with(",revoked")),
+        "{logins}"
+    );
 }
 
 #[test]
@@ -458,4 +466,31 @@ fn keeps_a_replaced_secret_out_of_the_first_start_after_a_restore() {
 
     let output = Venue::open(restored).run_operator_command("admin apply-files --confirm", 1);
     assert!(output.contains("session 1 was replaced or revoked earlier"), "{output}");
+}
+
+#[test]
+fn revokes_or_delists_the_rows_that_the_files_omit_after_a_restore() {
+    let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    restore_backup(&venue.write_backup("backup"), restored.path(), 0);
+    let config = lotus_admin::load_cluster_config(restored.path()).unwrap();
+    let mut files = lotus_admin::ReferenceFiles::load(&config).unwrap();
+    let firm = files.firms.as_mut().unwrap().remove(0).id;
+    let logins = files.logins.as_mut().unwrap().extract_if(.., |row| row.firm == firm);
+    let mut keys = Vec::from_iter(logins.map(|row| format!("session {}", row.session)));
+    assert!(!keys.is_empty());
+    let instrument = &mut files.instruments.as_mut().unwrap()[0];
+    let symbol = std::mem::replace(&mut instrument.symbol, "OTHER".parse().unwrap());
+    keys.extend([format!("firm {firm}"), format!("instrument {symbol}")]);
+    files.store_files(&config).unwrap();
+
+    let records = lotus_admin::load_initial_records(&config).unwrap().unwrap();
+
+    let mut directory = lotus_admin::Directory::default();
+    directory.extend(records.into_iter().rev());
+    let inactive = directory.iterate_records().filter(|record| !directory.is_active(record));
+    let mut inactive_keys = Vec::from_iter(inactive.map(|record| record.get_key().to_string()));
+    inactive_keys.retain(|key| !key.contains("retired secrets"));
+    inactive_keys.sort();
+    keys.sort();
+    assert_eq!(inactive_keys, keys);
 }
