@@ -126,14 +126,18 @@ impl FixSessionState {
             return Err(SendError::TooManyOutstanding(self.options.max_outstanding_count));
         }
         let sending_time = Timestamp(self.output.wall_time.0 / MILLISECOND * MILLISECOND);
-        connection.request_ids.add_request(connection.link.get_next_outbound(), sending_time);
-        let request = Request { request_id: connection.get_next_request_id(), symbol, action };
+        // The venue advances its ids only for a request that is sent.
+        let (mut request_ids, number) =
+            (connection.request_ids, connection.link.get_next_outbound());
+        request_ids.add_request(number, sending_time);
+        let request = Request { request_id: request_ids.get_id(number), symbol, action };
         let sent = self.ledger.send_request(
             &mut connection.link,
             &mut self.output,
             request,
             connection.id.0,
         )?;
+        connection.request_ids = request_ids;
         connection.await_response(now, &self.options);
         self.deadline = self.deadline.min(connection.timeout.map(|timeout| timeout.get_deadline()));
         Ok(sent)

@@ -354,3 +354,10 @@ fn admits_a_cancel_behind_status_requests_that_exceed_each_limit() {
         assert_eq!(violations, Vec::<String>::new(), "limits {limits:?}");
     }
 }
+
+/// An unsupported request, a `ResendRequest` and a cancel follow each other within 1 ms.
+#[test]
+fn computes_the_fix_request_ids_of_the_venue_after_an_unsupported_request() {
+    let violations = crate::runner::simulate_cluster(81_010_492, false).violations;
+    assert_eq!(violations, Vec::<String>::new());
+}
