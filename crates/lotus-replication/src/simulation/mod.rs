@@ -5,7 +5,7 @@
 //! and then requires progress. Disks are emptied, damaged or rolled back only within the promise:
 //! never while that would leave a majority of any configuration, past or present, with data loss
 //! that Recovery has not repaired yet, or remove the last copy of an archived entry. Groups
-//! with fixed voters then lose some of them permanently, and an operator [forces](overrides) them.
+//! with fixed voters then lose some of them permanently, and an operator forces them.
 
 mod archive;
 mod checker;
