@@ -83,17 +83,20 @@ async function checkLayout(page) {
 
 /**
  * Enters an order while every node is paused. Returns false if the session had already noticed the
- * pause, and so did not send it.
+ * pause, and so refused it or did not send it.
  * @param {Page} page
  */
 async function submitDuringPause(page) {
   const nodes = [0, 1, 2];
-  for (const node of nodes) {
-    await clickButton(page, "Pause", selectNodeRow(node));
-    await waitForText(page, "#notice", `Node ${node} is paused`);
-  }
+  // The clicks are simultaneous, because a gateway that is left alone ends its sessions.
+  const buttons = page.locator("#nodes").getByRole("button", { name: "Pause", exact: true });
+  await buttons.nth(nodes.length - 1).waitFor();
+  await buttons.evaluateAll((elements) =>
+    elements.forEach((button) => button.dispatchEvent(new MouseEvent("click", { bubbles: true }))),
+  );
+  for (const node of nodes) await waitForText(page, selectNodeRow(node), "Paused");
   await clickButton(page, "Buy MSFT");
-  await waitForText(page, "#notice", /outcome unknown|not sent/);
+  await waitForText(page, "#notice", /outcome unknown|not sent|refused: .* unavailable/);
   const notice = await page.locator("#notice").innerText();
   for (const node of nodes) await clickButton(page, "Restore", selectNodeRow(node));
   await waitForText(page, "#summary", "Healthy");
