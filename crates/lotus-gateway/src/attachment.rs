@@ -398,7 +398,7 @@ impl Member {
         (attachment.delivered, attachment.known) = (frame.number, frame.number);
         attachment.observed_number = attachment.observed_number.max(frame.number);
         let _ = socket.write_with(|output| output.extend_from_slice(frame.bytes));
-        self.complete_request(partition, frame.request_id, frame.is_rejection);
+        self.complete_request(partition, frame.request_id, frame.is_rejection, None);
         true
     }
 
@@ -443,6 +443,7 @@ impl Member {
                         partition,
                         report.kind.get_request_id(),
                         matches!(report.kind, ReportKind::Rejected { .. }),
+                        Some(&report.kind),
                     ),
                     false => self.announce_replay_complete(partition),
                 }

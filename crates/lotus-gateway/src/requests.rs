@@ -4,16 +4,16 @@ use super::attachment::Attachment;
 use super::member::Member;
 use super::moves::MovePhase;
 use super::route::Stream;
+use super::throttle::Throttle;
 use super::window::Permit;
 use lotus_frames::{DeclineReason, RequestEnvelope};
-use lotus_ledger::ChainState;
 use lotus_ledger::packing::RecordFields;
 use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
 use lotus_types::{
-    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, Request, RequestId, Side,
-    Symbol, charge_reductions,
+    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, ReportKind, Request,
+    RequestId, Side, Symbol, charge_reductions,
 };
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -85,8 +85,8 @@ pub(super) struct InFlight {
     is_overtaken: bool,
     /// Whether its report has arrived, but waits for earlier ones or for the client to read.
     is_journaled: bool,
-    /// Whether it is a cancel that may not journal the earlier ids of its order.
-    omits_chain: bool,
+    /// Whether it is a cancel whose session cannot pay for all earlier ids of its order.
+    exceeds_rate: bool,
     /// `None` once it has its outcome.
     permit: Option<Permit>,
 }
@@ -191,14 +191,9 @@ impl Member {
         if self.move_phase == MovePhase::Closing && !request.action.is_cancel() {
             return self.refuse(request, RefuseReason::Unavailable, Duration::ZERO);
         }
-        let max_id_count = (self.throttle.as_ref().filter(|_| !self.renames.is_empty()))
-            .map_or(usize::MAX, |throttle| throttle.count_affordable_ids(&request.action, now));
-        let (id_count, is_complete) = self.renames.count_charged_ids(request, max_id_count);
-        // A cancel whose own id is live needs no chain, and only the ledger knows whether it is.
-        let omits_chain = !is_complete;
         if let Some(throttle) = &self.throttle
-            && let Err(delay) = throttle.admit(request, id_count, now)
-            && !omits_chain
+            && let Err(delay) =
+                throttle.admit(request, self.count_status_ids(request, throttle), now)
         {
             return self.refuse(request, RefuseReason::Throttled, delay);
         }
@@ -214,6 +209,7 @@ impl Member {
         let Some(permit) = permit.flatten().or_else(|| self.try_exempt(partition, request)) else {
             return self.decline(request, DeclineReason::Refused(RefuseReason::Overloaded));
         };
+        let exceeds_rate = !self.renames.is_empty() && self.charge_cancel(request, now);
         let route = self.get_route(partition);
         let attachment = &mut self.attachments[usize::from(partition.0)];
         if attachment.in_flight.capacity() == 0
@@ -232,11 +228,11 @@ impl Member {
             is_pending_sent: false,
             is_overtaken: false,
             is_journaled: false,
-            omits_chain,
+            exceeds_rate,
             permit: Some(permit),
         });
         if let Some(stream) = stream {
-            self.forward_request(partition, stream, request, deadline, omits_chain);
+            self.forward_request(partition, stream, request, deadline);
             self.mark_active(partition);
             self.request_timer(pending_time);
         } else {
@@ -246,6 +242,32 @@ impl Member {
             let is_held = self.get_attachment(partition).settled_nonce.is_none();
             self.request_timer(if is_held { pending_time.min(deadline) } else { pending_time });
         }
+    }
+
+    /// Returns the number of earlier ids for which `throttle` must admit `request`.
+    #[inline]
+    fn count_status_ids(&self, request: &Request, throttle: &Throttle) -> usize {
+        match request.action {
+            Action::Protection(ProtectionAction::OrderStatus { .. })
+                if !self.renames.is_empty() =>
+            {
+                let max_count = throttle.count_affordable_ids(&request.action, self.get_time());
+                self.renames.count_status_ids(request, max_count)
+            }
+            _ => 0,
+        }
+    }
+
+    /// Charges for the earlier ids of an admitted cancel. Returns whether the rate has cut its chain.
+    /// It is sent all the same, because only the ledger knows whether it needs the other ids.
+    #[inline(never)]
+    fn charge_cancel(&mut self, request: &Request, now: Time) -> bool {
+        let (Action::Cancel { .. }, Some(throttle)) = (request.action, &self.throttle) else {
+            return false;
+        };
+        let max_count = throttle.count_affordable_ids(&request.action, now);
+        let (id_count, is_cut) = self.renames.charge_cancel(request, max_count);
+        throttle.admit(request, id_count, now).is_err() || is_cut
     }
 
     /// Admits one mass cancel and one kill switch engagement at a time beyond a full window.
@@ -286,10 +308,9 @@ impl Member {
         stream: Stream,
         request: &Request,
         deadline: Time,
-        omits_chain: bool,
     ) {
         self.gateway.send_item(partition, stream, |output| {
-            self.append_request(partition, request, deadline, omits_chain, output)
+            self.append_request(partition, request, deadline, output)
         });
     }
 
@@ -299,16 +320,13 @@ impl Member {
         partition: PartitionId,
         request: &Request,
         deadline: Time,
-        omits_chain: bool,
         output: &mut Vec<u8>,
     ) {
         let Request { request_id, symbol, ref action } = *request;
         let label = self.adapter.as_ref().and_then(|adapter| adapter.get_label(request_id));
         let report_number = self.attachments[usize::from(partition.0)].observed_number;
-        let (previous_order_ids, chain_state) = match omits_chain {
-            true => (Vec::new(), Some(ChainState::OMITTED)),
-            false => self.renames.find_chain(request, label.is_some(), report_number),
-        };
+        let (previous_order_ids, chain_state) =
+            self.renames.find_chain(request, label.is_some(), report_number);
         let fields = RecordFields {
             session: self.session,
             login_token: self.login.token,
@@ -413,7 +431,7 @@ impl Member {
         }
         charge_reductions(1);
         entry.sent = Some((stream.nonce, now));
-        self.forward_request(partition, stream, &entry.request, entry.deadline, entry.omits_chain);
+        self.forward_request(partition, stream, &entry.request, entry.deadline);
         None
     }
 
@@ -514,13 +532,15 @@ impl Member {
         is_complete
     }
 
-    /// Ends the request, if any, whose outcome is the report that was just delivered.
+    /// Ends the request, if any, whose outcome is the report that was just delivered. `outcome` may
+    /// be `None` while `renames` is empty.
     #[inline]
     pub fn complete_request(
         &mut self,
         partition: PartitionId,
         request_id: Option<RequestId>,
         is_rejection: bool,
+        outcome: Option<&ReportKind>,
     ) {
         let Some(index) = request_id.and_then(|id| self.find_sent_request(partition, id)) else {
             return;
@@ -545,6 +565,9 @@ impl Member {
         if let Some(adapter) = &mut self.adapter {
             adapter.remove_label(request.request_id);
         }
+        if let Some(outcome) = outcome.filter(|_| !self.renames.is_empty()) {
+            self.renames.record_absent_ids(&request, outcome);
+        }
         self.renames.handle_outcome(&request);
         self.remove_request(partition, index);
     }
@@ -567,8 +590,17 @@ impl Member {
         if login_token == self.login.token
             && let Some(index) = self.find_sent_request(partition, request_id)
         {
-            let request = self.get_attachment(partition).in_flight[index].request;
+            let InFlight { request, exceeds_rate, .. } =
+                self.get_attachment(partition).in_flight[index];
             self.remove_request(partition, index);
+            let reason = match (reason, &self.throttle) {
+                (DeclineReason::Refused(RefuseReason::Overloaded), Some(throttle))
+                    if exceeds_rate =>
+                {
+                    DeclineReason::Throttled(throttle.get_credit_delay(self.get_time()))
+                }
+                _ => reason,
+            };
             self.decline(&request, reason);
         }
     }
@@ -636,6 +668,9 @@ impl Member {
 
     fn refuse(&mut self, request: &Request, reason: RefuseReason, retry_after: Duration) {
         self.gateway.metrics.count_refusal(reason);
+        if matches!(reason, RefuseReason::Unavailable | RefuseReason::DeadlineExpired) {
+            self.renames.refund_cancel(request);
+        }
         self.renames.handle_outcome(request);
         let retry_after_us = retry_after.as_nanos().div_ceil(1000).try_into().unwrap_or(u32::MAX);
         self.send(&ServerMessage::Refused {
@@ -664,7 +699,7 @@ mod tests {
             is_pending_sent: false,
             is_overtaken: false,
             is_journaled: false,
-            omits_chain: false,
+            exceeds_rate: false,
             permit: windows.try_acquire(PartitionId(0), &action, || None, Time::ZERO),
         }));
 

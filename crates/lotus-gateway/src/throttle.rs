@@ -133,6 +133,11 @@ impl Throttle {
         if is_limited { FREE_ID_COUNT } else { usize::MAX }
     }
 
+    /// Returns the time until a cancel may borrow tokens for its earlier ids.
+    pub fn get_credit_delay(&self, now: Time) -> Duration {
+        self.get_credit().reserve(&self.session_buckets.requests, 0, now).err().unwrap_or_default()
+    }
+
     fn get_credit(&self) -> Rate {
         let burst = self.session_rate.extend_burst(self.partition_count).burst + MAX_DEBT;
         Rate { burst, ..self.session_rate }

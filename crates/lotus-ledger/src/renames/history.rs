@@ -67,7 +67,7 @@ impl Ledger {
     }
 
     /// Returns the id of the order that `cancel` removes, which is the id that it names if there is
-    /// none. Returns `None` if that depends on an omitted chain, a report that is not retained,
+    /// none. Returns `None` if that depends on ids that the chain lacks, a report that is not retained,
     /// or one that the gateway has yet to replay.
     #[cold]
     pub(crate) fn resolve_chain<S>(
@@ -78,9 +78,7 @@ impl Ledger {
         let (session, named_id) = (cancel.session, cancel.action.get_order_id());
         let symbol = self.get_symbol(cancel.instrument, step.position)?;
         match step.find_live_id(cancel)? {
-            None if *state == ChainState::OMITTED && self.sessions.get(session).is_some() => {
-                return Ok(None);
-            }
+            None if state.is_incomplete && self.sessions.get(session).is_some() => {}
             Some(live_id) if live_id != named_id => {}
             _ => return Ok(Some(named_id)),
         }
@@ -109,7 +107,10 @@ impl Ledger {
             |order_id| self.sessions.labels.may_have_ended(session, order_id, symbol);
         let (mut is_certain, links) =
             (true, renames.iterate_links((symbol, named_id, cancel.request_id)));
+        let mut is_complete = !state.is_incomplete;
         let mut candidates = links.map_while(|((_, new_id, _), link)| {
+            // The ids beyond a duplicate have never named its order.
+            is_complete |= !link.state.is_valid();
             let (order_id, _) = link.get_valid_previous()?;
             is_certain = is_certain
                 && !(link.state == NewIdState::InDoubt
@@ -119,7 +120,9 @@ impl Ledger {
         let found = step.read_book(cancel.instrument, |book| {
             candidates.find(|&(order_id, _)| book.contains_order(session, order_id))
         })?;
-        Ok(found.map_or(Some(named_id), |(order_id, is_certain)| is_certain.then_some(order_id)))
+        Ok(found.map_or(is_complete.then_some(named_id), |(order_id, is_certain)| {
+            is_certain.then_some(order_id)
+        }))
     }
 
     /// Returns the selected changes of the connection's reports after `report_number`, newest first,

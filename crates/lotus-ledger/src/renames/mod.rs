@@ -6,33 +6,38 @@
 //! sends the remaining links with each cancel. The ledger applies the later reports to those links, so
 //! the result does not depend on which reports the gateway had.
 
+mod expiry;
 mod history;
 mod id_change;
 
+use expiry::{FAILED_CAPACITY, FailedLinks};
 pub(crate) use history::IdHistory;
 use id_change::IdChange;
-use lotus_types::{Action, OrderId, Report, Request, RequestId, Symbol, charge_reductions};
+use lotus_types::{
+    Action, OrderId, RejectReason, Report, ReportKind, Request, RequestId, Symbol,
+    charge_reductions,
+};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-/// Failed replaces remembered per connection. One that a later replace still needs stays twice as long.
-const FAILED_CAPACITY: usize = 4096;
 /// A cancel carries its whole chain, because any id in it may be the live one. A chain is longer than
-/// this only while replaces have no outcome, and is then omitted.
+/// this only while replaces have no outcome, and is then sent as incomplete.
 const MAX_CHAIN_LENGTH: usize = 2 * FAILED_CAPACITY;
 /// The newest ids that a status request carries, which removes no order.
 const MAX_STATUS_CHAIN_LENGTH: usize = 1024;
-/// The same for a replace, whose earlier ids only find the order's state for a FIX rejection.
-const MAX_REPLACE_CHAIN_LENGTH: usize = 8;
+/// The same for ids that only find the order's state for a FIX rejection: those of a replace, and
+/// those of a cancel that are known not to be live.
+const MAX_LOOKUP_CHAIN_LENGTH: usize = 8;
 
 /// An order id, and a request that names it.
 type Key = (Symbol, OrderId, RequestId);
 
 /// What the reports show about the new id of a replace. It is part of the journal format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum NewIdState {
     /// No order with this id has ended since the replace.
+    #[default]
     Unused,
     /// The replace was resent after a FIX `Logon`, and the replay has not shown its outcome yet.
     InDoubt,
@@ -48,15 +53,21 @@ impl NewIdState {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Link {
     /// The replaced id, and the request as of which it is meant. `None` once another order has it.
     previous: Option<(OrderId, RequestId)>,
     /// The other id that the FIX name of the replaced id can mean. Only the ledger knows which it does.
     native_id: Option<OrderId>,
     state: NewIdState,
-    /// Whether the chain of a cancel has included it.
-    has_cancel: bool,
+    /// The cancel that may carry it at no charge.
+    first_cancel_id: Option<RequestId>,
+    /// Whether a rejection has shown that no order has the id of `previous`.
+    is_previous_absent: bool,
+    /// Whether a cancel's report has shown that it leads to no live order. It never will again.
+    is_exhausted: bool,
+    /// Whether the chain lacks an evicted link between this one and its parent.
+    is_incomplete: bool,
 }
 
 impl Link {
@@ -79,11 +90,18 @@ pub struct ChainState {
     /// For each id: how far the request id of its replace is below that of the preceding request in
     /// the chain, and the state of that replace.
     links: Vec<(u64, NewIdState)>,
+    /// Whether the order may have an id that the chain lacks. The cancel is then refused, not rejected.
+    is_incomplete: bool,
 }
 
-impl ChainState {
-    /// For a cancel whose chain is too costly to journal. It is refused unless its own id is live.
-    pub const OMITTED: Self = Self { report_number: 0, links: Vec::new() };
+/// The part of a chain that a request carries.
+#[derive(Default)]
+struct Chain {
+    /// The previous id, the request id and the state of each replace.
+    links: Vec<(OrderId, RequestId, NewIdState)>,
+    /// That of the order's first replace.
+    native_id: Option<OrderId>,
+    is_incomplete: bool,
 }
 
 impl crate::RequestCommand {
@@ -100,9 +118,11 @@ impl crate::RequestCommand {
 pub struct Renames {
     /// By new id.
     links: BTreeMap<Key, Link>,
-    /// The new ids of the same replaces, by previous id.
-    by_previous_id: BTreeMap<Key, OrderId>,
-    failed: VecDeque<Key>,
+    /// The new ids of the same replaces, by `previous` and their own request id.
+    by_previous_id: BTreeMap<(Key, RequestId), OrderId>,
+    failed: FailedLinks,
+    /// The cancels without an outcome that name a link, and how many links each may carry.
+    pending_cancels: BTreeMap<Key, usize>,
     /// The links that may be in [`NewIdState::MassCanceled`].
     mass_canceled_keys: Vec<Key>,
 }
@@ -111,13 +131,23 @@ impl Renames {
     /// Returns whether no report can change it.
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
-        self.links.is_empty()
+        self.links.is_empty() && self.pending_cancels.is_empty()
     }
 
     /// Records a request that has arrived from the client. Request ids must increase.
     #[inline]
     pub fn handle_request(&mut self, request: &Request) {
         self.insert_replace(request, NewIdState::Unused);
+        if !self.is_empty() && matches!(request.action, Action::Cancel { .. }) {
+            self.insert_cancel(get_named_key(request));
+        }
+    }
+
+    #[inline(never)]
+    fn insert_cancel(&mut self, key: Key) {
+        if self.find_link(key).is_some() {
+            self.pending_cancels.insert(key, MAX_CHAIN_LENGTH);
+        }
     }
 
     /// Records a FIX request from before the `Logon`, which needs [`Self::resolve_resend`].
@@ -158,7 +188,7 @@ impl Renames {
     #[inline(never)]
     fn insert_link(&mut self, key: Key, previous_id: OrderId, state: NewIdState) {
         self.remove_link(key);
-        self.links.insert(key, Link { previous: None, native_id: None, state, has_cancel: false });
+        self.links.insert(key, Link { state, ..Link::default() });
         self.set_previous(key, Some((previous_id, key.2)));
     }
 
@@ -204,8 +234,9 @@ impl Renames {
                 }
             }
             IdChange::Rejected(request_id, order_id) => {
-                let find_new_id =
-                    |order_id| self.by_previous_id.get(&(symbol, order_id, request_id));
+                let find_new_id = |order_id| {
+                    self.by_previous_id.get(&((symbol, order_id, request_id), request_id))
+                };
                 if let Some(&new_id) =
                     find_new_id(order_id).or_else(|| find_new_id(order_id.hash_decimal_name()?))
                     && let Some(link) = self.links.get_mut(&(symbol, new_id, request_id))
@@ -236,8 +267,8 @@ impl Renames {
 
     /// Records that the request of `key` has given the id of `key` to an order that had `source_id`.
     fn record_creation(&mut self, key @ (symbol, ..): Key, source_id: Option<OrderId>) {
-        let dependents = self.by_previous_id.range(get_earlier_keys(key));
-        let dependents = Vec::from_iter(dependents.map(|(key, &new_id)| (symbol, new_id, key.2)));
+        let dependents = self.iterate_dependents((symbol, key.1, RequestId(0))..=key);
+        let dependents = Vec::from_iter(dependents.filter(|dependent| dependent.2 < key.2));
         charge_reductions(dependents.len());
         for dependent in dependents {
             let parent = self.find_parent(symbol, self.links[&dependent]);
@@ -251,83 +282,94 @@ impl Renames {
         self.remove_links(key);
     }
 
-    /// Counts a replace that has its outcome as failed, unless its report has removed it.
+    /// Ends a request. A replace counts as failed, unless its report has removed it.
     #[inline]
     pub fn handle_outcome(&mut self, request: &Request) {
-        if let Some(key) = get_created_key(request).filter(|key| self.links.contains_key(key)) {
+        if self.is_empty() {
+        } else if let Action::Cancel { .. } = request.action {
+            self.pending_cancels.remove(&get_named_key(request));
+        } else if let Some(key) =
+            get_created_key(request).filter(|key| self.links.contains_key(key))
+        {
             self.record_failure(key);
         }
     }
 
-    #[inline(never)]
-    fn record_failure(&mut self, key: Key) {
-        self.failed.push_back(key);
-        if let Some(index) = self.failed.len().checked_sub(FAILED_CAPACITY + 1) {
-            let expired = self.failed[index];
-            // Its removal must not expose an earlier replace that creates the same id.
-            if self.bypass_link(expired) && self.find_link(expired).is_none() {
-                self.remove_link(expired);
+    /// Learns which ids are not live from `outcome`, the report that answers `request`.
+    pub fn record_absent_ids(&mut self, request: &Request, outcome: &ReportKind) {
+        let is_unknown =
+            matches!(outcome, ReportKind::Rejected { reason: RejectReason::UnknownOrder, .. });
+        match request.action {
+            Action::Cancel { .. }
+                if is_unknown || matches!(outcome, ReportKind::Canceled { .. }) =>
+            {
+                self.update_chain(request, |link| {
+                    !std::mem::replace(&mut link.is_exhausted, true) && link.state.is_valid()
+                })
             }
-        }
-        if self.failed.len() > 2 * FAILED_CAPACITY
-            && let Some(oldest) = self.failed.pop_front()
-        {
-            self.bypass_link(oldest);
-            self.remove_link(oldest);
+            Action::Replace { order_id, new_order_id, .. } if is_unknown => {
+                let link = self.links.get_mut(&(request.symbol, new_order_id, request.request_id));
+                if let Some(link) = link {
+                    link.is_previous_absent |=
+                        link.previous == Some((order_id, request.request_id));
+                }
+            }
+            _ => {}
         }
     }
 
-    /// Gives the previous id of the link at `key` to those of its successors that have one themselves,
-    /// so that a chain of any length ends at the id that its order has. The others keep the id of
-    /// `key`, which may be the live one. Returns whether no successor is left.
-    fn bypass_link(&mut self, key: Key) -> bool {
-        let link = self.links.get(&key).copied();
-        let Some(link) = link.filter(|link| link.get_valid_previous().is_some()) else {
-            return true;
-        };
-        let find_parent_key = |successor| Some(self.find_parent(key.0, self.links[&successor])?.0);
-        let (inner_keys, leaf_keys): (Vec<Key>, Vec<Key>) = (self.iterate_successors(key))
-            .inspect(|_| charge_reductions(1))
-            .map(|successor| (successor, find_parent_key(successor)))
-            .take_while(|&(_, parent)| parent <= Some(key))
-            .filter_map(|(successor, parent)| (parent == Some(key)).then_some(successor))
-            .partition(|&successor| self.iterate_successors(successor).next().is_some());
-        for successor in inner_keys {
-            self.inherit_previous(successor, Some(link));
+    /// Lets the retry of `cancel`, which no partition has received in time, count as the first one.
+    pub fn refund_cancel(&mut self, cancel: &Request) {
+        if self.pending_cancels.contains_key(&get_named_key(cancel)) {
+            self.update_chain(cancel, |link| {
+                link.first_cancel_id.take_if(|id| *id == cancel.request_id).is_some()
+            });
         }
-        leaf_keys.is_empty()
     }
 
-    /// Returns the number of earlier ids of `request` that count towards its session's rate, and
-    /// whether its chain can be sent. Each replace pays for its id in the first cancel. It stops at
-    /// the first id beyond `max_count`, so that the session also pays for the time of this call.
-    #[inline]
-    pub fn count_charged_ids(&mut self, request: &Request, max_count: usize) -> (usize, bool) {
-        use lotus_types::ProtectionAction::OrderStatus;
-        let max_length = match request.action {
-            _ if self.is_empty() => return (0, true),
-            Action::Cancel { .. } => MAX_CHAIN_LENGTH + 1,
-            Action::Protection(OrderStatus { .. }) => {
-                let links = self.iterate_links(get_named_key(request));
-                let links = links.take_while(|(_, link)| link.get_valid_previous().is_some());
-                let count =
-                    links.take(MAX_STATUS_CHAIN_LENGTH.min(max_count.saturating_add(1))).count();
-                charge_reductions(count);
-                return (count, true);
+    /// Returns the number of earlier ids of a status request, which count towards its session's rate.
+    /// It stops at the first id beyond `max_count`, so that the session also pays for this call.
+    pub fn count_status_ids(&self, request: &Request, max_count: usize) -> usize {
+        let links = self.iterate_links(get_named_key(request));
+        let links = links.take_while(|(_, link)| link.get_valid_previous().is_some());
+        let count = links.take(MAX_STATUS_CHAIN_LENGTH.min(max_count.saturating_add(1))).count();
+        charge_reductions(count);
+        count
+    }
+
+    /// Returns the number of earlier ids of an admitted `cancel` that count towards its session's
+    /// rate, and whether `max_count` has cut its chain. Each replace pays for its id in the first cancel.
+    pub fn charge_cancel(&mut self, cancel: &Request, max_count: usize) -> (usize, bool) {
+        let (mut length, mut count, mut is_cut) = (0, 0, false);
+        self.update_chain(cancel, |link| {
+            if link.previous.is_none() || link.is_exhausted || length == MAX_CHAIN_LENGTH {
+                return false;
             }
-            _ => return (0, true),
-        };
-        let (mut length, mut count, mut next) = (0, 0, self.find_link(get_named_key(request)));
-        while let Some((key, link @ Link { previous: Some(_), .. })) = next
-            && length < max_length
-            && count <= max_count
-        {
-            self.links.insert(key, Link { has_cancel: true, ..link });
-            (length, count) = (length + 1, count + usize::from(link.has_cancel));
-            next = self.find_parent(key.0, link);
+            let is_charged = link.first_cancel_id.is_some();
+            is_cut = is_charged && count == max_count;
+            if !is_cut {
+                link.first_cancel_id.get_or_insert(cancel.request_id);
+                (length, count) = (length + 1, count + usize::from(is_charged));
+            }
+            !is_cut
+        });
+        if is_cut {
+            self.pending_cancels.insert(get_named_key(cancel), length);
         }
-        charge_reductions(length);
-        (count, length < max_length && count <= max_count)
+        (count, is_cut)
+    }
+
+    /// Calls `update` for each link in the chain of `request`, until it returns false.
+    fn update_chain(&mut self, request: &Request, mut update: impl FnMut(&mut Link) -> bool) {
+        let mut next = self.find_link(get_named_key(request));
+        while let Some((key, _)) = next
+            && let Some(link) = self.links.get_mut(&key)
+            && update(link)
+        {
+            charge_reductions(1);
+            let link = *link;
+            next = self.find_parent(request.symbol, link);
+        }
     }
 
     /// Returns the ids to journal with `request`, newest first, and their state if it is a cancel.
@@ -342,45 +384,51 @@ impl Renames {
         if self.is_empty() {
             return (Vec::new(), None);
         }
-        let (chain, native_id) = self.list_links(request, has_label);
+        let Chain { links, native_id, is_incomplete } = self.list_links(request, has_label);
         let is_cancel = matches!(request.action, Action::Cancel { .. });
-        let state = (is_cancel && !chain.is_empty()).then(|| {
+        let state = (is_cancel && (is_incomplete || !links.is_empty())).then(|| {
             let mut later_id = request.request_id;
-            let links = chain.iter().map(|&(_, request_id, state)| {
+            let links = links.iter().map(|&(_, request_id, state)| {
                 (std::mem::replace(&mut later_id, request_id).0 - request_id.0, state)
             });
-            ChainState { report_number, links: links.collect() }
+            ChainState { report_number, links: links.collect(), is_incomplete }
         });
-        (chain.iter().map(|&(order_id, ..)| order_id).chain(native_id).collect(), state)
+        (links.iter().map(|&(order_id, ..)| order_id).chain(native_id).collect(), state)
     }
 
-    /// Returns the previous id, the request id and the state of each replace in the chain of `request`,
-    /// and the `native_id` of the oldest.
     #[inline(never)]
-    fn list_links(
-        &self,
-        request: &Request,
-        has_label: bool,
-    ) -> (Vec<(OrderId, RequestId, NewIdState)>, Option<OrderId>) {
+    fn list_links(&self, request: &Request, has_label: bool) -> Chain {
         use lotus_types::ProtectionAction::OrderStatus;
-        let max_step_count = match request.action {
-            Action::Cancel { .. } => usize::MAX,
+        let key = get_named_key(request);
+        let lookup_length = if has_label { MAX_LOOKUP_CHAIN_LENGTH } else { 0 };
+        let mut max_length = match request.action {
+            Action::Cancel { .. } => *self.pending_cancels.get(&key).unwrap_or(&MAX_CHAIN_LENGTH),
             Action::Protection(OrderStatus { .. }) => MAX_STATUS_CHAIN_LENGTH,
-            Action::Replace { .. } if has_label => MAX_REPLACE_CHAIN_LENGTH,
-            _ => return (Vec::new(), None),
+            Action::Replace { .. } if has_label => lookup_length,
+            _ => return Chain::default(),
         };
         // Only the ledger's later reports can make a link valid again, and only a cancel gets those.
         let is_cancel = matches!(request.action, Action::Cancel { .. });
-        let links = (self.iterate_links(get_named_key(request)).take(max_step_count))
-            .take_while(|(_, link)| is_cancel || link.state.is_valid());
-        let mut native_id = None;
-        let chain = Vec::from_iter(links.map_while(|(key, link)| {
-            let (previous_id, _) = link.previous?;
-            native_id = link.native_id;
-            Some((previous_id, key.2, link.state))
-        }));
-        charge_reductions(chain.len());
-        (chain, native_id)
+        let links =
+            self.iterate_links(key).take_while(|(_, link)| is_cancel || link.state.is_valid());
+        let mut chain = Chain { is_incomplete: max_length == 0, ..Chain::default() };
+        let mut is_exhausted = false;
+        for ((.., request_id), link) in links {
+            if is_cancel && link.is_exhausted && !std::mem::replace(&mut is_exhausted, true) {
+                max_length = chain.links.len() + lookup_length;
+            }
+            chain.is_incomplete |= link.is_incomplete && !is_exhausted;
+            let Some((previous_id, _)) = link.previous else { break };
+            if chain.links.len() == max_length {
+                (chain.is_incomplete, chain.native_id) =
+                    (chain.is_incomplete || !is_exhausted, None);
+                break;
+            }
+            chain.native_id = link.native_id;
+            chain.links.push((previous_id, request_id, link.state));
+        }
+        charge_reductions(chain.links.len());
+        chain
     }
 
     /// Iterates from the id of `key` to the ids that it has replaced.
@@ -401,18 +449,23 @@ impl Renames {
             .and_then(|(order_id, request_id)| self.find_link((symbol, order_id, request_id)))
     }
 
-    /// Iterates over the replaces of the id of `key` after the request of `key`.
-    fn iterate_successors(&self, key @ (symbol, ..): Key) -> impl Iterator<Item = Key> {
-        let later = self.by_previous_id.range(get_later_keys(key));
-        later.map(move |(&(.., request_id), &new_id)| (symbol, new_id, request_id))
+    /// Iterates over the links whose `previous` is one of `keys`.
+    fn iterate_dependents(&self, keys: RangeInclusive<Key>) -> impl Iterator<Item = Key> {
+        let range = (*keys.start(), RequestId(0))..=(*keys.end(), RequestId(u64::MAX));
+        (self.by_previous_id.range(range))
+            .map(|(&((symbol, ..), request_id), &new_id)| (symbol, new_id, request_id))
     }
 
     /// Makes the link at `key` replace the id that `parent` does, if any.
     fn inherit_previous(&mut self, key: Key, parent: Option<Link>) {
         self.set_previous(key, parent.and_then(Link::get_valid_previous));
-        self.links
-            .entry(key)
-            .and_modify(|link| link.native_id = parent.and_then(|parent| parent.native_id));
+        if let Some(link) = self.links.get_mut(&key) {
+            let parent = parent.unwrap_or_default();
+            (link.native_id, link.is_previous_absent) =
+                (parent.native_id, parent.is_previous_absent);
+            link.is_incomplete |= parent.is_incomplete && !parent.is_exhausted;
+            link.is_exhausted |= parent.is_exhausted && !link.is_incomplete;
+        }
     }
 
     fn set_previous(
@@ -421,17 +474,18 @@ impl Renames {
         previous: Option<(OrderId, RequestId)>,
     ) {
         let Some(link) = self.links.get_mut(&key) else { return };
-        if let Some((order_id, _)) = std::mem::replace(&mut link.previous, previous) {
+        let get_index_key = |(order_id, as_of_id)| ((symbol, order_id, as_of_id), request_id);
+        if let Some(old) = std::mem::replace(&mut link.previous, previous) {
             charge_reductions(1);
-            self.by_previous_id.remove(&(symbol, order_id, request_id));
+            self.by_previous_id.remove(&get_index_key(old));
         }
-        self.by_previous_id
-            .extend(previous.map(|(order_id, _)| ((symbol, order_id, request_id), new_id)));
+        self.by_previous_id.extend(previous.map(|previous| (get_index_key(previous), new_id)));
     }
 
     fn remove_link(&mut self, key: Key) {
         self.set_previous(key, None);
         self.links.remove(&key);
+        self.failed.remove_key(key);
     }
 
     /// Removes the replaces that create the id of `key` before the request of `key`.

@@ -1,17 +1,35 @@
 //! The chains after each sequence of requests and outcomes.
 
 use super::*;
-use Outcome::{Failed, Succeeded};
+use Outcome::{Failed, Succeeded, Unknown};
 use lotus_types::{Price, Quantity, Side};
 
 #[derive(Clone, Copy)]
 enum Outcome {
     Succeeded,
     Failed,
+    /// Rejected because no order has the replaced id.
+    Unknown,
 }
 
 /// The replaced id, or 0 for a new order, the created id, and the outcome if there is one.
 type Row = (u64, u64, Option<Outcome>);
+
+const UNKNOWN_ORDER: ReportKind = ReportKind::Rejected {
+    request_id: RequestId(0),
+    order_id: OrderId(0),
+    reason: RejectReason::UnknownOrder,
+};
+
+fn create_cancel(request_id: u64, order_id: u64) -> Request {
+    create_request(request_id, Action::Cancel { order_id: OrderId(order_id), side: Side::Buy })
+}
+
+/// Returns the number of ids that `cancel` carries, and whether they are incomplete.
+fn measure_chain(renames: &Renames, cancel: &Request) -> (usize, bool) {
+    let (order_ids, state) = renames.find_chain(cancel, false, 0);
+    (order_ids.len(), state.is_some_and(|state| state.is_incomplete))
+}
 
 fn create_request(request_id: u64, action: Action) -> Request {
     Request { request_id: RequestId(request_id), symbol: "A".parse().unwrap(), action }
@@ -35,10 +53,15 @@ fn record_rows(rows: &[Row], is_pipelined: bool) -> Renames {
             let source_id = (from > 0).then_some(OrderId(from));
             let change = match outcome {
                 Some(Succeeded) => IdChange::Created(request_id, OrderId(to), source_id),
-                Some(Failed) => IdChange::Rejected(request_id, source_id.unwrap_or(OrderId(to))),
+                Some(Failed | Unknown) => {
+                    IdChange::Rejected(request_id, source_id.unwrap_or(OrderId(to)))
+                }
                 None => continue,
             };
             renames.apply_change(symbol, change, |_| true);
+            if let Some(Unknown) = outcome {
+                renames.record_absent_ids(&request, &UNKNOWN_ORDER);
+            }
             renames.handle_outcome(&request);
         }
     }
@@ -64,37 +87,86 @@ fn follows_replaces_until_they_succeed() {
 
 #[test]
 fn keeps_the_first_id_in_bounded_memory_when_every_replace_fails() {
-    let rows = Vec::from_iter((1..10_000).map(|id| (id, id + 1, Some(Failed))));
-    let expected = Vec::from_iter((1..10_000).rev().take(FAILED_CAPACITY - 1).chain([1]));
+    let get_outcome = |id| Some(if id == 1 { Failed } else { Unknown });
+    let rows = Vec::from_iter((1..10_000).map(|id| (id, id + 1, get_outcome(id))));
+    let expected = Vec::from_iter((1..10_000).rev().take(MAX_CHAIN_LENGTH - 1).chain([1]));
 
     assert_chain(&rows, 10_000, &expected);
     let Renames { links, by_previous_id, .. } = record_rows(&rows, false);
-    assert_eq!([links.len(), by_previous_id.len()], [FAILED_CAPACITY; 2]);
+    assert_eq!([links.len(), by_previous_id.len()], [2 * FAILED_CAPACITY; 2]);
 }
 
 #[test]
-fn carries_every_id_of_unanswered_replaces_or_refuses_the_cancel() {
-    let rows = Vec::from_iter((1..=MAX_CHAIN_LENGTH as u64 + 1).map(|id| (id, id + 1, None)));
-    assert_chain(&rows, 1101, &Vec::from_iter((1..=1100).rev()));
+fn carries_every_id_that_may_be_live_or_marks_the_chain_as_incomplete() {
+    for outcome in [None, Some(Failed)] {
+        let chains = [0, 1].map(|excess_count| {
+            let length = (MAX_CHAIN_LENGTH + excess_count) as u64;
+            let rows = Vec::from_iter((1..=length).map(|id| (id, id + 1, outcome)));
+            assert_chain(
+                &rows,
+                1101,
+                &Vec::from_iter((1..=1100).rev())
+                    [..1100 - excess_count * usize::from(outcome.is_some())],
+            );
+            measure_chain(&record_rows(&rows, true), &create_cancel(u64::MAX, length + 1))
+        });
+        assert_eq!(chains, [(MAX_CHAIN_LENGTH, false), (MAX_CHAIN_LENGTH, true)]);
+    }
+}
 
-    let counts = [1, 2].map(|offset| {
-        let (order_id, side) = (OrderId(MAX_CHAIN_LENGTH as u64 + offset), Side::Buy);
-        let cancel = create_request(u64::MAX, Action::Cancel { order_id, side });
-        record_rows(&rows, true).count_charged_ids(&cancel, usize::MAX)
-    });
-    assert_eq!(counts, [(0, true), (0, false)]);
+/// Returns the unanswered replaces from 1 to 4,000, and three admitted cancels of that id.
+fn create_long_chain() -> (Renames, [Request; 3]) {
+    let mut renames = record_rows(&Vec::from_iter((1..4000).map(|id| (id, id + 1, None))), true);
+    let cancels = [5000, 5001, 5002].map(|request_id| create_cancel(request_id, 4000));
+    cancels.iter().for_each(|cancel| renames.handle_request(cancel));
+    (renames, cancels)
 }
 
 #[test]
 fn stops_counting_the_ids_of_a_repeated_cancel_beyond_those_that_its_session_can_pay_for() {
-    let mut renames = record_rows(&Vec::from_iter((1..4000).map(|id| (id, id + 1, None))), true);
-    let cancel =
-        create_request(u64::MAX, Action::Cancel { order_id: OrderId(4000), side: Side::Buy });
-    assert_eq!(renames.count_charged_ids(&cancel, 8), (0, true));
+    let (mut renames, [first, second, _]) = create_long_chain();
+    assert_eq!(renames.charge_cancel(&first, 8), (0, false));
 
     let start_count = lotus_types::get_reduction_count();
-    assert_eq!(renames.count_charged_ids(&cancel, 8), (9, false));
-    assert_eq!(lotus_types::get_reduction_count() - start_count, 9);
+    assert_eq!(renames.charge_cancel(&second, 8), (8, true));
+    assert_eq!(lotus_types::get_reduction_count() - start_count, 8);
+    assert_eq!(
+        [first, second].map(|cancel| measure_chain(&renames, &cancel)),
+        [(3999, false), (8, true)]
+    );
+}
+
+#[test]
+fn charges_no_ids_to_the_retry_of_a_first_cancel_that_has_expired() {
+    let (mut renames, [first, second, third]) = create_long_chain();
+    renames.charge_cancel(&first, 8);
+    renames.refund_cancel(&first);
+    assert_eq!(renames.charge_cancel(&second, 8), (0, false));
+
+    renames.refund_cancel(&third);
+    assert_eq!(renames.charge_cancel(&third, 8), (8, true));
+}
+
+#[test]
+fn sends_no_ids_that_an_earlier_cancel_has_found_absent() {
+    let (mut renames, [first, second, _]) = create_long_chain();
+    renames.charge_cancel(&first, 8);
+    renames.record_absent_ids(&first, &UNKNOWN_ORDER);
+
+    assert_eq!(renames.charge_cancel(&second, 8), (0, false));
+    assert_eq!(measure_chain(&renames, &second), (0, false));
+    assert_eq!(renames.find_chain(&second, true, 0).0.len(), MAX_LOOKUP_CHAIN_LENGTH);
+}
+
+#[test]
+fn keeps_the_chain_of_a_held_cancel_while_later_replaces_fail() {
+    let (mut renames, cancel) = (record_rows(&[(1, 2, Some(Failed))], false), create_cancel(2, 2));
+    renames.handle_request(&cancel);
+    for id in 3..10_000 {
+        renames.handle_request(&create_replace(id, 100_000, id));
+        renames.handle_outcome(&create_replace(id, 100_000, id));
+    }
+    assert_eq!(measure_chain(&renames, &cancel), (1, false));
 }
 
 #[test]
@@ -140,16 +212,19 @@ fn interleave_failures(groups: &[(&[(u64, u64)], usize)]) -> Vec<Row> {
 fn keeps_the_first_id_of_every_recent_failure_when_its_first_link_expires() {
     let rows = interleave_failures(&[(&[(1, 2)], 4000), (&[(2, 3), (2, 4), (4, 5)], 4000)]);
     assert_chain(&rows, 3, &[2, 1]);
-    assert_chain(&rows, 5, &[4, 1]);
+    assert_chain(&rows, 5, &[4, 2, 1]);
 
     let gap = FAILED_CAPACITY - 1;
     let rows = interleave_failures(&[(&[(1, 2)], gap), (&[(2, 3)], gap), (&[(3, 4)], gap)]);
     assert_chain(&rows[..2 * FAILED_CAPACITY], 3, &[2, 1]);
-    assert_chain(&rows, 4, &[3, 1]);
-    assert_eq!(record_rows(&rows, false).links.len(), FAILED_CAPACITY + 1);
+    assert_chain(&rows, 4, &[3, 2, 1]);
+    assert_eq!(record_rows(&rows, false).links.len(), FAILED_CAPACITY + 2);
 }
 
 #[test]
 fn never_resolves_an_id_through_an_older_failure_than_its_last() {
-    assert_chain(&interleave_failures(&[(&[(1, 2), (2, 3), (7, 2)], FAILED_CAPACITY)]), 2, &[7]);
+    let pairs = [(1, 2), (2, 3), (7, 2)];
+    assert_chain(&interleave_failures(&[(&pairs, FAILED_CAPACITY)]), 2, &[]);
+    // The replace of 3 retains the first link.
+    assert_chain(&interleave_failures(&[(&pairs, 100), (&[(3, 4)], 4000)]), 2, &[7]);
 }

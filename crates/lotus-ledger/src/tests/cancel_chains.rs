@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const TAKER: SessionId = SessionId(2);
+const STEP_COUNT: usize = 300;
 
 #[derive(Default)]
 struct Reports {
@@ -32,6 +33,10 @@ struct Connection {
     observed_number: u64,
     login_token: u64,
     last_request_id: u64,
+    /// The journaled requests whose reports the gateway lacks.
+    in_flight: BTreeMap<RequestId, Request>,
+    /// The replaces whose failure the gateway knows.
+    failure_count: usize,
 }
 
 impl Connection {
@@ -46,6 +51,8 @@ impl Connection {
             observed_number: 0,
             login_token: 1,
             last_request_id: 0,
+            in_flight: BTreeMap::new(),
+            failure_count: 0,
         };
         connection.attach_session(TAKER, 1);
         connection
@@ -68,10 +75,25 @@ impl Connection {
         for report in self.reports.unobserved.drain(..count.min(self.reports.unobserved.len())) {
             self.renames.handle_report(&report, |_| true);
             self.observed_number = report.number;
+            if let Some(request) =
+                report.kind.get_request_id().and_then(|id| self.in_flight.remove(&id))
+            {
+                let is_rejected = matches!(report.kind, ReportKind::Rejected { .. });
+                self.failure_count +=
+                    usize::from(is_rejected && matches!(request.action, Action::Replace { .. }));
+                self.renames.record_absent_ids(&request, &report.kind);
+                self.renames.handle_outcome(&request);
+            }
         }
     }
 
-    /// Passes `action` to the gateway alone, as for a refused request.
+    fn refuse_replace(&mut self, order_id: u64, new_order_id: u64) {
+        let request = self.record_request(create_replace(order_id, new_order_id, 1));
+        self.renames.handle_outcome(&request);
+        self.failure_count += 1;
+    }
+
+    /// Passes `action` to the gateway alone.
     fn record_request(&mut self, action: Action) -> Request {
         self.last_request_id += 1;
         let (request_id, symbol) = (RequestId(self.last_request_id), "S0".parse().unwrap());
@@ -100,7 +122,14 @@ impl Connection {
         let (Replay { ledger, books, .. }, start) =
             (&mut self.replay, self.reports.unobserved.len());
         ledger.apply_entry(index, &data, books, &mut self.reports).unwrap();
-        self.reports.unobserved.range(start..).map(|report| report.kind).collect()
+        let reports =
+            Vec::from_iter(self.reports.unobserved.range(start..).map(|report| report.kind));
+        if reports.is_empty() {
+            self.renames.handle_outcome(&request);
+        } else if session == SESSION {
+            self.in_flight.insert(request.request_id, request);
+        }
+        reports
     }
 
     fn cancel_order(&mut self, order_id: u64) -> Vec<ReportKind> {
@@ -122,25 +151,60 @@ fn find_canceled_id(reports: &[ReportKind]) -> Option<u64> {
     }
 }
 
-/// Applies each request completely before the next.
+/// The new id of a failed replace.
+#[derive(Clone)]
+struct Alias {
+    /// The id of its order, and then the ids that retries of the earlier failed replaces would give it.
+    ids: Vec<u64>,
+    /// The connection's `failure_count` before this replace, and before the first of its chain.
+    failure_counts: (usize, usize),
+    /// Whether a replace in its chain has named an alias that had expired.
+    follows_expired_alias: bool,
+}
+
+/// Applies each request completely before the next, and forgets nothing.
 #[derive(Default)]
 struct SequentialModel {
     live_ids: BTreeSet<u64>,
-    /// For the new id of a failed replace: the id of its order, and then the ids that retries of the
-    /// earlier failed replaces would give to that order.
-    aliases: BTreeMap<u64, Vec<u64>>,
+    aliases: BTreeMap<u64, Alias>,
+    /// The order that each id has last named, directly or through failed replaces.
+    order_numbers: BTreeMap<u64, usize>,
+    order_count: usize,
+}
+
+impl Alias {
+    fn has_expired(&self, failure_count: usize, capacity: usize) -> bool {
+        self.follows_expired_alias || failure_count - self.failure_counts.0 > capacity
+    }
 }
 
 impl SequentialModel {
     fn find_order(&self, order_id: u64) -> Option<u64> {
-        self.live_ids.get(&order_id).or(self.aliases.get(&order_id).map(|ids| &ids[0])).copied()
+        let aliased_id = self.aliases.get(&order_id).map(|alias| &alias.ids[0]);
+        self.live_ids.get(&order_id).or(aliased_id).copied()
     }
 
-    fn record_failed_replace(&mut self, order_id: u64, new_order_id: u64) {
-        if order_id != new_order_id && !self.live_ids.contains(&new_order_id) {
-            let mut ids = self.aliases.get(&order_id).cloned().unwrap_or_default();
-            ids.push(order_id);
-            self.aliases.insert(new_order_id, ids);
+    fn record_failed_replace(
+        &mut self,
+        (order_id, new_id): (u64, u64),
+        count: usize,
+        capacity: usize,
+    ) {
+        if order_id != new_id && !self.live_ids.contains(&new_id) {
+            let parent = self.aliases.get(&order_id);
+            let alias = Alias {
+                ids: parent
+                    .iter()
+                    .flat_map(|parent| &parent.ids)
+                    .copied()
+                    .chain([order_id])
+                    .collect(),
+                failure_counts: (count, parent.map_or(count, |parent| parent.failure_counts.1)),
+                follows_expired_alias: parent
+                    .is_some_and(|parent| parent.has_expired(count, capacity)),
+            };
+            self.aliases.insert(new_id, alias);
+            self.order_numbers.insert(new_id, *self.order_numbers.get(&order_id).unwrap_or(&0));
         }
     }
 
@@ -156,13 +220,16 @@ impl SequentialModel {
             }
             _ => {}
         }
-        self.aliases.retain(|_, ids| self.live_ids.contains(&ids[0]));
+        self.aliases.retain(|_, alias| self.live_ids.contains(&alias.ids[0]));
     }
 
     fn create_id(&mut self, order_id: u64, source_id: Option<u64>) {
+        self.order_count += 1;
+        let number = source_id.map_or(self.order_count, |id| self.order_numbers[&id]);
+        self.order_numbers.insert(order_id, number);
         self.aliases.remove(&order_id);
         self.live_ids.insert(order_id);
-        for ids in self.aliases.values_mut() {
+        for Alias { ids, .. } in self.aliases.values_mut() {
             let is_retry = Some(ids[0]) == source_id && ids.get(1) == Some(&order_id);
             ids.retain(|&id| id != order_id);
             if is_retry {
@@ -172,68 +239,116 @@ impl SequentialModel {
     }
 }
 
+/// How the cancels of a random run have ended.
+#[derive(Debug, Default)]
+struct CancelCounts {
+    /// Those that removed an order through a failed replace.
+    aliased: usize,
+    /// Those among them that needed an expired one.
+    retained: usize,
+    refused: usize,
+}
+
+/// Compares each cancel of a random run with the model. The connection names `capacity` failures.
+fn check_random_cancels(seed: u64, capacity: usize, counts: &mut CancelCounts) {
+    let mut random = rand_pcg::Pcg64::seed_from_u64(seed);
+    let (mut connection, mut model) = (Connection::new(), SequentialModel::default());
+    let can_expire = capacity < STEP_COUNT;
+    let id_count = random.random_range(3..if can_expire { 24 } else { 8 });
+    let (max_observed_count, mut last_new_id) = (random.random_range(0..4), 1);
+    connection.renames = Renames::with_capacity(capacity);
+    for step in 0..STEP_COUNT {
+        let [mut id, new_id] = [(); 2].map(|()| random.random_range(1..=id_count));
+        let (price, mut choice) = (random.random_range(0..6), random.random_range(0..100));
+        if can_expire && random.random_bool(0.6) {
+            (id, choice) = (last_new_id, random.random_range(28..80));
+        }
+        let create_taker =
+            |side| create_new(id, (side, 1, 1), TimeInForce::ImmediateOrCancel, OrderOptions::NONE);
+        let failure_count = connection.failure_count;
+        let reports = match choice {
+            0..18 => connection.apply_action(SESSION, create_quote(id, Side::Buy, price)),
+            18..21 => connection.apply_action(SESSION, create_taker(Side::Buy)),
+            21..28 => connection.apply_action(TAKER, create_taker(Side::Sell)),
+            28..55 => {
+                let reports =
+                    connection.apply_action(SESSION, create_replace(id, new_id, price / 2));
+                if let [ReportKind::Rejected { .. }] = reports[..] {
+                    model.record_failed_replace((id, new_id), failure_count, capacity);
+                }
+                last_new_id = new_id;
+                reports
+            }
+            55..75 => {
+                // A fill whose report is under way is concurrent with a refused replace.
+                let is_fill = |report: &Report| matches!(report.kind, ReportKind::Executed { order_id, .. } if order_id.0 == new_id);
+                let fill_index = connection.reports.unobserved.iter().rposition(is_fill);
+                connection.observe_reports(fill_index.map_or(0, |index| index + 1));
+                model.record_failed_replace((id, new_id), connection.failure_count, capacity);
+                connection.refuse_replace(id, new_id);
+                last_new_id = new_id;
+                Vec::new()
+            }
+            75..95 => {
+                let (reports, expected) = (connection.cancel_order(id), model.find_order(id));
+                let (actual, alias) = (find_canceled_id(&reports), model.aliases.get(&id));
+                let age =
+                    alias.map_or(failure_count, |alias| failure_count - alias.failure_counts.1);
+                let is_correct = match actual {
+                    _ if reports.is_empty() => !model.live_ids.contains(&id) && age > 2 * capacity,
+                    _ if actual == expected => true,
+                    // A replace that skips the evicted ids passes for a retry.
+                    Some(actual) => {
+                        can_expire
+                            && expected.is_none()
+                            && model.order_numbers[&actual] == model.order_numbers[&id]
+                    }
+                    None => alias.is_some_and(|alias| alias.has_expired(failure_count, capacity)),
+                };
+                assert!(is_correct, "seed {seed}, step {step}: {reports:?}, expected {expected:?}");
+                let is_aliased = actual.is_some_and(|other| other != id);
+                counts.aliased += usize::from(is_aliased);
+                counts.retained += usize::from(is_aliased && age > capacity);
+                counts.refused += usize::from(reports.is_empty());
+                reports
+            }
+            95..97 => {
+                let (scope, side) = (CancelScope::Session, None);
+                let action = Action::Protection(ProtectionAction::MassCancel { scope, side });
+                connection.apply_action(SESSION, action)
+            }
+            97 => {
+                connection.log_in_again();
+                connection.renames = Renames::with_capacity(capacity);
+                model.aliases.clear();
+                Vec::new()
+            }
+            _ => {
+                let snapshot = connection.replay.encode_snapshot();
+                connection.replay = Replay::decode_snapshot(&snapshot, seed).unwrap();
+                Vec::new()
+            }
+        };
+        model.aliases.retain(|_, alias| model.live_ids.contains(&alias.ids[0]));
+        reports.into_iter().for_each(|kind| model.apply_report(kind));
+        connection.observe_reports(random.random_range(0..=max_observed_count));
+        let max_link_count = 2 * capacity + connection.in_flight.len();
+        assert!(connection.renames.count_links() <= max_link_count, "seed {seed}, step {step}");
+    }
+}
+
 #[test]
 fn cancels_the_order_of_the_sequential_model_however_late_the_gateway_gets_its_reports() {
-    let mut alias_count = 0;
-    for seed in 0..4000 {
-        let mut random = rand_pcg::Pcg64::seed_from_u64(seed);
-        let (mut connection, mut model) = (Connection::new(), SequentialModel::default());
-        let (id_count, max_observed_count) = (random.random_range(3..8), random.random_range(0..4));
-        for step in 0..300 {
-            let [id, new_id] = [(); 2].map(|()| random.random_range(1..=id_count));
-            let price = random.random_range(0..6);
-            let create_taker = |side| {
-                create_new(id, (side, 1, 1), TimeInForce::ImmediateOrCancel, OrderOptions::NONE)
-            };
-            let reports = match random.random_range(0..100) {
-                0..18 => connection.apply_action(SESSION, create_quote(id, Side::Buy, price)),
-                18..21 => connection.apply_action(SESSION, create_taker(Side::Buy)),
-                21..28 => connection.apply_action(TAKER, create_taker(Side::Sell)),
-                28..55 => {
-                    let reports =
-                        connection.apply_action(SESSION, create_replace(id, new_id, price / 2));
-                    if let [ReportKind::Rejected { .. }] = reports[..] {
-                        model.record_failed_replace(id, new_id);
-                    }
-                    reports
-                }
-                55..75 => {
-                    // A fill whose report is under way is concurrent with a refused replace.
-                    let is_fill = |report: &Report| matches!(report.kind, ReportKind::Executed { order_id, .. } if order_id.0 == new_id);
-                    let fill_index = connection.reports.unobserved.iter().rposition(is_fill);
-                    connection.observe_reports(fill_index.map_or(0, |index| index + 1));
-                    connection.record_request(create_replace(id, new_id, 1));
-                    model.record_failed_replace(id, new_id);
-                    Vec::new()
-                }
-                75..95 => {
-                    let (reports, expected) = (connection.cancel_order(id), model.find_order(id));
-                    assert_eq!(find_canceled_id(&reports), expected, "seed {seed}, step {step}");
-                    alias_count += usize::from(expected.is_some_and(|other| other != id));
-                    reports
-                }
-                95..97 => {
-                    let (scope, side) = (CancelScope::Session, None);
-                    let action = Action::Protection(ProtectionAction::MassCancel { scope, side });
-                    connection.apply_action(SESSION, action)
-                }
-                97 => {
-                    connection.log_in_again();
-                    model.aliases.clear();
-                    Vec::new()
-                }
-                _ => {
-                    let snapshot = connection.replay.encode_snapshot();
-                    connection.replay = Replay::decode_snapshot(&snapshot, seed).unwrap();
-                    Vec::new()
-                }
-            };
-            model.aliases.retain(|_, ids| model.live_ids.contains(&ids[0]));
-            reports.into_iter().for_each(|kind| model.apply_report(kind));
-            connection.observe_reports(random.random_range(0..=max_observed_count));
-        }
-    }
-    assert!(alias_count > 2000, "only {alias_count} cancels named a failed replace");
+    let mut counts = CancelCounts::default();
+    (0..4000).for_each(|seed| check_random_cancels(seed, STEP_COUNT, &mut counts));
+    assert!(counts.aliased > 2000 && counts.refused == 0, "{counts:?}");
+}
+
+#[test]
+fn cancels_the_order_of_the_sequential_model_or_refuses_while_failed_replaces_expire() {
+    let mut counts = CancelCounts::default();
+    (0..4000).for_each(|seed| check_random_cancels(seed, 1 + seed as usize % 6, &mut counts));
+    assert!(counts.retained > 1000 && counts.refused > 1000, "{counts:?}");
 }
 
 #[test]
@@ -252,21 +367,31 @@ fn refuses_a_cancel_only_while_its_order_depends_on_reports_that_are_not_retaine
     assert_eq!(find_canceled_id(&connection.cancel_order(2)), Some(1));
 }
 
-#[test]
-#[should_panic(expected = "the cancel has removed order Some(1)")]
-fn known_issue_expired_duplicate_replace_redirects_cancel() {
+/// Returns a connection with the orders of `live_ids`, on which only the first of `pairs` of replaced
+/// and new ids has left the last 4,096 failed replaces.
+fn expire_first_replace(live_ids: &[u64], pairs: &[(u64, u64)]) -> Connection {
     let mut connection = Connection::new();
-    for id in [1, 2] {
+    for &id in live_ids {
         connection.apply_action(SESSION, create_quote(id, Side::Buy, 1));
     }
     connection.observe_reports(usize::MAX);
-    let other_pairs = (1000..).map(|id| (100, id)).take(4094);
-    for (order_id, new_order_id) in [(1, 2), (2, 3), (3, 4)].into_iter().chain(other_pairs) {
-        let request = connection.record_request(create_replace(order_id, new_order_id, 1));
-        connection.renames.handle_outcome(&request);
+    let pairs = pairs.iter().copied().chain((1000..).map(|id| (100, id)));
+    pairs.take(4097).for_each(|(order_id, new_id)| connection.refuse_replace(order_id, new_id));
+    connection
+}
+
+#[test]
+fn cancels_the_order_whose_id_an_expired_replace_has_duplicated() {
+    for order_id in [3, 4, 9] {
+        let mut connection = expire_first_replace(&[1, 2], &[(1, 2), (2, 9), (2, 3), (3, 4)]);
+        assert_eq!(find_canceled_id(&connection.cancel_order(order_id)), Some(2));
     }
+}
 
-    let canceled_id = find_canceled_id(&connection.cancel_order(4));
+#[test]
+fn cancels_the_order_whose_expired_replace_was_retried() {
+    let mut connection = expire_first_replace(&[1], &[(1, 2), (2, 3), (3, 4)]);
+    connection.apply_action(SESSION, create_replace(1, 2, 1));
 
-    assert_eq!(canceled_id, Some(2), "the cancel has removed order {canceled_id:?}");
+    assert_eq!(find_canceled_id(&connection.cancel_order(3)), Some(2));
 }

@@ -11,7 +11,7 @@ use crate::simulation::{Simulation, Verdict};
 use lotus_options::VenueOptions;
 use lotus_protocol::ServerMessage;
 use lotus_types::{
-    Action, OrderId, Price, ProtectionAction, Quantity, RefuseReason, ReportKind, Side,
+    Action, OrderId, Price, ProtectionAction, Quantity, RefuseReason, ReportKind, RequestId, Side,
 };
 use std::time::Duration;
 
@@ -469,21 +469,16 @@ fn admits_a_first_cancel_after_repeated_cancels_of_other_orders() {
     assert_eq!(violations, Vec::<String>::new());
 }
 
-/// Runs `script` after order 1, a chain of throttled replaces from 101 over 141 to 1, and so many
-/// cancels of 141 that the session cannot pay for another.
-fn run_with_long_chain(script: impl FnOnce(&mut Simulation, Connection) -> Verdict) {
+/// Runs `script` on a connection that may send one order per second, and has used it for order 1.
+fn run_throttled(script: impl FnOnce(&mut Simulation, Connection) -> Verdict) {
     let limit_rate = |plan: &mut crate::plan::Plan| {
         set_default_limits(&mut plan.venue);
         (plan.protection.rate_limits.session_rate, plan.network.window_size) = (1, 256 << 10);
     };
     let violations = run_script_with_plan(0, limit_rate, |simulation| {
-        let (mut connection, symbol) =
-            (Connection::log_in(simulation, GATEWAYS[0], 1), simulation.plan.probe_symbols[0]);
+        let mut connection = Connection::log_in(simulation, GATEWAYS[0], 1);
         connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
-        let replaces = (101..=140).map(|id| create_replace(id, id + 1, 10));
-        let actions = [create_order(1, SIDE, 10)].into_iter().chain(replaces);
-        let actions = actions.chain([create_replace(141, 1, 10)]).chain([create_cancel(141); 20]);
-        connection.send_requests(simulation, 1, actions.map(|action| (symbol, action)));
+        connection.send_action(simulation, 0, 1, create_order(1, SIDE, 10));
         connection.receive_messages(simulation, ROUND_TRIP)?;
         script(simulation, connection)
     });
@@ -492,24 +487,58 @@ fn run_with_long_chain(script: impl FnOnce(&mut Simulation, Connection) -> Verdi
 
 #[test]
 fn cancels_a_live_order_although_the_chain_of_its_id_exceeds_the_rate() {
-    run_with_long_chain(|simulation, mut connection| {
-        connection.send_action(simulation, 0, 100, create_cancel(1));
+    for order_id in [1, 2] {
+        run_throttled(|simulation, mut connection| {
+            let symbol = simulation.plan.probe_symbols[0];
+            let replaces = (101..=140).map(|id| (id, id + 1)).chain([(141, 1), (1, 2)]);
+            let actions = replaces.map(|(id, new_id)| create_replace(id, new_id, 10));
+            let actions = actions.chain([create_cancel(141); 20]).chain([create_cancel(order_id)]);
+            connection.send_requests(simulation, 38, actions.map(|action| (symbol, action)));
 
-        let messages = describe_messages(&connection.receive_messages(simulation, ROUND_TRIP)?);
-        check_messages(&messages, &["Report 100"])
+            let messages = connection.receive_messages(simulation, ROUND_TRIP)?;
+            let is_canceled = |message: &ServerMessage| matches!(message, ServerMessage::Report(report) if matches!(report.kind, ReportKind::Canceled { request_id: Some(RequestId(100)), .. }));
+            assert!(messages.iter().any(is_canceled), "{:?}", describe_messages(&messages));
+            let refusals = list_refusals(&messages);
+            assert!(refusals.contains(&(99, RefuseReason::Throttled)), "{refusals:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn answers_every_cancel_of_a_throttled_session_that_reuses_its_ids() {
+    run_throttled(|simulation, mut connection| {
+        let symbol = simulation.plan.probe_symbols[0];
+        for first_id in (100..2000).step_by(100) {
+            let replaces = (0..8).map(|index| create_replace(11 + index, 11 + (index + 1) % 8, 10));
+            let actions = replaces.chain([create_cancel(11)]);
+            connection.send_requests(simulation, first_id, actions.map(|action| (symbol, action)));
+
+            let messages = describe_messages(&connection.receive_messages(simulation, ROUND_TRIP)?);
+            assert_eq!(messages.last(), Some(&format!("Report {}", first_id + 8)));
+        }
+        Ok(())
     });
 }
 
 #[test]
 fn charges_the_cancels_that_the_ledger_refuses_as_no_ops() {
-    run_with_long_chain(|simulation, mut connection| {
-        let (cancel, mut refusals) =
-            ((simulation.plan.probe_symbols[0], create_cancel(141)), Vec::new());
-        for first_id in (100..13_000).step_by(100) {
-            connection.send_requests(simulation, first_id, [cancel; 100]);
+    run_throttled(|simulation, mut connection| {
+        // Another long chain evicts the first link of the chain from 2 to 5.
+        let (symbol, mut refusals) = (simulation.plan.probe_symbols[0], Vec::new());
+        for first_id in (100..8400).step_by(100) {
+            let pairs = (first_id..first_id + 100).map(|id| (id, id + 1));
+            let short_id = (first_id % 4000 == 100).then_some(2 + first_id / 4000);
+            let pairs = short_id.map(|id| (id, id + 1)).into_iter().chain(pairs);
+            let actions = pairs.map(|(id, new_id)| (symbol, create_replace(id, new_id, 10)));
+            connection.send_requests(simulation, 2 * first_id, actions);
+            connection.receive_messages(simulation, 5 * MILLISECOND)?;
+        }
+        for first_id in (20_100..33_000).step_by(100) {
+            connection.send_requests(simulation, first_id, [(symbol, create_cancel(5)); 100]);
             refusals = list_refusals(&connection.receive_messages(simulation, 5 * MILLISECOND)?);
             let is_overloaded = |refusal: &(u64, _)| refusal.1 == RefuseReason::Overloaded;
-            assert!(first_id > 5000 || refusals.iter().all(is_overloaded), "{refusals:?}");
+            assert!(first_id > 25_000 || refusals.iter().all(is_overloaded), "{refusals:?}");
         }
         assert!(
             refusals.iter().any(|refusal| refusal.1 == RefuseReason::Throttled),
