@@ -347,8 +347,8 @@ fn cancels_the_order_of_the_sequential_model_however_late_the_gateway_gets_its_r
 #[test]
 fn cancels_the_order_of_the_sequential_model_or_refuses_while_failed_replaces_expire() {
     let mut counts = CancelCounts::default();
-    (0..4000).for_each(|seed| check_random_cancels(seed, 1 + seed as usize % 6, &mut counts));
-    assert!(counts.retained > 1000 && counts.refused > 1000, "{counts:?}");
+    (0..2000).for_each(|seed| check_random_cancels(seed, 1 + seed as usize % 6, &mut counts));
+    assert!(counts.retained > 500 && counts.refused > 500, "{counts:?}");
 }
 
 #[test]

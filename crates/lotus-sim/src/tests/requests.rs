@@ -506,6 +506,32 @@ fn cancels_a_live_order_although_the_chain_of_its_id_exceeds_the_rate() {
 }
 
 #[test]
+fn admits_the_retry_of_a_refused_cancel_after_another_chain_has_used_up_the_rate() {
+    run_throttled(|simulation, mut connection| {
+        let symbol = simulation.plan.probe_symbols[0];
+        let replaces = (1..=40).chain(101..=140).map(|id| (symbol, create_replace(id, id + 1, 10)));
+        connection.send_requests(simulation, 2, replaces);
+        connection.receive_messages(simulation, ROUND_TRIP)?;
+        let layout = simulation.refresh_layout().clone();
+        let voters = layout.placement.get_voters(lotus_transport::GroupId(0));
+        let pause = Fault::Pause { nodes: voters.iter().map(|node| node.get_index()).collect() };
+        simulation.start_fault(&pause);
+        connection.send_action(simulation, 0, 100, create_cancel(41));
+        simulation.run_for(SECOND + ROUND_TRIP)?;
+        simulation.end_fault(&pause);
+        let messages = connection.receive_messages(simulation, SECOND)?;
+        assert_eq!(list_refusals(&messages).len(), 1, "{messages:?}");
+        connection.send_requests(simulation, 101, [(symbol, create_cancel(141)); 20]);
+        connection.receive_messages(simulation, ROUND_TRIP)?;
+
+        connection.send_action(simulation, 0, 200, create_cancel(41));
+
+        let messages = connection.receive_messages(simulation, ROUND_TRIP)?;
+        check_messages(&describe_messages(&messages), &["Report 200"])
+    });
+}
+
+#[test]
 fn answers_every_cancel_of_a_throttled_session_that_reuses_its_ids() {
     run_throttled(|simulation, mut connection| {
         let symbol = simulation.plan.probe_symbols[0];
