@@ -169,6 +169,23 @@ async def test_adds_no_slow_login_to_the_lifetime_of_the_next_order():
         assert 50e9 < gateway.requests[0].expiry <= max_expiry * 1e9
 
 
+async def test_adds_no_slow_first_login_to_the_lifetime_of_the_first_order(monkeypatch):
+    serve_connection, accept_times = MockGateway.serve_connection, []
+
+    async def serve_after_delay(*arguments):
+        await asyncio.sleep(0.5)
+        accept_times.append(time.monotonic())
+        await serve_connection(*arguments)
+
+    monkeypatch.setattr(MockGateway, "serve_connection", serve_after_delay)
+    async with start_session(order_lifetime=50) as (gateway, session):
+        await enter_order(session)
+
+        # The gateway's clock is 0 when it accepts the login, and in its heartbeats.
+        max_expiry = 50.05 + time.monotonic() - accept_times[0]
+        assert 50e9 < gateway.requests[0].expiry <= max_expiry * 1e9
+
+
 @pytest.mark.parametrize("has_request", [False, True])
 async def test_leaves_a_gateway_that_sends_reports_but_answers_nothing(has_request):
     async with start_session(response_timeout=1) as (gateway, session):

@@ -81,6 +81,10 @@ class Client(Generic[Event]):
     def _is_logged_in(self) -> bool:
         raise NotImplementedError
 
+    def _is_ready(self) -> bool:
+        """Returns whether the application may start to use the client."""
+        return self._is_logged_in()
+
     def _record_delivery(self, event: Event) -> None:
         """Updates the state that reflects the events that the application has received."""
 
@@ -122,7 +126,7 @@ class Client(Generic[Event]):
     async def _wait_for_login(self) -> None:
         try:
             async with asyncio.timeout(self._options.connect_timeout):
-                await self._wait_until(lambda: self._stop_cause is None and self._is_logged_in())
+                await self._wait_until(lambda: self._stop_cause is None and self._is_ready())
         except TimeoutError:
             raise self._create_timeout_error() from None
 

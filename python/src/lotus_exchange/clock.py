@@ -3,19 +3,19 @@
 import time
 
 _MAX_DRIFT_PPM = 200
-# How much longer than the session's shortest login another one may take and still count as the
+# How much longer than the session's shortest exchange a login may take and still count as the
 # network's delay.
-_LOGIN_TOLERANCE_NS = 50_000_000
+LOGIN_TOLERANCE_NS = 50_000_000
 
 
 class GatewayClock:
     """The gateway read its clock between the send time and the receive time of one exchange."""
 
-    def __init__(self, send_time_ns: int, gateway_time_ns: int, shortest_login_ns: int) -> None:
+    def __init__(self, send_time_ns: int, gateway_time_ns: int, round_trip_ns: int) -> None:
         self._send_time_ns, self._gateway_time_ns = send_time_ns, gateway_time_ns
         self._receive_time_ns = time.monotonic_ns()
         # Keeps a login that an outage has slowed from lengthening expiries, until the next sample.
-        self._max_width_ns: int | None = shortest_login_ns + _LOGIN_TOLERANCE_NS
+        self._max_width_ns: int | None = round_trip_ns + LOGIN_TOLERANCE_NS
 
     def add_sample(self, send_time_ns: int, gateway_time_ns: int) -> None:
         """Records the gateway's time in its reply to a message sent at `send_time_ns`."""

@@ -9,7 +9,7 @@ from dataclasses import replace
 
 from .attempts import Attempt
 from .client import BACKLOG_LENGTH, Client
-from .clock import GatewayClock
+from .clock import LOGIN_TOLERANCE_NS, GatewayClock
 from .codec import encode_message
 from .connection import Backoff, Connection, ConnectionOptions, is_temporary
 from .errors import LoggedOutError, LotusError
@@ -72,7 +72,8 @@ class FailoverSession(Client[SessionEvent]):
         self._has_waiting_request = asyncio.Event()
         self._attempt: Attempt | None = None
         self._clock = GatewayClock(0, 0, 0)
-        self._shortest_login_ns = sys.maxsize
+        self._shortest_exchange_ns = sys.maxsize
+        self._is_link_measured = False
         self._order_deadline_ns = 0
         self._has_raised_epoch = False
         self._is_logging_out = False
@@ -150,6 +151,10 @@ class FailoverSession(Client[SessionEvent]):
 
     def _is_logged_in(self) -> bool:
         return not (self._monitor is None or self._monitor.is_leaving or self._is_logging_out)
+
+    def _is_ready(self) -> bool:
+        # Only a heartbeat tells a slow link from an outage that must lengthen no order's lifetime.
+        return self._is_logged_in() and self._is_link_measured
 
     def _record_delivery(self, event: SessionEvent) -> None:
         if isinstance(event, Report):
@@ -261,11 +266,19 @@ class FailoverSession(Client[SessionEvent]):
                 monitor.handle_message(message)
                 if isinstance(message, Heartbeat):
                     self._clock.add_sample(message.client_time, message.gateway_time)
+                    self._record_exchange(message.client_time, is_login=False)
                 elif isinstance(message, GatewayList | MoveRequest):
                     continue
                 elif (event := self._ledger.handle_message(message)) is not None:
                     self._queue_event(event)
             raise LotusError(f"{len(self._events)} events are queued; call receive_event")
+
+    def _record_exchange(self, send_time_ns: int, *, is_login: bool) -> None:
+        duration_ns = time.monotonic_ns() - send_time_ns
+        self._shortest_exchange_ns = min(self._shortest_exchange_ns, duration_ns)
+        if not self._is_link_measured and (not is_login or duration_ns <= LOGIN_TOLERANCE_NS):
+            self._is_link_measured = True
+            self._state_changed.set()
 
     def _should_defer_events(self) -> bool:
         # An application that is taking events sets the pace of a long replay. Any other may be
@@ -287,8 +300,8 @@ class FailoverSession(Client[SessionEvent]):
         connection.send_message(login)
         accepted = await connection.expect_message(LoginAccepted)
         self._ledger.accept_login(accepted.partition_count)
-        self._shortest_login_ns = min(self._shortest_login_ns, time.monotonic_ns() - send_time_ns)
-        self._clock = GatewayClock(send_time_ns, accepted.gateway_time, self._shortest_login_ns)
+        self._record_exchange(send_time_ns, is_login=True)
+        self._clock = GatewayClock(send_time_ns, accepted.gateway_time, self._shortest_exchange_ns)
         self._order_deadline_ns = accepted.order_deadline_ns
         interval = min(accepted.heartbeat_interval_ms / 2000, _MAX_HEARTBEAT_INTERVAL)
         connection.start_heartbeats(interval, self._options.response_timeout)

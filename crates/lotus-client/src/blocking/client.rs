@@ -43,6 +43,7 @@ pub struct Client {
 
 impl Client {
     /// Logs in, trying the gateways until `timeout`. See [`SessionState::new`] for `position`.
+    /// After a slow login it also waits until [the link is measured](SessionState::is_link_measured).
     pub fn connect(
         options: SessionOptions,
         position: Option<SessionPosition>,
@@ -54,6 +55,11 @@ impl Client {
         driver.update(SessionState::connect);
         let mut client = Self { last_receive_time: driver.poller.get_time(), driver };
         client.wait_until_ready(timeout, None)?;
+        // A session that stays unmeasured is safe to use, and a later call reports any stop.
+        let elapsed_ns = client.driver.poller.get_time() - client.last_receive_time;
+        let timeout = timeout.saturating_sub(Duration::from_nanos(elapsed_ns));
+        let _ =
+            client.driver.wait_until(timeout, |state, _| state.is_link_measured().then_some(()));
         Ok(client)
     }
 

@@ -6,9 +6,38 @@
 //! still applies. The lower bound tells how late on the client's clock an expiry can fall. Both
 //! bounds widen with age at the maximum drift rate.
 
-/// How much longer than the session's shortest login another one may take and still count as the
+/// How much longer than the session's shortest exchange a login may take and still count as the
 /// network's delay.
 const LOGIN_TOLERANCE_NS: u64 = 50_000_000;
+
+/// What a session's exchanges have shown of the network's delay.
+#[derive(Debug, Default)]
+pub(super) struct LinkDelay {
+    /// `None` until a heartbeat or a fast login, since an outage can have slowed any other login.
+    shortest_exchange_ns: Option<u64>,
+}
+
+impl LinkDelay {
+    pub fn is_measured(&self) -> bool {
+        self.shortest_exchange_ns.is_some()
+    }
+
+    pub fn record_exchange(&mut self, clock: &ClockOffset) {
+        let duration_ns = clock.get_uncertainty();
+        self.shortest_exchange_ns =
+            Some(self.shortest_exchange_ns.map_or(duration_ns, |ns| ns.min(duration_ns)));
+    }
+
+    /// Records the login that gave `clock`, and keeps it from lengthening expiries if an outage can
+    /// have slowed it. That limit lasts until the next exchange.
+    pub fn record_login(&mut self, clock: ClockOffset) -> ClockOffset {
+        if self.is_measured() || clock.get_uncertainty() <= LOGIN_TOLERANCE_NS {
+            self.record_exchange(&clock);
+        }
+        let delay_ns = self.shortest_exchange_ns.unwrap_or(LOGIN_TOLERANCE_NS);
+        ClockOffset { max_width: delay_ns.saturating_add(LOGIN_TOLERANCE_NS), ..clock }
+    }
+}
 
 /// An interval that contains the offset of one gateway's clock.
 #[derive(Clone, Copy, Debug)]
@@ -34,11 +63,6 @@ impl ClockOffset {
             max_drift_ppm,
             max_width: u64::MAX,
         }
-    }
-
-    /// Keeps a login that an outage has slowed from lengthening expiries, until the next exchange.
-    pub fn limit_expiries(self, shortest_login_ns: u64) -> Self {
-        Self { max_width: shortest_login_ns.saturating_add(LOGIN_TOLERANCE_NS), ..self }
     }
 
     /// Intersects the bounds with those from another exchange.

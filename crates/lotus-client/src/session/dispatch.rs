@@ -25,7 +25,13 @@ impl SessionState {
             (
                 Phase::LoggedIn { liveness, .. },
                 &ServerMessage::Heartbeat { client_time, gateway_time },
-            ) => liveness.record_reply(now, client_time, gateway_time),
+            ) => {
+                let is_expected = liveness.record_reply(now, client_time, gateway_time);
+                if is_expected {
+                    self.link_delay.record_exchange(&liveness.clock);
+                }
+                is_expected
+            }
             (
                 Phase::LoggingOut { .. },
                 ServerMessage::Heartbeat { .. } | ServerMessage::MoveRequest,

@@ -71,10 +71,9 @@ impl SessionState {
         self.order_deadline_ns = convert_to_ns(order_deadline);
         let interval_ns = u64::from(heartbeat_interval_ms) * MILLISECOND;
         let clock = ClockOffset::new(send_time, gateway_time, now, self.options.max_drift_ppm);
-        self.shortest_login_ns = self.shortest_login_ns.min(clock.get_uncertainty());
         let mut liveness = Liveness::new(
             now,
-            clock.limit_expiries(self.shortest_login_ns),
+            self.link_delay.record_login(clock),
             self.order_deadline_ns,
             interval_ns,
             convert_to_ns(self.options.response_timeout.saturating_add(2 * order_deadline)),

@@ -73,7 +73,7 @@ pub struct SessionState {
     has_raised_epoch: bool,
     /// The venue's order deadline at the last login.
     order_deadline_ns: u64,
-    shortest_login_ns: u64,
+    link_delay: clock::LinkDelay,
     /// The last value given out as [`SentRequest::connection`], and that of the current connection.
     last_connection_number: u32,
     connection_number: u32,
@@ -115,7 +115,7 @@ impl SessionState {
             wall_time_offset: wall_time.0.wrapping_sub(now),
             has_raised_epoch: false,
             order_deadline_ns: 0,
-            shortest_login_ns: u64::MAX,
+            link_delay: clock::LinkDelay::default(),
             last_connection_number: 0,
             connection_number: 0,
             random,
@@ -168,6 +168,12 @@ impl SessionState {
     /// Returns whether the session has a connection whose login was accepted.
     pub fn is_logged_in(&self) -> bool {
         matches!(self.phase, Phase::LoggedIn { .. })
+    }
+
+    /// Returns whether the session knows the network's delay. After a first login of over 50 ms, that
+    /// takes a heartbeat's reply. Until then orders can expire early if a round trip exceeds 100 ms.
+    pub fn is_link_measured(&self) -> bool {
+        self.link_delay.is_measured()
     }
 
     /// Returns whether the session neither has a connection nor will try one.

@@ -2,7 +2,7 @@
 
 use crate::harness::*;
 use lotus_client::*;
-use lotus_protocol::ClientMessage;
+use lotus_protocol::{ClientMessage, ServerMessage};
 use lotus_types::*;
 use proptest::prelude::*;
 
@@ -20,15 +20,25 @@ fn stamp_order(harness: &mut Harness<SessionState>) -> (u64, u64) {
 #[test]
 fn lengthens_expiries_after_a_slow_login_and_refines_them_promptly() {
     const OFFSET: u64 = 7000 * MILLISECOND;
-    let mut harness = Harness::start_session(create_session_options(), None);
+    let response_timeout = std::time::Duration::from_secs(10);
+    let options = SessionOptions { response_timeout, ..create_session_options() };
+    let mut harness = Harness::start_session(options, None);
     // The gateway reads its clock 100 ms after the send, and the reply takes another 200 ms.
     harness.advance_time(300 * MILLISECOND);
     harness.deliver(create_login_accepted(OFFSET + 100 * MILLISECOND));
+    // A heartbeat with the same delays shows that they are the link's.
+    harness.advance_time(MILLISECOND);
+    let Some(ClientMessage::Heartbeat { client_time }) = harness.take_messages().pop() else {
+        panic!("no heartbeat has followed the slow login");
+    };
+    harness.advance_time(300 * MILLISECOND);
+    let gateway_time = OFFSET + harness.now - 200 * MILLISECOND;
+    harness.deliver(ServerMessage::Heartbeat { client_time, gateway_time });
     let (expiry, latest_expiry) = stamp_order(&mut harness);
     assert_eq!((expiry - OFFSET - harness.now) / MILLISECOND, 110);
     assert_eq!((latest_expiry - harness.now) / MILLISECOND, 310);
 
-    harness.advance_time(MILLISECOND);
+    harness.advance_time(4 * MILLISECOND);
     assert_eq!(harness.answer_heartbeats(OFFSET + harness.now), 1);
 
     let (expiry, latest_expiry) = stamp_order(&mut harness);
@@ -48,6 +58,24 @@ fn adds_no_login_that_an_outage_has_slowed_to_the_lifetime() {
 
     assert_eq!((expiry - harness.now).div_ceil(MILLISECOND), 60);
     assert_eq!((latest_expiry - harness.now) / MILLISECOND, 60);
+}
+
+#[test]
+fn adds_no_slow_first_login_to_the_lifetime() {
+    let mut harness = Harness::start_session(create_session_options(), None);
+    for expected_ms in [110, 60] {
+        harness.advance_time(700 * MILLISECOND);
+        harness.deliver(create_login_accepted(harness.now));
+        assert_eq!(harness.machine.is_link_measured(), expected_ms == 60);
+
+        let (expiry, _) = stamp_order(&mut harness);
+
+        assert_eq!((expiry - harness.now).div_ceil(MILLISECOND), expected_ms);
+        harness.advance_time(MILLISECOND);
+        assert_eq!(harness.answer_heartbeats(harness.now), 1);
+        harness.close();
+        harness.wait_for_login();
+    }
 }
 
 #[test]
