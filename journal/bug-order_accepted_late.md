@@ -7,7 +7,8 @@ Status: open
 - **Cause.** The deadline is checked when the order is sequenced, before its commit.
 - **Why no fix is complete.**
   - *The acknowledgement.* Take a run in which an order is accepted in time, and a second that is equal until the acknowledgement is about to leave, when its sender stops. The other nodes cannot tell that from a sender that stopped just after sending, so they must keep the order. The member of the second run learns of it only when the fault ends. A logged confirmation that the commit was timely would narrow the gap, but costs each order a second commit, to which the same argument applies.
-  - *FIX.* The gateway sees only arrival time minus `SendingTime`, which is the delay plus the clock offset. A delay that is constant since the `Logon` gives the same values as a slow clock. Only requiring synchronized clocks would separate them.
+  - *FIX.* A constant delay towards the venue, with a clock that is fast by as much, gives the same values as that delay towards the member with a right clock. Counting the whole round trip would refuse every order of the second member.
+- **Fixed: [FIX's constant delay](bug-fix_constant_delay_does_not_count.md),** beyond 100 ms and unless the member's clock is fast.
 - **Fixed: an idle node.** It slept for 3 ms and dated input from the kernel's scheduler statistics, which miss a stall of a virtual CPU. An order could then be
   sequenced up to 3 ms after its deadline. Every sleep now lasts at most 450 µs and dates input to its start, which assumes nothing. An idle node of a debug build
   now uses 11 to 13% of a core instead of 9 to 11%.

@@ -22,6 +22,8 @@ use std::ops::Range;
 
 /// Starts the `TestReqID` of a probe of the member's clock.
 const PROBE_ID_PREFIX: &str = "Clock-";
+/// The id of the `TestRequest` that can follow the venue's `Logon`.
+const LOGON_PROBE_ID: &str = "Logon";
 /// Starts the `Logout` text that FIX recommends. An engine that has counted the `Logout` of each
 /// refused `Logon` gets ahead of the venue, and skipping numbers loses nothing.
 const LOW_NUMBER_PREFIX: &str = "MsgSeqNum too low, expecting ";
@@ -126,6 +128,16 @@ impl Application {
         }
     }
 
+    /// Sends a `TestRequest` after the `Logon` if the login or the member's clock needs a reply.
+    pub fn send_logon_probe(&self, sender: &mut Sender) {
+        let Output { now, wall_time, .. } = *sender.output;
+        if self.awaits_reply || self.clock.needs_round_trip(now, wall_time) {
+            sender.link.send_message(sender.output, TEST_REQUEST, |writer| {
+                writer.put_text(tag::TEST_REQ_ID, LOGON_PROBE_ID);
+            });
+        }
+    }
+
     /// Sends an application message, and keeps it for a `ResendRequest`.
     pub fn send_response(
         &mut self,
@@ -158,6 +170,8 @@ impl Application {
                 self.awaits_reply &= text.is_empty();
                 if let Some(Ok(probe_time)) = text.strip_prefix(PROBE_ID_PREFIX).map(str::parse) {
                     self.clock.handle_probe_reply(probe_time, sending_time, now);
+                } else if text == LOGON_PROBE_ID {
+                    self.clock.record_round_trip(self.logon_reply_time, now);
                 }
                 let id = message.get_field::<u32>(tag::TEST_REQ_ID).ok().filter(|&id| id > 0);
                 let candidate = &mut self.confirmation.candidate;
@@ -219,8 +233,14 @@ impl Application {
         arrival_time: u64,
     ) -> u64 {
         let Output { now, wall_time, .. } = *sender.output;
-        let send_time = self.clock.convert_time(sending_time, now);
-        if arrival_time > send_time + MIN_ORDER_LIFETIME / 2 && self.clock.try_start_probe(now) {
+        let constant_delay = self.clock.get_constant_delay(now, wall_time);
+        let send_time = self.clock.convert_time(sending_time, now).saturating_sub(constant_delay);
+        // A gap fill can have replaced the probe after the `Logon`.
+        let is_unmeasured =
+            now >= self.logon_reply_time + SECOND && self.clock.needs_round_trip(now, wall_time);
+        if (arrival_time > send_time + MIN_ORDER_LIFETIME / 2 || is_unmeasured)
+            && self.clock.try_start_probe(now)
+        {
             sender.link.send_message(sender.output, TEST_REQUEST, |writer| {
                 writer.put_text(tag::TEST_REQ_ID, format!("{PROBE_ID_PREFIX}{now}"));
             });

@@ -3,6 +3,9 @@
 //! The member's clock may be minutes off. The fastest message of the connection bounds its offset,
 //! and an order is as old as it was slower than that one. A step back of the member's clock looks
 //! like a delay, until a round trip disproves the bound.
+//!
+//! A delay that every message has looks like a slow clock. It counts as far as both the venue's wall
+//! clock and the shortest round trip allow for it.
 
 use crate::{MILLISECOND, SECOND};
 use lotus_types::Timestamp;
@@ -16,6 +19,8 @@ const DRIFT_DIVISOR: u64 = 5000;
 const PROBE_TIMEOUT: u64 = SECOND;
 /// A smaller contradiction of the bound may come from a clock that advances in coarse steps.
 const MIN_CLOCK_STEP: u64 = 50 * MILLISECOND;
+/// The part of a constant delay that does not count, so that a distant member can trade.
+const MAX_LINK_DELAY: u64 = 100 * MILLISECOND;
 
 #[derive(Debug)]
 pub(super) struct MemberClock {
@@ -26,6 +31,8 @@ pub(super) struct MemberClock {
     has_fractions: bool,
     /// When the unanswered probe was sent, which is also its id.
     probe_time: Option<u64>,
+    /// The shortest time to a probe's reply, which bounds the delay of the fastest message.
+    round_trip: Option<u64>,
 }
 
 impl MemberClock {
@@ -35,6 +42,7 @@ impl MemberClock {
             sample_time: read_time,
             has_fractions: !sending_time.0.is_multiple_of(SECOND),
             probe_time: None,
+            round_trip: None,
         }
     }
 
@@ -58,6 +66,29 @@ impl MemberClock {
         time.clamp(0, now.into()) as u64
     }
 
+    /// Returns the delay of the fastest message if the member's clock is right.
+    fn get_apparent_delay(&self, now: u64, wall_time: Timestamp) -> u64 {
+        let resolution = if self.has_fractions { 0 } else { SECOND };
+        let delay = self.get_offset(now) + i128::from(wall_time.0) - i128::from(now + resolution);
+        delay.clamp(0, u64::MAX.into()) as u64
+    }
+
+    /// Returns whether only a first round trip can tell a slow clock from a constant delay.
+    pub fn needs_round_trip(&self, now: u64, wall_time: Timestamp) -> bool {
+        self.round_trip.is_none() && self.get_apparent_delay(now, wall_time) > MAX_LINK_DELAY
+    }
+
+    /// Returns the age that every message has in addition to what `convert_time` shows.
+    pub fn get_constant_delay(&self, now: u64, wall_time: Timestamp) -> u64 {
+        let delay = self.get_apparent_delay(now, wall_time).min(self.round_trip.unwrap_or(0));
+        delay.saturating_sub(MAX_LINK_DELAY)
+    }
+
+    /// Records that a `TestRequest` from `request_time` was answered at `now`.
+    pub fn record_round_trip(&mut self, request_time: u64, now: u64) {
+        self.round_trip = self.round_trip.into_iter().chain(now.checked_sub(request_time)).min();
+    }
+
     /// Returns whether to send a probe, whose id is `now`.
     pub fn try_start_probe(&mut self, now: u64) -> bool {
         let is_due = self.probe_time.is_none_or(|time| now >= time + PROBE_TIMEOUT);
@@ -69,6 +100,7 @@ impl MemberClock {
 
     /// Corrects the bound if it puts the reply before its probe.
     pub fn handle_probe_reply(&mut self, probe_time: u64, sending_time: Timestamp, now: u64) {
+        self.record_round_trip(probe_time, now);
         if self.probe_time.take_if(|time| *time == probe_time).is_some()
             && self.convert_time(sending_time, now) < probe_time
         {

@@ -216,11 +216,7 @@ impl Acceptor {
             writer.put_optional(tag::RESET_SEQ_NUM_FLAG, logon.is_reset.then_some(true));
             writer.put_optional(tag::NEXT_EXPECTED_MSG_SEQ_NUM, next_inbound);
         });
-        if self.application.awaits_reply {
-            self.link.send_message(&mut context.output, message_type::TEST_REQUEST, |writer| {
-                writer.put_text(tag::TEST_REQ_ID, "Logon");
-            });
-        }
+        self.application.send_logon_probe(&mut context.create_sender(&mut self.link));
         if let Some(expected) = logon.next_expected.filter(|first| (1..number).contains(first)) {
             self.application
                 .queue_resend(&mut context.create_sender(&mut self.link), expected..number + 1);

@@ -123,3 +123,48 @@ fn takes_no_delay_for_an_offset_when_the_member_clock_is_coarse() {
 
     assert_eq!(member.measure_age(800), 800);
 }
+
+#[test]
+fn distinguishes_a_constant_delay_from_a_slow_clock() {
+    // The first 100 ms of the delay do not count.
+    for (skew_ms, delay_ms, expected_age_ms) in
+        [(400, 0, 0), (0, 400, 300), (60_000, 400, 300), (60_000, 100, 0), (0, 3000, 2900)]
+    {
+        let mut member = Member::log_on(skew_ms + delay_ms, true);
+        member.skew_ms = skew_ms;
+        member.advance_time(delay_ms as u64);
+        member.send_delayed("35=0|112=Logon", delay_ms);
+
+        assert_eq!(member.measure_age(delay_ms), expected_age_ms, "{skew_ms}, {delay_ms}");
+    }
+}
+
+#[test]
+fn probes_a_clock_that_seems_slow_at_the_logon_and_until_a_reply() {
+    for (delay_ms, expected) in [(90, false), (400, true)] {
+        let mut member = Member::log_on(0, true);
+        member.advance_time(5000);
+        member.gateway.log_on(&format!("34=1|141=Y|52={}", member.format_time(delay_ms)));
+        assert_eq!(member.gateway.take_messages().concat().contains("112=Logon"), expected);
+    }
+    let mut member = Member::log_on(400, true);
+    member.skew_ms = 0;
+    member.advance_time(1000);
+    member.measure_age(400);
+
+    member.answer_probe(400);
+
+    assert_eq!(member.measure_age(400), 300);
+}
+
+#[test]
+fn forgets_a_slow_reply_of_a_member_with_a_slow_clock() {
+    let mut member = Member::log_on(60_000, true);
+    member.advance_time(500);
+    member.send_delayed("35=0|112=Logon", 0);
+    assert_eq!(member.measure_age(0), 400);
+
+    member.answer_probe(0);
+
+    assert_eq!(member.measure_age(0), 0);
+}
