@@ -8,5 +8,7 @@ Status: open
 - **Fix.** Half is enough, because no other side of a cut can then offer more. The bug remains if over half of the
   partitions and of the nodes stop. The survivors then observe the same as the minority side of a cut, whose gateways
   must send their sessions to the majority. One of the two promises fails whatever they do at that login.
+- **Rejected.** Accepting a session that returns after it has tried the other gateways would keep both. But the other side may
+  have revoked its secret, and a partition on this side would execute its orders. Only the refusal prevents that.
 - **Test.** `is_not_isolated_when_half_of_the_groups_stop` in crates/lotus-transport/tests/transport/detection.rs.
   tests/known-issues/cluster/healthy_partitions_refuse_all_logins.py now stops six of nine nodes, and shows what remains.

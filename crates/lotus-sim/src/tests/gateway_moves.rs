@@ -274,6 +274,30 @@ fn gives_a_fix_session_every_outcome_before_a_planned_logout() {
 }
 
 #[test]
+fn refuses_a_busy_fix_session_for_only_one_commit_before_a_planned_logout() {
+    const INTERVAL: u64 = 100 * MICROSECOND;
+    let use_fix = |plan: &mut Plan| (plan.member_count, plan.fix_garble_percent) = (1, Some(0));
+    run_gateways(3, use_fix, |simulation| {
+        let (mut random, mut order_count) = (Random::new(0), 0);
+        simulation.members[0].latencies.clear();
+        while count_sessions(simulation, FIRST_GATEWAY) == 1 {
+            if order_count == 100 {
+                simulation.nodes[FIRST_GATEWAY].access_venue(simulation.now, Node::prepare_to_stop);
+                simulation.network.wake_host(FIRST_GATEWAY, simulation.now);
+            }
+            simulation.send_random_order(&mut random);
+            simulation.run_for(INTERVAL)?;
+            order_count += 1;
+        }
+
+        let miss_count = order_count - simulation.members[0].latencies.len() as u64;
+        assert!(miss_count * INTERVAL <= 2 * MILLISECOND, "{miss_count} orders were not accepted");
+        restart_nodes(simulation, &[FIRST_GATEWAY], None);
+        Ok(())
+    });
+}
+
+#[test]
 fn follows_the_venue_to_nodes_that_sessions_and_itch_subscribers_were_never_given() {
     let add_spare_nodes = |plan: &mut Plan| {
         plan.member_count = 30;
