@@ -6,5 +6,5 @@
 - **Fix:** the bound is the lower median of all members' clocks. For 3 s after a start, clocks that are not yet known
   count as early. Holding transitions after a jump was rejected, because a real outage looks the same. It costs one
   selection among the members per log entry. A wrong majority of the clocks that a node has heard
-  [still prevails](bug-fast_clocks_end_day_after_restart.md).
+  [can still prevail](bug-wrong_clocks_prevail_after_restart.md).
 - **Test:** `keeps_the_day_when_two_replicas_among_six_nodes_have_fast_clocks` in `lotus-sim`.

@@ -17,7 +17,7 @@ use lotus_ledger::{
 };
 use lotus_options::{MarketOptions, VenueRules};
 use lotus_runtime::{ExitReason, Time};
-use lotus_transport::VenueDays;
+use lotus_transport::{VenueDays, WallTimeRange};
 use lotus_types::{Timestamp, TradingPhase, charge_reductions};
 use requests::{RequestIndexes, iterate_unhalted_instruments};
 use schedule::{SchedulePlanner, add_duration};
@@ -65,6 +65,8 @@ pub(super) struct MarketController {
     has_proposed_phase: bool,
     /// Whether every transition that was due at the last poll is applied.
     is_schedule_current: bool,
+    /// Whether the next transition was due at the last poll by only some of the clocks.
+    is_disputed: bool,
     /// The last `next_transition_time` from outside an end of day.
     schedule_expiry_time: Timestamp,
     /// The input of the last plan of the schedule.
@@ -111,7 +113,7 @@ impl MarketController {
     /// because none plans while a command is in flight.
     fn is_schedule_current(&self, partition: &Partition) -> bool {
         self.is_schedule_current
-            && partition.get_wall_time() < self.schedule_expiry_time
+            && partition.peers.get_wall_time_range().median_time < self.schedule_expiry_time.0
             && self.venue_days.operator_ended_day_number
                 == partition.peers.get_days().operator_ended_day_number
     }
@@ -172,7 +174,10 @@ impl MarketController {
         }
         let Some(venue_rules) = self.follow_settings(ledger, partition) else { return Time::MAX };
         let options = &venue_rules.market;
-        let (wall_time, log_time) = (partition.get_wall_time().0, get_log_time(ledger, partition));
+        partition.peers.record_log_time(ledger.get_log_time().0);
+        let WallTimeRange { earliest_time: wall_time, median_time } =
+            partition.peers.get_wall_time_range();
+        let (log_time, clock_spread) = (get_log_time(ledger, partition), median_time - wall_time);
         let rules = ledger.restrict_rules(options.rules);
         if rules != options.rules && !std::mem::replace(&mut self.has_logged_range, true) {
             let partition = partition.id;
@@ -188,6 +193,19 @@ impl MarketController {
         // The change may be in the log already, and a transition behind it could not be taken back.
         if !transitions.is_empty() && (partition.has_newer_schedule)(ledger) {
             self.is_schedule_current = false;
+            return now + EXPIRY_INTERVAL;
+        }
+        // Neither a transition nor a trade after its time can be taken back, so the partition
+        // makes neither while the clocks disagree on whether it is due.
+        let is_disputed = clock_spread > 0
+            && options.calendar.is_some()
+            && (1..=median_time).contains(&self.next_transition_time.0);
+        if std::mem::replace(&mut self.is_disputed, is_disputed) != is_disputed && is_disputed {
+            let (partition, clock_spread) = (partition.id, Duration::from_nanos(clock_spread));
+            tracing::error!(%partition, ?clock_spread, "not trading: clocks disagree on the phase");
+        }
+        if is_disputed {
+            (self.has_proposed_phase, self.is_schedule_current) = (false, false);
             return now + EXPIRY_INTERVAL;
         }
         batch.extend(&transitions);
@@ -206,7 +224,9 @@ impl MarketController {
         if !day.is_ending() {
             self.schedule_expiry_time = self.next_transition_time;
         }
-        self.has_proposed_phase |= day.schedule.changes.is_empty() || day.is_ending();
+        // Only a poll without transitions shows whether the next one is disputed.
+        self.has_proposed_phase |= (day.schedule.changes.is_empty() || day.is_ending())
+            && (clock_spread == 0 || self.next_transition_time.0 > 0);
         if batch.is_empty() {
             batch = self.plan_imbalances(day, count_orders, now, options.imbalance_interval);
         }
@@ -217,8 +237,9 @@ impl MarketController {
             return Time::MAX;
         }
         let has_auction = day.instruments.iter().any(|state| state.phase.get_auction().is_some());
+        let transition_time = Timestamp(self.next_transition_time.0.saturating_sub(clock_spread));
         (day.instruments.iter().filter_map(|state| state.auction_end))
-            .chain(options.calendar.is_some().then_some(self.next_transition_time))
+            .chain(options.calendar.is_some().then_some(transition_time))
             .map(|due| {
                 now + Duration::from_nanos(due.0.saturating_sub(wall_time))
                     .clamp(BATCH_INTERVAL, MAX_TIMER)

@@ -6,7 +6,7 @@ use super::gossip::{Gossip, create_page};
 use super::handle::Startup;
 use super::message::{Message, decode_value};
 use super::voter::Voter;
-use lotus_runtime::{Address, Context, Lane, Outcome, Process};
+use lotus_runtime::{Address, Context, Lane, Outcome, Process, Time};
 use lotus_transport::PeerHandler;
 use lotus_types::NodeId;
 use std::convert::Infallible;
@@ -86,7 +86,7 @@ impl ControlProcess {
             Message::StateAnswer(answer) => {
                 self.gossip.record_version(from, answer.version);
                 state.peers.record_days(answer.days);
-                state.peers.record_relayed_wall_times(&answer.wall_times);
+                state.peers.record_relayed_wall_times(&answer.wall_times, Time(answer.query_time));
                 state.synchronization.borrow_mut().answers.insert(from, answer);
             }
             Message::Fetch { after_version } => {

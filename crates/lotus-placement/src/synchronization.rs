@@ -3,7 +3,7 @@
 use super::Control;
 use super::message::Message;
 use lotus_runtime::Time;
-use lotus_transport::{CONTROL_GROUP, GroupId, VenueDays};
+use lotus_transport::{CONTROL_GROUP, GroupId, VenueDays, WallTimeEstimate};
 use lotus_types::{NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +25,7 @@ pub(super) struct StateAnswer {
     /// See [`Control::set_minority_trading`].
     pub minority_partitions: BTreeSet<PartitionId>,
     /// See [`Peers::list_wall_times`](lotus_transport::Peers::list_wall_times).
-    pub wall_times: BTreeMap<NodeId, u64>,
+    pub wall_times: BTreeMap<NodeId, WallTimeEstimate>,
 }
 
 /// The state of the exchange of [`Message::StateQuery`] and [`Message::StateAnswer`].

@@ -8,6 +8,7 @@
 
 use crate::transport::wire::{Echo, Heartbeat};
 use lotus_runtime::Time;
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The assumed limit on relative drift: each of the two clocks may be off by 200 ppm.
@@ -26,15 +27,34 @@ impl LowerBound {
     }
 }
 
+/// One node's estimate of another's wall time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WallTimeEstimate {
+    /// Unix time in nanoseconds.
+    pub wall_time: u64,
+    /// The longest time for which no node has confirmed it by a heartbeat.
+    pub age: Duration,
+}
+
+impl WallTimeEstimate {
+    fn advance_time(self, start_time: Time, end_time: Time) -> Self {
+        let elapsed_ns = end_time.0.saturating_sub(start_time.0);
+        Self {
+            wall_time: self.wall_time.saturating_add(elapsed_ns),
+            age: self.age.saturating_add(Duration::from_nanos(elapsed_ns)),
+        }
+    }
+}
+
 /// The relation between the local clock and that of one remote incarnation.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RemoteClock {
     bound: Option<LowerBound>,
     pending_echo: Option<Echo>,
     /// The remote wall time in the latest heartbeat, and when that was read.
-    wall_sample: Option<(u64, Time)>,
-    /// The same from a third node. It counts only without a `wall_sample`.
-    relayed_wall_sample: Option<(u64, Time)>,
+    wall_sample: Option<(WallTimeEstimate, Time)>,
+    /// The newest one from a third node. It counts only without a `wall_sample`.
+    relayed_wall_sample: Option<(WallTimeEstimate, Time)>,
 }
 
 impl RemoteClock {
@@ -46,7 +66,8 @@ impl RemoteClock {
     /// Records a heartbeat that was read at `now`, and returns the round trip that it completes.
     pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat, now: Time) -> Option<Duration> {
         self.pending_echo = Some(Echo { send_time: heartbeat.send_time, receive_time: now.0 });
-        self.wall_sample = Some((heartbeat.wall_time, now));
+        let estimate = WallTimeEstimate { wall_time: heartbeat.wall_time, age: Duration::ZERO };
+        self.wall_sample = Some((estimate, now));
         let echo = heartbeat.echo?;
         let upper_offset = i128::from(now.0) - i128::from(heartbeat.send_time);
         let sample = LowerBound {
@@ -63,9 +84,21 @@ impl RemoteClock {
         Some(Duration::from_nanos(clamp_to_u64(upper_offset - sample.offset)))
     }
 
-    /// Records a third node's estimate of the remote wall time, which was read at `now`.
-    pub fn record_relayed_wall_time(&mut self, wall_time: u64, now: Time) {
-        self.relayed_wall_sample = Some((wall_time, now));
+    /// Records a third node's `estimate`, which was requested at `query_time` and read at `now`,
+    /// unless a newer one is known.
+    pub fn record_relayed_wall_time(
+        &mut self,
+        estimate: WallTimeEstimate,
+        query_time: Time,
+        now: Time,
+    ) {
+        // A delay of the answer makes `wall_time` early, so it counts as age.
+        let age = estimate.advance_time(query_time, now).age;
+        if (self.relayed_wall_sample)
+            .is_none_or(|(known, read_time)| age < known.advance_time(read_time, now).age)
+        {
+            self.relayed_wall_sample = Some((WallTimeEstimate { age, ..estimate }, now));
+        }
     }
 
     /// Returns whether a heartbeat has been recorded.
@@ -74,9 +107,9 @@ impl RemoteClock {
     }
 
     /// Returns the remote wall time at `now`, early by the delay of the latest heartbeat.
-    pub fn estimate_wall_time(&self, now: Time) -> Option<u64> {
-        let (wall_time, read_time) = self.wall_sample.or(self.relayed_wall_sample)?;
-        Some(wall_time.saturating_add(now.0.saturating_sub(read_time.0)))
+    pub fn estimate_wall_time(&self, now: Time) -> Option<WallTimeEstimate> {
+        let (estimate, read_time) = self.wall_sample.or(self.relayed_wall_sample)?;
+        Some(estimate.advance_time(read_time, now))
     }
 
     /// Returns whether a round trip has been measured.
@@ -151,6 +184,23 @@ mod tests {
             let now = exchange(&mut clock, read_remote, MILLISECOND, (20 * MICROSECOND, 0));
             let now = exchange(&mut clock, read_remote, now, delays);
             assert_early_by_at_most(&clock, read_remote(now), now, 100 * MICROSECOND);
+        }
+    }
+
+    #[test]
+    fn keeps_the_newest_relayed_wall_time() {
+        let mut clock = RemoteClock::default();
+        // The wall time, its age, the query time, the read time and the expected estimate.
+        for (wall_time, age_ns, query_time, now, expected) in [
+            (5000, 100, 0, 0, 5000),
+            (9000, 500, 10, 10, 5010),
+            (1000, 50, 0, 200, 1000),
+            (2000, 100, 0, 300, 1100),
+            (3000, 0, 400, 400, 3000),
+        ] {
+            let estimate = WallTimeEstimate { wall_time, age: Duration::from_nanos(age_ns) };
+            clock.record_relayed_wall_time(estimate, Time(query_time), Time(now));
+            assert_eq!(clock.estimate_wall_time(Time(now)).unwrap().wall_time, expected);
         }
     }
 

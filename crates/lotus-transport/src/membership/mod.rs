@@ -18,6 +18,7 @@ mod wall_time;
 
 pub(crate) use activity::LinkActivity;
 pub(crate) use clock::RemoteClock;
+pub use clock::WallTimeEstimate;
 pub use days::VenueDays;
 pub use detector::DetectorOptions;
 pub(crate) use detector::{RoundTrip, SilentTicks};
@@ -26,3 +27,4 @@ pub(crate) use lateness::Silence;
 pub use speed::LinkSpeed;
 pub use status::{LinkStatus, MembershipStatus};
 pub(crate) use view::View;
+pub use wall_time::WallTimeRange;

@@ -23,6 +23,8 @@ pub(crate) struct View {
     pub(super) pause: PauseDetector,
     pub(super) suspicion_count: u64,
     pub(super) start_time: Time,
+    /// A lower bound on the true wall time minus the monotonic time.
+    pub(super) min_wall_offset: i128,
     /// Indexed by group id.
     leaders: Vec<Option<(NodeId, u64)>>,
     is_isolated: bool,
@@ -43,6 +45,7 @@ impl View {
             pause: PauseDetector::new(options, now),
             suspicion_count: 0,
             start_time: now,
+            min_wall_offset: 0,
             leaders: Vec::new(),
             is_isolated: false,
             is_stopping: false,

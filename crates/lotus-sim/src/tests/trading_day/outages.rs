@@ -423,26 +423,75 @@ fn ends_the_day_on_time_when_replicas_with_wrong_clocks_restart_in_turn() {
     }
 }
 
-/// The three nodes that run cannot tell two fast clocks from one slow clock.
-#[test]
-#[should_panic(expected = "two fast clocks among six nodes have ended the day")]
-fn known_issue_fast_clocks_end_day_after_restart() {
-    let schedule_end = |plan: &mut Plan| {
-        plan.market.calendar = Some(create_calendar([(20 * SECOND, Transition::EndDay)]));
+/// Stops all six nodes, and restarts the partition's replicas with `offsets_seconds` in their clocks.
+/// The day ends at 20 s. `script` gets the fault of the other three nodes.
+fn restart_with_wrong_clocks(
+    offsets_seconds: [i64; 3],
+    script: impl Fn(&mut Simulation, &Fault) -> Verdict,
+) {
+    let schedule_days = |plan: &mut Plan| {
+        let transitions = [(20, Transition::EndDay), (25, Transition::EnterPhase(Continuous))];
+        plan.market.calendar =
+            Some(create_calendar(transitions.map(|(second, next)| (second * SECOND, next))));
     };
-    run_cluster((6, 1), schedule_end, |simulation| {
+    run_cluster((6, 1), schedule_days, |simulation| {
+        simulation.set_trading(false);
         let nodes = list_voters(simulation, GroupId(0));
-        simulation.start_fault(&create_kill(&list_other_nodes(simulation, &nodes)));
+        let kill = create_kill(&list_other_nodes(simulation, &nodes));
+        simulation.start_fault(&kill);
         simulation.start_fault(&create_kill(&nodes));
         simulation.end_fault(&create_kill(&nodes));
-        for &node in &nodes[..2] {
-            simulation.start_fault(&Fault::StepClock { node, offset: 86_400 * SECOND as i64 });
+        for (&node, offset) in nodes.iter().zip(offsets_seconds) {
+            simulation.start_fault(&Fault::StepClock { node, offset: offset * SECOND as i64 });
         }
-        simulation.run_for(6 * SECOND)?;
+        script(simulation, &kill)?;
+        run_until(simulation, 27 * SECOND)
+    });
+}
 
-        let (day_number, _) = get_day_and_phase(simulation, PARTITION);
-        assert_eq!(day_number, 1, "two fast clocks among six nodes have ended the day");
-        Ok(())
+fn assert_day_number(simulation: &mut Simulation, time_seconds: u64, expected: u32) -> Verdict {
+    run_until(simulation, time_seconds * SECOND)?;
+    let leader = simulation.find_leader(PARTITION).unwrap();
+    let day_number = simulation.nodes[leader].access_venue(simulation.now, |node| {
+        node.find_partition(PARTITION)?.access_ledger(|ledger| ledger.trading_day.get_day_number())
+    });
+    assert_eq!(day_number.flatten(), Some(expected), "the day number at {time_seconds} s");
+    Ok(())
+}
+
+#[test]
+fn neither_ends_the_day_nor_trades_while_restarted_nodes_disagree_on_the_time() {
+    restart_with_wrong_clocks([86_400, 86_400, 0], |simulation, kill| {
+        assert_day_number(simulation, 8, 1)?;
+        assert!(!is_trading(simulation, PARTITION), "it trades although the day may have ended");
+
+        simulation.end_fault(kill);
+
+        assert_day_number(simulation, 12, 1)?;
+        assert!(is_trading(simulation, PARTITION));
+        assert_day_number(simulation, 22, 2)
+    });
+}
+
+#[test]
+fn ends_the_day_on_time_when_one_restarted_clock_is_fast_or_precedes_the_log() {
+    for offset_seconds in [86_400, -86_400] {
+        restart_with_wrong_clocks([0, 0, offset_seconds], |simulation, kill| {
+            assert_day_number(simulation, 18, 1)?;
+            assert!(is_trading(simulation, PARTITION));
+            assert_day_number(simulation, 22, 2)?;
+            simulation.end_fault(kill);
+            Ok(())
+        });
+    }
+}
+
+/// The three nodes that run cannot tell two slow clocks from one fast clock.
+#[test]
+#[should_panic(expected = "the day number at 22 s")]
+fn known_issue_wrong_clocks_prevail_after_restart() {
+    restart_with_wrong_clocks([-86_400, -86_400, 0], |simulation, _| {
+        assert_day_number(simulation, 22, 2)
     });
 }
 
