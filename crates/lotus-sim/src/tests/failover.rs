@@ -10,7 +10,7 @@ use crate::random::{MICROSECOND, MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_types::{Action, ReportKind, Side};
 
-const LEADER_FAULTS: [fn(HostIndex) -> Fault; 6] = [
+const REPLICA_FAULTS: [fn(HostIndex) -> Fault; 6] = [
     |node| create_kill(&[node]),
     |node| Fault::Stop { nodes: vec![node], is_power_loss: true, damage: None },
     |node| Fault::Pause { nodes: vec![node] },
@@ -52,7 +52,7 @@ fn wait_for_fast_failover(simulation: &mut Simulation, leader: HostIndex) -> Ver
 #[test]
 fn accepts_orders_within_a_second_of_each_fault_of_the_leader() {
     let mut violations = Vec::new();
-    for (seed, create_fault) in (0..).zip(LEADER_FAULTS.repeat(2)) {
+    for (seed, create_fault) in (0..).zip(REPLICA_FAULTS.repeat(2)) {
         for prepare_links in [wait_for_quiet_links, make_links_busy] {
             violations.extend(find_violations(seed, set_typical_timing, |simulation, roles| {
                 prepare_links(simulation)?;
@@ -62,6 +62,21 @@ fn accepts_orders_within_a_second_of_each_fault_of_the_leader() {
                 Ok(())
             }));
         }
+    }
+    assert_eq!(violations, [""; 0]);
+}
+
+#[test]
+fn accepts_orders_within_a_second_of_each_fault_of_a_standby() {
+    let mut violations = Vec::new();
+    for (seed, create_fault) in (0..).zip(REPLICA_FAULTS) {
+        violations.extend(find_violations(seed, set_typical_timing, |simulation, roles| {
+            make_links_busy(simulation)?;
+            let fault = create_fault(roles.successor);
+            simulation.check_failover(&fault)?;
+            simulation.end_fault(&fault);
+            Ok(())
+        }));
     }
     assert_eq!(violations, [""; 0]);
 }

@@ -450,6 +450,15 @@ fn retires_the_secrets_of_a_backup_that_a_newer_logins_file_replaces_or_omits() 
         logins.lines().any(|row| row.starts_with("0,") && row.ends_with(",revoked")),
         "{logins}"
     );
+
+    // The revocation alone would not keep the old secret out once the login is restored.
+    let secret_file = venue.directory.path().join("restored.secret");
+    venue
+        .run_command(&format!("admin replace-secret 0 --secret-file {}", secret_file.display()), 0);
+    let outdated_row = outdated_text.lines().find(|row| row.starts_with("0,")).unwrap();
+    fs::write(&path, text + outdated_row).unwrap();
+    let output = venue.run_operator_command("admin apply-files --confirm", 1);
+    assert!(output.contains("session 0 was replaced or revoked earlier"), "{output}");
 }
 
 #[test]
