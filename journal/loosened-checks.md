@@ -10,7 +10,7 @@ that they catch.
 host cannot keep the bound. The simulator's seeds already asserted it, but with a random deadline, fault and node.
 `accepts_orders_within_a_second_of_each_fault_of_the_leader` asserts it with the default timeouts, on quiet and busy links, for a kill,
 power loss, pause, two kinds of cut and a slow disk [`DelayCampaign`]. That defect fails neither the slow disk nor half of the cuts.
-No test in CI asserts the bound on real processes.
+`accepts_orders_within_a_second_of_each_fault_of_a_standby` applies the same faults to a standby. No test in CI asserts the bound on real processes.
 
 **Three scripts that wait for quiet links.** They cover the failover after `failure_timeout`, and stay. Each has a counterpart
 `*_after_a_fast_failover`, which requires a new leader within 20 ms [`IgnoreLateness`] and then checks the outcome
@@ -40,12 +40,33 @@ entries too, which makes its removal safe. The node now holds the entries and is
 
 | Check | Verdict |
 |---|---|
-| The book's memory: reuse instead of return, and 300 bytes per order instead of 256 | Weaker. The [order pool](order-pool.md) keeps its peak, so the old test needs a change of the product. |
-| The plan with a slow archive that once stalled | Not resolved. Such plans run again, but the stall has no known cause or regression test, and was not reproduced. `MIN_CATCH_UP_BYTES_PER_SECOND` matches the stated condition that a standby copies faster than the log grows. |
-| The audit ignores "the book failed on" | Justified: it needs a poisoned command and a partition that awaits an operator, whose skip record can be lost. It does not confirm that the failed command is the poisoned one, and the comparison of replicas ends there. |
+| The book's memory: reuse instead of return, and 300 bytes per order instead of 256 | Weaker. The old test is restored as [an open bug](bug-order_pool_keeps_peak_memory.md). The limit stays at the 300 bytes that the manual states. |
+| The plan with a slow archive that once stalled | Restored: such plans run again. That one archived 15 KB/s per group, less than its members wrote, so backpressure could not end. It was not reproduced. `MIN_CATCH_UP_BYTES_PER_SECOND` matches the stated condition that a standby copies faster than the log grows. |
+| The audit ignores "the book failed on" | Justified: it needs a poisoned command and a partition that awaits an operator, whose skip record can be lost. Any other panic of a book is a violation by itself. The comparison of replicas ends there. |
 | The deadline check omits the first 100 ms and three fault periods | Never stricter. It measures the state after detection, and bounds no miss before that. |
 | `split_percent = 0` in the test of a resend behind a cancel | Justified: both orders must arrive together. It catches `ResendBehindCancel`. |
 | `FixResend` may be checked zero times in CI | A gap. A resend depends on timing there, so a required count would fail at random. The simulator covers resends [`RefuseResentEarly`]. The tool's other [omissions](../docs/internals/fault-check.md) remain. |
 | The fault check's FIX client accepts 380=1, and a fill without tag 851 | Justified: the manual specifies both. |
 | Proof-of-loss witnesses in one group seed of eight | Never stricter. The other seeds show that Recovery is safe without a witness. |
 | Tests deleted with process links, the earlier attaches and the standby delay | Justified, since the features are gone. `logs_out_a_superseded_connection_that_has_sent_no_request` covers the idle superseded login. The other login tests were not compared one by one. |
+
+## Changed during the fixes for 0.3.0
+
+A second review, by a model that wrote none of these changes, judged each of them.
+
+| Change | Verdict |
+|---|---|
+| The group simulation's history check ignores a source's entries before its first index | Justified. That source's own retention has removed them, and `RemovedHistory` rejects any other rise of the index. The gap must still precede a removal. |
+| A `Close` also ends the view of an earlier link | Justified. The model could lose a link's end for good, which TCP and the keepalive exclude. Seeds 0 to 59,999 also pass without the change. |
+| `removes_the_possible_last_holder_of_history_only_if_the_operator_accepts_the_loss` keeps that holder down | Stricter: the node now really has the last copy. |
+| `retires_the_secrets_of_a_backup_that_a_newer_logins_file_replaces_or_omits` expects an omitted login to be ignored as revoked | Was weaker: it no longer showed that the secret is retired. It now restores the login, and expects the old refusal. |
+| The script `clean_restart_during_healing_waits` was deleted with its bug | Replaced by 48 simulated cases, at every step of healing, and a clean restart of real processes beside a dead node. It passed once more, as did the 15 other deleted scripts. |
+| The console's browser test accepts a refusal during a pause | As strict: one attempt must still be in doubt, and a refused order must have no report. |
+| Snapshots are evicted newest first | The memory limit is unchanged, and the test still names the one victim. |
+| An order that races the end of its leader's link may take 5 syncs, or 8 at other seeds, instead of 3 | Wider, for an order in doubt, which needs a fence. Unsent orders keep the bound of 3. |
+| A subscription after a stall may start in the new day instead of being rejected | As strict: it asserts that day's first number, and that nothing else arrives. |
+| `cancels_after_the_last_request_id_and_starts_again_at_the_next_login` no longer expects a restart | It hid [a new bug](bug-session_runs_out_of_request_ids.md). |
+
+Four tests had never been seen to fail. Each fails with its fix reverted: `follows_a_failed_replace_to_a_native_order_with_a_high_id`,
+`never_denies_an_order_because_the_gateway_lacks_its_listing`, `revokes_a_logon_that_waits_behind_a_native_connection` and
+`copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones`.

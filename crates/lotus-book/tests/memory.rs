@@ -62,6 +62,18 @@ fn takes_under_256_bytes_per_order_in_small_books() {
 }
 
 #[test]
+#[should_panic(expected = "bytes for one order")]
+fn known_issue_order_pool_keeps_peak_memory() {
+    let mut book = Book::new(INSTRUMENT, 1);
+    let offers = (0..DEEP_ORDER_COUNT).map(|id| create_offer(id, id + 1));
+
+    let (bytes, _) =
+        apply_actions(&mut book, offers.chain((1..DEEP_ORDER_COUNT).map(create_cancel)));
+
+    assert!(bytes < 32 << 10, "{bytes} bytes for one order");
+}
+
+#[test]
 fn reuses_the_memory_of_a_drained_book_for_another() {
     let mut pool = OrderPool::new(1);
 

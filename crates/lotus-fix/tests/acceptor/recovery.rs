@@ -497,6 +497,41 @@ fn doubts_only_the_requests_without_a_report_in_a_partition_whose_reports_have_e
     gateway.expect_messages(&["379=b|380=0", "379=c|380=4"]);
 }
 
+/// Resends an order that was lost after the member had confirmed its position, and expects a refusal.
+fn resend_lost_order(has_expiry: bool) {
+    let mut gateway = Gateway::start();
+    gateway.log_on("34=2");
+    if has_expiry {
+        gateway.run(|acceptor, context| {
+            acceptor.handle_expiry(context, PartitionId(0), 1);
+            Ok(())
+        });
+    }
+    gateway.complete_replay(has_expiry.into());
+    gateway.resend("35=4|34=1|123=Y|36=2");
+    gateway.enter_order(3, "a", 1 + u64::from(has_expiry));
+    gateway.confirm_position(4);
+    gateway.log_on("34=6");
+    gateway.complete_replay(1 + u64::from(has_expiry));
+    gateway.take_messages();
+
+    gateway.resend("35=4|34=4|123=Y|36=5");
+    gateway.resend(&create_order(5, "lost"));
+
+    gateway.expect_messages(&["379=lost|380=4"]);
+}
+
+#[test]
+fn refuses_an_order_that_was_lost_after_a_confirmation() {
+    resend_lost_order(false);
+}
+
+#[test]
+#[should_panic(expected = "|380=0|")]
+fn known_issue_lost_fix_request_gets_no_refusal() {
+    resend_lost_order(true);
+}
+
 #[test]
 fn distinguishes_a_resent_status_request_from_its_order_with_the_same_number() {
     let mut gateway = Gateway::start();

@@ -599,6 +599,28 @@ fn cancels_after_the_last_request_id_and_keeps_the_highest_id_for_the_next_login
 }
 
 #[test]
+#[should_panic(expected = "no request id remains for an order")]
+fn known_issue_session_runs_out_of_request_ids() {
+    run_login_scenario(|simulation| {
+        let last_id = (u64::MAX << 32) - 1;
+        let mut first = Connection::log_in(simulation, GATEWAYS[0], 1);
+        first.send_order(simulation, TARGET, last_id);
+        first.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        let mut second = Connection::log_in(simulation, GATEWAYS[1], 2);
+        second.receive_messages(simulation, 2 * ROUND_TRIP)?;
+
+        for id in [1, last_id + 1] {
+            second.send_order(simulation, TARGET, id);
+        }
+
+        let messages = describe_messages(&second.receive_messages(simulation, ROUND_TRIP)?);
+        let has_report = messages.iter().any(|message| message.starts_with("Report"));
+        assert!(has_report, "no request id remains for an order: {messages:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn keeps_the_live_connection_when_a_login_claims_an_unknown_report() {
     run_login_scenario(|simulation| {
         let mut live = Connection::log_in(simulation, GATEWAYS[0], 1);
