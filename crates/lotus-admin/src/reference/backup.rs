@@ -5,7 +5,7 @@
 
 use super::{Directory, ReferenceFiles};
 use crate::read_json;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use lotus_access::{RecordKey, ReferenceRecord, get_fingerprint, merge_retired_secrets};
 use lotus_config::{
     ClusterConfig, Settings, Transaction, WriteMode, read_firms, read_instruments, read_login_rows,
@@ -160,13 +160,10 @@ fn read_restored_records(config: &ClusterConfig) -> Result<Option<RestoredRecord
     Ok((restored.cluster_id == cluster_id).then_some(restored))
 }
 
-/// Returns the lists of retired secrets that gain a secret of the backup, because the row in `files`
+/// Returns the lists of retired secrets that gain a secret of the backup, because its row in `rows`
 /// has another or is missing.
-fn retire_superseded_secrets(
-    restored: &RestoredRecords,
-    files: &ReferenceFiles,
-) -> Vec<ReferenceRecord> {
-    let mut imported = files.create_directory();
+fn retire_superseded_secrets(restored: &RestoredRecords, rows: Directory) -> Vec<ReferenceRecord> {
+    let mut imported = rows;
     imported.extend(restored.records.iter().cloned());
     let lists = restored.secret_fingerprints.iter().filter_map(|&(session, fingerprint)| {
         let fingerprint = fingerprint.to_le_bytes();
@@ -181,14 +178,40 @@ fn retire_superseded_secrets(
     lists.collect()
 }
 
-/// Removes each active login of the backup, unless `files` would give it a retired secret.
-fn remove_superseded_logins(records: &mut Vec<ReferenceRecord>, files: &ReferenceFiles) {
-    let (mut backup, rows) = (Directory::default(), files.create_directory());
+/// Fails if one of `rows` gives a session of the backup to another firm. The partitions would keep its
+/// orders for the former firm, and refuse its logins.
+fn check_session_firms(restored: &RestoredRecords, rows: &Directory) -> Result<()> {
+    for record in &restored.fallback_records {
+        if let ReferenceRecord::Login(session, login) = record
+            && let Some(firm) = rows.find_session_firm(*session).filter(|&firm| firm != login.firm)
+        {
+            bail!(
+                "in the logins file, session {session} has firm {firm}, but belongs to firm {} \
+                 permanently; use a new session id",
+                login.firm
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Revokes or delists each of `records` that `rows` omit.
+fn deactivate_omitted_records(records: &mut [ReferenceRecord], rows: &Directory) {
+    for record in records.iter_mut().filter(|record| rows.find_record(record.get_key()).is_none()) {
+        if let Some(inactive_record) = deactivate_record(record.clone()) {
+            *record = inactive_record;
+        }
+    }
+}
+
+/// Removes each login of the backup that has a secret, unless `rows` would give it a retired one.
+fn remove_superseded_logins(records: &mut Vec<ReferenceRecord>, rows: &Directory) {
+    let mut backup = Directory::default();
     backup.extend(records.iter().cloned());
     records.retain(|record| {
         let RecordKey::Login(session) = record.get_key() else { return true };
         let row = rows.find_record(record.get_key());
-        !backup.is_active(record)
+        get_fingerprint(record).is_none()
             || backup
                 .find_record(RecordKey::RetiredSecrets(session))
                 .is_none_or(|retired| row.is_some_and(|login| retired.has_retired_secret_of(login)))
@@ -211,8 +234,11 @@ pub fn load_initial_records(config: &ClusterConfig) -> Result<Option<Vec<Referen
     let instruments = files.instruments.as_deref().unwrap_or_default();
     lotus_config::check_totals_row(&config.instruments_file, instruments, |_| is_restored)?;
     let mut restored = records.unwrap_or_default();
-    remove_superseded_logins(&mut restored.records, &files);
-    let mut records = retire_superseded_secrets(&restored, &files);
+    let rows = files.create_directory();
+    check_session_firms(&restored, &rows)?;
+    deactivate_omitted_records(&mut restored.records, &rows);
+    remove_superseded_logins(&mut restored.records, &rows);
+    let mut records = retire_superseded_secrets(&restored, rows);
     records.extend(restored.records);
     records.push(ReferenceRecord::Settings(config.settings.format_venue_settings()));
     records.extend(files.iterate_records());
