@@ -56,9 +56,9 @@ pub use ports::reserve_addresses;
 pub use protection::{OperatorRequest, execute_operator_action, fetch_firm_risks};
 pub use reference::{
     BACKUP_RECORDS_FILE, ChangeResponse, Difference, Directory, MAX_CHANGE_COUNT, RecordPage,
-    ReferenceFiles, ReferenceVersions, commit_changes_since, commit_reference_changes,
-    delist_instrument, fetch_reference_version, load_initial_records, prepare_settings_change,
-    wait_for_reference_version,
+    ReferenceFiles, ReferenceVersions, check_login_firms, commit_changes_since,
+    commit_reference_changes, delist_instrument, fetch_reference_version, load_initial_records,
+    prepare_settings_change, wait_for_reference_version,
 };
 pub use status::{
     ClusterStatus, FileReport, NodeReport, PartitionSummary, ReplicaSummary, StatusResponse,

@@ -1,15 +1,50 @@
 //! Commits changes of the reference data once, through any node that can reach the control group.
 
 use super::{ChangeResponse, MAX_CHANGE_COUNT, list_reference_nodes};
-use crate::broadcast::retry_until;
+use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
 use anyhow::{Context, Result, bail};
 use lotus_access::{ChangeRequest, ReferenceChange, ReferenceRecord};
 use lotus_config::ClusterConfig;
+use lotus_types::{FirmId, SessionId};
 use std::time::Duration;
 
 /// Returns the newest version of the reference data that a node has.
 pub fn fetch_reference_version(config: &ClusterConfig, timeout: Duration) -> Result<u64> {
     retry_until(timeout, || Ok(list_reference_nodes(config)?[0].0.node_version))
+}
+
+/// Fails if a reachable partition would refuse a login of `changes`, because its session has traded
+/// there for another firm. That needs a control group which has lost the former login.
+pub fn check_login_firms(
+    config: &ClusterConfig,
+    changes: &[ReferenceChange],
+    timeout: Duration,
+) -> Result<()> {
+    let logins = Vec::from_iter(changes.iter().filter_map(|change| match *change {
+        ReferenceChange::AddLogin(session, firm, _) => Some((session, firm)),
+        ReferenceChange::Import(ReferenceRecord::Login(session, login)) => {
+            login.hashes.map(|_| (session, login.firm))
+        }
+        _ => None,
+    }));
+    if logins.is_empty() {
+        return Ok(());
+    }
+    let conflicts = retry_until(timeout, || {
+        call_all_nodes(config, 5 * NODE_TIMEOUT, |client| {
+            let answers = logins.chunks(MAX_CHANGE_COUNT).map(|batch| {
+                client.post_json::<Option<(SessionId, FirmId)>>("/reference/other-firm", &batch)
+            });
+            answers.filter_map(Result::transpose).next().transpose()
+        })
+    })?;
+    if let Some((session, firm)) = conflicts.into_values().flatten().next() {
+        bail!(
+            "session {session} has traded for firm {firm}, and belongs to it permanently; use a new \
+             session id"
+        );
+    }
+    Ok(())
 }
 
 /// Like [`commit_changes_since`], for changes that are not derived from an earlier read.
@@ -29,6 +64,7 @@ pub fn commit_changes_since(
     changes: &[ReferenceChange],
     timeout: Duration,
 ) -> Result<(u64, Vec<ReferenceRecord>)> {
+    check_login_firms(config, changes, timeout)?;
     let command_id = getrandom::u64().map_err(anyhow::Error::msg)?;
     let (mut last_version, mut results, mut untried_nodes) = (0, Vec::new(), Vec::new());
     while let remaining @ [_, ..] = &changes[results.len()..] {

@@ -19,7 +19,7 @@ use lotus_runtime::{
     Address, Class, Context, ExitReason, JobQueue, Outcome, Process, ProcessOptions, Restart,
     Supervisor, Waker,
 };
-use lotus_types::PartitionId;
+use lotus_types::{FirmId, PartitionId, SessionId};
 use partitions::PartitionUpdater;
 use sessions::SessionUpdater;
 use std::cell::RefCell;
@@ -156,6 +156,24 @@ impl Node {
             && reference.get_version() >= request.base_version
             && reference.control.list_changes(reference.get_version(), 1).is_empty();
         is_current.then(|| reference.prepare_request(request))
+    }
+
+    /// Returns one of `logins` whose session has traded for another firm in a partition that this node
+    /// leads, with that firm. It skips those that the reference data itself gives to another firm.
+    pub fn find_other_firm(&self, logins: &[(SessionId, FirmId)]) -> Option<(SessionId, FirmId)> {
+        self.list_partitions().into_iter().find_map(|partition| {
+            partition.read_serving_ledger(|ledger| {
+                let &(session, _) = logins.iter().find(|&&(session, firm)| {
+                    ledger.has_other_firm(session, firm)
+                        && self
+                            .reference
+                            .logins
+                            .find_record(session)
+                            .is_none_or(|it| it.firm == firm)
+                })?;
+                Some((session, ledger.sessions.get_firm(session)))
+            })?
+        })
     }
 
     /// Returns whether some connections do not yet reflect the applied reference data.

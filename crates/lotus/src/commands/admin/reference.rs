@@ -3,13 +3,13 @@
 use super::Target;
 use super::directory::find_default_limits;
 use crate::output::print_result;
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use lotus_access::{
     FirmLimits, ListingRecord, RecordKey, ReferenceChange, ReferenceRecord, SecretHashes,
 };
 use lotus_admin::{
-    Directory, ReferenceFiles, UnconfirmedCommand, commit_changes_since, fetch_reference_version,
-    has_traded, read_json, wait_for_reference_version,
+    Directory, ReferenceFiles, UnconfirmedCommand, check_login_firms, commit_changes_since,
+    fetch_reference_version, has_traded, read_json, wait_for_reference_version,
 };
 use lotus_config::{ClusterConfig, generate_secret, read_secret, write_secret};
 use lotus_types::{FirmId, Instrument, Price, Quantity, Secret, SessionId, Symbol};
@@ -292,7 +292,7 @@ fn replace_secret(target: &Target, session: SessionId, secret_file: &Path) -> Re
     warn_of_stale_files(ReferenceFiles::store_records(&config, &records, Some((session, secret))));
     drop(lock);
     let notice = "This completed an earlier, unconfirmed command; --secret-file keeps that secret.";
-    report_change(target, &config, version, is_resumed.then(|| notice.to_owned()))?;
+    report_change(target, &config, (version, &[]), is_resumed.then(|| notice.to_owned()))?;
     command.confirm_command()
 }
 
@@ -325,7 +325,7 @@ fn apply_changes(
     if let Some(_lock) = lock {
         warn_of_stale_files(ReferenceFiles::store_records(&config, &records, new_secret));
     }
-    report_change(target, &config, version, notice)
+    report_change(target, &config, (version, changes), notice)
 }
 
 /// The change is committed, so a failure to update the files is no failure of the command.
@@ -335,14 +335,17 @@ pub(super) fn warn_of_stale_files(update_result: Result<()>) {
     }
 }
 
-/// Waits until the committed `version` is in effect, and prints that.
+/// Waits until the committed `version`, which has `changes`, is in effect, and prints that.
 pub(super) fn report_change(
     target: &Target,
     config: &ClusterConfig,
-    version: u64,
+    (version, changes): (u64, &[ReferenceChange]),
     notice: Option<String>,
 ) -> Result<()> {
     let nodes = wait_for_reference_version(config, version, target.timeout)?;
+    // A partition can have had no leader during the check before the commit.
+    check_login_firms(config, changes, target.timeout)
+        .context("the change is committed, but a login may be refused")?;
     if !nodes.is_empty() {
         eprintln!(
             "warning: nodes {nodes:?} did not answer or are cut off; they learn the change from \

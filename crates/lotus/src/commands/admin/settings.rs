@@ -72,7 +72,7 @@ fn change_settings(target: &Target, overrides: &[SettingOverride]) -> Result<()>
         file_settings.apply_overrides(overrides).map_or(settings, |()| file_settings);
     warn_of_stale_files(update_cluster_file(&config, &file_settings));
     drop(lock);
-    report_change(target, &config, version, None)
+    report_change(target, &config, (version, &[]), None)
 }
 
 fn describe_effect(Difference { description, change }: &Difference) -> String {
@@ -133,7 +133,7 @@ fn apply_files(target: &Target, is_confirmed: bool) -> Result<()> {
     }
     let (version, _) = commit_changes_since(&config, directory.version, &changes, target.timeout)?;
     drop(lock);
-    report_change(target, &config, version, None)
+    report_change(target, &config, (version, &changes), None)
 }
 
 fn write_files(target: &Target) -> Result<()> {

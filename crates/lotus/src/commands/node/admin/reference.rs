@@ -8,10 +8,13 @@ use axum::{Json, Router};
 use lotus_access::ChangeRequest;
 use lotus_admin::{ChangeResponse, MAX_CHANGE_COUNT, RecordPage, ReferenceVersions};
 use lotus_placement::Change;
+use lotus_types::{FirmId, SessionId};
 use std::sync::Arc;
 use std::time::Duration;
 
 const MAX_CHANGES_LENGTH: usize = MAX_CHANGE_COUNT << 10;
+/// The logins that the scheduler thread looks up in one step.
+const LOGIN_BATCH_LENGTH: usize = 128;
 /// A change waits this often, for this long, until the node has applied the earlier ones.
 const ATTEMPT_COUNT: usize = 500;
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
@@ -20,6 +23,7 @@ pub(super) fn create_routes() -> Router<Api> {
     let changes = post(submit_changes).layer(DefaultBodyLimit::max(MAX_CHANGES_LENGTH));
     Router::new()
         .route("/reference/changes", changes)
+        .route("/reference/other-firm", post(find_other_firm))
         .route("/reference/versions", get(get_versions))
         .route("/reference/records/{after_version}", get(list_records::<false>))
         .route("/reference/records-and-logins/{after_version}", get(list_records::<true>))
@@ -45,6 +49,19 @@ async fn submit_changes(
         }
     }
     Err((StatusCode::SERVICE_UNAVAILABLE, "the node is fetching the reference data".to_owned()))
+}
+
+async fn find_other_firm(
+    State(api): State<Api>,
+    Json(logins): Json<Vec<(SessionId, FirmId)>>,
+) -> Answer<Option<(SessionId, FirmId)>> {
+    for batch in logins.chunks(LOGIN_BATCH_LENGTH).map(<[_]>::to_vec) {
+        let conflict = api.execute(move |running| running.node.find_other_firm(&batch)).await?;
+        if conflict.is_some() {
+            return Ok(Json(conflict));
+        }
+    }
+    Ok(Json(None))
 }
 
 async fn get_versions(State(api): State<Api>) -> Answer<ReferenceVersions> {
