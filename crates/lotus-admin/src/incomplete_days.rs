@@ -43,7 +43,7 @@ fn parse_position(path: &Path) -> Option<(&str, (u64, u64))> {
 }
 
 /// If the canonical `directory` is a part of a day or holds pieces, returns the other directories of
-/// that day that can have later entries.
+/// that day that can have later entries, in order.
 pub(crate) fn list_later_directories(directory: &Path, is_part: bool) -> Vec<PathBuf> {
     let is_partial_day = is_part || parse_intact_name(directory).is_some();
     let Some((day, position)) = parse_position(directory).filter(|_| is_partial_day) else {
@@ -53,5 +53,7 @@ pub(crate) fn list_later_directories(directory: &Path, is_part: bool) -> Vec<Pat
     let is_later = |path: &PathBuf| {
         path != directory && parse_position(path).is_some_and(|it| it.0 == day && it.1 >= position)
     };
-    entries.map(|entry| entry.path()).filter(is_later).collect()
+    let mut paths = Vec::from_iter(entries.map(|entry| entry.path()).filter(is_later));
+    paths.sort_by_key(|path| parse_position(path).map(|(_, position)| position));
+    paths
 }

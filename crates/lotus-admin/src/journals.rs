@@ -48,18 +48,23 @@ impl OpenedJournals {
     }
 
     /// If this is a part or piece of a day, passes the records of `partition` in the later pieces and
-    /// parts of that day to `visit`, in any order.
+    /// parts of that day to `visit`, in any order. It returns an error only after it has tried them all.
     pub fn replay_later_directories(
         &self,
         partition: PartitionId,
         mut visit: impl FnMut(JournalRecord),
     ) -> Result<()> {
-        for directory in &self.later_directories {
+        let mut replay_directory = |directory| -> Result<()> {
             if let Some(journals) = crate::day_parts::open_partition(directory, partition)? {
                 journals.replay_partition(partition, &mut visit)?;
             }
+            Ok(())
+        };
+        let mut result = Ok(());
+        for directory in &self.later_directories {
+            result = result.and(replay_directory(directory));
         }
-        Ok(())
+        result
     }
 }
 
