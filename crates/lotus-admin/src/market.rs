@@ -61,16 +61,18 @@ pub fn wait_for_market_status(
 }
 
 /// Lets the full disks use a part of their reserve, so that they can store a cut of the journal.
-pub fn release_disk_reserves(config: &ClusterConfig) -> Result<()> {
+/// Returns the error of each node that has failed, because the others may be a quorum.
+pub fn release_disk_reserves(config: &ClusterConfig) -> Result<Vec<anyhow::Error>> {
     let responsive_nodes = list_responsive_nodes(config)?;
     let is_responsive = |id| responsive_nodes.iter().any(|node| node.id == id);
     let status = ClusterStatus::fetch_nodes(config, NODE_TIMEOUT, is_responsive);
-    for node in status.nodes.iter().filter(|node| status.is_disk_full(node.id)) {
+    let full_nodes = status.nodes.iter().filter(|node| status.is_disk_full(node.id));
+    let results = crate::map_concurrently(full_nodes, |node| {
         (AdminClient::for_cluster(config, node.admin_address))
             .post_json::<()>("/release-reserve", &())
-            .with_context(|| format!("cannot release the disk reserve of node {}", node.id))?;
-    }
-    Ok(())
+            .with_context(|| format!("cannot release the disk reserve of node {}", node.id))
+    });
+    Ok(results.into_iter().filter_map(Result::err).collect())
 }
 
 /// Repeats `request` until every partition that it applies to has committed its complete effect,

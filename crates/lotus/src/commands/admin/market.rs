@@ -167,7 +167,9 @@ fn end_day(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
 /// Retention would count a second cut in place of the part that it should keep.
 fn cut_journal(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
     let config = &target.load_config()?;
-    lotus_admin::release_disk_reserves(config)?;
+    for error in lotus_admin::release_disk_reserves(config)? {
+        eprintln!("warning: {error:#}");
+    }
     let statuses = wait_for_market_status(config, target.timeout)?;
     let highest_count = statuses.iter().map(|status| status.cut_count).max().unwrap_or_default();
     let command = UnconfirmedCommand::new(config, "cut-journal");
