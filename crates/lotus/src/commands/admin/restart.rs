@@ -3,13 +3,16 @@
 use super::nodes::{find_member, open_cluster, wait_until};
 use crate::output::print_result;
 use anyhow::{Context, Result, ensure};
-use lotus_admin::{AdminClient, ClusterStatus, PartitionSummary, ReplicaSummary};
+use lotus_admin::{
+    AdminClient, ClusterStatus, NodeAdministration, PartitionSummary, ReplicaSummary,
+};
 use lotus_config::{ClusterConfig, NodeConfig};
 use lotus_transport::REPLICATION_FACTOR;
 use lotus_types::NodeId;
 use serde_json::json;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Instant;
 
 /// Restart the nodes one at a time, which also starts a newly installed binary
 ///
@@ -53,12 +56,7 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
     for node in &nodes {
         let id = node.id;
         check_redundancy(&cluster.status, id)?;
-        let failed_nodes = cluster.probe_disks();
-        check_peer_disks(&cluster.status, id, |peer| failed_nodes.contains(&peer))?;
-        wait_until(&mut cluster, timeout_seconds, |status| {
-            check_readiness(status, id, Stage::BeforeStop)?;
-            check_peer_disks(status, id, |peer| status.is_disk_stalled(peer))
-        })?;
+        wait_until_stoppable(&mut cluster, id, timeout_seconds)?;
         let get_incarnation = |status: &ClusterStatus| {
             Some(status.nodes.get(usize::from(id))?.parsed_status.as_ref()?.membership.incarnation)
         };
@@ -83,6 +81,29 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
         print_result(format!("Restarted node {id}."), json!({ "node": id, "state": "restarted" }))?;
     }
     Ok(())
+}
+
+/// Returns once the status directly after a probe of the disks allows stopping `node`. An idle disk
+/// can start to hang during any wait, which only another probe shows.
+fn wait_until_stoppable(
+    cluster: &mut NodeAdministration,
+    node: u16,
+    timeout_seconds: u64,
+) -> Result<()> {
+    let check_status = |status: &ClusterStatus| {
+        check_readiness(status, node, Stage::BeforeStop)?;
+        check_peer_disks(status, node, |peer| status.is_disk_stalled(peer))
+    };
+    let start = Instant::now();
+    loop {
+        let failed_nodes = cluster.probe_disks();
+        check_peer_disks(&cluster.status, node, |peer| failed_nodes.contains(&peer))?;
+        if cluster.refresh().and_then(|()| check_status(&cluster.status)).is_ok() {
+            return Ok(());
+        }
+        let remaining_seconds = timeout_seconds.saturating_sub(start.elapsed().as_secs());
+        wait_until(cluster, remaining_seconds, check_status)?;
+    }
 }
 
 fn check_start(config: &ClusterConfig, node: &NodeConfig) -> Result<()> {
