@@ -33,6 +33,8 @@ pub struct OrderTrace {
     pub session: SessionId,
     /// Whether it already rested at the start of the replay, so that its first reports are missing.
     pub is_carried: bool,
+    /// Whether it still rested where a gap in the log begins, so that its last reports are missing.
+    pub is_truncated: bool,
     /// Oldest first.
     pub reports: Vec<LabeledReport>,
 }
@@ -49,11 +51,16 @@ pub enum OrderState {
     Canceled,
     /// It never entered the book.
     Rejected,
+    /// It was open where a lost range of the log begins.
+    Unknown,
 }
 
 impl OrderTrace {
     /// Returns the state after the last report.
     pub fn get_state(&self) -> OrderState {
+        if self.is_truncated {
+            return OrderState::Unknown;
+        }
         let state = self.reports.iter().rev().find_map(|labeled| get_state(&labeled.report.kind));
         state.unwrap_or(if self.is_carried { OrderState::Open } else { OrderState::Rejected })
     }
@@ -93,6 +100,8 @@ pub(crate) struct Tracer {
     entry: Option<(Symbol, Sequence)>,
     /// Gives the reports of one order the same number, across replaces and the reuse of ids.
     live_numbers: HashMap<(Symbol, SessionId, OrderId), u64>,
+    /// The orders that rested at the start of this pass, or after one of its gaps.
+    carried_count: u64,
     /// Whether this is the second pass.
     is_collecting: bool,
     pub traces: BTreeMap<u64, OrderTrace>,
@@ -109,6 +118,7 @@ impl Tracer {
             entry,
             filter,
             live_numbers: HashMap::new(),
+            carried_count: 0,
             is_collecting: false,
             traces: BTreeMap::new(),
         }
@@ -135,7 +145,8 @@ impl Tracer {
                 if !self.is_in_scope(symbol, session) {
                     continue;
                 }
-                let number = self.live_numbers.len() as u64;
+                let number = self.carried_count;
+                self.carried_count += 1;
                 self.live_numbers.insert((symbol, session, order_id), number);
                 let label = ledger.find_order_label(session, order_id, symbol);
                 if self.order_ids.contains(&order_id)
@@ -144,11 +155,25 @@ impl Tracer {
                 {
                     self.traces.insert(
                         number,
-                        OrderTrace { symbol, session, is_carried: true, reports: Vec::new() },
+                        OrderTrace {
+                            symbol,
+                            session,
+                            is_carried: true,
+                            is_truncated: false,
+                            reports: Vec::new(),
+                        },
                     );
                 }
             }
         }
+    }
+
+    /// Continues the pass at `replay`. An id may name another order after the gap, so no trace does.
+    pub fn skip_gap(&mut self, replay: &Replay) {
+        for (_, number) in self.live_numbers.drain() {
+            self.traces.entry(number).and_modify(|trace| trace.is_truncated = true);
+        }
+        self.start_pass(replay);
     }
 
     fn is_in_scope(&self, symbol: Symbol, session: SessionId) -> bool {
@@ -159,6 +184,7 @@ impl Tracer {
     /// Ends a pass. Returns whether the same reports must be replayed again.
     pub fn finish_pass(&mut self) -> bool {
         self.live_numbers.clear();
+        self.carried_count = 0;
         !std::mem::replace(&mut self.is_collecting, true) && !self.traces.is_empty()
     }
 
@@ -213,6 +239,7 @@ impl OutputSink for Tracer {
                 symbol,
                 session,
                 is_carried: number < FIRST_REPORT_NUMBER,
+                is_truncated: false,
                 reports: Vec::new(),
             });
         }

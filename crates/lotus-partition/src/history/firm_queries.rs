@@ -1,7 +1,7 @@
 //! A firm's old drop copies, and a day's trades. These block, so they run as background jobs.
 
 use super::queries::{MAX_RESULT_COUNT, precedes_trades};
-use super::{ArchivedReplay, History, HistoryError, LogView, apply_log_slices, load_latest_state};
+use super::{ArchivedReplay, History, HistoryError, LogView, apply_log_slices};
 use lotus_ledger::{Ledger, OutputSink, Replay, RoutedReport};
 use lotus_types::{DayBoundary, DropCopy, FirmId, LabeledReport, ReportKind, SessionId};
 use serde::{Deserialize, Serialize};
@@ -104,26 +104,25 @@ impl History {
             return collect_trades(&mut replay, &self.log, query);
         }
         let error = self.explain_late_start(&replay);
+        let index = replay.ledger.applied_index;
         drop(replay);
         match error {
-            HistoryError::Expired(_) => self.find_trades_before_gap(query).ok_or(error),
+            HistoryError::Expired(_) => self.find_trades_before_gap(index, query).ok_or(error),
             _ => Err(error),
         }
     }
 
-    /// Returns the page if the archive holds all of it before one of its gaps.
-    fn find_trades_before_gap(&self, query: TradeQuery) -> Option<TradePage> {
-        let archive = &self.log.archive;
-        let mut replay = archive.get_coverage().gaps.iter().rev().find_map(|gap| {
-            let last_index =
-                Some(gap.start() - 1).filter(|&index| archive.contains_entry(index))?;
-            let log = LogView::new(archive.clone(), last_index, Vec::new());
-            let replay = load_latest_state(&log, self.hash_seed, |it| query.can_start_from(it));
-            replay.ok().filter(|replay| query.can_start_from(&replay.ledger))
-        })?;
-        replay.ledger.set_amendments(&self.amendments).ok()?;
-        // With the whole log, the gap is an error and not the end of the trades.
-        collect_trades(&mut replay, &self.log, query).ok()
+    /// Returns the page if the archive holds all of it before one of its gaps up to `index`.
+    fn find_trades_before_gap(&self, mut index: u64, query: TradeQuery) -> Option<TradePage> {
+        loop {
+            let (mut replay, _) =
+                self.start_replay_before_gap(index, |it| query.can_start_from(it)).ok()??;
+            if query.can_start_from(&replay.ledger) {
+                // With the whole log, the gap is an error and not the end of the trades.
+                return collect_trades(&mut replay, &self.log, query).ok();
+            }
+            index = replay.ledger.applied_index;
+        }
     }
 
     /// Like [`find_trades`](Self::find_trades), for a page that starts in the archived parts.

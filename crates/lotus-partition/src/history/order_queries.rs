@@ -1,10 +1,9 @@
 //! An operator's searches for orders. These block, so they run as background jobs.
 
 use super::queries::precedes_trades;
-use super::{ArchivedReplay, History, HistoryError, apply_log_slices};
+use super::{ArchivedReplay, History, HistoryError, LogView, apply_log_slices};
 use crate::trace::{OrderTrace, TraceFilter, Tracer};
 use lotus_book::RestingOrder;
-use lotus_journal::Archive;
 use lotus_ledger::{Ledger, Replay};
 use lotus_types::{FirmId, OrderLabel, PartitionId, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
@@ -48,13 +47,16 @@ pub struct TraceQuery {
     pub first_day_number: u32,
 }
 
+/// Returns whether `ledger` has no report of the day `day_number`.
+fn precedes_reports(Ledger { trading_day, sessions, .. }: &Ledger, day_number: u32) -> bool {
+    let day_start = trading_day.get_last_boundary().map_or(0, |last| last.report_count);
+    (trading_day.get_day_number(), sessions.get_report_count()) <= (day_number, day_start)
+}
+
 impl History {
     /// Starts no later than `day_number` does, as far as the history is retained.
     pub(super) fn start_replay_of_day(&self, day_number: u32) -> Result<Replay, HistoryError> {
-        let replay = self.start_replay(|Ledger { trading_day, sessions, .. }| {
-            let day_start = trading_day.get_last_boundary().map_or(0, |last| last.report_count);
-            (trading_day.get_day_number(), sessions.get_report_count()) <= (day_number, day_start)
-        })?;
+        let replay = self.start_replay(|ledger| precedes_reports(ledger, day_number))?;
         // A gap must not pass for retention, because another replica has what precedes it.
         match self.explain_late_start(&replay) {
             error if error.is_temporary() && !precedes_trades(&replay.ledger, day_number) => {
@@ -62,6 +64,23 @@ impl History {
             }
             _ => Ok(replay),
         }
+    }
+
+    /// Adds to `replays`, newest first, those of the earlier ranges of the log from `day_number` on.
+    fn add_replays_before_gaps(
+        &self,
+        replays: &mut Vec<(Replay, LogView)>,
+        day_number: u32,
+    ) -> Result<(), HistoryError> {
+        while let Some((Replay { ledger, .. }, _)) = replays.last()
+            && !precedes_trades(ledger, day_number)
+            && let Some(earlier) = self.start_replay_before_gap(ledger.applied_index, |it| {
+                precedes_reports(it, day_number)
+            })?
+        {
+            replays.push(earlier);
+        }
+        Ok(())
     }
 
     /// Returns the selected orders, by instrument and in priority order, and their total count.
@@ -97,21 +116,19 @@ pub struct TraceSearch {
     history: History,
     first_day_number: u32,
     tracer: Tracer,
-    /// `None` between two passes.
-    replay: Option<Replay>,
+    /// The ranges between gaps that remain in this pass, newest first. Empty between two passes.
+    replays: Vec<(Replay, LogView)>,
     archive_directory: Option<(PathBuf, PartitionId)>,
     /// Whether the retained history starts within a day, whose earlier parts may be archived.
     needs_parts: bool,
-    /// The archived parts that precede the retained history in this pass.
-    parts: Vec<Archive>,
 }
 
 impl TraceSearch {
     /// Prepares the search without reading anything.
     pub fn new(history: History, TraceQuery { filter, first_day_number }: TraceQuery) -> Self {
-        let (tracer, (replay, archive_directory, needs_parts, parts)) =
+        let (tracer, (replays, archive_directory, needs_parts)) =
             (Tracer::new(filter), Default::default());
-        Self { history, first_day_number, tracer, replay, archive_directory, needs_parts, parts }
+        Self { history, first_day_number, tracer, replays, archive_directory, needs_parts }
     }
 
     /// Sets where the parts of a day are that retention has removed from `partition`.
@@ -132,8 +149,9 @@ impl TraceSearch {
     /// Replays the next part of the log. Returns the traces after the last step.
     pub fn run_step(&mut self) -> Result<Option<Vec<OrderTrace>>, HistoryError> {
         let Self { history, tracer, .. } = self;
-        let Some(replay) = &mut self.replay else {
-            let mut replay = history.start_replay_of_day(self.first_day_number)?;
+        let Some((replay, log)) = self.replays.last_mut() else {
+            let (mut replay, mut parts) =
+                (history.start_replay_of_day(self.first_day_number)?, Vec::new());
             let day_number = replay.ledger.trading_day.get_day_number();
             if let Some((directory, partition)) = &self.archive_directory
                 && day_number >= self.first_day_number
@@ -144,7 +162,7 @@ impl TraceSearch {
                 }
                 let copies = history.open_archived_parts(directory, *partition, day_number);
                 if let Some(archived) = history.start_archived_replay(&copies) {
-                    ArchivedReplay { replay, parts: self.parts } = archived;
+                    ArchivedReplay { replay, parts } = archived;
                     replay.ledger.set_amendments(&history.amendments)?;
                 }
                 // A part is missing or unreadable, so the trace could omit reports.
@@ -157,17 +175,23 @@ impl TraceSearch {
             {
                 self.first_day_number = day_number - 1;
             } else {
-                tracer.start_pass(self.replay.insert(replay));
+                self.replays.push((replay, history.extend_log(&parts)));
+                history.add_replays_before_gaps(&mut self.replays, self.first_day_number)?;
+                self.replays.last().inspect(|(replay, _)| tracer.start_pass(replay));
             }
             return Ok(None);
         };
         let end_bytes = replay.ledger.applied_bytes + STEP_LOG_BYTES;
-        apply_log_slices(replay, &history.extend_log(&self.parts), tracer, |ledger, _| {
-            ledger.applied_bytes < end_bytes
-        })?;
-        let ended =
-            self.replay.take_if(|replay| replay.ledger.applied_index >= history.get_last_index());
-        let is_complete = ended.is_some() && !tracer.finish_pass();
+        apply_log_slices(replay, log, tracer, |ledger, _| ledger.applied_bytes < end_bytes)?;
+        if replay.ledger.applied_index < log.get_last_index() {
+            return Ok(None);
+        }
+        self.replays.pop();
+        if let Some((replay, _)) = self.replays.last() {
+            tracer.skip_gap(replay);
+            return Ok(None);
+        }
+        let is_complete = !tracer.finish_pass();
         Ok(is_complete.then(|| std::mem::take(&mut tracer.traces).into_values().collect()))
     }
 }

@@ -40,6 +40,25 @@ impl History {
         Ok(replay)
     }
 
+    /// Like [`start_replay`](Self::start_replay), in the last range that can be replayed and that a gap
+    /// separates from the entry after `index`. Also returns the log up to the end of that range.
+    pub(super) fn start_replay_before_gap(
+        &self,
+        index: u64,
+        is_early_enough: impl Fn(&Ledger) -> bool,
+    ) -> Result<Option<(Replay, LogView)>, HistoryError> {
+        let archive = &self.log.archive;
+        let ranges = archive.list_held_ranges(&(1..=index));
+        for range in ranges.iter().rev().filter(|range| *range.end() < index) {
+            let log = LogView::new(archive.clone(), *range.end(), Vec::new());
+            if let Ok(mut replay) = load_latest_state(&log, self.hash_seed, &is_early_enough) {
+                replay.ledger.set_amendments(&self.amendments)?;
+                return Ok(Some((replay, log)));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns why no replay can start before `earliest`.
     pub(super) fn explain_late_start(&self, earliest: &Replay) -> HistoryError {
         let (index, first_index) =
