@@ -238,3 +238,33 @@ fn finds_the_trades_of_a_day_that_ends_before_a_lost_gap() {
     assert_eq!((page.sides.len(), page.has_day_ended), (2, true));
     assert!(matches!(second_day, Err(HistoryError::Expired(_))), "{second_day:?}");
 }
+
+#[test]
+fn traces_the_orders_before_a_lost_gap() {
+    let mut log = TestLog::new();
+    log.append_actions(1, [create_order(1, Side::Buy, 5)]);
+    log.append_actions(2, [create_order(2, Side::Sell, 5)]);
+    end_day(&mut log, 1);
+    let phase = lotus_types::TradingPhase::Continuous;
+    let open = MarketCommand::SetPhase { phase, scheduled_time: None };
+    log.append_commands([open, MarketCommand::Advance(0)].map(Command::Market));
+    log.append_actions(1, [create_order(3, Side::Buy, 5), create_order(4, Side::Buy, 5)]);
+    let replica = log.copy_to_directory("/replica");
+    log.append_actions(2, [create_order(5, Side::Sell, 5)]);
+    log.append_actions(1, [create_order(6, Side::Buy, 5)]);
+    let index = log.get_history().get_last_index();
+    replica.archive.write_snapshot(index, &log.apply_entries(&mut ()).encode_snapshot()).unwrap();
+    log.append_actions(2, [create_order(7, Side::Sell, 5)]);
+    replica.archive.append(&log.archive.read(index, usize::MAX).unwrap()).unwrap();
+    replica.archive.set_lost_gaps(replica.archive.get_coverage().gaps);
+
+    let states = ["1", "3", "4", "5", "7"].map(|id| {
+        let filter = crate::TraceFilter { id: id.to_owned(), symbol: None, session: None };
+        let query = TraceQuery { filter, first_day_number: 1 };
+        let mut search = TraceSearch::new(replica.get_history(), query);
+        let traces = std::iter::repeat_with(|| search.run_step().unwrap()).flatten().next();
+        format!("{:?}", Vec::from_iter(traces.unwrap().iter().map(|trace| trace.get_state())))
+    });
+
+    assert_eq!(states, ["[Filled]", "[Unknown]", "[Filled, Unknown]", "[]", "[Filled]"]);
+}

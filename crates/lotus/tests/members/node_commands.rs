@@ -205,6 +205,33 @@ fn cuts_the_journal_on_a_full_disk_that_no_quorum_needs() {
     });
 }
 
+/// Makes the operator's commands reach `node` through [`start_proxy`].
+fn intercept_commands(
+    venue: &Venue,
+    node: usize,
+    intercept: impl Fn(&str) -> Option<String> + Clone + Send + 'static,
+) {
+    let config = venue.cluster.get_config();
+    let (address, text) =
+        (config.nodes[node].admin_address, std::fs::read_to_string(&config.path).unwrap());
+    let proxy = start_proxy(address, intercept);
+    std::fs::write(&config.path, text.replace(&address.to_string(), &proxy.to_string())).unwrap();
+}
+
+#[test]
+fn cuts_the_journal_although_a_full_node_outside_the_quorum_keeps_its_reserve() {
+    let venue = start_venue(|_| {});
+    restart_with_reserve(&venue, &[2], FULL_DISK_FACTOR);
+    venue.wait_for_status(|status| status.is_disk_full(2));
+    intercept_commands(&venue, 2, |line| line.contains("/release-reserve").then(|| "?".to_owned()));
+
+    // A command that misses the node's status releases nothing.
+    wait_until(|| {
+        let output = venue.run_operator_command("admin cut-journal", 0);
+        output.contains("warning: cannot release the disk reserve of node 2")
+    });
+}
+
 #[test]
 fn restarts_the_only_node_with_a_full_disk_but_no_node_of_the_remaining_quorum() {
     let venue = start_venue(|_| {});
@@ -348,18 +375,14 @@ fn offers_no_replica_on_a_hung_disk_to_history_queries() {
 #[test]
 fn resumes_a_replacement_of_a_secret_that_was_committed_but_not_in_effect() {
     let venue = start_venue(|_| {});
-    let config = venue.cluster.get_config();
-    let (address, text) =
-        (config.nodes[2].admin_address, std::fs::read_to_string(&config.path).unwrap());
     let client = venue.cluster.get_admin_client(2);
     let old_versions = client.get_json::<serde_json::Value>("/reference/versions").unwrap();
     let is_lagging = Arc::new(AtomicBool::new(true));
     let flag = is_lagging.clone();
-    let proxy = start_proxy(address, move |line| {
+    intercept_commands(&venue, 2, move |line| {
         (flag.load(Ordering::Relaxed) && line.contains("/reference/versions"))
             .then(|| old_versions.to_string())
     });
-    std::fs::write(&config.path, text.replace(&address.to_string(), &proxy.to_string())).unwrap();
     let command =
         format!("admin replace-secret 1 --secret-file {}/new", venue.directory.path().display());
     wait_until(|| {
@@ -570,6 +593,29 @@ fn restarts_no_node_beside_the_hung_disk_of_an_idle_cluster() {
     wait_until(|| venue.run_operator_command(command, 1).contains("node 2 stalled"));
 
     venue.cluster.kill_nodes(&[2]).unwrap();
+}
+
+#[test]
+fn probes_the_disks_again_after_waiting_to_restart_a_node() {
+    let venue = start_venue(|settings| settings.set("election_timeout", "1s").unwrap());
+    let events = Arc::new(std::sync::Mutex::new(Vec::new()));
+    let shared_events = events.clone();
+    // The first status after the first probe is invalid, so the command waits for node 2.
+    intercept_commands(&venue, 2, move |line| {
+        let mut events = shared_events.lock().unwrap();
+        events.extend(line.contains("/trades").then_some("probe"));
+        let is_invalid = *events == ["probe"] && line.contains("/status");
+        events.extend(is_invalid.then_some("wait"));
+        is_invalid.then(|| "?".to_owned())
+    });
+
+    // The command fails if it runs, so that no node is ever stopped.
+    let command = "admin rolling-restart --node 0 --command false";
+    wait_until(|| {
+        let has_run = venue.run_operator_command(command, 1).contains("--command failed");
+        let events = std::mem::take(&mut *events.lock().unwrap());
+        has_run && events.starts_with(&["probe", "wait", "probe"])
+    });
 }
 
 #[test]

@@ -3,8 +3,10 @@
 use super::list_trade_quantities;
 use crate::common::run_lotus;
 use crate::venue::*;
+use lotus_access::{ReferenceRecord, SecretHashes};
+use lotus_config::{ClusterConfig, LoginRow};
 use lotus_partition::journal_copy::CopyName;
-use lotus_types::PartitionId;
+use lotus_types::{FirmId, PartitionId};
 use serde_json::Value;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -277,6 +279,10 @@ fn exports_no_trade_that_a_later_part_of_the_day_breaks() {
     let piece = first_part.with_file_name("incomplete-day-000001-part-000001");
     fs::rename(first_part, &piece).unwrap();
     assert_eq!(list_trade_quantities(&piece), [4]);
+    // A file cannot be read as a directory.
+    fs::write(piece.with_file_name("incomplete-day-000001-part-000001-from-90"), "").unwrap();
+    let output = run_lotus("journal export --kind trades", &piece, 0);
+    assert!(output.contains("cannot be read") && output.contains("AAPL#3 was broken"), "{output}");
 }
 
 #[test]
@@ -480,16 +486,18 @@ fn keeps_a_replaced_secret_out_of_the_first_start_after_a_restore() {
 #[test]
 fn revokes_or_delists_the_rows_that_the_files_omit_after_a_restore() {
     let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    venue.run_operator_command("admin set-limits 1 --max-order-quantity 5", 0);
     restore_backup(&venue.write_backup("backup"), restored.path(), 0);
     let config = lotus_admin::load_cluster_config(restored.path()).unwrap();
     let mut files = lotus_admin::ReferenceFiles::load(&config).unwrap();
-    let firm = files.firms.as_mut().unwrap().remove(0).id;
-    let logins = files.logins.as_mut().unwrap().extract_if(.., |row| row.firm == firm);
+    let firms = Vec::from_iter(files.firms.as_mut().unwrap().drain(..2).map(|firm| firm.id));
+    let logins = files.logins.as_mut().unwrap().extract_if(.., |row| firms.contains(&row.firm));
     let mut keys = Vec::from_iter(logins.map(|row| format!("session {}", row.session)));
     assert!(!keys.is_empty());
     let instrument = &mut files.instruments.as_mut().unwrap()[0];
     let symbol = std::mem::replace(&mut instrument.symbol, "OTHER".parse().unwrap());
-    keys.extend([format!("firm {firm}"), format!("instrument {symbol}")]);
+    keys.extend(firms.iter().map(|firm| format!("firm {firm}")));
+    keys.push(format!("instrument {symbol}"));
     files.store_files(&config).unwrap();
 
     let records = lotus_admin::load_initial_records(&config).unwrap().unwrap();
@@ -502,4 +510,73 @@ fn revokes_or_delists_the_rows_that_the_files_omit_after_a_restore() {
     inactive_keys.sort();
     keys.sort();
     assert_eq!(inactive_keys, keys);
+}
+
+/// Calls `edit` on the rows of the logins file of the restored cluster in `directory`.
+fn edit_logins(directory: &Path, edit: impl FnOnce(&mut Vec<LoginRow>)) -> ClusterConfig {
+    let config = lotus_admin::load_cluster_config(directory).unwrap();
+    let mut files = lotus_admin::ReferenceFiles::load(&config).unwrap();
+    edit(files.logins.as_mut().unwrap());
+    files.store_files(&config).unwrap();
+    config
+}
+
+#[test]
+fn follows_the_logins_file_for_the_sessions_of_a_revoked_firm_after_a_restore() {
+    let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    for session in [1, 2] {
+        let path = venue.directory.path().join(format!("{session}.secret"));
+        let command = format!("admin replace-secret {session} --secret-file {}", path.display());
+        venue.run_operator_command(&command, 0);
+        venue.run_operator_command(&format!("admin revoke-firm {session}"), 0);
+    }
+    restore_backup(&venue.write_backup("backup"), restored.path(), 0);
+    let secret = lotus_config::generate_secret();
+    let config = edit_logins(restored.path(), |rows| {
+        rows[2].credential = lotus_config::Credential::Secret(secret);
+        rows.remove(1);
+    });
+
+    let records = lotus_admin::load_initial_records(&config).unwrap().unwrap();
+
+    let hashes = [1, 2].map(|expected| {
+        records.iter().find_map(|record| match record {
+            ReferenceRecord::Login(session, login) if session.0 == expected => Some(login.hashes),
+            _ => None,
+        })
+    });
+    assert_eq!(hashes, [Some(None), Some(Some(SecretHashes::compute(&secret)))]);
+}
+
+#[test]
+fn refuses_a_row_that_gives_a_session_of_the_backup_to_another_firm() {
+    let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    restore_backup(&venue.write_backup("backup"), restored.path(), 0);
+    let config = edit_logins(restored.path(), |rows| rows[1].firm = FirmId(2));
+
+    let error = lotus_admin::load_initial_records(&config).unwrap_err().to_string();
+
+    assert!(error.contains("session 1 has firm 2, but belongs to firm 1"), "{error}");
+}
+
+#[test]
+fn adds_a_login_that_only_a_partition_knows_for_no_other_firm() {
+    let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    venue.trade_quantity(3);
+    restore_backup(&venue.write_backup("backup"), restored.path(), 0);
+    drop(venue);
+    edit_logins(restored.path(), |rows| _ = rows.remove(1));
+    // Release 0.2.0 wrote this. As after a forced recovery, the control group then lacks the login.
+    fs::write(restored.path().join("restored-reference.json"), "[]").unwrap();
+    let venue = Venue::open(restored);
+    let path = venue.directory.path().join("new.secret");
+    let command = format!("admin add-login 1 --secret-file {} --firm", path.display());
+
+    let output = venue.run_operator_command(&format!("{command} 2"), 1);
+
+    assert!(output.contains("session 1 has traded for firm 1"), "{output}");
+    // During an election, only the check after the commit reaches the partition.
+    if !output.contains("is committed") {
+        venue.run_operator_command(&format!("{command} 1"), 0);
+    }
 }
