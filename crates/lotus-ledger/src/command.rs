@@ -71,6 +71,9 @@ pub enum Command {
     CheckClaim(NodeId, ReportClaim),
     /// Later commands follow the rules of format 3. It follows [`Command::StartFormat2`].
     StartFormat3,
+    /// Follows a [`Command::StartGeneration`] in its entry. If that starts a generation, the member
+    /// requests in the entries at these indexes have no effect.
+    DiscardRequests(std::ops::Range<u64>),
 }
 
 /// Lists an instrument if a locate code is left, or changes its tick and lot size.

@@ -7,6 +7,7 @@
 //!
 //! A forced recovery also commits the survivor's uncommitted entries, where the lost history may have
 //! had others. The new numbers start before them, so a replay must know of a generation in advance.
+//! The requests of those that provably never committed are discarded, because they may have been refused.
 
 use super::{
     ApplyError, Books, CommandPosition, InstrumentIndex, Ledger, MarketCommand, OutputSink, Step,
@@ -14,7 +15,7 @@ use super::{
 use lotus_types::{BookControl, FirmId, Fork, SessionId, TradingPhase};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 /// More numbers than a lost history uses: 11 days at a million per second.
 const CLOCK_STEP_US: u64 = 1_000_000_000_000;
@@ -30,6 +31,16 @@ pub struct GenerationStart {
     pub first_index: Option<u64>,
 }
 
+/// The forced entries whose member requests have no effect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiscardedRequests {
+    /// The [`GenerationStart::wall_time_us`] of their generation. A repeated start has another, and
+    /// must discard nothing, because the first may have been published.
+    pub start_time_us: u64,
+    /// The entries, of which none precedes [`GenerationStart::first_index`].
+    pub indexes: Range<u64>,
+}
+
 /// What later entries say about earlier ones. A replay needs it before it applies those.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Amendments {
@@ -37,21 +48,31 @@ pub struct Amendments {
     pub skips: Vec<CommandPosition>,
     /// The generations, in log order.
     pub generation_starts: Vec<GenerationStart>,
+    /// What those generations discard.
+    pub discarded_requests: Vec<DiscardedRequests>,
 }
 
 impl Amendments {
     /// Returns the amendments that start at one of `indexes`, if there are any.
     pub fn select_indexes(&self, indexes: &RangeInclusive<u64>) -> Option<Self> {
-        let Self { mut skips, mut generation_starts } = self.clone();
+        let Self { mut skips, mut generation_starts, mut discarded_requests } = self.clone();
         skips.retain(|skip| indexes.contains(&skip.index));
         generation_starts
             .retain(|start| start.first_index.is_some_and(|index| indexes.contains(&index)));
-        (skips.len() + generation_starts.len() > 0).then_some(Self { skips, generation_starts })
+        discarded_requests.retain(|discarded| {
+            generation_starts.iter().any(|start| start.wall_time_us == discarded.start_time_us)
+        });
+        (skips.len() + generation_starts.len() > 0).then_some(Self {
+            skips,
+            generation_starts,
+            discarded_requests,
+        })
     }
 
     /// Adds those of `other`. A duplicate has no effect on a replay.
     pub fn merge_with(&mut self, other: Self) {
         self.skips.extend(other.skips);
+        self.discarded_requests.extend(other.discarded_requests);
         self.generation_starts.extend(other.generation_starts);
         self.generation_starts.sort_by_key(|start| start.fork_count);
     }
@@ -90,6 +111,9 @@ pub struct Generations {
     /// Generations whose first entry is not applied yet, found by looking ahead.
     #[serde(skip)]
     pending_starts: Vec<GenerationStart>,
+    /// What `pending_starts` discard.
+    #[serde(skip)]
+    pending_discards: Vec<DiscardedRequests>,
 }
 
 impl Generations {
@@ -133,7 +157,17 @@ impl Ledger {
     /// Returns what a replay of the applied entries needs in advance.
     pub fn get_amendments(&self) -> Amendments {
         let starts = self.generations.generations.iter().map(|generation| generation.start);
-        Amendments { skips: self.get_skipped().to_vec(), generation_starts: starts.collect() }
+        Amendments {
+            skips: self.get_skipped().to_vec(),
+            generation_starts: starts.collect(),
+            discarded_requests: self.discarded_requests.clone(),
+        }
+    }
+
+    /// Returns whether the member requests in the entry at `index` have no effect.
+    #[inline]
+    pub(crate) fn are_requests_discarded(&self, index: u64) -> bool {
+        self.discarded_requests.iter().any(|discarded| discarded.indexes.contains(&index))
     }
 
     /// Returns the [`GenerationStart::wall_time_us`] for a leader whose clock shows `wall_time_us`.
@@ -160,6 +194,7 @@ impl Ledger {
             return Err(ApplyError::SkipMissed(CommandPosition { index, offset: 0 }));
         }
         self.generations.pending_starts = starts;
+        self.generations.pending_discards = amendments.discarded_requests.clone();
         self.set_skips(&amendments.skips)
     }
 
@@ -210,6 +245,9 @@ impl Ledger {
         if self.generations.has_renumbered(&start) {
             return Ok(());
         }
+        let mut discards = self.generations.pending_discards.iter();
+        self.discarded_requests
+            .extend(discards.find(|it| it.start_time_us == start.wall_time_us).cloned());
         // No stream has reached the second number, so numbers increase whatever the clock says.
         let number =
             start.wall_time_us.max(self.feed_number + self.sessions.get_report_count() + 1);

@@ -43,7 +43,7 @@ pub use command::{
 pub use entries::SliceEnd;
 pub use firm_sessions::FirmReportCounter;
 pub use format1::Format1Attach;
-pub use generation::{Amendments, GenerationStart, NumberedStream};
+pub use generation::{Amendments, DiscardedRequests, GenerationStart, NumberedStream};
 pub use itch::{ItchChannel, ItchSessions};
 pub use market::{EXPIRIES_PER_COMMAND, MAX_UNCROSS_DELAY_MS, MarketCommand};
 pub use output::{GatewayState, OutputSink, RoutedReport};
@@ -126,6 +126,8 @@ pub struct Ledger {
     instruments: Vec<Instrument>,
     #[serde(skip)]
     instrument_indexes: FxHashMap<Symbol, InstrumentIndex>,
+    /// The entries without effective requests, of the generations whose numbers have started.
+    discarded_requests: Vec<DiscardedRequests>,
     /// Commands that were skipped.
     skipped: Vec<CommandPosition>,
     /// Commands that later entries skip, found by looking ahead.
@@ -229,7 +231,7 @@ impl Ledger {
                 let result = self.check_report_number(claim.session, claim.number);
                 step.sink.handle_claim(gateway, claim, result);
             }
-            Command::Format1ClusterId(_) => {}
+            Command::Format1ClusterId(_) | Command::DiscardRequests(_) => {}
             Command::Checkpoint(gateway, ref request) => {
                 self.checkpoints.apply_request(gateway, request.clone(), step.sink);
             }
@@ -296,7 +298,9 @@ impl Ledger {
         command: &RequestCommand,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        if self.has_debts() && self.decline_if_in_debt(command, step.sink) {
+        if self.are_requests_discarded(step.position.index)
+            || self.has_debts() && self.decline_if_in_debt(command, step.sink)
+        {
             return Ok(());
         }
         let (native_command, mut command) = (&mut None, command);

@@ -82,6 +82,7 @@ pub fn create_replica_frames() -> Vec<Vec<u8>> {
         Message::ReserveTerm { term: 4 },
         Message::TermReserved { term: 4 },
         Message::Committed(last),
+        Message::TermStarts(vec![last]),
         Message::LossProven { term: 3 },
         Message::Probe { nonce: 5 },
         Message::ProbeAnswer(ProbeAnswer {

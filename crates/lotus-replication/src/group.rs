@@ -28,6 +28,7 @@ pub(super) struct GroupState {
     pub archive: Archive,
     pub arena: RefCell<EntryArena>,
     pub subscribers: RefCell<Vec<Waker>>,
+    pub committed_positions: Rc<crate::witness::CommittedPositions>,
     pub system: System,
 }
 
@@ -176,6 +177,12 @@ impl Group {
         let log = consensus.get_log();
         (get_fork_count(log.get_commit_position().term) == get_fork_count(consensus.get_term()))
             .then(|| log.get_committed_configuration().forced_range)
+    }
+
+    /// Returns the committed first entries of the recent terms that this node has heard of, in
+    /// ascending order. Some may belong to a lost history.
+    pub fn list_term_starts(&self) -> Vec<lotus_journal::LogPosition> {
+        self.state.committed_positions.list_term_starts().remove(&self.state.id).unwrap_or_default()
     }
 
     /// Returns the last index of the log, committed or not.

@@ -49,6 +49,8 @@ pub(super) struct Log {
     base_configuration: Configuration,
     base_offset: u64,
     last_empty_index: u64,
+    /// The last appended entry whose predecessor has another term. It may have been replaced since.
+    term_start: LogPosition,
     /// The nodes that have been voters throughout since `take_continuous_voters`.
     continuous_voters: NodeSet,
     slots: SegmentedQueue<Slot, SLOTS_PER_SEGMENT>,
@@ -141,6 +143,12 @@ impl Log {
 
     pub fn get_commit_position(&self) -> LogPosition {
         self.get_position(self.hard_state.commit)
+    }
+
+    /// Returns the first entry of the last term, if this log had it and has committed it.
+    pub fn find_committed_term_start(&self) -> Option<LogPosition> {
+        let is_committed = self.term_start.term == self.get_commit_position().term;
+        (is_committed && self.term_start.index > 1).then_some(self.term_start)
     }
 
     /// Must precede the commit index that a message of `term` has brought.
@@ -314,6 +322,9 @@ impl Log {
             entry.index,
         );
         self.slots.truncate((entry.index - self.base.index - 1) as usize);
+        if entry.data.is_empty() && entry.term > self.get_last_position().term {
+            self.term_start = entry.get_position();
+        }
         if !entry.configuration.is_known() {
             entry.configuration = self.get_configuration();
             // Each term starts with an entry without data.

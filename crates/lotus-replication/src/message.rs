@@ -89,6 +89,8 @@ pub(super) enum Message {
     ReadPending {
         nonce: u64,
     },
+    /// The committed first entries of the group's recent terms, for the receiver's node to remember.
+    TermStarts(Vec<LogPosition>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

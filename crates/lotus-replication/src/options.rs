@@ -43,6 +43,9 @@ pub struct ReplicaOptions {
     /// Whether entries that one peer has removed are removed here too. It is always set for the
     /// control group, whose snapshots replace its history.
     pub adopts_peer_expiry: bool,
+    /// The recent terms of each partition whose first entries the node remembers. With 0, a forced
+    /// recovery keeps all requests of a deposed leader, as it does if no other node has survived.
+    pub max_term_start_count: usize,
 }
 
 impl Default for ReplicaOptions {
@@ -64,6 +67,7 @@ impl Default for ReplicaOptions {
             scrub_step_interval: Duration::from_secs(1),
             scrub_pause: Duration::from_mins(10),
             adopts_peer_expiry: false,
+            max_term_start_count: 16,
         }
     }
 }

@@ -29,7 +29,7 @@ pub(super) struct Services {
     pub pacer: TransferPacer,
     pub archives: Archives,
     pub tombstones: Tombstones,
-    pub committed_positions: CommittedPositions,
+    pub committed_positions: Rc<CommittedPositions>,
     pub evidence_sources: EvidenceSources,
     state_file: StateFile,
     /// What the last clean stop stored for the groups that have not been started since.
@@ -67,6 +67,9 @@ impl Router {
         let (_, message) = decode_frame(frame)?;
         if let Message::Committed(position) = message {
             self.services.committed_positions.record_position(group, position);
+        } else if let Message::TermStarts(positions) = message {
+            self.services.committed_positions.record_term_starts(group, positions);
+            return Ok(());
         } else if message == Message::EvidenceEnd {
             self.services.evidence_sources.record_table(&self.services.peers, from);
             if !self.services.get_cluster_evidence().is_pending {
@@ -87,6 +90,14 @@ impl Router {
     ) -> Option<impl FnOnce() -> lotus_journal::Result<()> + use<>> {
         let Services { committed_positions, evidence_sources, .. } = &*self.services;
         evidence_sources.has_table().then(|| committed_positions.prepare_write())?
+    }
+
+    /// Adds what the local replicas of partitions know to the node's term starts.
+    pub fn record_term_starts(&self) {
+        for (&id, group) in self.groups.borrow().iter().filter(|(id, _)| **id != CONTROL_GROUP) {
+            let start = group.state.consensus.borrow().get_log().find_committed_term_start();
+            self.services.committed_positions.record_term_starts(id, start);
+        }
     }
 
     pub fn list_commit_positions(&self) -> Vec<(GroupId, LogPosition)> {
@@ -148,7 +159,11 @@ impl Replicas {
             pacer: TransferPacer::default(),
             archives: store.get_archives(),
             tombstones,
-            committed_positions: CommittedPositions::load(store.get_state_file()),
+            committed_positions: CommittedPositions::load(
+                store.get_state_file(),
+                options.max_term_start_count,
+            )
+            .into(),
             evidence_sources: EvidenceSources::default(),
         });
         let witness = system.create_address("witness", ProcessOptions::with_class(Class::Control));
@@ -270,6 +285,7 @@ impl Replicas {
             archive,
             arena: RefCell::default(),
             subscribers,
+            committed_positions: self.services.committed_positions.clone(),
             system: system.clone(),
         });
 

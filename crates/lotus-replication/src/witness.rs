@@ -2,7 +2,8 @@
 //!
 //! A node thereby has evidence of lost entries even if it holds no replica of the
 //! group. It sends its table on every new link, so a restarted node has it within a round trip,
-//! and to one peer in turn at each election timeout.
+//! and to one peer in turn at each election timeout. The table also has the first entries of the recent
+//! terms, which show a forced recovery what a deposed leader never committed.
 
 mod positions;
 mod sources;
@@ -50,6 +51,10 @@ impl WitnessProcess {
         positions.extend(committed_positions.list_positions());
         for (group, position) in positions {
             self.send_message(node, group, &Message::Committed(position));
+        }
+        self.router.record_term_starts();
+        for (group, positions) in committed_positions.list_term_starts() {
+            self.send_message(node, group, &Message::TermStarts(positions));
         }
     }
 

@@ -6,6 +6,16 @@ use lotus_journal::{ForcedRange, get_fork_count, get_min_fork_time_us};
 use lotus_ledger::encoding::{Item, append_encoded};
 use lotus_ledger::{Command, EntryHeader, GenerationStart, Ledger};
 use lotus_runtime::{Context, Job, JobQueue, Outcome, Time};
+use std::ops::Range;
+
+/// The entries that an override has committed.
+#[derive(Default)]
+pub(super) struct ForcedEntries {
+    /// The first one that gets the generation's numbers.
+    first_index: Option<u64>,
+    /// Those whose requests are discarded.
+    uncommitted_indexes: Option<Range<u64>>,
+}
 
 /// How far the leader of one term is with logging a generation.
 pub(super) enum Proposal {
@@ -13,8 +23,8 @@ pub(super) enum Proposal {
     Due(Time),
     /// The log is being captured up to this index.
     Capturing(LogView, u64),
-    /// The job finds the first entry that gets the generation's numbers.
-    Searching(Job<Result<Option<u64>, HistoryError>>),
+    /// The job reads the end of the log.
+    Searching(Job<Result<ForcedEntries, HistoryError>>),
     Proposed,
 }
 
@@ -48,7 +58,7 @@ impl Applier {
             Proposal::Searching(job) => match job.try_take() {
                 None => Proposal::Searching(job),
                 Some(result) => (self.partition.unwrap_history_result(result)?)
-                    .and_then(|first_index| self.append_generation(term, first_index))
+                    .and_then(|entries| self.append_generation(term, entries))
                     .unwrap_or(Proposal::Due(now + RETRY_DELAY)),
             },
             proposal => proposal,
@@ -66,11 +76,22 @@ impl Applier {
         }
         let crate::Partition { id, system, applier, .. } = &*self.partition;
         let fork_count = self.get_ledger().map_or(0, |ledger| ledger.generations.fork_count);
-        let search = move || log.find_first_forced_index(range, fork_count);
+        let mut term_starts = self.partition.group.list_term_starts();
+        // A snapshot of an earlier format could not record the discarded requests.
+        term_starts.retain(|_| self.get_ledger().is_some_and(Ledger::has_format_3_rules));
+        let search = move || {
+            let Some(index) = log.find_first_forced_index(range, fork_count)? else {
+                return Ok(ForcedEntries::default());
+            };
+            let uncommitted_indexes =
+                log.find_uncommitted_entries(index, &term_starts, fork_count)?;
+            Ok(ForcedEntries { first_index: Some(index), uncommitted_indexes })
+        };
         Proposal::Searching(system.spawn_job(JobQueue::Rebuild(id.0), applier.get_waker(), search))
     }
 
-    fn append_generation(&self, term: u64, first_index: Option<u64>) -> Option<Proposal> {
+    fn append_generation(&self, term: u64, entries: ForcedEntries) -> Option<Proposal> {
+        let ForcedEntries { first_index, uncommitted_indexes } = entries;
         let (timestamp, mut entry) = (self.partition.get_wall_time(), Vec::new());
         let fork_count = get_fork_count(term);
         // The term exceeds that of every lost override that a reachable node knows of.
@@ -80,6 +101,13 @@ impl Applier {
         append_encoded(&mut entry, &EntryHeader::Commands { timestamp });
         Command::StartGeneration(GenerationStart { fork_count, wall_time_us, first_index })
             .append_to(&mut entry);
+        if let Some(indexes) = uncommitted_indexes {
+            tracing::warn!(
+                ?indexes,
+                "discarding the requests that a deposed leader never committed"
+            );
+            Command::DiscardRequests(indexes).append_to(&mut entry);
+        }
         self.partition.group.propose(&entry).ok().map(|_| Proposal::Proposed)
     }
 }

@@ -268,3 +268,22 @@ fn traces_the_orders_before_a_lost_gap() {
 
     assert_eq!(states, ["[Filled]", "[Unknown]", "[Filled, Unknown]", "[]", "[Filled]"]);
 }
+
+#[test]
+fn finds_the_forced_entries_that_a_term_of_the_same_fork_has_replaced() {
+    let mut log = TestLog::new();
+    let (term, index) = (log.term, log.get_history().get_last_index() + 2);
+    (1..=3).for_each(|quantity| append_order(&mut log, quantity));
+    log.term = get_next_fork_term(term);
+    append_order(&mut log, 4);
+    let find_entries = |first_index, term, fork_count| {
+        let starts = [lotus_journal::LogPosition { term, index }];
+        log.get_history().log.find_uncommitted_entries(first_index, &starts, fork_count).unwrap()
+    };
+
+    assert_eq!(find_entries(index - 1, term + 1, 0), Some(index..index + 2));
+    assert_eq!(find_entries(index - 1, term, 0), None, "the entry itself has committed");
+    assert_eq!(find_entries(index - 1, log.term, 0), None, "the term is of another fork");
+    assert_eq!(find_entries(index + 1, term + 1, 0), None, "it contradicts a committed entry");
+    assert_eq!(find_entries(index - 1, term + 1, 1), None, "a generation has published them");
+}

@@ -1,11 +1,13 @@
 //! A committed log prefix that a background job can read.
 
 use super::HistoryError;
-use lotus_journal::{Archive, Entry, ForcedRange, get_fork_count};
+use lotus_journal::{Archive, Entry, ForcedRange, LogPosition, get_fork_count};
 use lotus_ledger::encoding::decode_sequence;
-use lotus_ledger::{Amendments, Command, CommandPosition, EntryHeader};
+use lotus_ledger::{
+    Amendments, Command, CommandPosition, DiscardedRequests, EntryHeader, GenerationStart,
+};
 use lotus_replication::Group;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 /// The unarchived entries that a query may capture. A working archive lags by under half of this.
 const MAX_TAIL_LENGTH: u64 = 1 << 14;
@@ -99,7 +101,10 @@ impl LogView {
         let mut amendments = Amendments::default();
         self.visit_entries(next_index, |entry| {
             amendments.skips.extend(get_skipped_position(entry));
-            amendments.generation_starts.extend(get_generation_start(entry));
+            if let Some((start, discarded_requests)) = get_generation_start(entry) {
+                amendments.generation_starts.push(start);
+                amendments.discarded_requests.extend(discarded_requests);
+            }
             Ok(ControlFlow::Continue(()))
         })?;
         Ok(amendments)
@@ -133,17 +138,57 @@ impl LogView {
         }
         Ok(first_indexes.into_iter().min().map(|index| index.max(min_index)))
     }
+
+    /// Returns the entries from `first_index` on that the lost history cannot have committed, because
+    /// it has one of `term_starts` at the index of the first. That history may have refused their
+    /// requests. Entries that precede the generation of `fork_count` are settled.
+    pub fn find_uncommitted_entries(
+        &self,
+        first_index: u64,
+        term_starts: &[LogPosition],
+        fork_count: u64,
+    ) -> Result<Option<Range<u64>>, HistoryError> {
+        let mut found: Option<(Range<u64>, u64)> = None;
+        self.visit_entries(first_index, |entry| {
+            let entry_fork_count = get_fork_count(entry.term);
+            // Positions of different forks say nothing about each other.
+            let has_replaced_entry = |start: &LogPosition| {
+                start.index == entry.index
+                    && start.term > entry.term
+                    && get_fork_count(start.term) == entry_fork_count
+            };
+            match &mut found {
+                Some((_, count)) if *count != entry_fork_count => {
+                    return Ok(ControlFlow::Break(()));
+                }
+                Some((indexes, _)) => indexes.end += 1,
+                None if entry_fork_count >= fork_count
+                    && term_starts.iter().any(has_replaced_entry) =>
+                {
+                    found = Some((entry.index..entry.index + 1, entry_fork_count));
+                }
+                None => {}
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(found.map(|(indexes, _)| indexes))
+    }
 }
 
-/// Returns the generation that `entry` starts. That command is always alone in its entry.
-fn get_generation_start(entry: &Entry) -> Option<lotus_ledger::GenerationStart> {
+/// Returns the generation that `entry` starts, and what it discards. Such an entry has nothing else.
+fn get_generation_start(entry: &Entry) -> Option<(GenerationStart, Option<DiscardedRequests>)> {
     let (_, mut commands) = decode_sequence::<EntryHeader, Command>(&entry.data).ok()?;
-    let mut first_command = None;
+    let (mut first_command, mut discarded_requests) = (None, None);
     commands.visit_next(|command| first_command = Some(command)).ok()?;
-    match first_command? {
-        Command::StartGeneration(start) => Some(start),
-        _ => None,
-    }
+    let Command::StartGeneration(start) = first_command? else { return None };
+    let visit = |command| {
+        if let Command::DiscardRequests(indexes) = command {
+            discarded_requests =
+                Some(DiscardedRequests { start_time_us: start.wall_time_us, indexes });
+        }
+    };
+    commands.visit_all(visit).ok()?;
+    Some((start, discarded_requests))
 }
 
 /// Returns whether `entry` can change the effect of an earlier one.

@@ -1,7 +1,7 @@
 //! The committed positions that a node has heard of, and their file.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use lotus_journal::{GroupId, LogPosition, StateFile, get_fork_count};
@@ -22,6 +22,10 @@ struct GroupPositions {
 /// The highest committed position of each group that this node has heard of.
 pub(crate) struct CommittedPositions {
     groups: RefCell<BTreeMap<GroupId, GroupPositions>>,
+    /// The committed first entries of each group's recent terms. No entry of an earlier term was
+    /// committed at or after one of them.
+    term_starts: RefCell<BTreeMap<GroupId, BTreeSet<LogPosition>>>,
+    max_term_start_count: usize,
     /// The file and the number of its last write. A job may still run during the write at a stop.
     file: Arc<Mutex<(StateFile, u64)>>,
     write_count: Cell<u64>,
@@ -30,21 +34,29 @@ pub(crate) struct CommittedPositions {
 
 impl CommittedPositions {
     /// Reads the stored positions. An unreadable file is no evidence, and peers replace it. Blocks.
-    pub fn load(file: StateFile) -> Self {
+    pub fn load(file: StateFile, max_term_start_count: usize) -> Self {
         let bytes = file.read_committed_positions().unwrap_or_else(|error| {
             tracing::warn!(%error, "ignoring the stored committed positions");
             None
         });
-        let stored: Option<Vec<(u16, LogPosition)>> =
-            bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        let bytes = bytes.unwrap_or_default();
+        let (stored, rest): (Vec<(u16, LogPosition)>, _) =
+            postcard::take_from_bytes(&bytes).unwrap_or_default();
+        let term_starts: Vec<(u16, Vec<LogPosition>)> =
+            postcard::from_bytes(rest).unwrap_or_default();
         let positions = Self {
             groups: RefCell::default(),
+            term_starts: RefCell::default(),
+            max_term_start_count,
             file: Arc::new(Mutex::new((file, 0))),
             write_count: Cell::new(0),
             has_unwritten_change: false.into(),
         };
-        for (group, position) in stored.unwrap_or_default() {
+        for (group, position) in stored {
             positions.record_position(GroupId(group), position);
+        }
+        for (group, starts) in term_starts {
+            positions.record_term_starts(GroupId(group), starts);
         }
         positions.has_unwritten_change.set(false);
         positions
@@ -70,6 +82,31 @@ impl CommittedPositions {
         }
         positions.highest = position;
         self.has_unwritten_change.set(true);
+    }
+
+    /// Remembers those of `positions` that are among the group's latest.
+    pub fn record_term_starts(
+        &self,
+        group: GroupId,
+        positions: impl IntoIterator<Item = LogPosition>,
+    ) {
+        let mut groups = self.term_starts.borrow_mut();
+        let starts = groups.entry(group).or_default();
+        for position in positions {
+            if starts.insert(position)
+                && (starts.len() <= self.max_term_start_count
+                    || starts.pop_first() != Some(position))
+            {
+                self.has_unwritten_change.set(true);
+            }
+        }
+    }
+
+    /// Returns the term starts of each group that has any.
+    pub fn list_term_starts(&self) -> BTreeMap<GroupId, Vec<LogPosition>> {
+        let groups = self.term_starts.borrow();
+        let known = groups.iter().filter(|(_, starts)| !starts.is_empty());
+        known.map(|(&group, starts)| (group, starts.iter().copied().collect())).collect()
     }
 
     /// Returns the displaced and the highest positions, in ascending order.
@@ -104,6 +141,9 @@ impl CommittedPositions {
     /// Returns the blocking job that stores the positions, if they have changed since the last one.
     pub fn prepare_write(&self) -> Option<impl FnOnce() -> lotus_journal::Result<()> + use<>> {
         let list = self.has_unwritten_change.take().then(|| self.list_positions())?;
+        let term_starts = Vec::from_iter(
+            self.list_term_starts().into_iter().map(|(group, starts)| (group.0, starts)),
+        );
         self.write_count.update(|count| count + 1);
         let (shared_file, write_number) = (self.file.clone(), self.write_count.get());
         Some(move || {
@@ -115,7 +155,8 @@ impl CommittedPositions {
             *last_number = write_number;
             let list =
                 Vec::from_iter(list.into_iter().map(|(group, position)| (group.0, position)));
-            let bytes = postcard::to_extend(&list, Vec::new()).expect("a vector takes any value");
+            let bytes = postcard::to_extend(&(list, term_starts), Vec::new())
+                .expect("a vector takes any value");
             match file.write_committed_positions(&bytes) {
                 // The previous file stays valid.
                 Err(error) if error.is_disk_full() => Ok(()),

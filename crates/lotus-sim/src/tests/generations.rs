@@ -223,6 +223,78 @@ fn depose_leader(simulation: &mut Simulation, roles: Roles) -> Result<Fault, Vec
     Ok(isolation)
 }
 
+/// Leaves the gateway's node without evidence against the entries of a deposed leader, so that a
+/// forced recovery keeps their requests.
+pub(super) fn forget_term_starts(plan: &mut Plan) {
+    plan.replica.max_term_start_count = 0;
+}
+
+fn list_accepted_orders(simulation: &mut Simulation) -> Vec<u64> {
+    let records = simulation.read_journals().unwrap().remove(0).into_iter();
+    Vec::from_iter(records.filter_map(|record| match record {
+        JournalRecord::Report(_, report) if !report.symbol.is_reserved() => match report.kind {
+            ReportKind::Accepted { order_id, .. } => Some(order_id.0),
+            _ => None,
+        },
+        _ => None,
+    }))
+}
+
+#[test]
+fn discards_the_requests_of_a_deposed_leader_that_its_successor_has_replaced() {
+    for seed in 0..4 {
+        let violations = run_script(
+            seed,
+            |_| {},
+            |simulation, roles| {
+                let isolation = depose_leader(simulation, roles)?;
+                if seed % 2 == 1 {
+                    // The only evidence is then on that node's disk.
+                    run_fault(simulation, &create_kill(&[GATEWAY]), ROUND_TRIP)?;
+                }
+
+                force_recovery(simulation, [roles.successor, roles.third], &isolation)?;
+
+                assert_eq!(list_accepted_orders(simulation), [0; 0], "seed {seed}");
+                Ok(())
+            },
+        );
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
+#[test]
+fn keeps_the_requests_of_a_deposed_leader_that_its_successor_has_committed() {
+    for seed in 0..4 {
+        let violations = run_script(
+            seed,
+            |_| {},
+            |simulation, Roles { leader, successor, third }| {
+                simulation.run_for(2 * SECOND)?;
+                // Order 1 reaches the standbys, and their acknowledgements do not return.
+                let cut = Fault::Cut { links: list_links(&[successor, third], &[leader]) };
+                simulation.start_fault(&cut);
+                send_action_and_wait(simulation, create_order(1, Side::Buy, 10), ROUND_TRIP / 2)?;
+                let links = list_two_way_links(&[leader], &[successor, third, GATEWAY]);
+                let isolation = Fault::Cut { links };
+                simulation.start_fault(&isolation);
+                simulation.end_fault(&cut);
+                simulation.run_for(3 * SECOND)?;
+                let status = get_status(simulation, leader);
+                assert!(status.commit_index < status.last_index, "{status:?}");
+                assert!(matches!(list_reports(simulation)[..], [ReportKind::Accepted { .. }]));
+                run_fault(simulation, &create_kill(&[successor, third]), SECOND)?;
+
+                force_recovery(simulation, [successor, third], &isolation)?;
+
+                assert_eq!(list_accepted_orders(simulation), [1], "seed {seed}");
+                Ok(())
+            },
+        );
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
 /// Asserts that the journal has only order 1 of [`depose_leader`], with a number of a later generation.
 fn assert_order_is_renumbered(simulation: &mut Simulation) {
     let mut order_ids = Vec::new();
@@ -242,6 +314,7 @@ fn assert_order_is_renumbered(simulation: &mut Simulation) {
 fn numbers_the_uncommitted_entries_of_a_deposed_leader_in_the_new_generation() {
     for seed in 0..4 {
         let add_receivers = |plan: &mut Plan| {
+            forget_term_starts(plan);
             plan.market_data = Some(MarketDataPlan::generate(&mut Random::new(seed)))
         };
         let violations = run_script(seed, add_receivers, |simulation, roles| {
@@ -267,33 +340,26 @@ fn numbers_the_uncommitted_entries_of_a_deposed_leader_in_the_new_generation() {
 /// committed order 1 and has not logged the generation.
 fn interrupt_recovery(interrupt: impl Fn(&mut Simulation, usize) -> Verdict) {
     for seed in 0..4 {
-        let violations = run_script(
-            seed,
-            |_| {},
-            |simulation, roles| {
-                let isolation = depose_leader(simulation, roles)?;
-                start_recovery(simulation, [roles.successor, roles.third], &isolation)?;
-                // A leader needs a job of this queue before it logs a generation.
-                for node in REPLICAS {
-                    let queue = JobQueue::Rebuild(PARTITION.0);
-                    simulation.nodes[node].occupy_job_queue(queue, simulation.now, 60 * SECOND);
-                }
-                simulation.run_for(2 * SECOND)?;
-                let leader = simulation.find_leader(PARTITION).expect("the override has committed");
+        let violations = run_script(seed, forget_term_starts, |simulation, roles| {
+            let isolation = depose_leader(simulation, roles)?;
+            start_recovery(simulation, [roles.successor, roles.third], &isolation)?;
+            // A leader needs a job of this queue before it logs a generation.
+            for node in REPLICAS {
+                let queue = JobQueue::Rebuild(PARTITION.0);
+                simulation.nodes[node].occupy_job_queue(queue, simulation.now, 60 * SECOND);
+            }
+            simulation.run_for(2 * SECOND)?;
+            let leader = simulation.find_leader(PARTITION).expect("the override has committed");
 
-                interrupt(simulation, leader)?;
+            interrupt(simulation, leader)?;
 
-                let events = wait_for_generation(simulation);
-                for text in ["InvalidReportNumber", "HistoryLost"] {
-                    assert!(
-                        events.iter().any(|event| event.contains(text)),
-                        "no {text} in {events:?}"
-                    );
-                }
-                assert_order_is_renumbered(simulation);
-                Ok(())
-            },
-        );
+            let events = wait_for_generation(simulation);
+            for text in ["InvalidReportNumber", "HistoryLost"] {
+                assert!(events.iter().any(|event| event.contains(text)), "no {text} in {events:?}");
+            }
+            assert_order_is_renumbered(simulation);
+            Ok(())
+        });
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
 }
@@ -344,6 +410,7 @@ fn list_cut_delays() -> impl Iterator<Item = u64> {
 fn force_from_partial_range(cut_delay: u64, is_survivor_restarted: bool) -> bool {
     let mut has_partial_range = false;
     let send_single_entries = |plan: &mut Plan| {
+        forget_term_starts(plan);
         (
             plan.replica.max_message_bytes,
             plan.replica.window_bytes,

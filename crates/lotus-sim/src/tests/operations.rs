@@ -13,7 +13,23 @@ use lotus_partition::RetentionOptions;
 use operator::{InFlight, Operation, Operator, Survivor};
 
 fn run_operations(seed: u64, retained_day_count: Option<u32>, operations: &[Operation]) {
+    // The forced entries of a deposed leader then have trades to renumber.
+    run_operations_with(
+        super::generations::forget_term_starts,
+        seed,
+        retained_day_count,
+        operations,
+    );
+}
+
+fn run_operations_with(
+    adjust_replicas: fn(&mut Plan),
+    seed: u64,
+    retained_day_count: Option<u32>,
+    operations: &[Operation],
+) {
     let adjust_plan = |plan: &mut Plan| {
+        adjust_replicas(plan);
         set_small_files(plan);
         let archive_directory = Some(ARCHIVE_DIRECTORY.into());
         plan.retention = RetentionOptions { archive_directory, retained_day_count };
@@ -53,7 +69,23 @@ fn keeps_every_confirmed_trade_through_random_sequences() {
     for seed in 0..seed_count {
         let mut random = Random::new(seed);
         let operations = [(); 8].map(|()| draw_operation(&mut random));
-        run_operations(seed, random.choose(&[None, Some(0), Some(1)]), &operations);
+        let retained_day_count = random.choose(&[None, Some(0), Some(1)]);
+        run_operations(seed, retained_day_count, &operations);
+        if operations
+            .iter()
+            .any(|it| matches!(it, Operation::ForceRecovery(Survivor::DeposedLeader, _)))
+        {
+            run_operations_with(|_| {}, seed, retained_day_count, &operations);
+        }
+    }
+}
+
+#[test]
+fn archives_and_restores_the_entries_whose_requests_a_forced_recovery_discards() {
+    let recovery = Operation::ForceRecovery(Survivor::DeposedLeader, InFlight::TradeAndCut);
+    let operations = [recovery, Operation::BackUp, Operation::Restore, recovery, Operation::EndDay];
+    for retained_day_count in [None, Some(0)] {
+        run_operations_with(|_| {}, 0, retained_day_count, &operations);
     }
 }
 
