@@ -87,10 +87,7 @@ impl Session {
         };
         let gateway = &self.gateway;
         let firm = authenticate(&gateway.reference.logins, protocol_version, session, &secret)?;
-        let max_epoch = gateway.system.get_wall_time() / 1000 + MAX_EPOCH_LEAD.as_micros() as u64;
-        if login_epoch > max_epoch {
-            return Err(LogoutReason::InvalidEpoch.into());
-        }
+        self.check_epoch(login_epoch)?;
         let partition_count = gateway.get_partition_count();
         if partitions.iter().any(|position| position.partition.0 >= partition_count) {
             return Err(LogoutReason::InvalidReportNumber.into());
@@ -138,5 +135,21 @@ impl Session {
         member.update_gateway_list();
         self.member.insert(member).start(partitions);
         Ok(())
+    }
+
+    /// `InvalidEpoch` stops the client for good, so no single clock may decide it.
+    fn check_epoch(&self, login_epoch: u64) -> Result<(), LogoutReason> {
+        let (peers, local_time) = (&self.gateway.peers, self.gateway.system.get_wall_time());
+        let is_valid_at =
+            |wall_time: u64| login_epoch <= wall_time / 1000 + MAX_EPOCH_LEAD.as_micros() as u64;
+        if is_valid_at(local_time) || is_valid_at(peers.get_bounded_wall_time()) {
+            Ok(())
+        } else if peers.is_isolated()
+            || peers.list_wall_times().values().any(|estimate| is_valid_at(estimate.wall_time))
+        {
+            Err(LogoutReason::Move)
+        } else {
+            Err(LogoutReason::InvalidEpoch)
+        }
     }
 }

@@ -298,6 +298,21 @@ fn refuses_a_busy_fix_session_for_only_one_commit_before_a_planned_logout() {
 }
 
 #[test]
+fn accepts_a_login_at_a_gateway_whose_clock_is_two_days_slow() {
+    let use_native = |plan: &mut Plan| (plan.member_count, plan.fix_garble_percent) = (1, None);
+    run_gateways(1, use_native, |simulation| {
+        let offset = -2 * 86_400 * SECOND as i64;
+        simulation.start_fault(&Fault::StepClock { node: FIRST_GATEWAY, offset });
+
+        simulation.access_member(0, |member, context| member.reconnect(true, context));
+        simulation.run_for(SECOND)?;
+
+        assert_eq!(count_misses(simulation, 20 * MILLISECOND)?, 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn follows_the_venue_to_nodes_that_sessions_and_itch_subscribers_were_never_given() {
     let add_spare_nodes = |plan: &mut Plan| {
         plan.member_count = 30;
