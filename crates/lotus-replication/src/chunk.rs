@@ -19,16 +19,26 @@ const PIECE_CAPACITY: usize = 64 << 10;
 /// this many entries. The application recomputes the others if it needs them.
 const MIN_BACKFILL_ENTRY_COUNT: u64 = 64;
 
-/// Returns the indexes at which a snapshot may start a transfer of `first_index..=last_index`.
-pub(super) fn get_snapshot_range(first_index: u64, last_index: u64) -> RangeInclusive<u64> {
-    first_index..=first_index.max(last_index.saturating_sub(MIN_BACKFILL_ENTRY_COUNT))
+/// Returns the newest of the ascending `snapshots` that can start a transfer of `indexes`. The
+/// entries continue at its index or, if a gap ends there, at the next one.
+pub(super) fn select_start_snapshot(
+    mut snapshots: impl DoubleEndedIterator<Item = u64>,
+    indexes: RangeInclusive<u64>,
+    contains_entry: impl Fn(u64) -> bool,
+) -> Option<u64> {
+    let (first_index, last_index) = indexes.into_inner();
+    let max_index = first_index.max(last_index.saturating_sub(MIN_BACKFILL_ENTRY_COUNT));
+    snapshots.rfind(|&index| {
+        (first_index..=max_index).contains(&index)
+            && (contains_entry(index) || (index < last_index && contains_entry(index + 1)))
+    })
 }
 
 /// What a replica asks of a peer's archive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum ArchiveQuery {
-    /// A prefix of these entries or, if `may_skip`, the start of the newest snapshot in their
-    /// [range](get_snapshot_range).
+    /// A prefix of these entries or, if `may_skip`, the start of a
+    /// [snapshot](select_start_snapshot) among them.
     Entries { first_index: u64, last_index: u64, may_skip: bool },
     /// The next part of a snapshot.
     Snapshot { index: u64, offset: u64 },
@@ -61,7 +71,7 @@ pub(super) struct Chunk {
 /// A change of the local archive that a peer's answer causes.
 #[derive(Debug)]
 pub(super) enum ArchiveUpdate {
-    /// Extends the archive. The entries connect to its end, or start at a stored snapshot.
+    /// Extends the archive. The entries connect to its end, or follow a stored snapshot.
     Append(EncodedEntries),
     /// `is_snapshot_absent` says that the peer has no snapshot at the first entry.
     FillGap {
@@ -110,12 +120,13 @@ pub(super) fn read_chunk(
             return Ok(Chunk::default());
         }
         ArchiveQuery::Entries { first_index, last_index, may_skip } => {
-            let is_useful = |index: &u64| {
-                get_snapshot_range(first_index, last_index).contains(index)
-                    && archive.contains_entry(*index)
-            };
+            let contains_entry = |index| archive.contains_entry(index);
             let snapshots = if may_skip { archive.list_snapshots() } else { Vec::new() };
-            match snapshots.into_iter().rfind(is_useful) {
+            match select_start_snapshot(
+                snapshots.into_iter(),
+                first_index..=last_index,
+                contains_entry,
+            ) {
                 Some(index) => (index, 0),
                 None => return read_entries(archive, first_index, last_index, max_bytes),
             }

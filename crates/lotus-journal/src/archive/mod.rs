@@ -146,12 +146,13 @@ impl Archive {
     }
 
     /// Returns whether [`append`](Self::append) accepts entries from `index`: they connect to the
-    /// last entry, or the snapshot at `index` stands in for the entries in between.
+    /// last entry, or the snapshot at `index` or `index - 1` stands in for the entries in between.
     pub fn can_append_from(&self, index: u64) -> bool {
         let contents = lock(&self.0.contents);
         index <= contents.end.position.index + 1
-            || contents.snapshots.contains(&index)
-            || contents.damaged_snapshots.contains(&index)
+            || [&contents.snapshots, &contents.damaged_snapshots]
+                .iter()
+                .any(|snapshots| snapshots.range(index - 1..=index).next().is_some())
     }
 
     /// Appends and syncs those of the consecutive committed `entries` that follow the last entry.

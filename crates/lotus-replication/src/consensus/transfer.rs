@@ -69,6 +69,8 @@ struct Transfer {
     may_skip: bool,
     /// The index and the next offset of the snapshot that is being received.
     snapshot: Option<(u64, u64)>,
+    /// The index of the last snapshot that has been received completely.
+    received_snapshot_index: Option<u64>,
     request: Option<Request>,
     /// The sources tried since the last chunk.
     failed_sources: NodeSet,
@@ -122,6 +124,7 @@ impl Transfers {
             first_skipped_index: None,
             may_skip: true,
             snapshot: None,
+            received_snapshot_index: None,
             request: None,
             failed_sources,
             leader,
@@ -334,6 +337,9 @@ impl Transfers {
         }
         match (&transfer.purpose, header.content, retained_index) {
             (Purpose::CatchUp(_), ChunkContent::Gap { next }, _) => {
+                if self.continue_after_snapshot(core, next.index) {
+                    return;
+                }
                 self.handle_source_gap(core, source, header.term, next);
                 return self.leave_source(core);
             }
@@ -390,6 +396,7 @@ impl Transfers {
                 transfer.snapshot = (offset < part.body.length).then_some((part.index, offset));
                 if transfer.snapshot.is_none() {
                     (transfer.next_index, transfer.may_skip) = (part.index, false);
+                    transfer.received_snapshot_index = Some(part.index);
                 }
                 ArchiveUpdate::Snapshot(part, pieces)
             }

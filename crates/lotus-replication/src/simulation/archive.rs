@@ -17,7 +17,7 @@ use super::parameters::ENTRY_BYTES;
 use super::world::World;
 use super::{Failure, ViolationKind};
 use crate::chunk::{
-    ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries, get_snapshot_range,
+    ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries, select_start_snapshot,
 };
 use crate::codec::encode_entries;
 use crate::configuration::ConfigurationExt;
@@ -74,7 +74,8 @@ impl ArchiveModel {
         for entry in entries {
             let (index, next_index) = (entry.index, self.get_last_position().index + 1);
             if index >= next_index {
-                let is_attached = index == next_index || self.snapshots.contains(&index);
+                let is_attached =
+                    index == next_index || self.snapshots.range(index - 1..=index).next().is_some();
                 assert!(is_attached, "index {index} follows neither the archive nor a snapshot");
                 self.entries.insert(index, entry);
                 if index.is_multiple_of(snapshot_interval) && self.can_rebuild(index) {
@@ -104,8 +105,11 @@ impl ArchiveModel {
                 return Some(Chunk { content, pieces: vec![Bytes::from_static(&[0])] });
             }
         };
-        let mut snapshots = self.snapshots.range(get_snapshot_range(first_index, last_index));
-        if let Some(&index) = snapshots.rfind(|index| may_skip && self.entries.contains_key(index))
+        let snapshots = self.snapshots.range(first_index..).copied();
+        let contains_entry = |index| self.entries.contains_key(&index);
+        if may_skip
+            && let Some(index) =
+                select_start_snapshot(snapshots, first_index..=last_index, contains_entry)
         {
             return self.read_chunk(ArchiveQuery::Snapshot { index, offset: 0 }, max_entry_count);
         }

@@ -48,6 +48,11 @@ fn keeps_entries_in_an_override_that_a_job_of_a_crashed_process_has_archived() {
 }
 
 #[test]
+fn adds_voters_after_an_override_although_the_entry_of_the_newest_snapshot_is_lost() {
+    assert_eq!(run_seed(84_232_135, SimulationOptions::default()).err(), None);
+}
+
+#[test]
 fn completes_a_backfill_of_hundreds_of_snapshots() {
     assert_eq!(run_seed(99_406, SimulationOptions::default()).err(), None);
 }

@@ -1,6 +1,7 @@
 //! Replica processes together with the real transport and journal.
 
 mod fixture;
+mod overrides;
 mod tombstones;
 
 use lotus_replication::{NotLeader, RecoveryPhase};

@@ -135,6 +135,20 @@ impl Transfers {
             && (log.archived_index + 2..=last_index).contains(&transfer.next_index)
     }
 
+    /// Continues at `index`, and returns true, if the source lacks only the entry of the snapshot
+    /// that has just been received. That snapshot already has the entry's effect.
+    pub(super) fn continue_after_snapshot(&mut self, core: &Core, index: u64) -> bool {
+        let may_discard_log = self.may_discard_log(core);
+        let Some(transfer) = &mut self.transfer else { return false };
+        let is_continued = may_discard_log
+            && transfer.received_snapshot_index == Some(transfer.next_index)
+            && index == transfer.next_index + 1;
+        if is_continued {
+            transfer.next_index = index;
+        }
+        is_continued
+    }
+
     /// Handles a gap in the archive of `source`, which is in `term`, before the committed `next`.
     pub fn handle_source_gap(
         &mut self,
