@@ -141,7 +141,9 @@ impl Archiver {
                 entries.pieces.iter().map(|piece| piece.len()).sum()
             }
             ArchiveUpdate::Snapshot(_, pieces) => pieces.iter().map(|piece| piece.len()).sum(),
-            ArchiveUpdate::SetFirstIndex(_) | ArchiveUpdate::SetExpiredGaps(..) => 0,
+            ArchiveUpdate::SetFirstIndex(_)
+            | ArchiveUpdate::SetExpiredGaps(..)
+            | ArchiveUpdate::Barrier => 0,
         };
         let seconds = byte_count as f64 / options.catch_up_bytes_per_second as f64;
         let time =

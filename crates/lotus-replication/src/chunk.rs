@@ -82,6 +82,8 @@ pub(super) enum ArchiveUpdate {
     SetFirstIndex(u64),
     /// The expired and the lost gaps.
     SetExpiredGaps(Vec<RangeInclusive<u64>>, Vec<RangeInclusive<u64>>),
+    /// Changes nothing. Like every update, it ends after all earlier ones.
+    Barrier,
 }
 
 /// Committed entries from a peer's archive, left encoded so that a job can decode them.
@@ -214,6 +216,7 @@ pub(super) fn apply_update(archive: &Archive, update: &ArchiveUpdate) -> Result<
             entries.decode_pieces().try_for_each(|entries| Ok(archive.fill_gap(&entries?)?))
         }
         ArchiveUpdate::Snapshot(part, pieces) => Ok(archive.write_snapshot_part(*part, pieces)?),
+        ArchiveUpdate::Barrier => Ok(()),
         ArchiveUpdate::SetFirstIndex(index) => Ok(archive.set_first_index(*index)?),
         ArchiveUpdate::SetExpiredGaps(gaps, lost_gaps) => {
             archive.set_expired_gaps(gaps.clone());

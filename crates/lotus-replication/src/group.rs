@@ -286,11 +286,7 @@ impl Group {
         let Ok(wall_time_ns) = self.address.call(|process, _| process.get_wall_time()) else {
             return false;
         };
-        let is_applied = self.call(|consensus, now| {
-            consensus.handle_archive_end(now, self.state.archive.get_end());
-            function(consensus, now, wall_time_ns)
-        });
-        is_applied == Some(true)
+        self.call(|consensus, now| function(consensus, now, wall_time_ns)) == Some(true)
     }
 
     /// Returns the state of this replica, for operators.

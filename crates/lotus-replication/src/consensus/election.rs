@@ -15,6 +15,7 @@ use super::core::Core;
 use super::environment::Environment;
 use super::handover::ReturnBackoff;
 use super::peer::{Peer, Peers};
+use super::transfer::Transfers;
 use crate::message::{Message, RaftBody, VoteKind, VoteRequest};
 use crate::options::TICKS_PER_TIMEOUT;
 use crate::raft_adapter::{RaftAdapter, StateRole, get_raft_id};
@@ -303,14 +304,14 @@ fn count_deferred_votes(core: &mut Core) {
     }
 }
 
-pub fn advance_election(core: &mut Core) {
+pub fn advance_election(core: &mut Core, transfers: &Transfers) {
     if core.raft.get_role() == StateRole::Candidate && is_vote_durable(core) {
         count_deferred_votes(core);
     }
     if core.raft.is_leader() {
         check_quorum(core);
     } else if core.election.campaign_deadline.is_some_and(|deadline| deadline <= core.env.now) {
-        campaign(core);
+        campaign(core, transfers);
     }
 }
 
@@ -331,7 +332,7 @@ pub fn step_down(core: &mut Core) {
     core.peers.broadcast(&mut core.env, &Message::Resync);
 }
 
-fn campaign(core: &mut Core) {
+fn campaign(core: &mut Core, transfers: &Transfers) {
     // A sole voter wins at once, and Raft requires a new leader's log to be durable. A
     // candidate that awaits its disk has not counted its votes yet.
     let must_be_durable =
@@ -344,6 +345,7 @@ fn campaign(core: &mut Core) {
     let is_voter = core.peers.is_voter();
     if is_voter
         && core.gate.may_campaign(&core.raft)
+        && !transfers.has_append_before_override(core.raft.get_term())
         && core.peers.can_reach_quorum()
         && !core.persistence.is_backlogged(&core.env, &core.raft)
     {

@@ -107,6 +107,7 @@ impl Consensus {
         self.core.env.cluster_evidence = old.core.env.cluster_evidence;
         self.core.peers.set_retiring_nodes(old.core.peers.get_retiring_nodes());
         self.core.peers.zones = old.core.peers.zones;
+        self.transfers.await_updates(&mut self.core, &old.transfers);
         self.transfers.backfill = old.transfers.backfill.restart();
         self.is_eligible = old.is_eligible;
         self.is_stopping = old.is_stopping;
@@ -150,6 +151,7 @@ impl Consensus {
         match message {
             Message::Raft { term, body } => {
                 if self.core.gate.may_handle_raft_message(&self.core.raft, &body)
+                    && !self.transfers.has_append_before_override(term)
                     && self.recovery.loss.check_append(&mut self.core, term, &body)
                 {
                     self.core.handle_raft_message(from, term, body);
@@ -233,7 +235,7 @@ impl Consensus {
         self.transfers.advance_transfer(&mut self.core);
         self.recovery.advance_recovery(&mut self.core, &mut self.transfers);
         self.announce_readiness();
-        election::advance_election(&mut self.core);
+        election::advance_election(&mut self.core, &self.transfers);
         self.recovery.loss.check_witnessed_position(&mut self.core);
         self.recovery.loss.advance_lookup(&mut self.core);
         self.run_required_steps();
@@ -283,16 +285,6 @@ impl Consensus {
         self.core.env.now = now;
         self.core.persistence.end_archive_batch();
         self.core.adopt_archive_end(last);
-    }
-
-    /// Must precede an override: a job that [`restart`](Self::restart) has forgotten can have
-    /// extended the archive beyond the log, up to `end`.
-    pub fn handle_archive_end(&mut self, now: Time, end: ArchiveEnd) {
-        self.core.env.now = now;
-        // A pending update reports the end itself, and a catch-up adds nothing to a leader's log.
-        if !self.transfers.has_pending_update() && !self.core.raft.is_leader() {
-            self.core.adopt_archive_end(end);
-        }
     }
 
     /// Reports the current view of any other `node`. A new link must be reported before any

@@ -8,8 +8,10 @@
 mod catch_up;
 mod gap_fill;
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
-use lotus_journal::{ArchiveEnd, DiskLevel};
+use lotus_journal::{ArchiveEnd, DiskLevel, get_fork_count};
 use lotus_runtime::Time;
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
@@ -84,8 +86,9 @@ pub(super) struct Transfers {
     /// The highest first index that a peer has reported while the local disk was full.
     pub peer_first_index: u64,
     transfer: Option<Transfer>,
-    /// The `UpdateArchive` effects that have not ended.
-    pending_update_count: usize,
+    /// The `UpdateArchive` effects that have not ended. Each that can extend the archive has the
+    /// term in which its entries were received.
+    pending_updates: VecDeque<Option<u64>>,
     pending_reads: Vec<PendingRead>,
     /// The reads that have exceeded their limit since a transfer last completed.
     read_timeout_count: u32,
@@ -97,7 +100,23 @@ impl Transfers {
     }
 
     pub fn has_pending_update(&self) -> bool {
-        self.pending_update_count > 0
+        !self.pending_updates.is_empty()
+    }
+
+    /// Returns whether entries from before the override of `term` can still reach the archive. That
+    /// override has not seen them, and would reuse their indexes with this replica's help.
+    pub fn has_append_before_override(&self, term: u64) -> bool {
+        let mut append_terms = self.pending_updates.iter().flatten();
+        append_terms.any(|&append_term| get_fork_count(append_term) < get_fork_count(term))
+    }
+
+    /// Makes the restarted replica await the updates of `old`, whose jobs outlive their process.
+    pub fn await_updates(&mut self, core: &mut Core, old: &Self) {
+        if old.has_pending_update() {
+            self.pending_updates.push_back(old.pending_updates.iter().flatten().copied().min());
+            let (update, priority) = (ArchiveUpdate::Barrier, Priority::Urgent);
+            core.env.push_effect(Effect::UpdateArchive { update, priority });
+        }
     }
 
     pub fn get_source(&self) -> Option<NodeId> {
@@ -133,7 +152,7 @@ impl Transfers {
 
     fn start_due_backfill(&mut self, core: &Core) {
         if self.transfer.is_none()
-            && self.pending_update_count == 0
+            && !self.has_pending_update()
             && let Some(gap) = self.backfill.take_due_gap()
         {
             let purpose = Purpose::Backfill(GapFill::new(*gap.end()));
@@ -151,7 +170,7 @@ impl Transfers {
             Purpose::CatchUp(_) => (usize::from(self.may_request_ahead(core)), DiskLevel::Critical),
             Purpose::Backfill(_) => (1, DiskLevel::Low),
         };
-        if self.pending_update_count > max_pending_count
+        if self.pending_updates.len() > max_pending_count
             || core.persistence.get_disk_level() > max_disk_level
             || (self.is_catching_up() && !core.persistence.may_extend_archive(&core.raft))
         {
@@ -426,7 +445,8 @@ impl Transfers {
             Some(_) => Priority::CatchUp,
             None => Priority::Backfill,
         };
-        self.pending_update_count += 1;
+        let is_append = matches!(update, ArchiveUpdate::Append(_));
+        self.pending_updates.push_back(is_append.then_some(core.raft.get_term()));
         core.env.push_effect(Effect::UpdateArchive { update, priority });
     }
 
@@ -439,8 +459,8 @@ impl Transfers {
         is_complete: bool,
     ) {
         core.env.now = now;
-        self.pending_update_count -= 1;
         core.adopt_archive_end(last);
+        self.pending_updates.pop_front().expect("an update is pending");
         if !is_complete {
             self.transfer = None;
         }

@@ -207,7 +207,9 @@ impl World {
                 self.summary.installed_snapshot_count += 1;
                 self.get_archive(node).snapshots.insert(part.index);
             }
-            ArchiveUpdate::Snapshot(..) | ArchiveUpdate::SetExpiredGaps(..) => {}
+            ArchiveUpdate::Snapshot(..)
+            | ArchiveUpdate::SetExpiredGaps(..)
+            | ArchiveUpdate::Barrier => {}
             ArchiveUpdate::SetFirstIndex(index) => {
                 let may_remove = self.parameters.options.adopts_peer_expiry;
                 let archive = self.get_archive(node);

@@ -1,10 +1,12 @@
 //! The durable state of one simulated node, and the writes and jobs that change it.
 
+use std::time::Duration;
+
 use lotus_journal::{ArchiveEnd, Configuration, Entry, HardState, StoredGroup};
 
 use super::Failure;
 use super::archive::ArchiveModel;
-use super::world::World;
+use super::world::{Event, World};
 use crate::configuration::ConfigurationExt;
 use crate::consensus::{Effect, StopRecord, Write};
 use lotus_types::NodeId;
@@ -94,6 +96,13 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Makes the pending jobs of `node`, and so all later ones, end after `delay` at the earliest.
+    pub fn delay_jobs(&mut self, node: usize, delay: Duration) {
+        let end_time = self.now + delay;
+        self.get_running(node).jobs.iter_mut().for_each(|(time, ..)| *time = end_time.max(*time));
+        self.schedule_event(end_time, Event::Job(node));
     }
 
     pub fn complete_jobs(&mut self, node: usize) -> Result<(), Failure> {

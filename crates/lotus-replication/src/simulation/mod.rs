@@ -112,6 +112,7 @@ pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violat
     // A witness deposes stale leaders early, so most seeds run without one.
     world.has_witness = seed % 8 == 3;
     world.has_clean_stops = matches!(seed % 8, 1 | 6);
+    world.has_slow_jobs = seed.is_multiple_of(4);
     if seed % 4 == 2 {
         world.evidence_delay = parameters.options.election_timeout / 4;
     }

@@ -4,6 +4,7 @@ use lotus_journal::Entry;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::archive::ArchiveModel;
 use super::disk::Disk;
 use super::faults::{Fault, FaultPlan};
 use super::parameters::ELECTION_TIMEOUT;
@@ -38,13 +39,22 @@ impl World {
             if self.random.random_ratio(2, 3) {
                 self.inject_fault(Fault::Crash(node))?;
                 self.inject_fault(Fault::Start(node))?;
+            } else if self.has_slow_jobs {
+                self.delay_jobs(node, 2 * self.parameters.detection_delay + 3 * ELECTION_TIMEOUT);
+                if self.random.random() {
+                    self.inject_fault(Fault::RestartProcess(node))?;
+                }
             }
         }
         self.run_until(2 * self.parameters.detection_delay + ELECTION_TIMEOUT, |_| false)?;
-        let get_last_position =
-            |&&node: &&usize| self.get_survivor(node).get_log().get_last_position();
-        let best_node = *survivors.iter().max_by_key(get_last_position).expect("a node survives");
-        let archive = &self.nodes[best_node].disk.archive;
+        let mut candidates = Vec::new();
+        for &node in survivors {
+            let archive = self.predict_archive(node)?;
+            let last = self.get_survivor(node).get_log().get_last_position();
+            candidates.push((last.max(archive.get_last_position()), node, archive));
+        }
+        let best = candidates.into_iter().max_by_key(|(last, ..)| *last);
+        let (_, best_node, archive) = best.expect("a node survives");
         // Only a restore helps if that node has no log, or a damaged entry after its newest snapshot.
         if self.get_survivor(best_node).list_voters().is_empty()
             || !archive.can_rebuild(archive.get_last_position().index)
@@ -54,7 +64,7 @@ impl World {
 
         let old_entries = self.checker.committed.clone();
         if survivor_count == 1 || survivors.iter().any(|&node| self.nodes[node].has_lost_data) {
-            self.discard_lost_entries(best_node);
+            self.discard_lost_entries(best_node, archive.get_last_position().index);
         }
         let kept_count = self.checker.committed.len();
         self.force_survivors(survivors)?;
@@ -73,10 +83,18 @@ impl World {
         self.get_consensus(node).expect("every survivor is running")
     }
 
-    /// Makes the checker forget the committed entries that the log and the archive of `node` lack.
-    fn discard_lost_entries(&mut self, node: usize) {
+    /// Returns the archive that `node` will have once its pending jobs have ended.
+    fn predict_archive(&mut self, node: usize) -> Result<ArchiveModel, Failure> {
+        let current = self.nodes[node].disk.archive.clone();
+        let jobs = std::mem::take(&mut self.get_running(node).jobs);
+        jobs.iter().try_for_each(|(_, job, _)| self.run_job(node, job).map(drop))?;
+        self.get_running(node).jobs = jobs;
+        Ok(std::mem::replace(&mut self.nodes[node].disk.archive, current))
+    }
+
+    /// Makes the checker forget the committed entries after `archived_index` that the log of `node` lacks.
+    fn discard_lost_entries(&mut self, node: usize, archived_index: u64) {
         let log = self.get_survivor(node).get_log();
-        let archived_index = self.nodes[node].disk.archive.get_last_position().index;
         let is_kept = |(entry, _): &&(Entry, u64)| {
             entry.index <= archived_index || log.contains_position(entry.get_position())
         };
@@ -85,7 +103,7 @@ impl World {
     }
 
     /// Forces each survivor that accepts it, as the operator's command does, until all commit again.
-    fn force_survivors(&mut self, survivors: &[usize]) -> Result<(), Failure> {
+    pub fn force_survivors(&mut self, survivors: &[usize]) -> Result<(), Failure> {
         let (deadline, old_count) = (self.now + PROGRESS_TIMEOUT, self.checker.committed.len());
         let has_resumed = |world: &World| {
             world.find_leader().is_some()
@@ -98,9 +116,8 @@ impl World {
         };
         while self.now < deadline {
             for &node in survivors {
-                let (mut is_forced, end) = (false, self.nodes[node].disk.archive.get_end());
+                let mut is_forced = false;
                 self.apply_input(node, |replica, now| {
-                    replica.handle_archive_end(now, end);
                     let wall_time_ns = START_TIME_NS + now.0;
                     is_forced = match survivors.len() {
                         1 => replica.force_sole_voter(now, wall_time_ns),

@@ -2,6 +2,7 @@
 
 mod loss;
 mod membership;
+mod pending_jobs;
 mod restart_tokens;
 mod retention;
 

@@ -84,6 +84,8 @@ pub(super) struct World {
     pub has_witness: bool,
     /// Whether half of the random crashes and losses of a disk start with a clean stop.
     pub has_clean_stops: bool,
+    /// Whether the jobs that are pending at a permanent failure outlast the operator's override.
+    pub has_slow_jobs: bool,
     /// How long a starting node awaits the committed positions of other nodes.
     pub evidence_delay: Duration,
     /// Whether the last event changed a term, a leader or a configuration, or advanced Recovery.
@@ -121,6 +123,7 @@ impl World {
             is_proposing: true,
             has_witness: false,
             has_clean_stops: false,
+            has_slow_jobs: false,
             evidence_delay: Duration::ZERO,
             is_in_transition: false,
             events: BinaryHeap::from([Reverse((Time::ZERO, Event::Propose))]),

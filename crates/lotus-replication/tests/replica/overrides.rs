@@ -1,6 +1,7 @@
 //! Overrides on replicas whose archives have a gap or are still growing.
 
 use lotus_journal::FileSystem;
+use lotus_runtime::{ExitReason, JobQueue};
 
 use crate::fixture::{Fixture, SECOND};
 
@@ -42,4 +43,33 @@ fn adds_voters_to_a_sole_voter_whose_gap_ends_at_its_only_snapshot() {
     assert_eq!(actual.read_snapshot(snapshot_index).unwrap(), b"state");
     let read_entry = |archive: lotus_journal::Archive| archive.read(snapshot_index + 1, 1).unwrap();
     assert_eq!(read_entry(actual)[0], read_entry(expected)[0]);
+}
+
+#[test]
+fn forces_a_sole_voter_after_the_entries_that_a_job_of_its_crashed_process_archives() {
+    let mut fixture = Fixture::start(3);
+    fixture.commit_entries(2000);
+    fixture.harness.advance(SECOND);
+    let [first, survivor, third] = fixture.voters[..] else { unreachable!() };
+    fixture.wipe_disk(survivor);
+    fixture.restart_node(survivor);
+    fixture.wait_until(SECOND, |groups| groups[survivor].get_archived_index() > 0);
+    fixture.harness.set_blocked_queue(survivor, Some(JobQueue::Bulk));
+    fixture.harness.advance(SECOND / 10);
+    [first, third].into_iter().for_each(|node| fixture.lose_power(node));
+    let process = fixture.harness.get_system(survivor).find_process("replica-0").unwrap();
+    process.exit(ExitReason::Error("injected".into()));
+    fixture.harness.advance(SECOND);
+    let group = fixture.get_group(survivor).clone();
+    let old_index = group.get_last_index();
+    assert!(!group.force_sole_voter(), "the override has not waited for the job");
+
+    fixture.harness.set_blocked_queue(survivor, None);
+    fixture.harness.advance(SECOND);
+    assert!(group.force_sole_voter());
+
+    fixture.wait_until(SECOND, |_| group.get_serving_term().is_some());
+    let archived_index = group.get_archive().get_last_position().index;
+    assert!(archived_index > old_index);
+    assert_eq!(group.get_forced_range().unwrap().get_end_index(), archived_index + 1);
 }

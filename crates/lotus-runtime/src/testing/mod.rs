@@ -8,7 +8,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use crate::waker::Wake;
-use crate::{Clock, Runtime, RuntimeOptions, Supervisor, System, Time, Waker};
+use crate::{
+    Clock, JobQueue, JobRequest, Runtime, RuntimeOptions, Supervisor, System, Time, Waker,
+};
 use network::MemoryNetwork;
 pub use network::PathFaults;
 
@@ -73,6 +75,9 @@ struct Node {
     clock: ManualClock,
     is_paused: bool,
     pollers: Vec<Box<dyn FnMut() -> bool>>,
+    /// The queue whose jobs do not run, and those jobs.
+    blocked_queue: Option<JobQueue>,
+    blocked_jobs: Vec<JobRequest>,
 }
 
 impl Node {
@@ -89,9 +94,14 @@ impl Node {
         for poller in &mut self.pollers {
             has_progressed |= poller();
         }
-        while let Some(job) = runtime.pop_job() {
-            job.task.run();
-            job.completion.complete();
+        let earlier_jobs = std::mem::take(&mut self.blocked_jobs);
+        for job in earlier_jobs.into_iter().chain(std::iter::from_fn(|| runtime.pop_job())) {
+            if Some(job.queue) == self.blocked_queue {
+                self.blocked_jobs.push(job);
+            } else {
+                job.task.run();
+                job.completion.complete();
+            }
         }
         let now = self.clock.get_time();
         has_progressed
@@ -127,7 +137,14 @@ impl Harness {
     /// Adds a node whose monotonic clock is `offset` ahead, and returns its index.
     pub fn add_node_with_clock_offset(&mut self, offset: Duration) -> usize {
         let clock = self.clock.with_offset(offset);
-        self.nodes.push(Node { runtime: None, clock, is_paused: false, pollers: Vec::new() });
+        self.nodes.push(Node {
+            runtime: None,
+            clock,
+            is_paused: false,
+            pollers: Vec::new(),
+            blocked_queue: None,
+            blocked_jobs: Vec::new(),
+        });
         self.restart_node(self.nodes.len() - 1);
         self.nodes.len() - 1
     }
@@ -136,6 +153,7 @@ impl Harness {
     pub fn crash_node(&mut self, node: usize) {
         self.network.disconnect_node(node, self.clock.get_time());
         self.nodes[node].pollers.clear();
+        self.nodes[node].blocked_jobs.clear();
         self.nodes[node].runtime = None;
     }
 
@@ -152,6 +170,11 @@ impl Harness {
     /// Pauses or resumes `node`, as `SIGSTOP` and `SIGCONT` would.
     pub fn set_paused(&mut self, node: usize, is_paused: bool) {
         self.nodes[node].is_paused = is_paused;
+    }
+
+    /// Holds the jobs of `queue` on `node`, and releases those of any other queue.
+    pub fn set_blocked_queue(&mut self, node: usize, queue: Option<JobQueue>) {
+        self.nodes[node].blocked_queue = queue;
     }
 
     /// Holds or releases all traffic from node `from` to node `to`, connects and closes included.
@@ -192,7 +215,7 @@ impl Harness {
     }
 
     /// Removes the oldest job of `node` that has not run yet.
-    pub fn pop_job(&mut self, node: usize) -> Option<crate::JobRequest> {
+    pub fn pop_job(&mut self, node: usize) -> Option<JobRequest> {
         self.nodes[node].runtime.as_mut()?.pop_job()
     }
 
