@@ -35,6 +35,10 @@ pub(super) struct Log {
     pub send_limit: u64,
     /// Whether Recovery has ended once since the entries were read from the disk.
     pub is_tail_verified: bool,
+    /// The last term in which this OS process has led.
+    pub led_term: u64,
+    /// The last position of an earlier term that this OS process knows no leader to replace.
+    pub irrevocable_position: Option<LogPosition>,
     has_group: bool,
     /// The commit index when the term's fork count last equaled that of the committed entries.
     commit_before_fork: u64,

@@ -15,7 +15,7 @@ use super::peer::{Peer, PeerRole, Peers, Standby};
 use super::persistence::Persistence;
 use super::recovery::Markers;
 use super::vote_gate::VoteGate;
-use super::{election, replication};
+use super::{election, irrevocable, replication};
 use crate::compact::{CompactHeader, CompactKind};
 use crate::configuration::ConfigurationExt;
 use crate::log::Log;
@@ -246,6 +246,7 @@ impl Core {
 
     /// Must follow every change to Raft's state.
     pub fn collect_raft_output(&mut self) {
+        irrevocable::update_irrevocable_position(self);
         self.persistence.store_raft_state(&mut self.raft);
         self.apply_configuration();
         if self.election.observe_leader(&self.env, &self.raft, &mut self.peers)

@@ -12,6 +12,7 @@ mod election;
 mod environment;
 mod forcing;
 mod handover;
+mod irrevocable;
 mod loss;
 mod membership;
 mod output;
@@ -470,6 +471,10 @@ impl Consensus {
 
     pub fn get_log(&self) -> &Log {
         self.core.raft.get_log()
+    }
+
+    pub fn find_irrevocable_position(&self) -> Option<LogPosition> {
+        irrevocable::find_irrevocable_position(&self.core)
     }
 
     pub fn get_serving_term(&self) -> Option<u64> {

@@ -19,6 +19,7 @@ use lotus_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::core::Core;
+use super::irrevocable::find_uncommitted_proposal;
 use super::peer::Peer;
 use super::recovery::detect_data_loss;
 use crate::configuration::ConfigurationExt;
@@ -31,15 +32,15 @@ pub(crate) struct StopRecord {
     holders: NodeSet,
     voucher: NodeId,
     term: u64,
-    durable_position: LogPosition,
+    required_position: LogPosition,
 }
 
 impl StopRecord {
-    /// Returns this record, unless `stored` lacks something that the stopped replica had stored.
+    /// Returns this record, unless `stored` lacks something that the stopped replica had stored or proposed.
     pub fn verify_disk(self, stored: &StoredGroup) -> Option<Self> {
         let is_complete = !detect_data_loss(stored)
             && stored.hard_state.term >= self.term
-            && stored.get_last_position() >= self.durable_position;
+            && stored.get_last_position() >= self.required_position;
         is_complete.then_some(self)
     }
 
@@ -126,7 +127,8 @@ impl IssuedToken {
             holders: self.holders,
             voucher: select_voucher(core, self.holders)?,
             term: core.raft.get_term(),
-            durable_position: core.raft.get_durable_position(),
+            required_position: (core.raft.get_durable_position())
+                .max(find_uncommitted_proposal(core).unwrap_or_default()),
         };
         is_recovered_voter(core).then_some(record)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lotus_journal::{Configuration, Entry};
+use lotus_journal::{Configuration, Entry, get_fork_count};
 
 use super::{Failure, ViolationKind};
 use crate::configuration::ConfigurationExt;
@@ -46,6 +46,28 @@ impl Checker {
         Ok(())
     }
 
+    /// Requires that only an override replaces the entry that a catch-up of `node` would archive.
+    fn check_irrevocable_position(
+        &self,
+        node: usize,
+        consensus: &Consensus,
+    ) -> Result<(), Failure> {
+        let Some(position) = consensus.find_irrevocable_position() else { return Ok(()) };
+        let last_term = self.leaders.keys().next_back().copied().unwrap_or(0);
+        match self.committed.get((position.index as usize).wrapping_sub(1)) {
+            Some((entry, _))
+                if entry.term != position.term
+                    && get_fork_count(last_term) == get_fork_count(position.term) =>
+            {
+                let description = format!(
+                    "node {node} holds {position:?} irrevocable, but {entry:?} has committed"
+                );
+                Err((ViolationKind::ChangedEntry, description))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn check_replica(
         &mut self,
         node: usize,
@@ -60,6 +82,7 @@ impl Checker {
             self.check_entry(node, term, log.get_entry(index).expect("the entry is in memory"))?;
         }
         cursor.commit_index = commit_index;
+        self.check_irrevocable_position(node, consensus)?;
         let configuration = log.get_configuration();
         if std::mem::replace(&mut cursor.configuration, configuration) != configuration
             && configuration.is_known()

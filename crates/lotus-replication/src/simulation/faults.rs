@@ -10,7 +10,7 @@ use super::Failure;
 use super::disk::Disk;
 use super::network::Packet;
 use super::parameters::ELECTION_TIMEOUT;
-use super::world::World;
+use super::world::{Node, World};
 
 /// A change to the world. Each names the nodes that it acts on.
 #[derive(Clone, Copy, Debug)]
@@ -162,8 +162,11 @@ impl World {
             let running = self.get_running(node);
             let (record, writes) =
                 (running.consensus.create_stop_record(), std::mem::take(&mut running.writes));
-            let disk = &mut self.nodes[node].disk;
-            writes.into_iter().for_each(|(_, write, _)| disk.apply_write(write));
+            let Node { disk, is_disk_hung, extra_sync_delay, .. } = &mut self.nodes[node];
+            // A stop does not wait for the journal.
+            if !*is_disk_hung && extra_sync_delay.is_zero() {
+                writes.into_iter().for_each(|(_, write, _)| disk.apply_write(write));
+            }
             disk.stop_record = record.or(disk.stop_record);
         }
         self.crash_node(node)

@@ -12,7 +12,8 @@
 //! If the source has a gap there, the entry after the gap shows which of them are committed, and
 //! the replica archives those itself. Entries that no peer confirms are given up only if every
 //! target voter has answered, if a silent one has a complete history and so another copy, if
-//! retention has removed them on a source, or if an override cannot complete otherwise.
+//! retention has removed them on a source, or if an override cannot complete otherwise. Even then,
+//! the replica keeps those before a source's gap that [no leader can have replaced](crate::consensus::irrevocable).
 
 use lotus_journal::{LogPosition, get_fork_count};
 use lotus_transport::NodeSet;
@@ -24,6 +25,7 @@ use crate::message::{ChunkHeader, Message};
 
 use super::{Purpose, Transfer, Transfers};
 use crate::consensus::core::Core;
+use crate::consensus::irrevocable::find_irrevocable_position;
 use crate::consensus::peer::Peer;
 
 pub(super) struct CatchUp {
@@ -37,6 +39,8 @@ pub(super) struct CatchUp {
     pub is_urgent: bool,
     /// The sources whose archives have a gap at the requested entry.
     gap_sources: NodeSet,
+    /// The highest index of a committed entry after such a gap.
+    committed_index: u64,
     /// The sources whose archives end before the requested entry.
     lagging_sources: NodeSet,
     /// The voters that a source has seen with a complete history.
@@ -101,6 +105,7 @@ impl Transfers {
                 first_retained_index: 0,
                 is_urgent,
                 gap_sources: NodeSet::default(),
+                committed_index: 0,
                 lagging_sources: NodeSet::default(),
                 complete_voters: NodeSet::default(),
                 is_tail_expired: false,
@@ -162,6 +167,9 @@ impl Transfers {
         }
         if term > core.raft.get_term() {
             core.become_follower(term);
+        }
+        if let Some(Transfer { purpose: Purpose::CatchUp(catch_up), .. }) = &mut self.transfer {
+            catch_up.committed_index = catch_up.committed_index.max(next.index);
         }
         // The leader that created `next` had every earlier entry of its term in its log.
         let confirmed = core.raft.get_log().find_possible_match(next);
@@ -242,7 +250,7 @@ impl Transfers {
 
 /// After every source has failed, discards the uncommitted entries if a gap was the cause and
 /// no other peer has a complete history. Returns whether the sources should be asked again.
-pub(super) fn abandon_unconfirmed_tail(core: &Core, catch_up: &mut CatchUp) -> bool {
+pub(super) fn abandon_unconfirmed_tail(core: &mut Core, catch_up: &mut CatchUp) -> bool {
     let gap_sources = catch_up.gap_sources;
     let may_confirm = |peer: &Peer| peer.is_healthy_source() && !gap_sources.contains(peer.node);
     let answerers = gap_sources | catch_up.lagging_sources | core.env.node.into();
@@ -258,5 +266,12 @@ pub(super) fn abandon_unconfirmed_tail(core: &Core, catch_up: &mut CatchUp) -> b
         && !core.peers.iter().any(may_confirm)
         && core.raft.get_log().archived_index < core.raft.get_log().get_last_index();
     catch_up.is_tail_abandoned |= is_abandoned;
+    if is_abandoned
+        && let Some(position) = find_irrevocable_position(core)
+        && core.raft.get_log().contains_position(position)
+    {
+        core.raft.commit_to(position.index.min(catch_up.committed_index));
+        core.collect_raft_output();
+    }
     is_abandoned
 }

@@ -90,6 +90,18 @@ fn start_with_unconfirmed_entry() -> (Scenario, u64) {
     (scenario, entry.index)
 }
 
+/// Restarts the OS process of node 1, and connects it only until its probe round is complete.
+fn restart_isolated_node(scenario: &mut Scenario) {
+    scenario.inject(&[Crash(1)]);
+    scenario.set_isolated(1, false);
+    scenario.inject(&[Start(1)]);
+    scenario.wait_until(ELECTION_TIMEOUT, |world| {
+        world.get_consensus(1).unwrap().get_status().recovery == Some(RecoveryPhase::CatchingUp)
+    });
+    scenario.set_isolated(1, true);
+    scenario.advance(5 * ELECTION_TIMEOUT);
+}
+
 fn remove_archived_entry(scenario: &mut Scenario, node: usize, index: u64) {
     scenario.0.nodes[node].disk.archive.entries.remove(&index).unwrap();
     scenario.0.report_coverage(node);
@@ -143,10 +155,8 @@ fn keeps_the_last_copy_of_an_entry_if_the_silent_voter_has_reported_a_gap_since_
     scenario.finish();
 }
 
-#[test]
-#[should_panic(expected = "has discarded the last copy")]
-fn known_issue_second_disk_loss_discards_unconfirmed_entries() {
-    let (mut scenario, index) = start_with_unconfirmed_entry();
+/// Requires that node 1 archives the entry at `index`, although both other nodes lose their disks.
+fn check_last_copy_after_two_disk_losses(mut scenario: Scenario, index: u64) {
     rebuild_first_node(&mut scenario);
     scenario.inject(&[Crash(2)]);
     scenario.0.nodes[2].disk = Default::default();
@@ -158,6 +168,25 @@ fn known_issue_second_disk_loss_discards_unconfirmed_entries() {
 
     let is_archived = scenario.0.nodes[1].disk.archive.entries.contains_key(&index);
     assert!(is_archived, "node 1 has discarded the last copy of entry {index}");
+}
+
+#[test]
+fn keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_loss() {
+    for is_process_restarted in [false, true] {
+        let (mut scenario, index) = start_with_unconfirmed_entry();
+        if is_process_restarted {
+            scenario.inject(&[RestartProcess(1)]);
+        }
+        check_last_copy_after_two_disk_losses(scenario, index);
+    }
+}
+
+#[test]
+#[should_panic(expected = "has discarded the last copy")]
+fn known_issue_second_disk_loss_discards_unconfirmed_entries() {
+    let (mut scenario, index) = start_with_unconfirmed_entry();
+    restart_isolated_node(&mut scenario);
+    check_last_copy_after_two_disk_losses(scenario, index);
 }
 
 #[test]

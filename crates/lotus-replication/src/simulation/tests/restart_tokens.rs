@@ -203,3 +203,23 @@ fn waits_with_holders_that_form_no_quorum() {
     assert!(scenario.0.nodes[1].disk.stop_record.is_some());
     assert_eq!(scenario.get_status(1).recovery, Some(RecoveryPhase::Probing));
 }
+
+#[test]
+fn waits_on_a_disk_that_lacks_an_entry_which_the_stopped_leader_has_sent() {
+    let mut scenario = Scenario::start();
+    scenario.stop_load();
+    scenario.inject(&[SetDiskHung(0, true), SetCongested(0, 2, true)]);
+    let entry = scenario.propose(0);
+    scenario.advance(MILLISECOND / 5);
+    scenario.set_isolated(1, true);
+    scenario.advance(2 * MILLISECOND);
+    assert_eq!(scenario.get_status(1).last_index, entry.index);
+
+    scenario.inject(&[Stop(0), SetDiskHung(0, false), Start(0)]);
+
+    assert!(scenario.0.nodes[0].disk.stop_record.is_some());
+    scenario.advance(5 * ELECTION_TIMEOUT);
+    assert_eq!(scenario.get_status(0).waiting_for, [NodeId(1)]);
+    scenario.finish();
+    assert!(scenario.is_committed(&entry));
+}
