@@ -6,7 +6,12 @@ Status: open
 - **Symptom.** With one standby killed, an injected panic in one instrument left another of its partition without an accepted order for the 15 s observed.
 - **Cause.** A skip record needs the vote of every voter.
 - **Why a majority is not safe.** A replica publishes a committed command's output as soon as it has applied it. Let A and B fail on a command while C is unreachable. In one run C is dead. In another, C has a binary without the defect, and has reported the command's trade. A and B observe the same in both, so a rule that skips in the first run loses a reported trade in the second. Nor can they postpone the command and continue with other instruments: report numbers, feed numbers and risk totals are per partition, and depend on its result.
-  A safe fix must therefore withhold all output until a majority has *applied* the command. That adds a round trip to every order and changes the replication protocol. It was not tried.
+  A safe fix must therefore withhold all output until a majority has *applied* the command.
+- **What that protocol requires.** It was designed, and not built.
+  - No existing message can carry the evidence. A standby applies a command only after it has learned of the commit, so every order needs a second round trip. A standby cannot apply earlier, because a book has no undo for an entry that a new leader replaces.
+  - Reports and the feed are not the only output. Book snapshots, order queries, replays, archived snapshots and offline exports all read the applied state, and each would need a second, confirmed state or a wait.
+  - A vote must outlast its process. Otherwise A votes, restarts with a repaired binary and forms a majority with C, while the leader skips on the votes of A and B. That needs a new stored record.
+  - It adds stops. With one replica down, the leader acknowledges nothing while the other standby rebuilds its state or falls behind in applying. Today it needs only that standby's disk, as F3 promises. Such a rebuild follows every restart and catch-up, whereas this bug needs a defect in the book.
 - **If C never received the command.** A leader could know that, but not that it stays so. C can return while the skip record is in flight, fetch the command from either replica, and apply it before the record arrives, because a commit index reaches it in steps. Preventing that needs a barrier in replication: no replica may reveal a commit index between the command and its skip record. It was not built, and would not cover a replica that fails after the command was sent.
 - **With a spare node** the stop ends when healing has replaced the missing replica: `skips_a_command_that_panics_once_healing_has_replaced_the_missing_replica` in `lotus-sim`.
 - **Test.** The known-issue script `panic_waits_for_missing_replica.py`.

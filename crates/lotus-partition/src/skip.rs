@@ -46,6 +46,11 @@ impl SkipWait {
 pub(super) struct SkipVotes(BTreeMap<NodeId, CommandPosition>);
 
 impl SkipVotes {
+    /// Must follow a change of the link to `voter`, which may restart with a binary that applies the command.
+    pub fn discard_vote(&mut self, voter: NodeId) {
+        self.0.remove(&voter);
+    }
+
     pub fn handle_vote(&mut self, voter: NodeId, position: CommandPosition, partition: &Partition) {
         self.0.insert(voter, position);
         if partition.group.get_voters().iter().all(|voter| self.0.get(voter) == Some(&position)) {

@@ -161,9 +161,10 @@ impl Applier {
         command.map(|command| self.propose_command(&command)).is_some()
     }
 
-    /// Closes the stream from `node`, whose link went up or down.
+    /// Closes the stream from `node`, whose link went up or down, and discards its skip vote.
     pub fn handle_link_change(&mut self, node: NodeId) {
         self.streams.handle_link_change(node);
+        self.skip_votes.discard_vote(node);
     }
 
     /// Records that `voter` has failed twice on the command at `position`.

@@ -11,6 +11,7 @@ use crate::simulation::{Simulation, Verdict};
 use lotus_client::Start;
 use lotus_journal::{Durability, GroupId};
 use lotus_options::VenueOptions;
+use lotus_partition::PartitionPhase;
 use lotus_replication::GroupStatus;
 use lotus_types::{
     Action, Liquidity, OrderId, OrderOptions, PartitionId, Price, Quantity, RejectReason,
@@ -138,9 +139,9 @@ pub(super) fn create_kill(nodes: &[HostIndex]) -> Fault {
 /// Returns whether a replica of `partition` accepts orders.
 pub(super) fn is_trading(simulation: &Simulation, partition: PartitionId) -> bool {
     let statuses = simulation.nodes.iter().filter_map(|node| node.get_status());
-    statuses.flat_map(|status| status.partitions).any(|status| {
-        status.partition == partition && status.phase == lotus_partition::PartitionPhase::Trading
-    })
+    statuses
+        .flat_map(|status| status.partitions)
+        .any(|status| status.partition == partition && status.phase == PartitionPhase::Trading)
 }
 
 /// Waits until the traffic of the start no longer keeps the links busy. On a busy link a silent
@@ -345,5 +346,31 @@ fn halts_one_instrument_when_a_command_panics_on_every_replica() {
             "{reports:?}"
         );
         run_fault(simulation, &create_kill(&REPLICAS), ROUND_TRIP)
+    });
+}
+
+#[test]
+fn skips_no_command_with_the_vote_of_a_process_that_has_ended() {
+    run_scenario(|simulation, Roles { third, .. }| {
+        let symbol = simulation.plan.instruments[0].symbol;
+        let slow_jobs = Fault::SlowJobs { node: third, delay: 500 * MILLISECOND };
+        simulation.start_fault(&slow_jobs);
+        run_fault(simulation, &Fault::Poison { symbol }, 400 * MILLISECOND)?;
+        let leader = simulation.find_leader(PARTITION).expect("a replica leads");
+        let voter = REPLICAS.into_iter().find(|node| ![leader, third].contains(node)).unwrap();
+        let get_phase = |simulation: &Simulation, node: HostIndex| {
+            simulation.nodes[node].get_status().expect("the node is running").partitions[0].phase
+        };
+        assert_eq!(get_phase(simulation, voter), PartitionPhase::AwaitingSkip);
+        assert_eq!(get_phase(simulation, third), PartitionPhase::Rebuilding);
+
+        let kill = create_kill(&[voter]);
+        simulation.start_fault(&kill);
+        simulation.end_fault(&slow_jobs);
+        simulation.run_for(2 * SECOND)?;
+
+        assert_eq!(get_phase(simulation, third), PartitionPhase::AwaitingSkip);
+        simulation.end_fault(&kill);
+        simulation.wait_until_healthy()
     });
 }
