@@ -130,6 +130,7 @@ fn catch_up_from_first_node(scenario: &mut Scenario, index: u64) {
 /// confirm its commit.
 fn start_with_unconfirmed_last_copy() -> Scenario {
     let (mut scenario, index) = start_with_unconfirmed_entry();
+    restart_isolated_node(&mut scenario);
     // Node 2 has skipped the entry, and node 0 loses it before the backfill.
     remove_archived_entry(&mut scenario, 2, index);
     rebuild_first_node(&mut scenario);
@@ -140,6 +141,7 @@ fn start_with_unconfirmed_last_copy() -> Scenario {
 #[test]
 fn keeps_the_last_copy_of_an_entry_if_the_silent_voter_has_reported_a_gap_since_it_was_ready() {
     let (mut scenario, index) = start_with_unconfirmed_entry();
+    restart_isolated_node(&mut scenario);
     remove_archived_entry(&mut scenario, 2, index);
     // The gap of node 0 ends in a later term, so it confirms nothing.
     (index..index + 50).for_each(|index| remove_archived_entry(&mut scenario, 0, index));
