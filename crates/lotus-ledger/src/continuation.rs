@@ -4,6 +4,7 @@
 //! on where a slice ends, and no snapshot holds a continuation.
 
 use super::day_end::DayEnd;
+use super::itch::Restatement;
 use super::protection::{MassStatus, Sweep};
 use super::uncross::Uncross;
 use super::{
@@ -18,6 +19,8 @@ pub(super) enum Continuation {
     MassStatus(MassStatus),
     Uncross(Uncross),
     DayEnd(DayEnd),
+    /// The start of the ITCH session that follows a skipped day.
+    DaySkip(Restatement),
     /// An incoming order with many trades.
     Match(InstrumentIndex, RequestId),
     /// The first instrument that does not have the new rules.
@@ -57,6 +60,7 @@ impl Ledger {
             Continuation::MassStatus(status) => self.continue_mass_status(status, step),
             Continuation::Uncross(uncross) => self.continue_uncross(uncross, step),
             Continuation::DayEnd(day_end) => self.continue_day_end(day_end, step),
+            Continuation::DaySkip(restatement) => self.continue_day_skip(restatement, step),
             Continuation::Match(instrument, request_id) => {
                 self.continue_match(*instrument, *request_id, step)
             }

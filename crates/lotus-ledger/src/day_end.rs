@@ -37,15 +37,14 @@ impl Ledger {
         day_end: &mut DayEnd,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
-        if let Some(instrument) = day_end.restatement.find_instrument(self.instruments.len()) {
-            step.read_book(instrument, |book| {
-                day_end.restatement.apply_step(&mut self.itch, book, step.timestamp)
-            })?;
-            return Ok(false);
-        } else if !self.count_firm_reports(day_end) {
+        let ending = self.trading_day.ending.expect("FinishDay needs a day that is ending");
+        let next_day_number = ending.day_number.saturating_add(1);
+        if !self.continue_itch_opening(&mut day_end.restatement, next_day_number, step)?
+            || !self.count_firm_reports(day_end)
+        {
             return Ok(false);
         }
-        let ending = self.trading_day.ending.take().expect("only a day's end has a restatement");
+        self.trading_day.ending = None;
         let boundary = DayBoundary {
             day_number: ending.day_number,
             index: step.position.index,
@@ -62,6 +61,40 @@ impl Ledger {
         step.sink.handle_day_end(&boundary);
         self.finish_market_command(TradingPhase::Closed, step);
         Ok(true)
+    }
+
+    /// Takes one step, and returns whether it was the last.
+    pub(crate) fn continue_day_skip(
+        &mut self,
+        restatement: &mut Restatement,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        let day_number = self.trading_day.get_day_number();
+        let is_complete = self.continue_itch_opening(restatement, day_number, step)?;
+        if is_complete {
+            self.finish_market_command(self.trading_day.get_market_phase(), step);
+        }
+        Ok(is_complete)
+    }
+
+    /// Takes one step in opening the ITCH session of `day_number`, and returns whether it is open.
+    /// The days that an earlier release has left without a session get one first.
+    fn continue_itch_opening(
+        &mut self,
+        restatement: &mut Restatement,
+        day_number: u32,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        if let Some(instrument) = restatement.find_instrument(self.instruments.len()) {
+            step.read_book(instrument, |book| {
+                restatement.apply_step(&mut self.itch, book, step.timestamp)
+            })?;
+        } else if self.has_format_3_rules && self.itch.sessions.is_behind(day_number) {
+            *restatement = self.itch.start_next_session(step.timestamp);
+        } else {
+            return Ok(true);
+        }
+        Ok(false)
     }
 
     /// Takes one step in filling `report_counts`, and returns whether it has every firm.

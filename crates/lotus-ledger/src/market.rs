@@ -81,7 +81,7 @@ pub enum MarketCommand {
         phase: Option<TradingPhase>,
     },
     /// Counts the scheduled day that ended at this time and that no partition is known to have had.
-    /// It gets no boundary, which retention would count in place of a real day.
+    /// It has an ITCH session but no boundary, which retention would count in place of a real day.
     SkipDay(Timestamp),
     /// An `EndDay` of the day that an operator's request names, which all partitions must follow.
     EndRequestedDay(u32),
@@ -153,6 +153,8 @@ impl Ledger {
                 if is_new && day.is_awaiting_open && !day.is_ending() {
                     day.schedule.skipped_day_number = day.get_day_number();
                     step.sink.handle_day_skip(day.schedule.skipped_day_number);
+                    let restatement = self.itch.start_next_session(step.timestamp);
+                    self.set_continuation(Continuation::DaySkip(restatement));
                 }
             }
             MarketCommand::SetFormat1Rules(rules) => self.set_rules(rules.into()),

@@ -13,6 +13,8 @@ const FIRST_NUMBERS: Range<u32> = 10_000..90_000;
 const NUMBER_INTERVAL_US: u64 = 500_000;
 /// A receiver can know this many sessions that a current replica has not started yet.
 const MAX_LEAD: u32 = 2;
+/// The most sessions that one command adds to reach the day number. It is part of the journal format.
+const MAX_LAG: u32 = 1000;
 
 /// Where each session of a channel ends.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -38,6 +40,12 @@ impl ItchSessions {
     pub fn get_day(&self) -> u32 {
         let (index, day) = self.generation_starts.last().copied().unwrap_or((0, 1));
         day + (self.ends.len() - index) as u32
+    }
+
+    /// Returns whether the current session should be named after `day_number`, but has a lower number.
+    pub(crate) fn is_behind(&self, day_number: u32) -> bool {
+        self.generation_starts.is_empty()
+            && (1..=MAX_LAG).contains(&day_number.saturating_sub(self.get_day()))
     }
 
     fn find_index(&self, day: u32) -> Option<usize> {

@@ -323,6 +323,51 @@ fn known_issue_released_book_rejects_listing_after_restore() {
     assert_eq!(first_sequence, 1, "a released book rejects the first sequence");
 }
 
+fn end_day(venue: &mut Venue, day_number: u32) {
+    let end_day = MarketCommand::EndDay { day_number, scheduled_time: None };
+    venue.apply_commands([Command::Market(end_day)]);
+    while !venue.replay.ledger.trading_day.can_finish_day() {
+        venue.apply_commands([Command::Market(MarketCommand::Advance(0))]);
+    }
+    venue.apply_commands([Command::Market(MarketCommand::FinishDay)]);
+}
+
+#[test]
+fn gives_a_skipped_day_an_itch_session_of_its_own() {
+    let [_, actual] = run_in_both_formats(|venue| {
+        let order = create_new(1, (Buy, 5, 1), TimeInForce::GoodTillCancel, OrderOptions::NONE);
+        venue.send_request(1, order, None);
+        end_day(venue, 1);
+        let itch = &mut venue.replay.ledger.itch;
+        itch.start_recording(CHANNEL, itch.get_next_position()..u64::MAX);
+        let skip_day = Command::Market(MarketCommand::SkipDay(Timestamp(1)));
+
+        apply_in_slices(&mut venue.replay, &[skip_day.clone(), skip_day]);
+
+        let Ledger { itch, trading_day, .. } = &venue.replay.ledger;
+        let codes = itch.get_messages().iter().map(|message| match message.body {
+            Body::SystemEvent { code } => code,
+            Body::TradingAction { .. } => 'H',
+            Body::Added { .. } => 'A',
+            _ => 'R',
+        });
+        (trading_day.get_day_number(), itch.sessions.get_day(), String::from_iter(codes))
+    });
+    assert_eq!(actual, (3, 3, "CORHA".to_owned()));
+}
+
+#[test]
+fn catches_up_with_the_days_for_which_an_earlier_release_had_no_itch_session() {
+    let actual = run_in_both_formats(|venue| {
+        end_day(venue, 3);
+        let day_before_upgrade = venue.replay.ledger.itch.sessions.get_day();
+        venue.apply_commands([Command::StartFormat3]);
+        end_day(venue, 4);
+        (day_before_upgrade, venue.replay.ledger.itch.sessions.get_day())
+    });
+    assert_eq!(actual, [(2, 5), (4, 5)]);
+}
+
 #[test]
 fn announces_a_listing_in_a_closed_market_only_as_halted() {
     let actual = run_in_both_formats(|venue| {
