@@ -26,7 +26,7 @@ groups:
           unless on (partition) (lotus_partition_leader unless on (node) lotus_node_present)
         for: 15s
         labels: { severity: critical }
-        annotations: { summary: "Partition {{ $labels.partition }} has no leader" }
+        annotations: { summary: "Partition {{ $labels.partition }} has no leader or too few working disks" }
       - alert: LotusPartitionLostData
         expr: max by (partition) (lotus_partition_loss_proven) == 1
         labels: { severity: critical }

@@ -62,6 +62,7 @@ pub use reference::{
 };
 pub use status::{
     ClusterStatus, FileReport, NodeReport, PartitionSummary, ReplicaSummary, StatusResponse,
+    has_working_disks,
 };
 pub use threads::map_concurrently;
 pub use trades::{BreakRequest, BreakResponse, BreakSummary, break_trade, visit_trades};

@@ -4,7 +4,7 @@ mod files;
 mod partition;
 
 pub use files::FileReport;
-pub use partition::{PartitionSummary, ReplicaSummary};
+pub use partition::{PartitionSummary, ReplicaSummary, has_working_disks};
 
 use crate::create::compute_placement;
 use crate::{AdminClient, map_concurrently, merge_nodes};

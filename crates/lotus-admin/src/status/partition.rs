@@ -178,7 +178,7 @@ fn is_following(leader: &GroupStatus, node: NodeId, replica: &GroupStatus) -> bo
 }
 
 /// Returns false if `leader` refuses orders, or cannot commit them, because of its group's disks.
-fn has_working_disks(leader: &GroupStatus) -> bool {
+pub fn has_working_disks(leader: &GroupStatus) -> bool {
     let is_impaired = |readiness| matches!(readiness, Readiness::Stalled | Readiness::LowOnSpace);
     let standbys =
         || leader.followers.iter().filter(|follower| leader.voters.contains(&follower.node));

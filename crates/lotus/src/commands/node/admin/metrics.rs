@@ -7,6 +7,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use lotus_admin::has_working_disks;
 use lotus_config::ClusterConfig;
 use lotus_node::NodeStatus;
 use lotus_partition::{MarketStatus, PartitionPhase, PartitionStatus};
@@ -47,7 +48,7 @@ const PARTITION_GAUGES: [Gauge<PartitionStatus>; 10] = [
         Some(status.retention.error.is_some().into())
     }),
     ("partition_trading", "Whether this replica accepts orders", |status| {
-        Some((status.phase == PartitionPhase::Trading).into())
+        Some((status.phase == PartitionPhase::Trading && has_working_disks(&status.replica)).into())
     }),
     // A sample is a float, which would round the term after a forced recovery.
     ("partition_term", "The lower 32 bits of the replica's term", |status| {
@@ -275,6 +276,37 @@ impl Scrape {
 mod tests {
     use super::*;
     use lotus_admin::{LocalCluster, LocalClusterOptions};
+    use lotus_replication::{FollowerStatus, GroupStatus, Readiness};
+    use lotus_types::{NodeId, PartitionId};
+
+    #[test]
+    fn reports_no_trading_while_the_disks_of_both_standbys_are_stalled() {
+        let gauge = PARTITION_GAUGES.iter().find(|gauge| gauge.0 == "partition_trading").unwrap();
+        for (readiness, expected) in [(Readiness::Ready, 1), (Readiness::Stalled, 0)] {
+            let create_follower = |node| FollowerStatus {
+                node,
+                matched_index: 0,
+                lag: 0,
+                is_caught_up: true,
+                readiness,
+            };
+            let status = PartitionStatus {
+                partition: PartitionId(0),
+                phase: PartitionPhase::Trading,
+                instrument_count: 0,
+                feed_number: 0,
+                replica: GroupStatus {
+                    readiness: Readiness::Ready,
+                    voters: [0, 1, 2].map(NodeId).into(),
+                    followers: [1, 2].map(NodeId).map(create_follower).into(),
+                    ..GroupStatus::default()
+                },
+                retention: Default::default(),
+            };
+
+            assert_eq!(gauge.2(&status), Some(expected), "{readiness:?}");
+        }
+    }
 
     #[test]
     fn finds_the_first_second_at_which_the_certificate_is_refused() {
