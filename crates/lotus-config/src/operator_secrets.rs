@@ -13,22 +13,15 @@ use std::{fs, io};
 
 /// Holds the path of the secrets directory, absolute or relative to the cluster directory.
 const SECRETS_PATH_FILE_NAME: &str = "secrets.path";
-/// Holds the absolute path of the authority's key, for another cluster that gets a copy of `tls`.
+/// Lists the absolute paths that may hold the authority's key, one per line, for another cluster that
+/// gets a copy of `tls`.
 const CA_KEY_PATH_FILE_NAME: &str = "tls/ca-key.path";
-
-/// Returns the path that `file` holds, or `None` if `file` does not exist.
-fn read_path_file(file: &Path) -> Result<Option<PathBuf>, ConfigError> {
-    let text = file.exists().then(|| read_text(file)).transpose()?;
-    Ok(text.map(|text| file.with_file_name(text.trim_end_matches(['\r', '\n']))))
-}
-
-fn write_path_file(file: &Path, path: &Path, mode: WriteMode) -> Result<(), ConfigError> {
-    write_file(file, &[path.as_os_str().as_bytes(), b"\n"].concat(), mode)
-}
 
 /// Returns the secrets directory of `cluster_file`, if it has one. The directory may not exist.
 pub(crate) fn read_secrets_directory(cluster_file: &Path) -> Result<Option<PathBuf>, ConfigError> {
-    read_path_file(&cluster_file.with_file_name(SECRETS_PATH_FILE_NAME))
+    let file = cluster_file.with_file_name(SECRETS_PATH_FILE_NAME);
+    let text = file.exists().then(|| read_text(&file)).transpose()?;
+    Ok(text.map(|text| file.with_file_name(text.trim_end_matches(['\r', '\n']))))
 }
 
 /// Returns `path` if it exists or there is no `secrets_directory`, and else its file name there.
@@ -81,17 +74,24 @@ impl ClusterConfig {
         Err(ConfigError::new(&self.path, cause))
     }
 
-    /// Records the path of the authority's key, if that is in `secrets_directory`.
+    /// Adds the path of the authority's key to the recorded ones, if it is in `secrets_directory`.
     pub(crate) fn write_ca_key_path(&self, secrets_directory: &Path) -> Result<(), ConfigError> {
         let Ok(key_file) = secrets_directory.join("ca.key").canonicalize() else { return Ok(()) };
+        let recorded_paths = self.list_ca_key_paths()?;
+        if recorded_paths.contains(&key_file) {
+            return Ok(());
+        }
+        let paths = std::iter::once(&key_file).chain(&recorded_paths);
+        let lines = Vec::from_iter(paths.flat_map(|path| [path.as_os_str().as_bytes(), b"\n"]));
         let file = self.path.with_file_name(CA_KEY_PATH_FILE_NAME);
-        write_path_file(&file, &key_file, WriteMode::Replace)
+        write_file(&file, &lines.concat(), WriteMode::Replace)
     }
 
-    /// Returns the key file of the cluster that created the directory `tls`, if it still exists.
-    pub(crate) fn find_original_ca_key(&self) -> Result<Option<PathBuf>, ConfigError> {
-        let key_file = read_path_file(&self.path.with_file_name(CA_KEY_PATH_FILE_NAME))?;
-        Ok(key_file.filter(|path| path.exists()))
+    /// Returns the key files of the clusters that have used the directory `tls`, the latest first.
+    pub(crate) fn list_ca_key_paths(&self) -> Result<Vec<PathBuf>, ConfigError> {
+        let file = self.path.with_file_name(CA_KEY_PATH_FILE_NAME);
+        let text = file.exists().then(|| read_text(&file)).transpose()?.unwrap_or_default();
+        Ok(text.lines().map(PathBuf::from).collect())
     }
 
     fn move_files(&self, directory: &Path, secrets_directory: &Path) -> Result<(), ConfigError> {
@@ -102,7 +102,8 @@ impl ClusterConfig {
             Ok(suffix) => Path::new("..").join(suffix),
             Err(_) => secrets_directory.to_owned(),
         };
-        write_path_file(&directory.join(SECRETS_PATH_FILE_NAME), &stored_path, WriteMode::Create)?;
+        let line = [stored_path.as_os_str().as_bytes(), b"\n"].concat();
+        write_file(&directory.join(SECRETS_PATH_FILE_NAME), &line, WriteMode::Create)?;
         // A cluster in plain text on loopback is for development, and has no other machine.
         let keeps_link = self.is_local() && !self.settings.force_tls;
         for path in [&self.logins_file, &self.get_ca_key_file()] {

@@ -135,14 +135,16 @@ impl ClusterConfig {
             let issued = Authority::generate(&name).map_err(convert_error)?;
             write_file(&key_file, issued.key.as_bytes(), WriteMode::Replace)?;
             write_file(&ca_file, issued.certificate.as_bytes(), WriteMode::Replace)?;
-            self.secrets_directory.iter().try_for_each(|path| self.write_ca_key_path(path))?;
         }
+        // A restored cluster can get the right key later, and then pass `tls` on in its turn.
+        self.secrets_directory.iter().try_for_each(|path| self.write_ca_key_path(path))?;
         if let Some(authority) = self.load_authority(&key_file)? {
             return Ok(authority);
         }
         // After a restore, `tls` may be a copy of the old cluster's, whose key is not inside it.
-        let authority = self.find_original_ca_key()?.map(|path| self.load_authority(&path));
-        authority.transpose()?.flatten().ok_or_else(|| self.create_authority_error())
+        let mut key_files = self.list_ca_key_paths()?.into_iter().filter(|path| path.exists());
+        let authority = key_files.find_map(|path| self.load_authority(&path).transpose());
+        authority.unwrap_or_else(|| Err(self.create_authority_error()))
     }
 
     /// Returns `None` if no certificate of the CA file belongs to `key_file`.
@@ -153,9 +155,10 @@ impl ClusterConfig {
     }
 
     fn create_authority_error(&self) -> ConfigError {
-        let key_file = self.get_ca_key_file();
-        let cause = format!("no valid authority here belongs to {}", key_file.display());
-        ConfigError::new(&self.get_ca_file(), cause)
+        // In the cause, the cluster id in the key's path would be hidden like a secret.
+        let ca_file = self.get_ca_file();
+        let cause = format!("no valid authority in {} belongs to this key", ca_file.display());
+        ConfigError::new(&self.get_ca_key_file(), cause)
     }
 }
 

@@ -299,9 +299,14 @@ impl<'a> FaultSchedule<'a> {
 
 /// Ends every fault, whoever started it: resumes, restarts and reconnects all nodes.
 pub fn clear_faults(cluster: &LocalCluster) -> Result<()> {
-    let running_nodes = cluster.list_running_nodes()?;
+    let mut running_nodes = cluster.list_running_nodes()?;
     cluster.resume_nodes(&running_nodes)?;
-    cluster.start()?;
+    // A node that another program has started has no pid file.
+    running_nodes.extend(cluster.list_locked_nodes()?);
+    running_nodes.sort_unstable();
+    running_nodes.dedup();
+    let mut stopped_nodes = cluster.iterate_member_ids().filter(|id| !running_nodes.contains(id));
+    stopped_nodes.try_for_each(|node| cluster.start_node(node))?;
     // A node that an earlier fault has just restarted does not listen yet.
     let deadline = Instant::now() + START_TIMEOUT;
     for node in running_nodes {

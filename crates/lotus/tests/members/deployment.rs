@@ -2,7 +2,7 @@
 
 use crate::common::{ChildGuard, LOTUS, Workspace, capture_output};
 use crate::venue::*;
-use lotus_admin::ClusterStatus;
+use lotus_admin::{ClusterStatus, NodeFault};
 use lotus_testing::{list_files, wait_until};
 use std::fs;
 use std::io::{Read, Write};
@@ -214,6 +214,24 @@ fn keeps_the_host_names_of_a_renewed_certificate() {
 }
 
 #[test]
+fn clears_the_faults_of_nodes_that_a_service_manager_has_started() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
+    let _nodes = venue.restart_as_services(|_| {});
+    let fault = NodeFault::SetBlockedPeers { inbound: vec![1, 2], outbound: vec![1, 2] };
+    venue.cluster.get_admin_client(0).inject_fault(&fault).unwrap();
+    let count_suspects = |status: &ClusterStatus| {
+        let links = &status.nodes[0].parsed_status.as_ref()?.membership.links;
+        Some(links.iter().filter(|link| link.is_suspected).count())
+    };
+    venue.wait_for_status(|status| count_suspects(status) == Some(2));
+
+    lotus_bench::fault::clear_faults(&venue.cluster).unwrap();
+
+    assert!(venue.cluster.list_running_nodes().unwrap().is_empty());
+    venue.wait_for_status(|status| count_suspects(status) == Some(0));
+}
+
+#[test]
 fn issues_a_certificate_with_the_authority_of_an_earlier_cluster() {
     let workspace = Workspace::new();
     workspace.run_command(INIT);
@@ -223,6 +241,27 @@ fn issues_a_certificate_with_the_authority_of_an_earlier_cluster() {
     workspace.run_command("certificate --dir restored --node 0");
 
     workspace.run_command("check --config restored/cluster.toml");
+}
+
+#[test]
+fn issues_a_certificate_after_a_second_restore_or_names_the_missing_key() {
+    let workspace = Workspace::new();
+    let directory = workspace.get_path("");
+    for name in ["cluster", "first", "second"] {
+        workspace.run_command(&INIT.replace("cluster", name));
+    }
+    run_shell(&directory, "rm -r first/tls; cp -a cluster/tls first");
+    workspace.run_command("certificate --dir first --node 0");
+    run_shell(&directory, "cp cluster.secrets/*/ca.key first.secrets/*/; rm -r cluster.secrets");
+    run_shell(&directory, "rm -r second/tls; cp -a first/tls second");
+    let command = "certificate --dir second --node 0";
+
+    workspace.run_command(command);
+
+    run_shell(&directory, "rm -r first.secrets");
+    let entry = fs::read_dir(workspace.get_path("second.secrets")).unwrap().next().unwrap();
+    let key_path = format!("{}/ca.key", entry.unwrap().file_name().display());
+    workspace.assert_failure(command, 1, &key_path);
 }
 
 #[test]
