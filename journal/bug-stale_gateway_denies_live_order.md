@@ -7,4 +7,5 @@
   data, which can be behind.
 - **Fix.** It predicts none for a cancel or a status request, whose rejection describes an order. Cost: such a request in a symbol
   that was never listed can be rejected, and then refused when it is resent. Both mean that it had no effect.
+  Since that rejection is journaled, the gateway predicts none at all.
 - **Test.** `never_denies_an_order_because_the_gateway_lacks_its_listing` in crates/lotus-sim/src/tests/fix_requests.rs.

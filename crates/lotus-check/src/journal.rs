@@ -107,6 +107,12 @@ impl JournalModel {
         // A skipped command never reaches the book.
         let expected = if applied.outcome == Err(RejectReason::InternalError) {
             applied.outcome
+        } else if applied.outcome == Err(RejectReason::UnknownSymbol) {
+            // The journal does not show a delisting, after which only orders and replaces are invalid.
+            if request.action.is_cancel() && self.books.contains_key(&request.symbol) {
+                add_violation!(violations, "the symbol is listed: {applied:?}");
+            }
+            applied.outcome
         } else if let Action::Protection(action) = request.action {
             self.apply_protection_request(applied, action)
         } else if let Some(reason) = self.find_limit_violation(applied) {

@@ -17,8 +17,8 @@ mod value;
 mod writer;
 
 pub use acceptor::{
-    Acceptor, AcceptorContext, Decline, Effect, LabeledRequest, Logon, MIN_ORDER_LIFETIME,
-    REPLAY_COMPLETE_ID, RequestIds, StoredState, SymbolCheck, VENUE_COMP_ID,
+    Acceptor, AcceptorContext, Effect, LabeledRequest, Logon, MIN_ORDER_LIFETIME,
+    REPLAY_COMPLETE_ID, RequestIds, StoredState, VENUE_COMP_ID,
 };
 pub use link::{CompId, Disconnect, Handler, Link, Output, Received};
 pub use message::{FieldError, FieldProblem, Frame, MAX_BODY_LENGTH, Message, split_frame};

@@ -2,8 +2,7 @@
 
 use crate::chunks::{create_step, join_chunks, split_steps};
 use lotus_fix::{
-    Acceptor, AcceptorContext, Decline, Effect, Frame, Logon, Message, StoredState, SymbolCheck,
-    split_frame,
+    Acceptor, AcceptorContext, Effect, Frame, Logon, Message, StoredState, split_frame,
 };
 use lotus_types::{PartitionId, RefuseReason, RejectReason, Timestamp};
 
@@ -45,15 +44,7 @@ impl Gateway {
                 .and_then(|logon| logon.check(stored).map(|()| logon))
             {
                 Ok(logon) => {
-                    self.acceptor = Some(
-                        Acceptor::new(
-                            logon,
-                            stored,
-                            (1, SymbolCheck(Box::new(|_, _| false))),
-                            output,
-                        )
-                        .unwrap(),
-                    );
+                    self.acceptor = Some(Acceptor::new(logon, stored, 1, output).unwrap());
                     self.last_number = message.get_number().unwrap();
                 }
                 Err(error) => Logon::refuse(output, message, format_args!("{error:?}")),
@@ -69,11 +60,7 @@ impl Gateway {
             let number = request.label.message_number;
             assert!(number > self.last_number, "submitted {number} after {}", self.last_number);
             (self.last_number, self.has_request) = (number, true);
-            let decline = match number % 2 {
-                0 => Decline::Invalid(RejectReason::UnknownSymbol),
-                _ => Decline::Refused(RefuseReason::Overloaded, 1),
-            };
-            acceptor.handle_decline(context, (request.symbol, &request.label), decline);
+            acceptor.handle_refusal(context, &request.label, (RefuseReason::Overloaded, 1));
         }
         let mut result =
             acceptor.poll(context, None).map(|time| assert!(time > context.output.now));

@@ -14,7 +14,6 @@ use std::collections::{BTreeMap, VecDeque};
 pub(super) enum MemberEvent {
     Report(LabeledReport),
     Declined {
-        symbol: Symbol,
         label: RequestLabel,
         reason: DeclineReason,
         retry_after_us: u32,
@@ -32,7 +31,7 @@ pub(super) struct Adapter {
     /// The front end takes them all before the session's process yields.
     events: VecDeque<MemberEvent>,
     /// The requests in flight, which the firm's windows bound.
-    labels: BTreeMap<RequestId, (Symbol, Box<RequestLabel>)>,
+    labels: BTreeMap<RequestId, Box<RequestLabel>>,
     /// Applies to every part of the latest request in all partitions.
     throttle_delay: Option<std::time::Duration>,
     /// Expires at the front end's next deadline.
@@ -45,7 +44,7 @@ impl Adapter {
     }
 
     pub fn get_label(&self, request_id: RequestId) -> Option<&RequestLabel> {
-        self.labels.get(&request_id).map(|(_, label)| &**label)
+        self.labels.get(&request_id).map(|label| &**label)
     }
 
     #[inline(never)]
@@ -72,9 +71,9 @@ impl Adapter {
             }
             _ => return,
         };
-        if let Some((symbol, label)) = self.labels.remove(&request_id) {
+        if let Some(label) = self.labels.remove(&request_id) {
             let label = *label;
-            self.events.push_back(MemberEvent::Declined { symbol, label, reason, retry_after_us });
+            self.events.push_back(MemberEvent::Declined { label, reason, retry_after_us });
         }
     }
 
@@ -134,7 +133,7 @@ impl Member {
             min_request_id.max(RequestId(last_id.max(self.initial_request_id).0.saturating_add(1)));
         let (request, now) = (Request { request_id, symbol, action }, self.get_time());
         let adapter = self.adapter.get_or_insert_default();
-        adapter.labels.insert(request_id, (symbol, Box::new(label)));
+        adapter.labels.insert(request_id, Box::new(label));
         if label.kind.covers_all_partitions() {
             if partition == PartitionId(0) {
                 let throttle = self.throttle.as_ref();
@@ -163,7 +162,7 @@ impl Member {
 
     /// Returns the `message_number` of the oldest request in flight.
     pub fn find_oldest_message_number(&self) -> Option<u32> {
-        let (_, (_, label)) = self.adapter.as_ref()?.labels.first_key_value()?;
+        let (_, label) = self.adapter.as_ref()?.labels.first_key_value()?;
         Some(label.message_number)
     }
 }

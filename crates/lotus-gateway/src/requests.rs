@@ -533,7 +533,7 @@ impl Member {
     }
 
     /// Ends the request, if any, whose outcome is the report that was just delivered. `outcome` may
-    /// be `None` while `renames` is empty.
+    /// be `None` for a native connection whose `renames` is empty.
     #[inline]
     pub fn complete_request(
         &mut self,
@@ -559,7 +559,12 @@ impl Member {
         {
             attachment.highest_release_id = request.request_id;
         }
-        if index > 0 && !request.action.is_cancel() {
+        // Unlisted symbols would let `overtaking_ids` grow without a limit.
+        let is_unlisted = matches!(
+            outcome,
+            Some(ReportKind::Rejected { reason: RejectReason::UnknownSymbol, .. })
+        );
+        if index > 0 && !request.action.is_cancel() && !is_unlisted {
             self.overtaking_ids.insert(request.symbol, request.request_id);
         }
         if let Some(adapter) = &mut self.adapter {

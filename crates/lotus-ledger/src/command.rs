@@ -7,7 +7,7 @@ use super::{
     ProtectionCommand, ReportClaim,
 };
 use lotus_types::{
-    Action, Instrument, NodeId, OrderId, RequestId, RequestLabel, SessionId, Timestamp,
+    Action, Instrument, NodeId, OrderId, RequestId, RequestLabel, SessionId, Symbol, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,9 @@ pub enum Command {
     /// Follows a [`Command::StartGeneration`] in its entry. If that starts a generation, the member
     /// requests in the entries at these indexes have no effect.
     DiscardRequests(std::ops::Range<u64>),
+    /// Rejects a FIX request for its symbol, so that every later connection finds that outcome. The
+    /// request has no `instrument` and no earlier ids.
+    RejectUnlisted(Symbol, RequestCommand),
 }
 
 /// Lists an instrument if a locate code is left, or changes its tick and lot size.

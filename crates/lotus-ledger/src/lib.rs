@@ -172,6 +172,17 @@ impl Ledger {
         self.instrument_indexes.get(&symbol).copied()
     }
 
+    /// Returns the index of `symbol`, unless `action` is invalid because it is not or no longer listed.
+    #[inline]
+    pub fn find_request_instrument(
+        &self,
+        symbol: Symbol,
+        action: &Action,
+    ) -> Option<InstrumentIndex> {
+        let is_order = || matches!(action, Action::New { .. } | Action::Replace { .. });
+        self.find_instrument(symbol).filter(|&index| !self.is_delisted(index) || !is_order())
+    }
+
     /// Returns the highest entry timestamp so far.
     #[inline]
     pub fn get_log_time(&self) -> Timestamp {
@@ -232,6 +243,9 @@ impl Ledger {
                 step.sink.handle_claim(gateway, claim, result);
             }
             Command::Format1ClusterId(_) | Command::DiscardRequests(_) => {}
+            Command::RejectUnlisted(symbol, ref request) => {
+                self.reject_unlisted(symbol, request, step)
+            }
             Command::Checkpoint(gateway, ref request) => {
                 self.checkpoints.apply_request(gateway, request.clone(), step.sink);
             }
@@ -316,9 +330,7 @@ impl Ledger {
         if let Some(state) = &command.chain_state {
             target_id = self.resolve_chain((command, state), step)?;
             if target_id.is_none() {
-                if let Some((_, gateway)) = self.sessions.find_sender(command) {
-                    step.sink.handle_overload(gateway, command);
-                }
+                self.refuse_request(command, step.sink);
                 return Ok(());
             }
         }
@@ -341,6 +353,40 @@ impl Ledger {
             return self.apply_protection_request(command, firm, action, step);
         }
         self.apply_action(command, firm, open_order_count, step)
+    }
+
+    fn refuse_request(&self, command: &RequestCommand, sink: &mut impl OutputSink) {
+        if let Some((_, gateway)) = self.sessions.find_sender(command) {
+            sink.handle_overload(gateway, command);
+        }
+    }
+
+    #[cold]
+    fn reject_unlisted(
+        &mut self,
+        symbol: Symbol,
+        command: &RequestCommand,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        let RequestCommand { session, request_id, action, .. } = *command;
+        if self.are_requests_discarded(step.position.index) {
+            return;
+        } else if self.find_request_instrument(symbol, &action).is_some() {
+            // The leader had not applied the listing yet.
+            return self.refuse_request(command, step.sink);
+        }
+        let Some((firm, _)) = self.sessions.admit_request(command) else { return };
+        let reason = RejectReason::UnknownSymbol;
+        step.sink.handle_request(&AppliedRequest {
+            timestamp: step.timestamp,
+            session,
+            firm,
+            request: Request { request_id, symbol, action },
+            restated_terms: None,
+            outcome: Err(reason),
+        });
+        let kind = ReportKind::Rejected { request_id, order_id: action.get_order_id(), reason };
+        self.send_report(session, symbol, kind, step);
     }
 
     /// Applies an admitted order, cancel or replace.

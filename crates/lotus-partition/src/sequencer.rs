@@ -14,10 +14,12 @@ use super::symbol_cache::SymbolCache;
 use lotus_frames::DeclineReason;
 use lotus_ledger::encoding::Item;
 use lotus_ledger::packing::RequestRecord;
-use lotus_ledger::{Command, EntryHeader};
+use lotus_ledger::{Command, EntryHeader, RequestCommand};
 use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_runtime::{Address, Context, Histogram, Lane, Outcome, Process, Time};
-use lotus_types::{Action, FirmId, OrderId, ProtectionAction, RefuseReason, charge_reductions};
+use lotus_types::{
+    Action, FirmId, OrderId, ProtectionAction, RefuseReason, Symbol, charge_reductions,
+};
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -184,6 +186,28 @@ impl Sequencer {
         match action.get_created_order_id() {
             Some(order_id) => self.enqueue_order(submission, order_id, now),
             None => self.enqueue_cancel(submission, now),
+        }
+    }
+
+    /// Sequences the rejection of a request in the unlisted `symbol`, or refuses the request. It has
+    /// no mailbox to wait in, and must not pass the queued orders of a delisted instrument.
+    #[cold]
+    pub fn sequence_unlisted(&mut self, submission: Submission, symbol: Symbol, now: Time) {
+        let Submission { ref command, firm, deadline, .. } = submission;
+        if self.is_low_on_space {
+            self.refuse(&submission, RefuseReason::Unavailable);
+        } else if now >= deadline {
+            self.refuse(&submission, RefuseReason::DeadlineExpired);
+        } else if self.count_direct_slots(now) == 0 {
+            self.refuse(&submission, RefuseReason::Overloaded);
+        } else if matches!(command.action, Action::Cancel { .. })
+            && let Err(delay) = self.allowances.check_request(command, firm, false, now, None)
+        {
+            self.decline(&submission, DeclineReason::Throttled(delay));
+        } else if submission.enqueue_time > self.interruption_time {
+            let command =
+                RequestCommand { previous_order_ids: Box::default(), ..submission.command };
+            self.append_command(&Command::RejectUnlisted(symbol, command));
         }
     }
 

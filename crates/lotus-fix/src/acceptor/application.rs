@@ -10,9 +10,7 @@ use super::resend::ResendQueue;
 use super::restatements::Restatements;
 use super::store::{StoreLink, StoredMessage};
 use super::summaries::Summaries;
-use super::{
-    Effect, LOGOUT_TIMEOUT, LabeledRequest, Logon, REPLAY_COMPLETE_ID, Sender, SymbolCheck,
-};
+use super::{Effect, LOGOUT_TIMEOUT, LabeledRequest, Logon, REPLAY_COMPLETE_ID, Sender};
 use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, TEST_REQUEST,
 };
@@ -50,11 +48,8 @@ pub(super) struct PartitionProgress {
 pub(super) struct Application {
     pub logon: Logon,
     pub logon_reply_time: u64,
-    /// Makes message numbers unique in the ids of rejections, on every connection alike.
-    pub start_epoch: u64,
     /// Whether the member must answer a message before the connection attaches.
     pub awaits_reply: bool,
-    pub is_unlisted: SymbolCheck,
     clock: MemberClock,
     pub checkpoint: Checkpoint,
     /// Whether `checkpoint.confirmed` has yet to be stored.
@@ -85,16 +80,10 @@ pub(super) struct Application {
 }
 
 impl Application {
-    pub fn new(
-        logon: Logon,
-        mut checkpoint: Checkpoint,
-        is_unlisted: SymbolCheck,
-        output: &Output,
-    ) -> Self {
+    pub fn new(logon: Logon, mut checkpoint: Checkpoint, output: &Output) -> Self {
         let epochs = &mut checkpoint.epochs;
         epochs.highest_login = logon.epoch.max(epochs.highest_login.saturating_add(1));
-        let (start_epoch, awaits_reply) =
-            (*epochs.start.get_or_insert(logon.epoch), epochs.highest_login > logon.epoch);
+        let awaits_reply = epochs.highest_login > logon.epoch;
         let logon_age = output.wall_time.0.saturating_sub(logon.read_time.0);
         let confirmed = &checkpoint.confirmed;
         let create_progress =
@@ -102,9 +91,7 @@ impl Application {
         Self {
             logon,
             logon_reply_time: 0,
-            start_epoch,
             awaits_reply,
-            is_unlisted,
             clock: MemberClock::new(logon.sending_time, output.now.saturating_sub(logon_age)),
             has_new_position: true,
             confirmed_number: confirmed.outbound_number,
@@ -299,7 +286,7 @@ impl Application {
             sender.effects.extend(recorded.map(|request| Effect::RecordResend(request, native_id)));
             let may_precede_replay =
                 self.checkpoint.epochs.omitted_requests.contains(number, original_time);
-            let resent = ResentRequest { label, may_precede_replay, symbol, partition, recorded };
+            let resent = ResentRequest { label, may_precede_replay, partition, recorded };
             if self.is_replayed(partition) || self.in_doubt.is_full() {
                 self.resolve_in_doubt(sender, &resent);
             } else {
@@ -315,12 +302,7 @@ impl Application {
             );
             sender.effects.extend(refusal);
         } else if is_withdrawn || (arrival_time == 0 && !action.is_cancel()) {
-            self.decline_request(
-                sender,
-                (symbol, &label),
-                (RefuseReason::DeadlineExpired, 0),
-                false,
-            );
+            self.refuse_request(sender, &label, (RefuseReason::DeadlineExpired, 0), false);
             sender.effects.extend(refusal);
         } else {
             let arrival_time = if arrival_time == 0 { sender.output.now } else { arrival_time };

@@ -54,8 +54,6 @@ pub(super) struct Checkpoint {
 /// Follows the other fields of a stored checkpoint since format 3.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Epochs {
-    /// That of the `Logon` which started the numbers, or else of the first one in format 3.
-    pub start: Option<u64>,
     /// The highest login epoch that is known to have held the session, in any protocol.
     pub highest_login: u64,
     /// Contains every request with a report within the confirmed `report_numbers`.
@@ -86,7 +84,7 @@ impl Checkpoint {
             return Ok(checkpoint);
         }
         let mut restarted = Self::new(today, checkpoint.confirmed.report_numbers);
-        restarted.epochs = Epochs { start: None, ..checkpoint.epochs };
+        restarted.epochs = checkpoint.epochs;
         restarted.epochs.omitted_requests.add_renumbered_copies(logon.sending_time);
         Ok(restarted)
     }

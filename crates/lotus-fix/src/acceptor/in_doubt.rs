@@ -40,8 +40,7 @@ pub(super) struct ResentRequest {
     pub label: RequestLabel,
     /// Whether its report may be from before the start of the replay.
     pub may_precede_replay: bool,
-    /// `None`, like `partition`, for a request in all instruments.
-    pub symbol: Option<Symbol>,
+    /// `None` for a request in all instruments.
     pub partition: Option<PartitionId>,
     /// What [`Effect::RecordResend`](super::Effect::RecordResend) has recorded.
     pub recorded: Option<Request>,

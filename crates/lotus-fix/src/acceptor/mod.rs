@@ -19,7 +19,6 @@ mod summaries;
 pub use checkpoint::StoredState;
 pub use logon::{Logon, VENUE_COMP_ID};
 pub use member_clock::MIN_ORDER_LIFETIME;
-pub use outcomes::Decline;
 pub use request_ids::RequestIds;
 
 use crate::{
@@ -28,9 +27,7 @@ use crate::{
 use application::Application;
 use checkpoint::{Checkpoint, RESERVED_NUMBER_COUNT};
 use in_doubt::InDoubt;
-use lotus_types::{
-    Action, OrderId, PartitionId, Request, RequestId, RequestKind, RequestLabel, Symbol,
-};
+use lotus_types::{Action, OrderId, PartitionId, Request, RequestId, RequestLabel, Symbol};
 
 use std::collections::VecDeque;
 use store::{MessageStore, StoredMessage};
@@ -51,15 +48,6 @@ pub struct AcceptorContext {
     pub should_yield: bool,
     store: MessageStore,
     next_confirmation_time: u64,
-}
-
-/// Returns whether the venue rejects a request without journaling it, because of its symbol.
-pub struct SymbolCheck(pub Box<dyn Fn(Symbol, RequestKind) -> bool>);
-
-impl std::fmt::Debug for SymbolCheck {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str("SymbolCheck")
-    }
 }
 
 /// A request that gets a report or a call of [`Acceptor::handle_decline`].
@@ -120,7 +108,7 @@ impl Acceptor {
     pub fn new(
         logon: Logon,
         stored: StoredState,
-        (partition_count, is_unlisted): (u16, SymbolCheck),
+        partition_count: u16,
         output: &Output,
     ) -> Result<Self, Disconnect> {
         let mut checkpoint = Checkpoint::decode(stored, &logon, partition_count)?;
@@ -137,7 +125,7 @@ impl Acceptor {
         );
         link.set_outbound_limit(0);
         link.enable_incremental_drain();
-        let application = Application::new(logon, checkpoint, is_unlisted, output);
+        let application = Application::new(logon, checkpoint, output);
         Ok(Self { link, application, is_logged_on: false, is_storing: false })
     }
 

@@ -10,21 +10,9 @@ use crate::message_type::{
 };
 use crate::{ReportId, tag};
 use lotus_types::{
-    Fork, LabeledReport, OrderId, PartitionId, RefuseReason, RejectReason, ReportKind,
-    ReportLabels, RequestKind, RequestLabel, Symbol, TargetState, Timestamp,
+    Fork, LabeledReport, PartitionId, RefuseReason, RejectReason, ReportKind, ReportLabels,
+    RequestKind, RequestLabel, Timestamp,
 };
-
-/// Odd, so that different order ids have different products.
-const HASH_MULTIPLIER: u64 = 0x9E37_79B9_7F4A_7C15;
-
-/// Why a request was not journaled.
-#[derive(Clone, Copy, Debug)]
-pub enum Decline {
-    /// It can be retried, after this many microseconds.
-    Refused(RefuseReason, u32),
-    /// It is invalid.
-    Invalid(RejectReason),
-}
 
 impl Acceptor {
     /// Sends the next report of a partition.
@@ -76,33 +64,21 @@ impl Acceptor {
         });
     }
 
-    /// Sends the outcome of a submitted request that has no report.
-    pub fn handle_decline(
+    /// Refuses a submitted request, which can be retried after the microseconds in `refusal`.
+    /// That is the only outcome without a report, so a later connection can repeat it.
+    pub fn handle_refusal(
         &mut self,
         context: &mut AcceptorContext,
-        (symbol, label): (Symbol, &RequestLabel),
-        decline: Decline,
+        label: &RequestLabel,
+        refusal: (RefuseReason, u32),
     ) {
         let (application, sender) =
             (&mut self.application, &mut context.create_sender(&mut self.link));
-        let refusal = match decline {
-            Decline::Refused(reason, retry_after_us) => (reason, retry_after_us),
-            // The gateway chose the id before it knew the partition's highest. A retry gets a new one.
-            Decline::Invalid(reason)
-                if reason == RejectReason::DuplicateRequestId
-                    || label.kind.covers_all_partitions() =>
-            {
-                (RefuseReason::Unavailable, 0)
-            }
-            Decline::Invalid(reason) => {
-                return application.reject_request(sender, (symbol, label), reason, false);
-            }
-        };
         match label.kind {
             RequestKind::CancelAll | RequestKind::ListAll => {
                 application.collect_outcome(sender, label, Err(refusal), false);
             }
-            _ => application.decline_request(sender, (Some(symbol), label), refusal, false),
+            _ => application.refuse_request(sender, label, refusal, false),
         }
     }
 
@@ -182,8 +158,11 @@ impl Application {
         };
         let response = Response { id, symbol, time: report.timestamp, labels };
         let delivery = Delivery { is_report: true, is_resend };
+        let is_unlisted =
+            matches!(report.kind, ReportKind::Rejected { reason: RejectReason::UnknownSymbol, .. });
+        let is_summarized = |request: &RequestLabel| has_summary(request.kind) && !is_unlisted;
         match (&labels.request, report.kind) {
-            (Some(request), kind) if has_summary(request.kind) => {
+            (Some(request), kind) if is_summarized(request) => {
                 if let ReportKind::OrderStatus { .. } = kind {
                     self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
                         response.write_execution_report(writer, &kind);
@@ -218,7 +197,7 @@ impl Application {
         } else if !is_rewound {
             self.in_doubt.record_id_changes(report, labels.request.as_ref());
         }
-        if let Some(request) = labels.request.as_ref().filter(|label| !has_summary(label.kind)) {
+        if let Some(request) = labels.request.as_ref().filter(|label| !is_summarized(label)) {
             let has_succeeded = !matches!(report.kind, ReportKind::Rejected { .. });
             self.in_doubt.record_outcome(request, has_succeeded, number);
         }
@@ -230,46 +209,6 @@ impl Application {
             });
         }
         self.detect_replay_end(partition);
-    }
-
-    /// Rejects a request that is not journaled.
-    fn reject_request(
-        &mut self,
-        sender: &mut Sender,
-        (symbol, label): (Symbol, &RequestLabel),
-        reason: RejectReason,
-        is_resend: bool,
-    ) {
-        // A replace is also declined in a delisted instrument, where its order has existed.
-        let is_replace = matches!(label.kind, RequestKind::Replace(_));
-        let target = if is_replace { TargetState::Unknown } else { TargetState::NeverEntered };
-        let labels = &ReportLabels { request: Some(*label), target, ..Default::default() };
-        // A standby can use the same message number for another request.
-        let OrderId(order_id) = OrderId::from_client_order_id(&label.client_order_id);
-        let origin = self.start_epoch.wrapping_add(order_id.wrapping_mul(HASH_MULTIPLIER));
-        let id = ResponseId::Request(origin, label.message_number, self.logon.session);
-        let response = Response { id, symbol, time: sender.output.wall_time, labels };
-        let header =
-            (response.get_rejection_type(label.kind), Delivery { is_report: false, is_resend });
-        self.send_response(sender, header, |writer| {
-            response.write_rejection(writer, label, reason)
-        });
-    }
-
-    /// Refuses a request, or rejects it if `symbol` is not listed, as any later gateway would.
-    pub fn decline_request(
-        &mut self,
-        sender: &mut Sender,
-        (symbol, label): (Option<Symbol>, &RequestLabel),
-        refusal: (RefuseReason, u32),
-        is_resend: bool,
-    ) {
-        match symbol.filter(|&symbol| self.is_unlisted.0(symbol, label.kind)) {
-            Some(symbol) => {
-                self.reject_request(sender, (symbol, label), RejectReason::UnknownSymbol, is_resend)
-            }
-            None => self.refuse_request(sender, label, refusal, is_resend),
-        }
     }
 
     pub fn refuse_request(
@@ -315,19 +254,12 @@ impl Application {
         let is_unknown = resent.may_precede_replay
             || !self.is_replayed(resent.partition)
             || self.in_doubt.is_incomplete(resent.partition);
-        let is_unlisted =
-            resent.symbol.is_some_and(|symbol| self.is_unlisted.0(symbol, request.kind));
         match (outcome.is_some(), is_unknown) {
             (true, _) => {}
-            (false, false) if has_summary(request.kind) && !is_unlisted => {
-                self.send_summary(sender, request, true)
+            (false, false) if has_summary(request.kind) => self.send_summary(sender, request, true),
+            (false, false) => {
+                self.refuse_request(sender, request, (RefuseReason::DeadlineExpired, 0), true)
             }
-            (false, false) => self.decline_request(
-                sender,
-                (resent.symbol, request),
-                (RefuseReason::DeadlineExpired, 0),
-                true,
-            ),
             (false, true) => {
                 self.reject_without_outcome(
                     sender,

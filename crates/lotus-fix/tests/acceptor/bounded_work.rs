@@ -1,7 +1,6 @@
 //! Resends and filled gaps take several steps, which the member cannot observe.
 
 use crate::fixture::*;
-use lotus_fix::Decline;
 use lotus_types::RefuseReason;
 
 /// Returns a gateway that has sent report 1, 1,000 refusals as the messages 3 to 1,002, and the
@@ -9,10 +8,10 @@ use lotus_types::RefuseReason;
 fn start_with_history(report_count: u64) -> Gateway {
     let mut gateway = Gateway::start();
     let request = gateway.enter_order(2, "a", 1);
-    let decline = Decline::Refused(RefuseReason::Overloaded, 0);
+    let refusal = (RefuseReason::Overloaded, 0);
     for _ in 0..1000 {
         gateway.run(|acceptor, context| {
-            acceptor.handle_decline(context, (request.symbol, &request.label), decline);
+            acceptor.handle_refusal(context, &request.label, refusal);
             Ok(())
         });
     }

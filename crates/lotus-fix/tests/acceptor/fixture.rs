@@ -33,8 +33,6 @@ pub struct Gateway {
     /// What a `Logon` is checked against, if not `checkpoint`.
     pub previewed_checkpoint: Option<Vec<u8>>,
     partition_count: u16,
-    /// The symbol that the next connection finds unlisted.
-    pub unlisted_symbol: &'static str,
     /// While this is set, no checkpoint is stored.
     pub is_cut_off: bool,
     /// Whether reports are of commands that were logged in format 1.
@@ -50,7 +48,7 @@ impl Gateway {
     }
 
     pub fn start_with(partition_count: u16) -> Self {
-        let mut gateway = Self { partition_count, unlisted_symbol: "UNLISTED", ..Self::default() };
+        let mut gateway = Self { partition_count, ..Self::default() };
         gateway.context.output.now = MILLISECOND;
         gateway.context.output.wall_time = Timestamp(1_800_000_000_000_000_000);
         gateway.log_on("34=1");
@@ -84,12 +82,8 @@ impl Gateway {
             return logon.write_refusal(output, format_args!("{reason:?}"));
         }
         let stored = StoredState { checkpoint: &self.checkpoint, login_epoch };
-        let unlisted_symbol: Symbol = self.unlisted_symbol.parse().unwrap();
-        let is_unlisted = SymbolCheck(Box::new(move |symbol, _| symbol == unlisted_symbol));
         self.login_epoch = logon.epoch;
-        self.acceptor = Some(
-            Acceptor::new(logon, stored, (self.partition_count, is_unlisted), output).unwrap(),
-        );
+        self.acceptor = Some(Acceptor::new(logon, stored, self.partition_count, output).unwrap());
         self.run(|_, _| Ok(()));
     }
 

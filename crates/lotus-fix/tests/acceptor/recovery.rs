@@ -1,7 +1,7 @@
 //! What a session keeps from one connection to the next.
 
 use crate::fixture::*;
-use lotus_fix::{Decline, Effect, LabeledRequest};
+use lotus_fix::{Effect, LabeledRequest};
 use lotus_types::*;
 
 #[test]
@@ -184,8 +184,8 @@ fn covers_every_sent_message_with_one_gap_fill_when_it_rewinds() {
         let mut gateway = Gateway::start_with_confirmed_order();
         let request = gateway.enter_order(4, "b", 2);
         gateway.run(|acceptor, context| {
-            let decline = Decline::Refused(RefuseReason::Overloaded, 0);
-            acceptor.handle_decline(context, (request.symbol, &request.label), decline);
+            let refusal = (RefuseReason::Overloaded, 0);
+            acceptor.handle_refusal(context, &request.label, refusal);
             Ok(())
         });
         (3..2000).for_each(|number| gateway.accept_order(&request, number));
@@ -206,9 +206,9 @@ fn logs_out_instead_of_skipping_a_refusal_that_it_no_longer_has() {
     let mut gateway = Gateway::start();
     let request = gateway.enter_order(2, "a", 1);
     gateway.run(|acceptor, context| {
-        let decline = Decline::Refused(RefuseReason::Overloaded, 0);
+        let refusal = (RefuseReason::Overloaded, 0);
         for _ in 0..2000 {
-            acceptor.handle_decline(context, (request.symbol, &request.label), decline);
+            acceptor.handle_refusal(context, &request.label, refusal);
         }
         Ok(())
     });
@@ -277,16 +277,14 @@ fn names_the_session_in_each_exec_id_except_one_from_before_the_upgrade() {
     gateway.enter_order(2, "a", 1);
     gateway.is_format_1 = false;
     let request = gateway.enter_order(3, "b", u64::MAX);
-    gateway.run(|acceptor, context| {
-        let decline = Decline::Invalid(RejectReason::UnknownSymbol);
-        acceptor.handle_decline(context, (request.symbol, &request.label), decline);
-        Ok(())
-    });
+    let (request_id, order_id) = (RequestId(3), request.action.get_order_id());
+    let kind = ReportKind::Rejected { request_id, order_id, reason: RejectReason::UnknownSymbol };
+    gateway.deliver_report((request.symbol, Some(request.label)), u64::MAX - 1, kind);
 
     gateway.expect_messages(&[
         "17=0-1",
         "17=0-18446744073709551615-7",
-        "17=R8468741215225514576-3-7",
+        "17=0-18446744073709551614-7",
     ]);
 }
 
@@ -305,20 +303,6 @@ fn neither_executes_nor_refuses_a_copy_that_was_first_sent_before_a_reset() {
         gateway.expect_messages(&["35=j|379=a|380=0"]);
         assert_eq!(gateway.take_requests(), []);
     }
-}
-
-#[test]
-fn states_no_order_status_when_it_rejects_a_replace_without_the_journal() {
-    let mut gateway = Gateway::start();
-    gateway.send("35=G|34=2|11=b|41=a|55=AAPL|54=1|38=100|40=2|44=1.25");
-    let request = gateway.take_requests()[0];
-    gateway.run(|acceptor, context| {
-        let decline = Decline::Invalid(RejectReason::UnknownSymbol);
-        acceptor.handle_decline(context, (request.symbol, &request.label), decline);
-        Ok(())
-    });
-
-    gateway.expect_messages(&["35=j|379=b|380=1"]);
 }
 
 #[test]
@@ -378,29 +362,6 @@ fn refuses_no_order_whose_report_a_standby_has_confirmed() {
 
         gateway.expect_messages(&["379=a|380=0", "379=b|380=4"]);
     }
-}
-
-#[test]
-fn gives_another_id_to_the_rejection_of_a_standbys_order_with_the_same_number() {
-    let mut gateway = Gateway::start();
-    let reject_order = |gateway: &mut Gateway, name| {
-        gateway.send(&create_order(3, name));
-        let request = gateway.take_requests()[0];
-        gateway.run(|acceptor, context| {
-            let decline = Decline::Invalid(RejectReason::UnknownSymbol);
-            acceptor.handle_decline(context, (request.symbol, &request.label), decline);
-            Ok(())
-        });
-        let message = gateway.take_messages().pop().unwrap();
-        message.split('|').find(|field| field.starts_with("17=R")).unwrap().to_owned()
-    };
-    gateway.send("35=0|34=2");
-    let first_id = reject_order(&mut gateway, "a");
-
-    gateway.log_on("34=2");
-    gateway.resend("35=4|34=1|123=Y|36=2");
-
-    assert_ne!(reject_order(&mut gateway, "b"), first_id);
 }
 
 #[test]
@@ -577,22 +538,10 @@ fn names_a_broken_trade_by_the_exec_id_of_its_own_format() {
 }
 
 #[test]
-fn rejects_a_late_order_in_an_unlisted_symbol_before_and_after_a_failover() {
-    repeat_late_order("UNLISTED", |_| {}, "35=8|11=a|150=8");
-}
-
-#[test]
-#[should_panic(expected = "UnknownSymbol")]
-fn known_issue_request_gets_second_outcome_after_failover() {
-    repeat_late_order("AAPL", |gateway| gateway.unlisted_symbol = "AAPL", "379=a|380=4");
-}
-
-/// Asserts that a late order in `symbol` gets `expected`, also after `change_listing` and a logon.
-fn repeat_late_order(symbol: &str, change_listing: fn(&mut Gateway), expected: &str) {
-    let (mut gateway, order) = (Gateway::start(), create_order(2, "a").replace("AAPL", symbol));
+fn repeats_the_refusal_of_a_late_order_after_a_failover() {
+    let (mut gateway, order, expected) = (Gateway::start(), create_order(2, "a"), "379=a|380=4");
     gateway.resend(&order);
     gateway.expect_messages(&[expected]);
-    change_listing(&mut gateway);
     gateway.log_on("34=3");
     gateway.complete_replay(0);
     gateway.take_messages();

@@ -227,9 +227,9 @@ impl Model {
         for mut request in self.gateway.take_requests() {
             if self.random.random_bool(0.2) {
                 // The gateway has not journaled it by its deadline.
-                let decline = lotus_fix::Decline::Refused(RefuseReason::DeadlineExpired, 0);
+                let refusal = (RefuseReason::DeadlineExpired, 0);
                 self.gateway.run(|acceptor, context| {
-                    acceptor.handle_decline(context, (request.symbol, &request.label), decline);
+                    acceptor.handle_refusal(context, &request.label, refusal);
                     Ok(())
                 });
                 self.gateway.take_messages();

@@ -8,16 +8,15 @@ use super::member::Member;
 use super::register::{Completion, Register};
 use super::session::Session;
 use logon::PendingLogon;
-use lotus_access::{IdleTimer, Logout, RecordKey, Reference, ReferenceRecord};
+use lotus_access::{IdleTimer, Logout};
 use lotus_fix::{
-    Acceptor, AcceptorContext, Decline, Disconnect, Effect, Frame, Logon, MAX_BODY_LENGTH,
-    MIN_ORDER_LIFETIME, Message, Output, StoredState, SymbolCheck, split_frame,
+    Acceptor, AcceptorContext, Disconnect, Effect, Frame, Logon, MAX_BODY_LENGTH,
+    MIN_ORDER_LIFETIME, Message, Output, StoredState, split_frame,
 };
 use lotus_frames::DeclineReason;
 use lotus_protocol::{LogoutReason, PartitionPosition};
 use lotus_runtime::{Context, ExitReason, Socket, Time};
-use lotus_types::{PartitionId, RequestKind, Timestamp};
-use std::rc::Rc;
+use lotus_types::{PartitionId, RefuseReason, Timestamp};
 use std::time::Duration;
 
 /// Messages read in one activation, which takes about as long as a native one.
@@ -130,15 +129,9 @@ impl FixState {
             unreachable!("the caller has matched the state");
         };
         let (register, logon) = *reading;
-        let is_unlisted = create_symbol_check(member.gateway.reference.clone());
         let stored = StoredState { checkpoint, login_epoch: register.get_writer_epoch() };
-        let acceptor = Acceptor::new(
-            logon,
-            stored,
-            (member.gateway.get_partition_count(), is_unlisted),
-            output,
-        )
-        .map_err(convert_disconnect)?;
+        let acceptor = Acceptor::new(logon, stored, member.gateway.get_partition_count(), output)
+            .map_err(convert_disconnect)?;
         *self = Self::Open(Box::new((register, acceptor)));
         Ok(())
     }
@@ -173,15 +166,15 @@ fn handle_event(
 ) -> Result<(), Disconnect> {
     match event {
         MemberEvent::Report(report) => acceptor.handle_report(shared, &report),
-        MemberEvent::Declined { symbol, label, reason, retry_after_us } => {
-            let decline = match reason {
-                DeclineReason::Refused(reason) => Decline::Refused(reason, retry_after_us),
-                DeclineReason::Throttled(_) => {
-                    Decline::Refused(lotus_types::RefuseReason::Throttled, retry_after_us)
-                }
-                DeclineReason::Invalid(reason) => Decline::Invalid(reason),
+        MemberEvent::Declined { label, reason, retry_after_us } => {
+            let reason = match reason {
+                DeclineReason::Refused(reason) => reason,
+                DeclineReason::Throttled(_) => RefuseReason::Throttled,
+                // The gateway chose the id before it knew the partition's highest, or the leader
+                // cannot journal a rejection yet. A retry gets a new id.
+                DeclineReason::Invalid(_) => RefuseReason::Unavailable,
             };
-            acceptor.handle_decline(shared, (symbol, &label), decline);
+            acceptor.handle_refusal(shared, &label, (reason, retry_after_us));
         }
         MemberEvent::ReplayComplete(partition, last_report_number) => {
             acceptor.handle_replay_complete(shared, partition, last_report_number);
@@ -239,20 +232,6 @@ impl Member {
             Err(disconnect) => Err(convert_disconnect(disconnect)),
         }
     }
-}
-
-/// Predicts the leader's check of a symbol from the gateway's reference data.
-fn create_symbol_check(reference: Rc<Reference>) -> SymbolCheck {
-    SymbolCheck(Box::new(move |symbol, kind| {
-        match reference.find_record(RecordKey::Instrument(symbol)) {
-            Some(ReferenceRecord::Listing(listing)) => {
-                listing.is_delisted && matches!(kind, RequestKind::New(_) | RequestKind::Replace(_))
-            }
-            // This node may lack a new listing, and a rejection would say that the order never existed.
-            None if matches!(kind, RequestKind::Cancel | RequestKind::Status) => false,
-            record => record.is_none() && reference.is_imported() && !symbol.is_reserved(),
-        }
-    }))
 }
 
 fn get_order_lifetime(member: &Member) -> Duration {

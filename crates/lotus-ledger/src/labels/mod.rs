@@ -4,8 +4,8 @@ mod recent_orders;
 
 use crate::{RequestCommand, RoutedReport};
 use lotus_types::{
-    Account, Action, OrderId, OrderLabel, ProtectionAction, Report, ReportKind, ReportLabels,
-    RequestId, RequestKind, RequestLabel, SessionId, Symbol, TargetState,
+    Account, Action, OrderId, OrderLabel, ProtectionAction, RejectReason, Report, ReportKind,
+    ReportLabels, RequestId, RequestKind, RequestLabel, SessionId, Symbol, TargetState,
 };
 use recent_orders::{RecentOrderTable, Resolution};
 use serde::{Deserialize, Serialize};
@@ -172,6 +172,13 @@ impl LabelTable {
         };
         match (pending, report.kind) {
             _ if !has_recent_orders => {}
+            (Some(request), ReportKind::Rejected { reason: RejectReason::UnknownSymbol, .. }) => {
+                // A replace is also rejected in a delisted instrument, where its order has existed.
+                labels.target = match request.label.kind {
+                    RequestKind::Replace(_) => TargetState::Unknown,
+                    _ => TargetState::NeverEntered,
+                };
+            }
             (Some(request), ReportKind::Rejected { order_id, .. })
                 if !matches!(request.label.kind, RequestKind::New(_)) =>
             {

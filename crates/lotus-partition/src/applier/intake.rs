@@ -186,11 +186,9 @@ impl Applier {
     ) {
         let command = record.decode();
         let RequestCommand { session, login_token, request_id, action, .. } = command;
-        let instrument = self.get_state().and_then(|state| {
-            let index = state.ledger.find_instrument(symbol)?;
-            let is_order = || matches!(action, Action::New { .. } | Action::Replace { .. });
-            (!state.ledger.is_delisted(index) || !is_order()).then_some(index)
-        });
+        let instrument = self
+            .get_state()
+            .and_then(|state| state.ledger.find_request_instrument(symbol, &action));
         let instrument = instrument.or_else(|| {
             use ProtectionAction::{KillSwitch, MassCancel, MassStatus};
             let accepts_wildcard = matches!(
@@ -204,9 +202,14 @@ impl Applier {
             let declined = Downstream::Declined { session, login_token, request_id, reason };
             self.partition.send_unbuffered(origin, &declined)
         };
-        let Some(instrument) = instrument else {
-            return decline_request(DeclineReason::Invalid(RejectReason::UnknownSymbol));
+        // A FIX request can be resent, and must then get the same outcome.
+        let is_journaled = || {
+            command.label.is_some()
+                && self.get_ledger().is_some_and(|ledger| ledger.has_format_3_rules())
         };
+        if instrument.is_none() && !is_journaled() {
+            return decline_request(DeclineReason::Invalid(RejectReason::UnknownSymbol));
+        }
         if let Some(ledger) = self.get_ledger().filter(|ledger| ledger.has_debts())
             && let Some(debt) = ledger.find_debt(firm, &action, self.partition.get_wall_time())
         {
@@ -214,12 +217,19 @@ impl Applier {
         }
         let now = self.partition.system.get_time();
         let submission = Submission {
-            command: RequestCommand { gateway_epoch, instrument, ..command },
+            command: RequestCommand {
+                gateway_epoch,
+                instrument: instrument.unwrap_or(0),
+                ..command
+            },
             firm,
             origin,
             deadline: self.partition.peers.convert_time(origin.0, Time(deadline)),
             enqueue_time: now,
             live_target: None,
+        };
+        let Some(instrument) = instrument else {
+            return sequencer.sequence_unlisted(submission, symbol, now);
         };
         sequencer.admit_request(submission, now, |order_id| {
             self.read_book(instrument, |book| book.contains_order(session, order_id)) == Some(true)

@@ -444,6 +444,15 @@ fn follows_a_failed_replace_to_a_native_order_with_a_high_id() {
     }
 }
 
+fn list_added_instrument(simulation: &mut Simulation) {
+    let instrument = lotus_types::Instrument {
+        symbol: "ADDED".parse().unwrap(),
+        tick_size: lotus_types::Price(1),
+        lot_size: lotus_types::Quantity(1),
+    };
+    assert!(simulation.change_reference(0, ReferenceChange::ListInstrument(instrument)));
+}
+
 #[test]
 fn never_denies_an_order_because_the_gateway_lacks_its_listing() {
     run_scenario(|simulation| {
@@ -453,12 +462,7 @@ fn never_denies_an_order_because_the_gateway_lacks_its_listing() {
         let pause = Fault::Pause { nodes: vec![GATEWAYS[0]] };
         simulation.start_fault(&pause);
         super::control_log::write_many_records(simulation, 4)?;
-        let instrument = lotus_types::Instrument {
-            symbol: "ADDED".parse().unwrap(),
-            tick_size: lotus_types::Price(1),
-            lot_size: lotus_types::Quantity(1),
-        };
-        assert!(simulation.change_reference(0, ReferenceChange::ListInstrument(instrument)));
+        list_added_instrument(simulation);
         simulation.run_for(SECOND)?;
         simulation.end_fault(&pause);
         simulation.run_for(3 * SECOND)?;
@@ -503,21 +507,45 @@ fn reads_the_reply_to_a_test_request_before_it_times_out_after_a_pause() {
 }
 
 #[test]
-fn repeats_the_rejection_of_an_unlisted_symbol_under_its_id() {
+fn repeats_the_rejection_of_an_unlisted_symbol_under_its_id_although_it_is_listed_meanwhile() {
+    let requests = [
+        ("D", "11=a|38=1", "150=8|11=a|103=1", "17="),
+        ("F", "11=b|41=a", "35=9|11=b|39=8", "198="),
+        ("G", "11=b|41=a|38=1", "35=j|379=b|380=1", "379="),
+        ("H", "11=a", "150=I|11=a|39=8", "198="),
+        ("q", "11=b|530=1", "35=r|531=0|532=1", "37="),
+        ("AF", "584=b|585=1", "35=j|379=b|380=2", "379="),
+    ];
+    for (message_type, fields, rejection, id_prefix) in requests {
+        run_scenario(|simulation| {
+            let request = format!("{fields}|55=ADDED|{TERMS}");
+            let mut first = FixConnection::log_on(simulation, 1);
+            first.send_message(simulation, message_type, 2, &request);
+            first.expect_message(simulation, rejection)?;
+            let id = first.input.split('|').find(|field| field.starts_with(id_prefix)).unwrap();
+            simulation.network.close(first.endpoint, simulation.now);
+            list_added_instrument(simulation);
+            simulation.run_for(3 * ROUND_TRIP)?;
+
+            let mut second = FixConnection::log_on(simulation, 3);
+            second.send_message(simulation, "4", 1, "123=Y|36=2");
+            second.send_message(simulation, message_type, 2, &request);
+            second.send_message(simulation, "1", 4, "112=ReplayComplete");
+
+            second.expect_message(simulation, "35=0|112=ReplayComplete")?;
+            assert!(!second.input.contains("|380=4|"), "{}", second.input);
+            second.expect_message(simulation, &format!("{rejection}|{id}"))
+        });
+    }
+}
+
+#[test]
+fn refuses_a_resent_request_without_a_report_even_in_an_unlisted_symbol() {
     run_scenario(|simulation| {
-        let order = format!("11=a|55=NOSUCH|38=1|{TERMS}");
-        let mut first = FixConnection::log_on(simulation, 1);
-        first.send_message(simulation, "D", 2, &order);
-        first.expect_message(simulation, "150=8|11=a")?;
-        let id = first.input.split('|').find(|field| field.starts_with("17=R")).unwrap();
-        let expected = format!("150=8|11=a|{id}");
-        simulation.network.close(first.endpoint, simulation.now);
-        simulation.run_for(ROUND_TRIP)?;
+        let mut connection = FixConnection::log_on(simulation, 3);
+        connection.send_message(simulation, "4", 1, "123=Y|36=2");
+        connection.send_message(simulation, "D", 2, &format!("11=a|55=NOSUCH|38=1|{TERMS}"));
 
-        let mut second = FixConnection::log_on(simulation, 3);
-        second.send_message(simulation, "4", 1, "123=Y|36=2");
-        second.send_message(simulation, "D", 2, &order);
-
-        second.expect_message(simulation, &expected)
+        connection.expect_message(simulation, "379=a|380=4")
     });
 }

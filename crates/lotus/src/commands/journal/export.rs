@@ -4,8 +4,8 @@ use anyhow::Result;
 use lotus_admin::OpenedJournals;
 use lotus_types::{
     Action, AppliedRequest, CancelReason, FeedEvent, FeedMessage, FirmId, JournalRecord, OrderId,
-    PartitionId, ProtectionAction, ProtectionEvent, Report, ReportKind, Sequence, SessionId, Side,
-    Symbol, TimeInForce,
+    PartitionId, ProtectionAction, ProtectionEvent, RejectReason, Report, ReportKind, Sequence,
+    SessionId, Side, Symbol, TimeInForce,
 };
 use std::collections::{HashMap, HashSet};
 use std::fmt::{self, Display};
@@ -50,7 +50,8 @@ pub fn write_rows(opened: &OpenedJournals, kind: Kind) -> Result<()> {
         journals.replay_partition(partition, |record| match (kind, record) {
             _ if written.is_err() => {}
             (Kind::Commands, JournalRecord::Request(applied))
-                if !applied.request.symbol.is_reserved() =>
+                if !applied.request.symbol.is_reserved()
+                    && applied.outcome != Err(RejectReason::UnknownSymbol) =>
             {
                 written = write_command(&mut output, &applied).and_then(|()| writeln!(output));
             }
