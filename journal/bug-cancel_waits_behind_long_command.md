@@ -10,5 +10,9 @@ Status: open
   `docs/concepts/guarantees.md`. Nor can the cancel be ordered first, once the long command has published a numbered event. An order that sweeps the book
   cannot be split either: the cancel may be of an order that it has yet to reach, which price-time priority gives to the earlier command.
   Expiries and revocations have no such promise.
-- **Not fixed.** What remains is speed: cheaper events, or computing a later command's answer and sequence number before the long one has ended. Neither was tried.
+- **No complete fix exists.** Let one order fill n resting orders of a session whose cancel is sequenced next. The session's reports are numbered without gaps and
+  delivered in order, so the cancel's outcome follows n `Executed` reports, and n has no limit. A limit would reject orders that the rule book accepts.
+- **Not fixed in part either.** The outcome for a firm that the long command does not touch could be computed early, since it needs only the count of that command's
+  events in its instrument. But a command that panics is skipped on every replica, which changes that count, and an acknowledged sequence number cannot be
+  withdrawn. The gateway's stream and the partition's report positions are also numbered in the order of application. This was examined, not built.
 - **Test.** The known-issue script `cancel_waits_behind_long_command.py`. With 300,000 orders a release build shows 65 ms, against 4 ms without the trigger.

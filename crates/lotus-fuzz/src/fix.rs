@@ -4,7 +4,7 @@ use crate::chunks::{create_step, join_chunks, split_steps};
 use lotus_fix::{
     Acceptor, AcceptorContext, Effect, Frame, Logon, Message, StoredState, split_frame,
 };
-use lotus_types::{PartitionId, RefuseReason, RejectReason, Timestamp};
+use lotus_types::{PartitionId, RefuseReason, Timestamp};
 
 /// Without this bit, a payload is the body of a message, and gets a valid length and checksum.
 const RAW: u8 = 1;
