@@ -1,6 +1,7 @@
 # Cancels of a throttled session that reused its ids were refused as `Overloaded`
 
-- **Found by** the independent tests of the core and standby areas, as a lead under load. The review of the manual found the refused retry.
+- **Found by** the independent tests of the core and standby areas, as a lead under load. The review of the manual found the refused retry,
+  and the independent test of the load area the refused first cancel of an order that reused the id of a stale chain.
 - **Symptom.** Hundreds of cancels of a session with a low `session_rate` and the ids 1 to 8 were refused on a venue without overload.
 - **Cause.** Throttled replaces among few ids form one ever longer chain, so nearly every cancel counted as a repetition and was
   charged for it. The debt got further replaces throttled. In debt, a cancel was
