@@ -50,7 +50,7 @@ pub struct AcceptorContext {
     next_confirmation_time: u64,
 }
 
-/// A request that gets a report or a call of [`Acceptor::handle_decline`].
+/// A request that gets a report or a call of [`Acceptor::handle_refusal`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LabeledRequest {
     /// The instrument.
