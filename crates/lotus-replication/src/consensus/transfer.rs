@@ -356,7 +356,9 @@ impl Transfers {
         }
         match (&transfer.purpose, header.content, retained_index) {
             (Purpose::CatchUp(_), ChunkContent::Gap { next }, _) => {
-                if self.continue_after_snapshot(core, next.index) {
+                if self.continue_after_snapshot(core, next.index)
+                    || self.skip_start_snapshot(core, query)
+                {
                     return;
                 }
                 self.handle_source_gap(core, source, header.term, next);
@@ -364,6 +366,18 @@ impl Transfers {
             }
             (Purpose::CatchUp(_), ChunkContent::Nothing, Some(index)) => {
                 return self.handle_source_expiry(core, source, index);
+            }
+            (Purpose::CatchUp(_), ChunkContent::Nothing, None) => {
+                if !self.skip_start_snapshot(core, query) {
+                    self.leave_source(core);
+                }
+                return;
+            }
+            // The source has no later snapshot either.
+            (Purpose::CatchUp(_), ChunkContent::Entries { .. }, _)
+                if transfer.first_skipped_index.is_some() =>
+            {
+                return self.leave_source(core);
             }
             (Purpose::Backfill(fill), ChunkContent::Gap { next }, None)
                 if (transfer.next_index + 1..=fill.last_index).contains(&next.index) =>

@@ -54,6 +54,13 @@ fn adds_voters_after_an_override_although_the_entry_of_the_newest_snapshot_is_lo
 }
 
 #[test]
+fn catches_up_from_a_source_that_lacks_the_start_of_its_retained_history() {
+    for seed in [3_200_380_545, 3_200_395_401] {
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
+}
+
+#[test]
 fn completes_a_backfill_of_hundreds_of_snapshots() {
     assert_eq!(run_seed(99_406, SimulationOptions::default()).err(), None);
 }

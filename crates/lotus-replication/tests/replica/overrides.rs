@@ -73,3 +73,23 @@ fn forces_a_sole_voter_after_the_entries_that_a_job_of_its_crashed_process_archi
     assert!(archived_index > old_index);
     assert_eq!(group.get_forced_range().unwrap().get_end_index(), archived_index + 1);
 }
+
+#[test]
+fn adds_voters_to_a_sole_voter_that_lacks_the_snapshot_at_its_first_index() {
+    let mut fixture = Fixture::start(3);
+    fixture.commit_entries(200);
+    fixture.harness.advance(SECOND);
+    let [survivor, second, third] = fixture.voters[..] else { unreachable!() };
+    [second, third].into_iter().for_each(|node| fixture.wipe_disk(node));
+    let archive = fixture.get_group(survivor).get_archive();
+    [50, 100].into_iter().for_each(|index| archive.write_snapshot(index, b"state").unwrap());
+    archive.set_first_index(50).unwrap();
+    archive.remove_snapshot(50).unwrap();
+    fixture.harness.advance(SECOND);
+    assert!(fixture.get_group(survivor).force_sole_voter());
+
+    [second, third].into_iter().for_each(|node| fixture.restart_node(node));
+
+    fixture.wait_until(10 * SECOND, |groups| groups[survivor].is_settled());
+    assert_eq!(fixture.get_group(second).get_archive().list_snapshots(), [100]);
+}

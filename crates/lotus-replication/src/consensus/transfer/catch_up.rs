@@ -194,6 +194,28 @@ impl Transfers {
         }
     }
 
+    /// Asks for any later snapshot, and returns true, if the failed `query` was for the snapshot at
+    /// which a source's history starts, or for the entries there.
+    pub(super) fn skip_start_snapshot(&mut self, core: &Core, query: ArchiveQuery) -> bool {
+        let may_discard_log = self.may_discard_log(core);
+        let Some(transfer) = &mut self.transfer else { return false };
+        let Purpose::CatchUp(catch_up) = &mut transfer.purpose else { return false };
+        let index = match query {
+            ArchiveQuery::Snapshot { index, .. }
+            | ArchiveQuery::Entries { first_index: index, may_skip: false, .. } => index,
+            ArchiveQuery::Entries { .. } => return false,
+        };
+        let is_log_expired =
+            core.env.options.adopts_peer_expiry && core.raft.get_log().get_last_index() < index;
+        if index != catch_up.first_retained_index || !(may_discard_log || is_log_expired) {
+            return false;
+        }
+        catch_up.is_tail_abandoned |= is_log_expired;
+        transfer.snapshot = None;
+        transfer.skip_entries(index + 1);
+        true
+    }
+
     /// Archives the committed entries, and then records that `source` can confirm no later one.
     fn archive_committed_tail(&mut self, core: &mut Core, source: NodeId) {
         if core.raft.get_log().archived_index < core.raft.get_log().hard_state.commit {
