@@ -95,6 +95,9 @@ impl ArchiveModel {
 
     fn read_chunk(&self, query: ArchiveQuery, max_entry_count: usize) -> Option<Chunk> {
         let (first_index, last_index, may_skip) = match query {
+            ArchiveQuery::Entries { first_index, .. } if first_index <= self.expired_index => {
+                return None;
+            }
             ArchiveQuery::Entries { first_index, last_index, may_skip } => {
                 (first_index, last_index, may_skip)
             }
@@ -114,7 +117,7 @@ impl ArchiveModel {
             return self.read_chunk(ArchiveQuery::Snapshot { index, offset: 0 }, max_entry_count);
         }
         let (_, next) = self.entries.range(first_index..).next()?;
-        if next.index > first_index && first_index > self.expired_index {
+        if next.index > first_index {
             let content = ChunkContent::Gap { next: next.get_position() };
             return Some(Chunk { content, pieces: Vec::new() });
         }
