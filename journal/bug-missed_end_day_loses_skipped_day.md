@@ -7,4 +7,4 @@
   used to abandon an overdue auction, so the new command `EndOverdueDay` of format 3 does that. Giving the operator's end a scheduled time
   was rejected: a later change of the calendar would take that date's day for over.
 - **Test:** `counts_the_scheduled_days_after_a_missed_end_by_an_operator` in `lotus-partition`, which compares the partition with one that
-  has had the request. Also `uncrosses_at_a_missed_end_by_an_operator_only_until_the_scheduled_end`.
+  has had the request. Also `uncrosses_at_a_missed_or_interrupted_end_by_an_operator_only_if_that_is_on_time`.

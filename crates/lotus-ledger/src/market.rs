@@ -88,8 +88,8 @@ pub enum MarketCommand {
     /// A `CutJournal` that the other partitions have had, and that another follows at once.
     /// Retention counts both as one.
     CatchUpJournalCut(u32),
-    /// An operator's `EndDay` that the partition has missed until after a scheduled end of day.
-    /// It abandons auctions as that would, but does not advance the schedule.
+    /// An operator's `EndDay` that the partition starts or continues too late to uncross.
+    /// It abandons auctions like a scheduled end of day, but does not advance the schedule.
     EndOverdueDay(u32),
 }
 

@@ -165,6 +165,11 @@ impl TradingDay {
         self.ending.is_some()
     }
 
+    /// Returns whether the day is ending, and would uncross an auction however late that is.
+    pub fn allows_late_uncross(&self) -> bool {
+        self.ending.is_some_and(|ending| !ending.abandons_auctions)
+    }
+
     /// Returns whether the day is ending and has ended for every instrument.
     pub fn can_finish_day(&self) -> bool {
         self.ending.is_some_and(|ending| ending.next_instrument as usize >= self.instruments.len())

@@ -166,7 +166,7 @@ impl MarketController {
         now: Time,
     ) -> Time {
         let day = &ledger.trading_day;
-        partition.peers.record_days(summarize_days(day));
+        partition.peers.record_days(summarize_days(day, partition.get_wall_time()));
         if day.command_count < self.expected_command_count {
             return Time::MAX;
         } else if now < self.next_batch_time {
@@ -260,6 +260,7 @@ impl MarketController {
         let changes = &day.schedule.changes;
         if now < self.next_transition_time
             && changes.is_empty()
+            && !(day.is_awaiting_open && venue_days.opened_day_number >= day.get_day_number())
             && venue_days.ended_day_number.max(venue_days.operator_ended_day_number)
                 < day.get_day_number()
         {
@@ -334,7 +335,7 @@ impl MarketController {
 }
 
 /// Returns one partition's contribution to the venue's days.
-fn summarize_days(day: &TradingDay) -> VenueDays {
+fn summarize_days(day: &TradingDay, now: Timestamp) -> VenueDays {
     let open_day_number = (!day.is_awaiting_open || day.is_ending()).then(|| day.get_day_number());
     let boundaries = day.boundaries.iter().rev().take(u32::BITS as usize);
     let ended = VenueDays {
@@ -344,7 +345,7 @@ fn summarize_days(day: &TradingDay) -> VenueDays {
         ..VenueDays::default()
     };
     (boundaries.map(|boundary| boundary.day_number).chain(open_day_number))
-        .map(VenueDays::from_opened_day)
+        .map(|number| VenueDays { opened_time: now.0, ..VenueDays::from_opened_day(number) })
         .fold(ended, VenueDays::merge_days)
 }
 

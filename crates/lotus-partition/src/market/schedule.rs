@@ -15,6 +15,8 @@ use std::time::Duration;
 const SCHEDULE_LOOKBACK: Duration = Duration::from_hours(31 * 24);
 /// The clocks of two leaders reach a transition less than this far apart.
 const MAX_TRANSITION_SKEW: Duration = Duration::from_secs(5);
+/// An auction is abandoned this long after an operator's end of day, which exceeds any uncross.
+const MAX_REQUESTED_UNCROSS_DELAY: Duration = Duration::from_mins(10);
 /// The longest local day, including a change of the clocks.
 const MAX_DAY_LENGTH: Duration = Duration::from_hours(26);
 
@@ -37,7 +39,11 @@ impl SchedulePlanner<'_> {
         let change_time = (day.schedule.changes.front().map(|change| change.time))
             .or(is_first_schedule.then_some(self.now));
         if day.is_ending() {
-            return (Vec::new(), Timestamp(0));
+            let is_overdue = day.allows_late_uncross()
+                && self.venue_days.operator_ended_day_number >= day.get_day_number()
+                && self.is_requested_end_overdue(change_time);
+            let command = MarketCommand::EndOverdueDay(day.get_day_number());
+            return (Vec::from_iter(is_overdue.then_some(command)), Timestamp(0));
         } else if let Some(commands) = self.plan_requested_end(change_time) {
             return (commands, Timestamp(0));
         } else if let Some(time) = change_time {
@@ -48,15 +54,69 @@ impl SchedulePlanner<'_> {
         let is_end_due = next.is_some_and(|(time, transition)| {
             transition == Transition::EndDay && time <= add_duration(self.now, MAX_TRANSITION_SKEW)
         });
-        let day_number = day.get_day_number();
-        // Only an operator's end applies to an open day, because release 0.2.0 can have left
-        // different day numbers within one session.
-        if day.is_awaiting_open && self.venue_days.ended_day_number >= day_number && !is_end_due {
-            commands = vec![MarketCommand::EndDay { day_number, scheduled_time: None }];
+        if let Some(command) = self.plan_catch_up(is_end_due) {
+            commands = vec![command];
         }
         let next_time = next.map_or(Timestamp(u64::MAX), |(time, _)| time);
         let next_time = if commands.is_empty() { next_time } else { Timestamp(0) };
         (commands, next_time)
+    }
+
+    /// Returns the next command towards the day that the other partitions have reached.
+    fn plan_catch_up(&self, is_end_due: bool) -> Option<MarketCommand> {
+        let (day, venue) = (self.day, self.venue_days);
+        let day_number = day.get_day_number();
+        // After the clocks have gone back, the last transition does not date the venue's days.
+        let last_time = day.last_scheduled_time.filter(|&time| time <= self.now);
+        // Only an operator's end applies to an open day, because release 0.2.0 can have left
+        // different day numbers within one session.
+        if !day.is_awaiting_open {
+            return None;
+        }
+        let last_end_time = last_time.filter(|_| day.schedule.has_ended_day);
+        // A day that an operator has opened elsewhere is over at the next scheduled end.
+        let has_passed = venue.has_opened(day_number)
+            && last_end_time
+                > Some(add_duration(Timestamp(venue.opened_time), MAX_TRANSITION_SKEW));
+        if has_passed || venue.ended_day_number >= day_number && !is_end_due {
+            return Some(MarketCommand::EndDay { day_number, scheduled_time: None });
+        } else if is_end_due || venue.opened_day_number < day_number {
+            return None;
+        }
+        let next_time = add_duration(last_time?, Duration::from_nanos(1));
+        if !venue.has_opened(day_number) {
+            return last_end_time.map(|_| MarketCommand::SkipDay(next_time));
+        }
+        // While it was cut off, the partition has applied this day's opening to the previous day.
+        let (calendar, end_time) = (self.calendar?, Timestamp(venue.operator_end_time));
+        let phase = day.schedule.phase.filter(|&phase| phase != TradingPhase::Closed)?;
+        let has_consumed_opening = venue.operator_ended_day_number == day_number - 1
+            && day.schedule.operator_ended_day_number < day_number - 1
+            && day.schedule.start_time <= end_time
+            && iterate_transitions(calendar, end_time)
+                .take_while(|&(time, _)| time < next_time)
+                .any(|(time, _)| {
+                    let previous_time = subtract_duration(time, Duration::from_nanos(1));
+                    find_todays_transition(calendar, previous_time)
+                        .is_none_or(|transition| transition == Transition::EndDay)
+                });
+        has_consumed_opening
+            .then_some(MarketCommand::SetPhase { phase, scheduled_time: Some(next_time) })
+    }
+
+    /// Returns whether the operator's last end of day is too long ago for an uncross.
+    fn is_requested_end_overdue(&self, change_time: Option<Timestamp>) -> bool {
+        let end_time = Timestamp(self.venue_days.operator_end_time);
+        let limit = subtract_duration(self.now, Duration::from_millis(MAX_UNCROSS_DELAY_MS.into()));
+        let has_end = |calendar: Option<_>, start, end| {
+            (calendar.into_iter().flat_map(|calendar| iterate_transitions(calendar, start)))
+                .take_while(|&(time, _)| time < end)
+                .any(|(_, transition)| transition == Transition::EndDay)
+        };
+        let change_time = change_time.map_or(end_time, |time| time.min(limit).max(end_time));
+        self.now > add_duration(end_time, MAX_REQUESTED_UNCROSS_DELAY)
+            || has_end(self.previous_calendar, end_time, change_time)
+            || has_end(self.calendar, change_time, limit)
     }
 
     /// Returns the commands for an operator's end of day that the partition has missed, unless the
@@ -77,16 +137,7 @@ impl SchedulePlanner<'_> {
         } else if venue.operator_ended_day_number > day_number {
             commands.clear();
         }
-        let limit = subtract_duration(self.now, Duration::from_millis(MAX_UNCROSS_DELAY_MS.into()));
-        let has_end = |calendar: Option<_>, start, end| {
-            (calendar.into_iter().flat_map(|calendar| iterate_transitions(calendar, start)))
-                .take_while(|&(time, _)| time < end)
-                .any(|(_, transition)| transition == Transition::EndDay)
-        };
-        let change_time = change_time.unwrap_or(limit).min(limit);
-        let is_overdue =
-            has_end(calendar, end_time, change_time) || has_end(self.calendar, change_time, limit);
-        commands.push(match is_overdue {
+        commands.push(match self.is_requested_end_overdue(change_time) {
             true => MarketCommand::EndOverdueDay(day_number),
             false => MarketCommand::EndDay { day_number, scheduled_time: None },
         });

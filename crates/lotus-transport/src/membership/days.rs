@@ -10,6 +10,8 @@ pub struct VenueDays {
     pub opened_day_number: u32,
     /// Bit `i` tells whether the same holds for day `opened_day_number - i`. The others were skipped.
     pub opened_day_mask: u32,
+    /// The earliest wall time, in nanoseconds, at which day `opened_day_number` was seen to have opened.
+    pub opened_time: u64,
     /// The last day that has ended.
     pub ended_day_number: u32,
     /// The last day whose end an operator has requested, and some partition has committed.
@@ -24,6 +26,7 @@ impl VenueDays {
         Self {
             opened_day_number: day_number,
             opened_day_mask: 1,
+            opened_time: u64::MAX,
             ended_day_number: 0,
             operator_ended_day_number: 0,
             operator_end_time: 0,
@@ -39,7 +42,10 @@ impl VenueDays {
 
     /// Returns the union of both.
     pub fn merge_days(self, other: Self) -> Self {
-        let opened_day_number = self.opened_day_number.max(other.opened_day_number);
+        let Self { opened_day_number, opened_time, .. } =
+            std::cmp::max_by_key(self, other, |days| {
+                (days.opened_day_number, std::cmp::Reverse(days.opened_time))
+            });
         let align_mask = |days: Self| {
             days.opened_day_mask.unbounded_shl(opened_day_number - days.opened_day_number)
         };
@@ -49,6 +55,7 @@ impl VenueDays {
         Self {
             opened_day_number,
             opened_day_mask: align_mask(self) | align_mask(other),
+            opened_time,
             ended_day_number: self.ended_day_number.max(other.ended_day_number),
             operator_ended_day_number: operator_end.operator_ended_day_number,
             operator_end_time: operator_end.operator_end_time,

@@ -41,6 +41,8 @@ struct Market {
     venue_ended_day_number: u32,
     operator_ended_day_number: u32,
     operator_end_hour: u64,
+    /// Replaces the venue's days that the three fields above define.
+    venue_days: Option<VenueDays>,
     now: Timestamp,
 }
 
@@ -55,6 +57,7 @@ impl Market {
             venue_ended_day_number: 0,
             operator_ended_day_number: 0,
             operator_end_hour: 0,
+            venue_days: None,
             now,
         };
         market.set_calendar(1, Some(calendar));
@@ -102,19 +105,24 @@ impl Market {
 
     /// Returns whether a command was due.
     fn apply_batch(&mut self, hour: u64) -> bool {
-        self.now = Timestamp(hour * HOUR);
+        self.apply_batch_at(Timestamp(hour * HOUR))
+    }
+
+    fn apply_batch_at(&mut self, now: Timestamp) -> bool {
+        self.now = now;
         let day = &self.replay.ledger.trading_day;
         let planner = SchedulePlanner {
             day,
             calendar: self.calendar.as_ref().map(|calendar| calendar as _),
             previous_calendar: self.previous_calendar.as_ref().map(|calendar| calendar as _),
-            venue_days: VenueDays {
+            venue_days: self.venue_days.unwrap_or(VenueDays {
                 opened_day_number: self.venue_ended_day_number,
                 opened_day_mask: u32::MAX,
+                opened_time: u64::MAX,
                 ended_day_number: self.venue_ended_day_number,
                 operator_ended_day_number: self.operator_ended_day_number,
                 operator_end_time: self.operator_end_hour * HOUR,
-            },
+            }),
             now: self.now,
         };
         let (mut batch, _) = planner.plan_commands();
@@ -130,6 +138,18 @@ impl Market {
         assert!((0..100).any(|_| !self.apply_batch(hour)), "commands are due without end");
         let day = &self.replay.ledger.trading_day;
         (day.get_day_number(), day.get_market_phase())
+    }
+
+    /// Like `run_at`, and adds the partition's days to those of the venue.
+    fn run_in_venue(&mut self, hour: u64, days: &mut VenueDays) -> (u32, TradingPhase) {
+        let is_complete = (0..100).any(|_| {
+            let (day, now) = (&self.replay.ledger.trading_day, Timestamp(hour * HOUR));
+            *days = days.merge_days(crate::market::summarize_days(day, now));
+            self.venue_days = Some(*days);
+            !self.apply_batch(hour)
+        });
+        assert!(is_complete, "commands are due without end");
+        self.run_at(hour)
     }
 
     fn list_ended_days(&self) -> Vec<u32> {
@@ -270,16 +290,93 @@ fn orders_a_missed_end_by_an_operator_and_a_change_of_the_settings_by_time() {
 }
 
 #[test]
-fn uncrosses_at_a_missed_end_by_an_operator_only_until_the_scheduled_end() {
-    for (restart_hour, expected) in [(4, true), (18, true), (19, false)] {
-        let mut market = create_market_before_end(3);
-        market.set_phase(ClosingAuction);
-        market.enter_crossing_orders();
+fn uncrosses_at_a_missed_or_interrupted_end_by_an_operator_only_if_that_is_on_time() {
+    const MINUTE: u64 = HOUR / 60;
+    // The scheduled end is at minute 1080.
+    let cases = [
+        (180, 189, true),
+        (180, 191, false),
+        (1079, 1080, true),
+        (1079, 1081, false),
+        (1140, 1500, false),
+    ];
+    for is_interrupted in [false, true] {
+        for (end_minute, restart_minute, expected) in cases {
+            let mut market = Market::new(REGULAR);
+            market.run_at((end_minute - 1) / 60);
+            market.set_phase(ClosingAuction);
+            market.enter_crossing_orders();
+            let day_number = market.replay.ledger.trading_day.get_day_number();
+            if is_interrupted {
+                market.apply_command(Command::Market(MarketCommand::EndRequestedDay(day_number)));
+            }
+            market.venue_days = Some(VenueDays {
+                operator_ended_day_number: day_number,
+                operator_end_time: end_minute * MINUTE,
+                ..VenueDays::default()
+            });
 
-        market.run_at(restart_hour);
+            assert!((0..100).any(|_| !market.apply_batch_at(Timestamp(restart_minute * MINUTE))));
 
-        assert_eq!(market.has_traded(), expected, "restart_hour: {restart_hour}");
+            let case = (is_interrupted, end_minute, restart_minute);
+            assert_eq!(market.has_traded(), expected, "{case:?}");
+        }
     }
+}
+
+#[test]
+fn follows_the_other_partitions_after_a_cut_during_an_end_by_an_operator() {
+    for (end_hour, return_hour) in
+        [3, 7, 11, 17].into_iter().flat_map(|end| (end..50).map(move |hour| (end, hour)))
+    {
+        let [mut connected, mut isolated] = [(); 2].map(|()| create_market_before_end(end_hour));
+        let mut days = VenueDays::default();
+        connected.run_in_venue(end_hour, &mut days);
+        connected.apply_command(Command::Market(MarketCommand::EndRequestedDay(1)));
+        for hour in end_hour..72 {
+            let expected = connected.run_in_venue(hour, &mut days);
+            if hour < return_hour {
+                isolated.run_in_venue(hour, &mut VenueDays::default());
+                continue;
+            }
+            let actual = isolated.run_in_venue(hour, &mut days);
+            // An open day is not renumbered, and a closed one is counted at its scheduled end.
+            if return_hour < 17 || hour >= (return_hour + 5) / 24 * 24 + 18 {
+                assert_eq!(actual, expected, "end {end_hour}, return {return_hour}, hour {hour}");
+            }
+        }
+    }
+}
+
+#[test]
+fn counts_a_missed_day_that_an_operator_has_opened_apart_from_the_scheduled_days() {
+    for stop_hour in [13, 19] {
+        for (restart_hour, is_first) in (20..72).flat_map(|hour| [(hour, false), (hour, true)]) {
+            let (mut markets, mut days) = ([(); 2].map(|()| Market::open()), VenueDays::default());
+            for market in &mut markets {
+                market.apply_command(Command::Market(MarketCommand::EndRequestedDay(1)));
+                market.run_in_venue(12, &mut days);
+            }
+            markets[0].set_phase(Continuous);
+            (13..=stop_hour).for_each(|hour| _ = markets[0].run_in_venue(hour, &mut days));
+            markets.rotate_left(is_first.into());
+
+            for hour in restart_hour..96 {
+                let states = markets.each_mut().map(|market| market.run_in_venue(hour, &mut days));
+                assert_eq!(states[0], states[1], "{stop_hour}..{restart_hour}, {hour}, {is_first}");
+            }
+        }
+    }
+}
+
+#[test]
+fn ends_no_day_that_an_operator_opens_after_the_clocks_have_gone_back() {
+    let (mut market, mut days) = (Market::open(), VenueDays::default());
+    assert_eq!(market.run_in_venue(19, &mut days), (2, Closed));
+
+    days = days.merge_days(VenueDays { opened_time: 12 * HOUR, ..VenueDays::from_opened_day(2) });
+
+    assert_eq!(market.run_in_venue(12, &mut days), (2, Closed));
 }
 
 #[test]
