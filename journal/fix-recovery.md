@@ -64,9 +64,8 @@ two oldest, so the newest stay exact.
 
 **Assumptions.** A resend has the original's number and time; a restart also adds the set's times under every number, for
 engines that renumber. Gateways' clocks differ by under 2 minutes. Release 0.2.0 kept no set and chose lower ids, so
-reading its checkpoint adds the numbers below the confirmed one, and raises all time bounds to 4 minutes from then. What a
-second engine confirmed above that number under 0.2.0 is not recorded; doubting everything instead would withhold a single
-engine's refusals in every upgrade.
+reading its checkpoint adds every number, and raises all time bounds to 4 minutes from then
+([why](bug-upgrade_refuses_filled_order_of_primary.md)).
 
 ## Text order ids
 

@@ -82,8 +82,10 @@ pub(super) struct Application {
 impl Application {
     pub fn new(logon: Logon, mut checkpoint: Checkpoint, output: &Output) -> Self {
         let epochs = &mut checkpoint.epochs;
+        let awaits_reply =
+            epochs.highest_login >= logon.epoch || logon.may_precede(epochs.highest_login);
         epochs.highest_login = logon.epoch.max(epochs.highest_login.saturating_add(1));
-        let awaits_reply = epochs.highest_login > logon.epoch;
+        epochs.logon_number = logon.number;
         let logon_age = output.wall_time.0.saturating_sub(logon.read_time.0);
         let confirmed = &checkpoint.confirmed;
         let create_progress =

@@ -56,6 +56,8 @@ pub(super) struct Checkpoint {
 pub(super) struct Epochs {
     /// The highest login epoch that is known to have held the session, in any protocol.
     pub highest_login: u64,
+    /// The `MsgSeqNum` of the last `Logon` since the numbers restarted, or 0.
+    pub logon_number: u32,
     /// Contains every request with a report within the confirmed `report_numbers`.
     pub omitted_requests: RequestBounds,
 }
@@ -84,7 +86,7 @@ impl Checkpoint {
             return Ok(checkpoint);
         }
         let mut restarted = Self::new(today, checkpoint.confirmed.report_numbers);
-        restarted.epochs = checkpoint.epochs;
+        restarted.epochs = Epochs { logon_number: 0, ..checkpoint.epochs };
         restarted.epochs.omitted_requests.add_renumbered_copies(logon.sending_time);
         Ok(restarted)
     }
@@ -92,9 +94,7 @@ impl Checkpoint {
     fn decode_fields(bytes: &[u8], logon: &Logon) -> postcard::Result<Self> {
         let (mut checkpoint, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
         if rest.is_empty() {
-            let inbound_number = checkpoint.confirmed.inbound_number;
-            checkpoint.epochs.omitted_requests =
-                RequestBounds::from_legacy_position(inbound_number, logon.read_time);
+            checkpoint.epochs.omitted_requests = RequestBounds::from_legacy_time(logon.read_time);
         } else {
             checkpoint.epochs = postcard::from_bytes(rest)?;
         }

@@ -35,6 +35,7 @@ pub struct Logon {
     /// The Unix time at which the gateway read it.
     pub(super) read_time: Timestamp,
     pub(super) is_reset: bool,
+    has_whole_seconds: bool,
     pub(super) next_expected: Option<u32>,
 }
 
@@ -81,7 +82,8 @@ impl Logon {
             }
         }
         let Timestamp(mut sending_time) = message.get_field(tag::SENDING_TIME)?;
-        if !message.get_field::<&str>(tag::SENDING_TIME)?.contains('.') {
+        let has_whole_seconds = !message.get_field::<&str>(tag::SENDING_TIME)?.contains('.');
+        if has_whole_seconds {
             // Two logons within one second must still be ordered.
             sending_time = wall_time.0.clamp(sending_time, sending_time + SECOND - 1);
         }
@@ -98,6 +100,7 @@ impl Logon {
             cancel_on_disconnect: message.find_field(tag::CANCEL_ON_DISCONNECT)?.unwrap_or(true),
             grace_period,
             is_reset,
+            has_whole_seconds,
             next_expected: message.find_field(tag::NEXT_EXPECTED_MSG_SEQ_NUM)?,
         })
     }
@@ -105,14 +108,28 @@ impl Logon {
     /// Checks the sequence numbers against the session's latest `stored` state. Call it before
     /// anything displaces the session's connection: [`Acceptor`](crate::Acceptor) refuses no `Logon`.
     pub fn check(&self, stored: StoredState) -> Result<(), Disconnect> {
-        let Checkpoint { confirmed, next_outbound, .. } = Checkpoint::decode(stored, self, 0)?;
-        if let Some(expected) = self.next_expected.filter(|&expected| expected > next_outbound) {
+        let Checkpoint { confirmed, next_outbound, epochs, .. } =
+            Checkpoint::decode(stored, self, 0)?;
+        if self.may_precede(epochs.highest_login) && self.number < epochs.logon_number {
+            let text = format!(
+                "MsgSeqNum {} is below that of a Logon of the same second, {}",
+                self.number, epochs.logon_number
+            );
+            return Err(Disconnect::Violation(text));
+        } else if let Some(expected) =
+            self.next_expected.filter(|&expected| expected > next_outbound)
+        {
             let text =
                 format!("NextExpectedMsgSeqNum {expected} is above the next one, {next_outbound}");
             return Err(Disconnect::Violation(text));
         }
         Link::new(get_comp_ids(self.comp_id), confirmed.inbound_number, 1, 0, 0)
             .handle_logon(self.number, self.arrival_time)
+    }
+
+    /// Returns whether only its arrival, and not its `SendingTime`, orders it after `login_epoch`.
+    pub(super) fn may_precede(&self, login_epoch: u64) -> bool {
+        self.has_whole_seconds && (self.sending_time.0 / 1000..self.epoch).contains(&login_epoch)
     }
 
     /// Returns whether a message whose `SendingTime` was `time` may precede this one.

@@ -43,12 +43,10 @@ pub(super) struct RequestBounds {
 
 impl RequestBounds {
     /// Returns the set for a checkpoint of release 0.2.0, which is read at `wall_time`.
-    pub fn from_legacy_position(inbound_number: u32, wall_time: Timestamp) -> Self {
+    /// Its confirmed number bounds nothing, because a second engine can have had higher numbers.
+    pub fn from_legacy_time(wall_time: Timestamp) -> Self {
         let mut set = Self { legacy_time: get_max_sending_time(wall_time), ..Self::default() };
-        set.insert(Bound {
-            sending_time: set.legacy_time,
-            number: inbound_number.saturating_sub(1),
-        });
+        set.add_arrived_requests(wall_time);
         set
     }
 

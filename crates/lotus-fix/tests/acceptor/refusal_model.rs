@@ -291,3 +291,18 @@ fn refuses_no_order_from_before_an_upgrade_after_a_restart_by_a_slower_clock() {
 
     gateway.expect_messages(&["379=a|380=0"]);
 }
+
+#[test]
+fn refuses_no_order_whose_report_a_second_engine_has_confirmed_before_an_upgrade() {
+    let mut gateway = Gateway::start();
+    // Under release 0.2.0, the standby has confirmed the report of the primary's message 3.
+    let checkpoint = (4_u32, 20_833_u64, vec![0_u64], (3_u32, 3_u32, vec![1_u64]));
+    gateway.checkpoint = postcard::to_stdvec(&checkpoint).unwrap();
+    gateway.log_on("34=4|52=20270115-08:00:05.000");
+    gateway.complete_replay(1);
+    gateway.take_messages();
+
+    gateway.resend(&create_order(3, "a"));
+
+    gateway.expect_messages(&["379=a|380=0"]);
+}

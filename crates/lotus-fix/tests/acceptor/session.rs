@@ -298,3 +298,27 @@ fn logs_out_when_too_many_different_resend_requests_wait() {
 
     assert!(gateway.take_messages().last().unwrap().contains("256 ResendRequests are unanswered"));
 }
+
+#[test]
+fn attaches_no_delayed_logon_of_the_same_whole_second() {
+    let log_on = |gateway: &mut Gateway, fields: &str| {
+        gateway.context.output.wall_time.0 += 100 * MILLISECOND;
+        gateway.log_on(&format!("{fields}|52=20270115-08:00:01"));
+    };
+    let is_attached =
+        |gateway: &Gateway| gateway.acceptor.as_ref().unwrap().get_login_epoch().is_some();
+    let mut gateway = Gateway::start();
+    gateway.context.output.wall_time.0 += 1000 * MILLISECOND;
+    log_on(&mut gateway, "34=4");
+    assert!(is_attached(&gateway));
+
+    log_on(&mut gateway, "34=2");
+    gateway.expect_messages(&["35=5|34=1"]);
+
+    // The numbers do not order restarts, so only an engine that still answers may trade.
+    log_on(&mut gateway, "34=1|141=Y");
+    gateway.expect_messages(&["35=A|34=1", "35=1|112=Logon"]);
+    assert!(!is_attached(&gateway));
+    gateway.send("35=0|34=2|112=Logon");
+    assert!(is_attached(&gateway));
+}
