@@ -18,6 +18,7 @@ from lotus_exchange import (
     Credentials,
     Disconnected,
     DropCopySubscriber,
+    ExpiredError,
     FeedSubscriber,
     Level,
     LoggedIn,
@@ -44,6 +45,9 @@ from lotus_exchange.messages import (
     RejectReason,
     ReplayComplete,
     Report,
+    Subscribed,
+    SubscribeRejected,
+    SubscribeRejectReason,
 )
 
 PARTITION_COUNT = 3
@@ -292,7 +296,8 @@ async def test_market_maker_moves_its_quotes_after_a_fill_and_cancels_them_on_ex
         await follow_book(feed, has_quotes(None, None))
 
 
-async def test_market_maker_needs_the_inventory_of_its_expired_reports(tmp_path):
+@asynccontextmanager
+async def run_venue_with_expired_trade(tmp_path):
     venue = Venue(tmp_path / "cluster")
     settings = [*SETTINGS, "retained_days=0", "discard_unarchived_days=true"]
     with venue.run_cluster("--nodes=3", "--partitions=1", *(f"--set={text}" for text in settings)):
@@ -308,6 +313,11 @@ async def test_market_maker_needs_the_inventory_of_its_expired_reports(tmp_path)
 
     # The restart empties the memory of recent reports.
     with venue.run_cluster():
+        yield venue
+
+
+async def test_market_maker_needs_the_inventory_of_its_expired_reports(tmp_path):
+    async with run_venue_with_expired_trade(tmp_path) as venue:
         async with run_market_maker(venue) as maker:
             assert await maker.wait() == 1
         async with (
@@ -315,6 +325,38 @@ async def test_market_maker_needs_the_inventory_of_its_expired_reports(tmp_path)
             FeedSubscriber(venue.create_options(2, "feed"), ["AAPL"]) as feed,
         ):
             await follow_book(feed, has_quotes(None, PRICE))
+
+
+async def test_drop_copy_starts_live_after_the_start_of_the_day_has_expired(tmp_path):
+    async with run_venue_with_expired_trade(tmp_path) as venue:
+        options = venue.create_options(1, "feed")
+        with pytest.raises(ExpiredError):
+            async with DropCopySubscriber(options) as copies:
+                await copies.receive_event()
+
+        async with DropCopySubscriber(options, is_live=True) as copies:
+            while not copies.get_last_numbers():
+                await asyncio.sleep(0.01)
+            async with Session(venue.create_options(1)) as session:
+                accepted = await enter_order(session, Side.BUY, 1, PRICE)
+            assert (await copies.receive_event()).report == accepted
+
+
+async def test_subscribes_at_another_replica_if_the_next_message_has_expired(venue, monkeypatch):
+    async with Session(venue.create_options(1)) as session:
+        accepted = await enter_order(session, Side.BUY, 1, PRICE)
+    receive_message, expired_partitions = channels.Connection.receive_message, set()
+
+    async def reject_first_subscription(connection):
+        message = await receive_message(connection)
+        if not isinstance(message, Subscribed) or message.partition in expired_partitions:
+            return message
+        expired_partitions.add(message.partition)
+        return SubscribeRejected(partition=message.partition, reason=SubscribeRejectReason.EXPIRED)
+
+    monkeypatch.setattr(channels.Connection, "receive_message", reject_first_subscription)
+    async with DropCopySubscriber(venue.create_options(1, "feed")) as copies:
+        assert (await copies.receive_event()).report == accepted
 
 
 async def test_drop_copy_resumes_a_partition_without_reports_on_a_later_day(venue):

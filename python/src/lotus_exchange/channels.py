@@ -8,7 +8,7 @@ import asyncio
 import itertools
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager, closing
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .attempts import Attempt
 from .client import BACKLOG_LENGTH, Client, Event
@@ -31,7 +31,7 @@ from .messages import (
 )
 
 UNKNOWN_NUMBER = 0
-"""The next number of a channel until its snapshot is complete."""
+"""The next number of a channel until its snapshot is complete or its live stream starts."""
 DAY_START_NUMBER = 2**64 - 1
 """Asks for the first message of the current trading day. `Subscribed` then has its number."""
 
@@ -45,6 +45,8 @@ class Channel:
     backoff: Backoff
     address: str | None = None
     """The replica in use, or `None` between two."""
+    expiries: set[tuple[str, int]] = field(default_factory=set)
+    """The replicas that no longer retain the next message, each with its number."""
 
 
 class ChannelSubscriber(Client[Event]):
@@ -67,6 +69,8 @@ class ChannelSubscriber(Client[Event]):
         # The addresses whose last connection failed before its login.
         self._unreachable_addresses: set[str] = set()
         self._is_fetching_replicas = False
+        # The `from_number` that stands for a position which `Subscribed` supplies.
+        self._start_number = DAY_START_NUMBER
 
     def _list_first_numbers(self, partition_count: int) -> dict[int, int]:
         """Returns the first message number of each partition to follow."""
@@ -79,8 +83,8 @@ class ChannelSubscriber(Client[Event]):
     def _handle_generation(self, message: GenerationStarted) -> None:
         """Handles the start of a generation in a channel that has lost no message."""
 
-    def _handle_day_start(self, channel: Channel) -> None:
-        """Handles the resolution of `DAY_START_NUMBER` to `channel.next_number`."""
+    def _handle_start(self, channel: Channel) -> None:
+        """Handles the resolution of `_start_number` to `channel.next_number`."""
 
     def _create_request(self, channel: Channel) -> Message:
         return Subscribe(partition=channel.partition, from_number=channel.next_number, count=0)
@@ -159,6 +163,15 @@ class ChannelSubscriber(Client[Event]):
 
         self._start_task(assign_after_backoff())
 
+    def _handle_expiry(self, channel: Channel, address: str) -> None:
+        """Moves the channel until all replicas are tried, since each has its own retention."""
+        number = channel.next_number
+        addresses = {expiry[0] for expiry in channel.expiries if expiry[1] == number}
+        if address in addresses or {address, *addresses} >= set(self._replicas[channel.partition]):
+            raise ExpiredError(f"the next message of channel {channel.partition} has expired")
+        channel.expiries = {(expired, number) for expired in (address, *addresses)}
+        self._move_channel(channel)
+
     def _list_channels(self, address: str) -> list[Channel]:
         return [channel for channel in self._channels.values() if channel.address == address]
 
@@ -204,7 +217,8 @@ class ChannelSubscriber(Client[Event]):
     async def _receive_message(self, address: str, connection: Connection) -> None:
         match message := await connection.receive_message():
             case SubscribeRejected(reason=SubscribeRejectReason.EXPIRED):
-                raise ExpiredError(f"the next message of channel {message.partition} has expired")
+                if channel := self._find_channel(address, message.partition):
+                    self._handle_expiry(channel, address)
             case SubscribeRejected(reason=SubscribeRejectReason.HISTORY_LOST):
                 raise HistoryLostError(
                     f"the position in channel {message.partition} is in a lost history"
@@ -222,9 +236,9 @@ class ChannelSubscriber(Client[Event]):
                 self._replicas[message.partition] = list(map(format_address, message.addresses))
             case Subscribed():
                 channel = self._find_channel(address, message.partition)
-                if channel is not None and channel.next_number == DAY_START_NUMBER:
+                if channel is not None and channel.next_number == self._start_number:
                     channel.next_number = message.next_number
-                    self._handle_day_start(channel)
+                    self._handle_start(channel)
             case ChannelHeartbeat() | Heartbeat():
                 pass
             case _:

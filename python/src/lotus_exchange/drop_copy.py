@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from .channels import DAY_START_NUMBER, Channel, ChannelSubscriber
+from .channels import DAY_START_NUMBER, UNKNOWN_NUMBER, Channel, ChannelSubscriber
 from .codec import Message
 from .connection import Connection, ConnectionOptions
 from .errors import ProtocolError
@@ -29,14 +29,20 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
     """Follows the firm's reports on the feed ports, without gaps. Open it with `async with`.
 
     `last_numbers` is the result of `get_last_numbers` in an earlier process. A partition that it
-    lacks is replayed from the start of the current trading day.
+    lacks is replayed from the start of the current trading day. If retention has removed that
+    start, `ExpiredError` is raised; with `is_live`, it starts at its next report instead.
     """
 
     def __init__(
-        self, options: ConnectionOptions, last_numbers: Mapping[int, int] | None = None
+        self,
+        options: ConnectionOptions,
+        last_numbers: Mapping[int, int] | None = None,
+        *,
+        is_live: bool = False,
     ) -> None:
         super().__init__(options, DropCopyLogin)
         self._last_numbers = dict(last_numbers or {})
+        self._start_number = UNKNOWN_NUMBER if is_live else DAY_START_NUMBER
 
     def get_last_numbers(self) -> dict[int, int]:
         """Returns the position after the events received so far. Save it after handling them.
@@ -48,11 +54,11 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
 
     def _list_first_numbers(self, partition_count: int) -> dict[int, int]:
         return {
-            index: self._last_numbers.get(index, DAY_START_NUMBER - 1) + 1
+            index: self._last_numbers.get(index, self._start_number - 1) + 1
             for index in range(partition_count)
         }
 
-    def _handle_day_start(self, channel: Channel) -> None:
+    def _handle_start(self, channel: Channel) -> None:
         self._last_numbers[channel.partition] = channel.next_number - 1
 
     def _record_delivery(self, event: DropCopyReport) -> None:

@@ -42,6 +42,8 @@ pub(super) struct Channel {
     pub link_indexes: Vec<usize>,
     /// Replicas that have failed the channel since it last made progress.
     pub failed_link_indexes: Vec<usize>,
+    /// Replicas that no longer retain the message at this start.
+    expiries: Vec<(usize, Option<Start>)>,
     /// What remains to be delivered. Its start is `Start::Number` once the stream has begun.
     pub subscription: Option<Subscription>,
     pub assignment: Option<Assignment>,
@@ -53,6 +55,7 @@ impl Channel {
             partition,
             link_indexes: Vec::new(),
             failed_link_indexes: Vec::new(),
+            expiries: Vec::new(),
             subscription: None,
             assignment: None,
         }
@@ -60,6 +63,17 @@ impl Channel {
 
     pub fn assign(&mut self, link_index: usize) {
         self.assignment = Some(Assignment { link_index, ..Assignment::default() });
+    }
+
+    /// Records that the next message has expired at `link_index`. Returns whether every replica has
+    /// been tried: all have said so, or the search has come back to this one.
+    pub fn record_expiry(&mut self, link_index: usize) -> bool {
+        let start = self.subscription.map(|subscription| subscription.start);
+        self.expiries.retain(|expiry| expiry.1 == start);
+        let is_repeated = self.expiries.contains(&(link_index, start));
+        self.expiries.push((link_index, start));
+        is_repeated
+            || self.link_indexes.iter().all(|&index| self.expiries.contains(&(index, start)))
     }
 
     pub fn get_link_index(&self) -> Option<usize> {

@@ -261,13 +261,16 @@ impl SubscriberState {
         if channel.get_link_index() == Some(link_index) {
             if let ServerMessage::SubscribeRejected { reason, .. } = message {
                 match reason {
-                    SubscribeRejectReason::Expired => {
+                    // Each node applies its own retention.
+                    SubscribeRejectReason::Expired if channel.record_expiry(link_index) => {
                         return Err(DisconnectReason::Expired(partition));
                     }
                     SubscribeRejectReason::HistoryLost => {
                         return Err(DisconnectReason::HistoryLost(partition));
                     }
-                    SubscribeRejectReason::NotHosted | SubscribeRejectReason::Unavailable => {}
+                    SubscribeRejectReason::Expired
+                    | SubscribeRejectReason::NotHosted
+                    | SubscribeRejectReason::Unavailable => {}
                 }
             }
             let address = self.links[link_index].address;

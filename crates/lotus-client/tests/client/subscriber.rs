@@ -138,6 +138,36 @@ fn leaves_replicas_that_are_stale_rejecting_or_unresponsive() {
 }
 
 #[test]
+fn stops_only_if_the_next_message_has_expired_at_every_replica_that_answers() {
+    let reason = SubscribeRejectReason::Expired;
+    let expired = ServerMessage::SubscribeRejected { partition: CHANNEL, reason };
+    for is_third_replica_down in [false, true] {
+        let mut harness = Harness::start_subscription(Start::Number(1), None);
+        harness.serve_node(1);
+        harness.deliver(1, expired.clone());
+        assert_eq!(harness.serve_node(2), [create_subscribe(1, 0)]);
+        harness.deliver_stream(2, 1..3);
+        harness.deliver(2, expired.clone());
+
+        for _ in 0..10 {
+            for node in REPLICAS {
+                if harness.serve_node(node).contains(&create_subscribe(3, 0)) {
+                    match node == 3 && is_third_replica_down {
+                        true => harness.close_from(get_address(3)),
+                        false => harness.deliver(node, expired.clone()),
+                    }
+                }
+            }
+            harness.advance_time(10 * MILLISECOND);
+        }
+
+        assert_eq!(harness.list_numbers(), [1, 2]);
+        let stop = SubscriberEvent::Stopped(DisconnectReason::Expired(CHANNEL));
+        assert_eq!(harness.events.last(), Some(&stop));
+    }
+}
+
+#[test]
 fn surfaces_a_gap_or_duplicate_and_repairs_the_stream() {
     for actual_number in [2, 4] {
         let mut harness = Harness::start_subscription(Start::Number(1), None);
