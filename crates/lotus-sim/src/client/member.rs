@@ -114,6 +114,11 @@ impl Member {
         self.driver.machine.get_position().expect("the member is native").last_request_id
     }
 
+    #[cfg(test)]
+    pub fn is_logged_in(&self) -> bool {
+        self.driver.machine.is_logged_in()
+    }
+
     pub fn get_last_accepted(&self, partition: PartitionId) -> Option<RequestId> {
         self.last_accepted.get(usize::from(partition.0)).copied().flatten()
     }
