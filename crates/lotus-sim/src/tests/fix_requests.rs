@@ -472,11 +472,19 @@ fn never_denies_an_order_because_the_gateway_lacks_its_listing() {
         simulation.network.close(first.endpoint, simulation.now);
         simulation.run_for(ROUND_TRIP)?;
 
-        let mut second = FixConnection::log_on(simulation, 4);
+        let mut second = FixConnection::log_on(simulation, 7);
         second.send_message(simulation, "4", 1, "123=Y|36=3");
-        second.send_message(simulation, "F", 3, "11=b|41=a|55=ADDED|54=2");
+        for (message_type, number, fields) in [
+            ("F", 3, "11=b|41=a|55=ADDED|54=2"),
+            ("q", 4, "11=c|530=1|55=ADDED"),
+            ("AF", 5, "584=d|585=1|55=ADDED"),
+            ("G", 6, &format!("11=e|41=a|55=ADDED|38=2|{TERMS}")),
+        ] {
+            second.send_message(simulation, message_type, number, fields);
+        }
 
-        second.expect_message(simulation, "379=b|380=4")
+        let expect_refusal = |id| second.expect_message(simulation, &format!("379={id}|380=4"));
+        ["b", "c", "d", "e"].into_iter().try_for_each(expect_refusal)
     });
 }
 
