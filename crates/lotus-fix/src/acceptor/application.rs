@@ -62,6 +62,8 @@ pub(super) struct Application {
     pub report_numbers: Vec<u64>,
     pub partitions: Vec<PartitionProgress>,
     pub is_replay_awaited: bool,
+    /// Whether a replayed report's request may have a `SendingTime` as high as that of `logon`.
+    pub has_replayed_late_request: bool,
     pub in_doubt: InDoubt,
     pub summaries: Summaries,
     pub restatements: Restatements,
@@ -102,6 +104,7 @@ impl Application {
             report_numbers: confirmed.report_numbers.clone(),
             partitions: confirmed.report_numbers.iter().map(create_progress).collect(),
             is_replay_awaited: false,
+            has_replayed_late_request: false,
             in_doubt: InDoubt::new(confirmed.inbound_number..logon.number),
             summaries: Summaries::default(),
             restatements: Restatements::default(),
@@ -241,6 +244,21 @@ impl Application {
         send_time.min(now.saturating_sub(min_age))
     }
 
+    /// Answers `resent` as soon as its `partitions` are replayed.
+    fn answer_resend(
+        &mut self,
+        sender: &mut Sender,
+        resent: ResentRequest,
+        partitions: impl Iterator<Item = PartitionId>,
+    ) {
+        if self.is_replayed(resent.partition) || self.in_doubt.is_full() {
+            self.resolve_in_doubt(sender, &resent);
+        } else {
+            self.in_doubt.add_waiting(resent, sender.output.now);
+            sender.effects.extend(partitions.map(Effect::Attach));
+        }
+    }
+
     fn handle_request(
         &mut self,
         sender: &mut Sender,
@@ -271,6 +289,11 @@ impl Application {
         }
         let native_id = OrderId::parse_native_id(&label.original_client_order_id);
         let refusal = symbol.map(|symbol| Effect::RecordRefusal(symbol, action, native_id));
+        let create_resent = |application: &Self, recorded| {
+            let may_precede_replay =
+                application.checkpoint.epochs.omitted_requests.contains(number, original_time);
+            ResentRequest { label, may_precede_replay, partition, recorded }
+        };
         if message.get_flag(tag::POSS_RESEND)? && !action.is_cancel() {
             // Finished orders are not kept, so only the member can know whether this is a copy.
             self.reject_without_outcome(
@@ -286,16 +309,11 @@ impl Application {
                 action,
             });
             sender.effects.extend(recorded.map(|request| Effect::RecordResend(request, native_id)));
-            let may_precede_replay =
-                self.checkpoint.epochs.omitted_requests.contains(number, original_time);
-            let resent = ResentRequest { label, may_precede_replay, partition, recorded };
-            if self.is_replayed(partition) || self.in_doubt.is_full() {
-                self.resolve_in_doubt(sender, &resent);
-            } else {
-                self.in_doubt.add_waiting(resent, sender.output.now);
-                sender.effects.extend(partitions.map(Effect::Attach));
-            }
-        } else if is_duplicate && self.logon.may_follow(original_time) {
+            self.answer_resend(sender, create_resent(self, recorded), partitions);
+        } else if is_duplicate && self.logon.may_renumber(original_time) {
+            self.answer_resend(sender, create_resent(self, None), partitions);
+            sender.effects.extend(refusal);
+        } else if is_duplicate && original_time < self.logon.sending_time {
             // Its original had another number, so the replay cannot tell whether it was journaled.
             self.reject_without_outcome(
                 sender,

@@ -94,7 +94,10 @@ impl Checkpoint {
     fn decode_fields(bytes: &[u8], logon: &Logon) -> postcard::Result<Self> {
         let (mut checkpoint, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
         if rest.is_empty() {
-            checkpoint.epochs.omitted_requests = RequestBounds::from_legacy_time(logon.read_time);
+            checkpoint.epochs.omitted_requests = RequestBounds::from_legacy_reports(
+                &checkpoint.confirmed.report_numbers,
+                logon.legacy_end_time,
+            );
         } else {
             checkpoint.epochs = postcard::from_bytes(rest)?;
         }

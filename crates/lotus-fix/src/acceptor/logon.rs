@@ -28,6 +28,9 @@ pub struct Logon {
     pub cancel_on_disconnect: bool,
     /// `DisconnectGracePeriod`.
     pub grace_period: Option<Duration>,
+    /// A Unix time by which every request that release 0.2.0 has journaled had arrived. It is the
+    /// time at which the gateway read the `Logon`, unless the gateway sets an earlier one.
+    pub legacy_end_time: Timestamp,
     pub(super) comp_id: CompId,
     pub(super) number: u32,
     pub(super) arrival_time: u64,
@@ -96,6 +99,7 @@ impl Logon {
             arrival_time,
             sending_time: message.get_field(tag::SENDING_TIME)?,
             read_time: wall_time,
+            legacy_end_time: wall_time,
             heartbeat_seconds,
             cancel_on_disconnect: message.find_field(tag::CANCEL_ON_DISCONNECT)?.unwrap_or(true),
             grace_period,
@@ -132,11 +136,9 @@ impl Logon {
         self.has_whole_seconds && (self.sending_time.0 / 1000..self.epoch).contains(&login_epoch)
     }
 
-    /// Returns whether a message whose `SendingTime` was `time` may precede this one.
-    pub(super) fn may_follow(&self, time: Timestamp) -> bool {
-        let has_whole_seconds = self.sending_time.0.is_multiple_of(SECOND);
-        time < self.sending_time
-            || (time == self.sending_time && self.is_reset && has_whole_seconds)
+    /// Returns whether a message whose `SendingTime` was `time` can be from either side of this reset.
+    pub(super) fn may_renumber(&self, time: Timestamp) -> bool {
+        time == self.sending_time && self.is_reset && time.0.is_multiple_of(SECOND)
     }
 
     /// Returns whether `message` is a `Logon` that restarts the sequence numbers.

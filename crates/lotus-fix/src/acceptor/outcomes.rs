@@ -151,6 +151,10 @@ impl Application {
         if let (Some(request), Some(request_id)) = (&labels.request, report.kind.get_request_id()) {
             let requests = &mut self.confirmation.reported_requests;
             requests.add_request(request.message_number, request_id, sender.output.wall_time);
+            let omitted_requests = &self.checkpoint.epochs.omitted_requests;
+            self.has_replayed_late_request |= is_resend
+                && !is_rewound
+                && !omitted_requests.is_sent_before(request_id, self.logon.sending_time);
         }
         let id = match labels.is_format_1 {
             true => ResponseId::Format1Report(report_id),
@@ -242,7 +246,7 @@ impl Application {
         });
     }
 
-    /// Answers a resent request from before the `Logon`. A refusal needs a complete replay.
+    /// Answers a resent request that may be from before the `Logon`. A refusal needs a complete replay.
     pub fn resolve_in_doubt(&mut self, sender: &mut Sender, resent: &ResentRequest) {
         let (request, outcome) = (&resent.label, self.in_doubt.find_outcome(&resent.label));
         let create_effect = |recorded| Effect::ResolveResend {
@@ -251,7 +255,10 @@ impl Application {
             is_duplicate: self.in_doubt.is_duplicate(request, &recorded),
         };
         sender.effects.extend(resent.recorded.map(create_effect));
+        // Such a copy can have had another number, under which its report would not be found.
+        let may_be_renumbered = request.message_number >= self.logon.number;
         let is_unknown = resent.may_precede_replay
+            || (may_be_renumbered && self.has_replayed_late_request)
             || !self.is_replayed(resent.partition)
             || self.in_doubt.is_incomplete(resent.partition);
         match (outcome.is_some(), is_unknown) {

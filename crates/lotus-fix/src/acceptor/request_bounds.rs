@@ -42,19 +42,24 @@ pub(super) struct RequestBounds {
 }
 
 impl RequestBounds {
-    /// Returns the set for a checkpoint of release 0.2.0, which is read at `wall_time`.
+    /// Returns the set for a checkpoint of release 0.2.0, whose requests had arrived by `end_time`.
     /// Its confirmed number bounds nothing, because a second engine can have had higher numbers.
-    pub fn from_legacy_time(wall_time: Timestamp) -> Self {
-        let mut set = Self { legacy_time: get_max_sending_time(wall_time), ..Self::default() };
-        set.add_arrived_requests(wall_time);
+    pub fn from_legacy_reports(report_numbers: &[u64], end_time: Timestamp) -> Self {
+        let mut set = Self { legacy_time: get_max_sending_time(end_time), ..Self::default() };
+        if report_numbers.iter().any(|&number| number > 0) {
+            set.add_arrived_requests(end_time);
+        }
         set
     }
 
     pub fn contains(&self, number: u32, sending_time: Timestamp) -> bool {
         let sending_time = convert_to_microseconds(sending_time);
-        self.bounds.iter().any(|bound| {
-            number <= bound.number && sending_time <= bound.sending_time.max(self.legacy_time)
-        })
+        self.bounds.iter().any(|bound| bound.contains(Bound { sending_time, number }))
+    }
+
+    /// Returns whether the `SendingTime` of the request with `request_id` is known to precede `time`.
+    pub fn is_sent_before(&self, request_id: RequestId, time: Timestamp) -> bool {
+        request_id.0.max(self.legacy_time) < convert_to_microseconds(time)
     }
 
     /// Adds the request `number`, whose report with `request_id` has arrived by `wall_time`.
@@ -76,8 +81,11 @@ impl RequestBounds {
         self.insert(Bound { sending_time, number: u32::MAX });
     }
 
+    /// Adds the requests of a connection's reports, which can be from release 0.2.0.
     pub fn add_all(&mut self, other: &Self) {
-        other.bounds.into_iter().for_each(|bound| self.insert(bound));
+        for bound in other.bounds.into_iter().filter(|bound| bound.number > 0) {
+            self.insert(Bound { sending_time: bound.sending_time.max(self.legacy_time), ..bound });
+        }
     }
 
     fn insert(&mut self, added: Bound) {

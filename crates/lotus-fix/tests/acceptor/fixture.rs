@@ -33,6 +33,8 @@ pub struct Gateway {
     /// What a `Logon` is checked against, if not `checkpoint`.
     pub previewed_checkpoint: Option<Vec<u8>>,
     partition_count: u16,
+    /// Replaces `Logon::legacy_end_time`.
+    pub legacy_end_time: Option<Timestamp>,
     /// While this is set, no checkpoint is stored.
     pub is_cut_off: bool,
     /// Whether reports are of commands that were logged in format 1.
@@ -76,6 +78,7 @@ impl Gateway {
         let mut logon = Logon::decode(&message, output.now, output.wall_time).unwrap();
         // A gateway accepts only increasing epochs, and the tests' `SendingTime` is constant.
         logon.epoch = logon.epoch.max(self.login_epoch + 1);
+        logon.legacy_end_time = self.legacy_end_time.unwrap_or(logon.legacy_end_time);
         let login_epoch = self.login_epoch;
         let checkpoint = self.previewed_checkpoint.as_ref().unwrap_or(&self.checkpoint);
         if let Err(reason) = logon.check(StoredState { checkpoint, login_epoch }) {

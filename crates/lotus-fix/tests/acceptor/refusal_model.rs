@@ -306,3 +306,61 @@ fn refuses_no_order_whose_report_a_second_engine_has_confirmed_before_an_upgrade
 
     gateway.expect_messages(&["379=a|380=0"]);
 }
+
+#[test]
+fn refuses_a_lost_order_after_an_upgrade_unless_an_earlier_release_can_have_confirmed_it() {
+    for (upgrade_age_seconds, report_number, expected) in
+        [(241, 1_u64, "380=4"), (240, 1, "380=0"), (0, 0, "380=4")]
+    {
+        let mut gateway = Gateway::start();
+        let checkpoint = (4_u32, 20_833_u64, vec![0_u64], (3_u32, 3_u32, vec![report_number]));
+        gateway.checkpoint = postcard::to_stdvec(&checkpoint).unwrap();
+        let mut upgrade_time = gateway.context.output.wall_time;
+        upgrade_time.0 -= upgrade_age_seconds * 1000 * MILLISECOND;
+        gateway.legacy_end_time = Some(upgrade_time);
+        gateway.log_on("34=1|141=Y");
+        gateway.log_on("34=3|52=20270115-08:00:05.000");
+        gateway.complete_replay(report_number);
+        gateway.take_messages();
+
+        gateway.resend("35=4|34=1|123=Y|36=2");
+        gateway.resend(&create_order(2, "a"));
+
+        gateway.expect_messages(&[&format!("379=a|{expected}")]);
+    }
+}
+
+#[test]
+fn refuses_a_copy_from_the_second_of_a_reset_unless_a_request_of_that_second_has_a_report() {
+    let reset_time = "20270115-08:00:01";
+    for (order_time, is_confirmed, expected) in [
+        ("20270115-08:00:00", false, "380=4"),
+        ("20270115-08:00:00", true, "380=4"),
+        (reset_time, false, "380=0"),
+        (reset_time, true, "380=0"),
+    ] {
+        let mut gateway = Gateway::start();
+        gateway.send("35=0|34=2");
+        gateway.send(&format!("{}|52={order_time}", create_order(3, "a")));
+        let request = gateway.take_requests()[0];
+        if is_confirmed {
+            gateway.accept_order(&request, 1);
+            gateway.confirm_position(4);
+        }
+        gateway.log_on(&format!("34=1|141=Y|52={reset_time}"));
+        gateway.take_messages();
+
+        // The copy is either a resend of a garbled order, or the executed one under a new number.
+        let name = if order_time == reset_time { "a" } else { "b" };
+        gateway.send(&format!("{}|52={reset_time}|43=Y|122={reset_time}", create_order(2, name)));
+        if !is_confirmed {
+            gateway.accept_order(&request, 1);
+        }
+        gateway.complete_replay(1);
+
+        let messages = gateway.take_messages();
+        let outcomes = Vec::from_iter(messages.iter().filter(|text| text.contains("|35=j|")));
+        assert!(matches!(outcomes[..], [text] if text.contains(expected)), "{messages:?}");
+        assert_eq!(gateway.take_requests(), []);
+    }
+}
