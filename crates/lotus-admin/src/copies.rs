@@ -7,6 +7,7 @@ use lotus_journal::{
 use lotus_partition::audit::ClusterJournals;
 use lotus_partition::journal_copy::CopyName;
 use lotus_types::PartitionId;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -74,14 +75,11 @@ impl Copies {
                 "{} holds another partition than its name states",
                 path.display()
             );
-            ensure!(
-                self.finished.first().is_none_or(|first| {
-                    (first.cluster_id, first.name.partition_count)
-                        == (cluster_id, name.partition_count)
-                }),
-                "{} holds journals of more than one cluster",
-                directory.display()
-            );
+            let is_compatible = |other: &JournalCopy| {
+                other.name.partition_count == name.partition_count
+                    && (other.name.partition != name.partition || other.cluster_id == cluster_id)
+            };
+            ensure!(self.finished.iter().all(is_compatible), describe_mixed_clusters(directory));
             self.finished.push(JournalCopy { name, path, cluster_id, store });
         }
         self.finished.sort_by_key(|copy| (copy.name.partition, copy.name.node));
@@ -98,6 +96,32 @@ impl Copies {
     pub fn into_journals(self) -> ClusterJournals {
         ClusterJournals::new(self.finished.into_iter().map(|copy| (copy.name.node, copy.store)))
     }
+
+    fn has_single_owner(&self) -> bool {
+        self.finished.array_windows().all(|[left, right]| left.cluster_id == right.cluster_id)
+    }
+
+    /// Like [`into_journals`](Self::into_journals). A restore can split the archiving of a day, so
+    /// the partitions may have different owners. It fails unless there is one cluster that, for
+    /// every partition, owns the copy or logged its start.
+    pub fn into_related_journals(self, directory: &Path) -> Result<ClusterJournals> {
+        if self.has_single_owner() {
+            return Ok(self.into_journals());
+        }
+        let owners = self.finished.iter().map(|copy| (copy.name.partition, copy.cluster_id));
+        let (owners, journals) = (BTreeMap::from_iter(owners), self.into_journals());
+        let mut cluster_ids = Vec::new();
+        for (partition, owner) in owners {
+            cluster_ids.push([owner, journals.find_first_cluster_id(partition)?.unwrap_or(owner)]);
+        }
+        let is_common = |cluster_id| cluster_ids.iter().all(|ids| ids.contains(cluster_id));
+        ensure!(cluster_ids[0].iter().any(is_common), describe_mixed_clusters(directory));
+        Ok(journals)
+    }
+}
+
+fn describe_mixed_clusters(directory: &Path) -> String {
+    format!("{} holds journals of more than one cluster", directory.display())
 }
 
 fn describe_absence(directory: &Path) -> String {
@@ -110,10 +134,12 @@ pub(crate) fn check_partitions(directory: &Path, missing: &[u16]) -> Result<()> 
     Ok(())
 }
 
-/// Returns the finished copies in `directory`. Fails unless every partition has one.
+/// Returns the finished copies in `directory`. Fails unless every partition has one, and all are
+/// of one cluster.
 pub(crate) fn read_complete_copies(directory: &Path) -> Result<Vec<JournalCopy>> {
     let mut copies = Copies::default();
     copies.read_directory(directory, |_| true)?;
+    ensure!(copies.has_single_owner(), describe_mixed_clusters(directory));
     check_partitions(directory, &copies.list_missing_partitions(directory)?)?;
     Ok(copies.finished)
 }

@@ -245,7 +245,7 @@ pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
         BTreeSet::from_iter(defects.chain(copies.unfinished_paths.iter().map(describe_copy)));
     Ok(OpenedJournals {
         partition_count: copies.finished[0].name.partition_count,
-        journals: copies.into_journals(),
+        journals: copies.into_related_journals(directory)?,
         ended_partitions,
         later_directories: crate::incomplete_days::list_later_directories(
             &path,

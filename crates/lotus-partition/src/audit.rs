@@ -8,7 +8,7 @@
 use crate::history::{HistoryError, LogView, apply_log, load_snapshot};
 use crate::trace::{OrderTrace, TraceFilter, Tracer};
 use lotus_book::Book;
-use lotus_journal::{GroupId, LogPosition, StateFile, StoreContents};
+use lotus_journal::{ClusterId, GroupId, LogPosition, StateFile, StoreContents};
 use lotus_ledger::{Amendments, ApplyError, OutputSink, Replay, RoutedReport};
 use lotus_types::{
     AppliedRequest, BookControl, DayBoundary, FeedMessage, FirmId, Instrument, JournalRecord,
@@ -187,6 +187,19 @@ impl ClusterJournals {
         partition: PartitionId,
     ) -> Result<HashMap<SessionId, FirmId>, AuditError> {
         Ok(self.load_start(partition)?.ledger.sessions.list_firms().into_iter().collect())
+    }
+
+    /// Returns the first cluster that the partition's retained history names. After a restore, it
+    /// can differ from the owner of the files.
+    pub fn find_first_cluster_id(
+        &self,
+        partition: PartitionId,
+    ) -> Result<Option<ClusterId>, AuditError> {
+        let replicas = self.get_replicas(partition)?;
+        let get_cluster_id = |replay: &Replay| replay.ledger.protection.get_reference_cluster_id();
+        let is_unknown = |replay: &Replay| get_cluster_id(replay).is_none();
+        let replay = replay_replica(partition, &replicas[0], replicas, &mut (), is_unknown)?;
+        Ok(get_cluster_id(&replay).map(ClusterId))
     }
 
     fn load_start(&self, partition: PartitionId) -> Result<Replay, AuditError> {

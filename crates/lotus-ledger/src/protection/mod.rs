@@ -107,6 +107,11 @@ pub struct ProtectionState {
 }
 
 impl ProtectionState {
+    /// Returns the cluster that logged the latest reference version, if there is one.
+    pub fn get_reference_cluster_id(&self) -> Option<[u8; 16]> {
+        Some(self.reference_version.0).filter(|cluster_id| *cluster_id != [0; 16])
+    }
+
     pub fn get_reference_version(&self, cluster_id: [u8; 16]) -> u64 {
         if self.reference_version.0 == cluster_id { self.reference_version.1 } else { 0 }
     }

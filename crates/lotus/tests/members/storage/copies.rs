@@ -312,6 +312,54 @@ fn reads_the_intact_partitions_of_a_day_once_beside_the_pieces_of_another() {
     assert!(error.contains("incomplete-day-000001, which includes"), "{error}");
 }
 
+/// Moves the copies of the partition of `SYMBOL` from `source_day` to `target_day`, and deletes
+/// those that were there.
+fn replace_copies(source_day: &Path, target_day: &Path) {
+    for _ in 0..3 {
+        fs::remove_dir_all(find_copy(target_day)).unwrap();
+    }
+    for _ in 0..3 {
+        let copy = find_copy(source_day);
+        fs::rename(&copy, target_day.join(copy.file_name().unwrap())).unwrap();
+    }
+}
+
+#[test]
+fn reads_a_day_whose_partitions_were_archived_before_and_after_a_restore() {
+    let (venue, restored) = (start_archiving_venue(), tempfile::tempdir().unwrap());
+    venue.trade_quantity(3);
+    venue.run_operator_command("admin end-day", 0);
+    let old_day = venue.wait_for_archived_copies("day-000001", 9);
+    restore_backup(&venue.write_backup("backup"), restored.path(), 0);
+    venue.cluster.stop().unwrap();
+    let restored = Venue::open(restored);
+    let day = restored.wait_for_archived_copies("day-000001", 9);
+    restored.cluster.stop().unwrap();
+
+    replace_copies(&old_day, &day);
+
+    assert_eq!(list_trade_quantities(&day), [3]);
+    run_lotus("journal verify", &day, 0);
+    let copy = fs::read_dir(old_day).unwrap().next().unwrap().unwrap();
+    fs::rename(copy.path(), day.join(format!("{}0", copy.file_name().display()))).unwrap();
+    assert!(run_lotus("journal verify", &day, 1).contains("more than one cluster"));
+}
+
+#[test]
+fn refuses_a_day_with_partitions_of_unrelated_clusters() {
+    let venues = [(); 2].map(|()| start_archiving_venue());
+    venues.iter().for_each(|venue| _ = venue.run_operator_command("admin end-day", 0));
+    let [other_day, day] = venues.each_ref().map(|venue| {
+        let day = venue.wait_for_archived_copies("day-000001", 9);
+        venue.cluster.stop().unwrap();
+        day
+    });
+
+    replace_copies(&other_day, &day);
+
+    assert!(run_lotus("journal verify", &day, 1).contains("more than one cluster"));
+}
+
 #[test]
 fn reads_an_archived_day_that_was_cut_in_only_one_partition() {
     let venue = start_archiving_venue();
