@@ -33,6 +33,8 @@ pub struct BreakSearch {
     /// Why the replay starts after the day does, if it does.
     late_start: Option<HistoryError>,
     read_parts: Option<PartReader>,
+    /// The day whose archived parts the next step opens.
+    archived_day_number: Option<u32>,
     /// The archived parts that precede the retained history, once the search needs them.
     parts: Vec<Archive>,
 }
@@ -41,7 +43,8 @@ impl BreakSearch {
     /// Prepares the search without reading anything.
     pub fn new(symbol: Symbol, trade_sequence: Sequence) -> Self {
         let follower = TradeFollower::new(symbol, trade_sequence);
-        Self { replay: None, follower, late_start: None, read_parts: None, parts: Vec::new() }
+        let (replay, late_start, read_parts, archived_day_number, parts) = Default::default();
+        Self { replay, follower, late_start, read_parts, archived_day_number, parts }
     }
 
     /// Sets the function that opens the partition's archived copies of the parts of a day.
@@ -52,6 +55,11 @@ impl BreakSearch {
         self.read_parts = Some(Box::new(read_parts));
     }
 
+    /// Returns whether the next step may read the archive directory.
+    pub fn reads_archive_directory(&self) -> bool {
+        self.archived_day_number.is_some() || !self.parts.is_empty()
+    }
+
     /// Returns the parties, once the trade is found.
     pub fn get_sides(&self) -> &[BrokenSide] {
         &self.follower.sides
@@ -60,6 +68,17 @@ impl BreakSearch {
     /// Replays the next part of `history`, which may have grown since the last step. Returns `None`
     /// before its end. An error ends the search.
     pub fn run_step(&mut self, history: &History) -> Result<Option<TradeState>, HistoryError> {
+        if let Some(day_number) = self.archived_day_number.take() {
+            let copies = self.read_parts.take().map_or(Vec::new(), |read| read(day_number));
+            let Some(ArchivedReplay { replay, parts }) = history.start_archived_replay(&copies)
+            else {
+                return Ok(Some(TradeState::Expired));
+            };
+            self.parts = parts;
+            let cause = HistoryError::Expired(replay.ledger.applied_index);
+            self.start_following(replay, day_number, cause);
+            return Ok(None);
+        }
         let Some(replay) = &mut self.replay else {
             let day_number = history.advance_state(None)?.ledger.trading_day.get_day_number();
             let replay = history.start_replay(|ledger| precedes_trades(ledger, day_number))?;
@@ -80,18 +99,13 @@ impl BreakSearch {
         }
         let day_number = replay.ledger.trading_day.get_day_number();
         match self.late_start.take() {
-            Some(cause @ HistoryError::Expired(_)) => {
-                let copies = self.read_parts.take().map_or(Vec::new(), |read| read(day_number));
-                let Some(ArchivedReplay { replay, parts }) = history.start_archived_replay(&copies)
-                else {
-                    return Ok(Some(TradeState::Expired));
-                };
-                self.parts = parts;
-                self.start_following(replay, day_number, cause);
+            Some(HistoryError::Expired(_)) if self.read_parts.is_some() => {
+                // The next step may wait for a hung directory, and must not hold the state meanwhile.
+                (self.replay, self.archived_day_number) = (None, Some(day_number));
                 Ok(None)
             }
+            Some(HistoryError::Expired(_)) | None => Ok(Some(TradeState::Expired)),
             Some(cause) => Err(cause),
-            None => Ok(Some(TradeState::Expired)),
         }
     }
 

@@ -240,6 +240,37 @@ fn refuses_orders_but_not_cancels_while_the_disks_are_below_the_reserve() {
     assert_eq!(list_trade_quantities(venue.directory.path()), [7]);
 }
 
+/// Replaces each manifest with a FIFO, whose opening blocks like a hung mount.
+fn block_archived_copies(archive_directory: &Path) {
+    let script =
+        r#"for path in "$0"/*/day-*/*/log/manifest; do rm "$path" && mkfifo "$path"; done"#;
+    lotus_testing::run_tool(Command::new("sh").args(["-c", script]).arg(archive_directory));
+}
+
+#[test]
+fn lists_the_open_orders_after_a_break_has_blocked_in_the_archive_directory() {
+    let archive = tempfile::tempdir().unwrap();
+    let venue = start_venue_with_removed_part(|settings| {
+        settings.archive_directory = Some(archive.path().to_owned())
+    });
+    venue.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);
+    block_archived_copies(archive.path());
+
+    let text = venue.run_operator_command("admin break-trade AAPL 3 --timeout 1", 1);
+
+    assert!(text.contains("repeat the command"), "{text}");
+    // This query shares its job queue with the members' long replays.
+    let path = format!("/partitions/{}/orders", SYMBOL.get_partition(PARTITION_COUNT));
+    for node in venue.cluster.get_node_ids() {
+        let (client, query) =
+            (venue.cluster.get_admin_client(node), serde_json::json!({ "max_count": 1 }));
+        let orders: lotus_admin::OrderList =
+            lotus_testing::retry_until_ok(|| client.post_json(&path, &query));
+        assert_eq!(orders.total_count, 1);
+    }
+    venue.cluster.kill_nodes(&Vec::from_iter(venue.cluster.get_node_ids())).unwrap();
+}
+
 #[test]
 fn traces_an_order_of_the_retained_history_while_the_archive_directory_hangs() {
     let archive = tempfile::tempdir().unwrap();
@@ -249,12 +280,7 @@ fn traces_an_order_of_the_retained_history_while_the_archive_directory_hangs() {
     venue.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);
     venue.run_command("order new buy AAPL 1 98 --order-id 77", 0);
     venue.wait_until_replicated();
-    // Opening a FIFO blocks like a hung mount.
-    let script =
-        r#"for path in "$0"/*/day-*/*/log/manifest; do rm "$path" && mkfifo "$path"; done"#;
-    assert!(
-        Command::new("sh").args(["-c", script]).arg(archive.path()).status().unwrap().success()
-    );
+    block_archived_copies(archive.path());
 
     let text = venue.run_operator_command("admin trace 77 --symbol AAPL --timeout 5", 0);
 

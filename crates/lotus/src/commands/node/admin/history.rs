@@ -51,6 +51,18 @@ impl Api {
         self.run_job(JobQueue::Scan, move || (scan(), permit).0).await
     }
 
+    /// The archive directory may hang, which must not stop the members' replays in the scan queue.
+    async fn run_search_step<R: Send + 'static>(
+        &self,
+        reads_archive_directory: bool,
+        step: impl FnOnce() -> Result<R, HistoryError> + Send + 'static,
+    ) -> Result<R, ApiError> {
+        match reads_archive_directory {
+            true => self.run_job(JobQueue::Export, step).await,
+            false => self.run_scan(step).await,
+        }
+    }
+
     async fn run_job<R: Send + 'static>(
         &self,
         queue: JobQueue,
@@ -109,8 +121,7 @@ async fn query_trades(
         *paused = next_query.map(|query| ((partition, query), archived));
         Ok(page)
     };
-    // The archive directory may hang, which must not stop the members' replays.
-    api.run_job(JobQueue::Export, scan).await.map(Json)
+    api.run_search_step(true, scan).await.map(Json)
 }
 
 async fn query_orders(
@@ -147,10 +158,7 @@ async fn query_traces(
         let traces;
         let reads_archive_directory = search.reads_archive_directory();
         let step = move || Ok((search.run_step()?, search));
-        (traces, search) = match reads_archive_directory {
-            true => api.run_job(JobQueue::Export, step).await?,
-            false => api.run_scan(step).await?,
-        };
+        (traces, search) = api.run_search_step(reads_archive_directory, step).await?;
         if let Some(traces) = traces {
             return Ok(Json(traces.iter().map(create_trace_view).collect()));
         }
@@ -180,7 +188,9 @@ async fn break_trade(
     loop {
         let state;
         let history = api.capture_history(partition).await?;
-        (state, search) = api.run_scan(move || Ok((search.run_step(&history)?, search))).await?;
+        let reads_archive_directory = search.reads_archive_directory();
+        let step = move || Ok((search.run_step(&history)?, search));
+        (state, search) = api.run_search_step(reads_archive_directory, step).await?;
         let command = match state {
             None => continue,
             Some(TradeState::Missing) => return Ok(Json(BreakResponse::Missing)),
