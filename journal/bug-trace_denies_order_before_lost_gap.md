@@ -1,6 +1,6 @@
 # After an accepted loss, `trace` denied the orders before the gap
 
-- **Found by:** a lead of the independent test of recovery.
+- **Found by:** a lead of the independent test of recovery, and by the independent test of the operator's tools.
 - **Symptom:** the retained journal was said to have no such order, although every replica held its entries.
 - **Cause:** the search replayed only the range that reaches the last entry.
 - **Fix:** it also replays the earlier ranges of the searched days. An order that is open at a gap gets the new state `unknown`. If it
