@@ -74,6 +74,15 @@ impl ArchiveCopy {
         })
     }
 
+    /// Leaves out the snapshot at the first index, so that the copy alone cannot be replayed.
+    pub fn omit_snapshot(&mut self) {
+        if self.snapshot_offset.take().is_some() {
+            // An archive accepts entries after a gap only if it has their snapshot, or has lost it.
+            let index = *self.indexes.start();
+            self.target.change_coverage(|contents| contents.damaged_snapshots.insert(index));
+        }
+    }
+
     /// Copies the next part, and returns whether more remain. A running node leaves
     /// `disk_reserve_size` free, because the copy may be on the disk of its store.
     pub fn copy_part(&mut self) -> Result<bool> {

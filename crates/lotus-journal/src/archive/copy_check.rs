@@ -117,13 +117,18 @@ impl Archive {
         }
     }
 
-    /// Starts to verify that the copy in `path` has `indexes`, and verifies its snapshot. It fails
-    /// as [`CopyCheck::check_part`] does.
-    pub fn start_copy_check(&self, path: &Path, indexes: RangeInclusive<u64>) -> Result<CopyCheck> {
+    /// Starts to verify that the copy in `path` has `indexes`, and verifies its snapshot if it
+    /// `needs_snapshot`. It fails as [`CopyCheck::check_part`] does.
+    pub fn start_copy_check(
+        &self,
+        path: &Path,
+        indexes: RangeInclusive<u64>,
+        needs_snapshot: bool,
+    ) -> Result<CopyCheck> {
         let (copy, index) = (self.open_copy(&self.0.directory.with_path(path))?, *indexes.start());
         if copy.get_coverage().first_index != index {
             return Err(Error::Missing { path: path.to_owned(), index });
-        } else if index > 1 {
+        } else if needs_snapshot {
             copy.verify_snapshot(index)?;
         }
         Ok(CopyCheck { source: self.clone(), copy, indexes })

@@ -213,6 +213,62 @@ fn copies_the_entries_after_a_lost_gap_if_a_peer_has_removed_the_day_first() {
 }
 
 #[test]
+fn copies_the_entries_between_a_lost_gap_and_the_next_snapshot() {
+    // The gap is 3..=4, and the days end at 8, 10 and 12.
+    let cases = [
+        (Some(6), vec!["day-000002", "incomplete-day-000001-from-6"], vec![5..=6]),
+        (Some(9), vec!["incomplete-day-000002-from-9"], vec![5..=8, 8..=9]),
+        (None, vec![], vec![5..=8, 8..=10, 10..=12]),
+    ];
+    for ((snapshot_index, mut expected_names, expected_ranges), is_expired) in
+        cases.into_iter().flat_map(|case| [(case.clone(), false), (case, true)])
+    {
+        let mut log = TestLog::new();
+        let replica = log.copy_to_directory("/replica");
+        (1..=4).for_each(|quantity| append_order(&mut log, quantity));
+        (1..=3).for_each(|day_number| _ = end_day(&mut log, day_number));
+        // An append after a gap requires a snapshot.
+        replica.archive.write_snapshot(5, &[]).unwrap();
+        replica.archive.append(&log.archive.read(5, usize::MAX).unwrap()).unwrap();
+        replica.archive.remove_snapshot(5).unwrap();
+        if let Some(index) = snapshot_index {
+            let mut history = log.get_history();
+            history.log.archived_index = index;
+            let snapshot = history.advance_state(None).unwrap().encode_snapshot();
+            replica.archive.write_snapshot(index, &snapshot).unwrap();
+            expected_names.push("day-000003");
+        }
+        let create_days = || {
+            let mut days = create_closed_days(&replica, 0, &log);
+            match is_expired {
+                true => replica.archive.set_expired_gaps(vec![3..=4]),
+                false => days.lost_gaps = vec![3..=4],
+            }
+            days
+        };
+
+        // A restart after each number of steps interrupts the copies in every stage.
+        for step_count in 1..40 {
+            let mut days = create_days();
+            (0..step_count).for_each(|_| days.run_step().unwrap());
+        }
+        finish_days(create_days()).unwrap();
+
+        let (mut names, prefix) = (list_archived_days(&log), "unreplayable-");
+        names.retain(|name| !name.starts_with(prefix));
+        expected_names.push("incomplete-day-000001");
+        expected_names.sort_unstable();
+        assert_eq!(names, expected_names);
+        let copies =
+            day_copy::open_copies(&log.archive, ARCHIVE_DIRECTORY.as_ref(), prefix, PartitionId(0));
+        let ranges =
+            copies.unwrap().into_iter().flat_map(|(_, copy)| copy.list_held_ranges(&(1..=12)));
+        assert_eq!(Vec::from_iter(ranges), expected_ranges);
+        assert_eq!(replica.archive.get_coverage().first_index, snapshot_index.map_or(1, |_| 12));
+    }
+}
+
+#[test]
 fn finds_the_trades_of_a_day_that_ends_before_a_lost_gap() {
     let mut log = TestLog::new();
     let append_trade = |log: &mut TestLog, order_id| {

@@ -7,12 +7,15 @@ use super::day_copy::{CopyStage, DayCopy, format_day_name};
 use super::{History, HistoryError, LogView, write_due_snapshots};
 use crate::journal_copy::CopyName;
 use crate::journal_copy::INCOMPLETE_PREFIX;
-use lotus_journal::Archive;
+use lotus_journal::{Archive, Coverage};
 use lotus_ledger::TradingDay;
 use lotus_options::VenueOptions;
 use lotus_runtime::JobQueue;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+
+/// Starts the name of a directory whose entries follow a gap, and have no snapshot to start from.
+const UNREPLAYABLE_PREFIX: &str = "unreplayable-";
 
 /// What happens to the journal of closed trading days. The default keeps it in the data directory.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -74,48 +77,58 @@ pub(crate) fn list_period_ends(day: &TradingDay) -> Vec<PeriodEnd> {
     periods
 }
 
-/// Returns the entries of `indexes` before their first gap, if they can be replayed.
-fn find_held_prefix(
-    archive: &Archive,
+/// The entries of one copy.
+struct CopyRange {
     indexes: RangeInclusive<u64>,
-) -> Option<RangeInclusive<u64>> {
-    let mut gap_starts = archive.get_coverage().gaps.into_iter().map(|gap| *gap.start());
-    let end_index =
-        gap_starts.find(|index| indexes.contains(index) && !archive.contains_entry(*index))?;
-    let prefix = *indexes.start()..=end_index - 1;
-    (prefix.start() < prefix.end() && !archive.is_range_expired(prefix.clone())).then_some(prefix)
+    /// False between a gap and the next snapshot.
+    is_replayable: bool,
 }
 
-/// Returns the entries of `indexes` that can be replayed despite an expired gap. A lost gap expires
-/// too, once a peer has removed its day.
-fn list_replayable_ranges(
-    archive: &Archive,
-    indexes: RangeInclusive<u64>,
-) -> Vec<RangeInclusive<u64>> {
-    let (mut later_ranges, snapshots) =
-        (archive.list_held_ranges(&indexes), archive.list_snapshots());
-    later_ranges.retain(|range| {
-        (indexes.start() + 1..*range.end()).contains(range.start())
-            && snapshots.contains(range.start())
-    });
-    find_held_prefix(archive, indexes).into_iter().chain(later_ranges).collect()
+/// Returns whether `archive` has the entry at `index`, and can compute the state after it.
+fn can_compute_state(archive: &Archive, index: u64) -> bool {
+    let base_index = archive.find_consecutive_start(index) - 1;
+    let is_base = |snapshot_index| (base_index..=index).contains(snapshot_index);
+    archive.contains_entry(index)
+        && (base_index == 0 || archive.list_snapshots().iter().any(is_base))
 }
 
-/// Returns the held ranges of `indexes`, if some entries are missing, all of those are in
-/// `lost_gaps`, and a snapshot starts each range after a gap, so that every held entry can be copied.
-fn split_at_lost_gaps(
+/// Returns ranges that cover every held entry of the period `indexes`.
+fn split_at_gaps(archive: &Archive, indexes: &RangeInclusive<u64>) -> Vec<CopyRange> {
+    let (snapshots, mut ranges) = (archive.list_snapshots(), Vec::new());
+    for held_range in archive.list_held_ranges(indexes) {
+        let (first_index, last_index) = (*held_range.start(), *held_range.end());
+        // A missing snapshot is computed only at the boundary of a period.
+        let replay_start =
+            match first_index == *indexes.start() && can_compute_state(archive, first_index) {
+                true => Some(first_index),
+                false => snapshots.iter().copied().find(|index| held_range.contains(index)),
+            };
+        if replay_start != Some(first_index) {
+            let indexes = first_index..=replay_start.unwrap_or(last_index);
+            ranges.push(CopyRange { indexes, is_replayable: false });
+        }
+        let replayable_indexes = replay_start.map(|index| index..=last_index);
+        ranges.extend(replayable_indexes.map(|indexes| CopyRange { indexes, is_replayable: true }));
+    }
+    ranges
+}
+
+/// Returns whether gaps interrupt the replay of `indexes`, and all of those are in `lost_gaps`.
+fn has_only_lost_gaps(
     archive: &Archive,
     indexes: &RangeInclusive<u64>,
     lost_gaps: &[RangeInclusive<u64>],
-) -> Option<Vec<RangeInclusive<u64>>> {
-    let mut gaps = archive.get_coverage().gaps;
-    gaps.retain(|gap| gap.start() <= indexes.end() && gap.end() >= indexes.start());
+) -> bool {
+    let base_index = archive.list_snapshots().into_iter().rfind(|index| index <= indexes.start());
+    let needed_index = base_index.map_or(1, |index| (index + 1).min(*indexes.start()));
+    let Coverage { first_index, mut gaps, .. } = archive.get_coverage();
+    gaps.retain(|gap| gap.start() <= indexes.end() && *gap.end() >= needed_index);
+    // The entries replace any missing snapshot but the one at `first_index`.
     let can_skip = |gap: &RangeInclusive<u64>| {
         lost_gaps.contains(gap)
-            && !archive.contains_entry(*gap.end())
-            && (gap.end() >= indexes.end() || archive.list_snapshots().contains(&(gap.end() + 1)))
+            && (*gap.start() == first_index || !archive.contains_entry(*gap.end()))
     };
-    (!gaps.is_empty() && gaps.iter().all(can_skip)).then(|| archive.list_held_ranges(indexes))
+    !gaps.is_empty() && gaps.iter().all(can_skip)
 }
 
 /// The work for a partition's closed days, oldest first. It blocks, so it runs in jobs.
@@ -208,19 +221,23 @@ impl ClosedDays {
         }
         let (indexes, end_index) = (start_index..=day.index, day.index);
         let has_expired_gap = archive.is_range_expired(indexes.clone());
-        let split_ranges = split_at_lost_gaps(&archive, &indexes, &self.lost_gaps);
-        let has_lost_gap = split_ranges.is_some();
+        let has_lost_gap = has_only_lost_gaps(&archive, &indexes, &self.lost_gaps);
         let is_incomplete = has_expired_gap || has_lost_gap || start_index > period_start;
         let name_prefix = if is_incomplete && !day.is_open { INCOMPLETE_PREFIX } else { "" };
-        let held_ranges = match split_ranges {
-            Some(ranges) => ranges,
-            None if has_expired_gap => list_replayable_ranges(&archive, indexes),
-            None => vec![indexes],
+        let mut held_ranges = match has_lost_gap || has_expired_gap {
+            true => split_at_gaps(&archive, &indexes),
+            false => vec![CopyRange { indexes, is_replayable: true }],
         };
-        let pending_range = held_ranges.iter().find(|range| !self.copied_ranges.contains(range));
-        if let (Some(directory), Some(indexes)) =
-            (&self.options.archive_directory, pending_range.cloned())
+        // The peers have archived such a period, and a single entry is shared with its neighbor.
+        if has_expired_gap && !has_lost_gap {
+            held_ranges.retain(|range| range.indexes.start() < range.indexes.end());
+        }
+        held_ranges.retain(|range| !self.copied_ranges.contains(&range.indexes));
+        if let (Some(directory), Some(range)) =
+            (&self.options.archive_directory, held_ranges.first())
         {
+            let (indexes, is_replayable) = (range.indexes.clone(), range.is_replayable);
+            let name_prefix = if is_replayable { name_prefix } else { UNREPLAYABLE_PREFIX };
             let suffix =
                 (*indexes.start() > start_index).then(|| format!("-from-{}", indexes.start()));
             let day_name = day.format_name() + &suffix.unwrap_or_default();
@@ -234,6 +251,7 @@ impl ClosedDays {
                 day_start_index: previous_day.map_or(1, |end| end.index),
                 path,
                 indexes: indexes.clone(),
+                needs_snapshot: is_replayable && *indexes.start() > 1,
                 needs_check: is_expired,
             };
             let stage = self.copy.take().filter(|(copied_indexes, _)| *copied_indexes == indexes);
@@ -243,7 +261,7 @@ impl ClosedDays {
                     matches!(stage, CopyStage::LacksSnapshot).then_some(*indexes.start());
                 self.copy = Some((indexes, stage));
                 return Ok(());
-            } else if held_ranges.last() != Some(&indexes) {
+            } else if held_ranges.len() > 1 {
                 self.copied_ranges.push(indexes);
                 return Ok(());
             }
@@ -255,7 +273,7 @@ impl ClosedDays {
             tracing::warn!(replica = %self.name, day = day.day_number, "the peers removed a day before this replica received all of it");
         }
         if archive.is_range_expired(day.index..=day.index)
-            || (has_lost_gap && !archive.contains_entry(day.index))
+            || (has_lost_gap && !can_compute_state(&archive, day.index))
         {
             // The history cannot start here, so the day is removed together with a later one.
             self.finished_count += 1;

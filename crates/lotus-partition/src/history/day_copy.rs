@@ -51,6 +51,8 @@ pub(super) struct DayCopy<'a> {
     pub day_start_index: u64,
     pub path: PathBuf,
     pub indexes: RangeInclusive<u64>,
+    /// Whether the copy includes the snapshot at its first index.
+    pub needs_snapshot: bool,
     /// Whether the copy is about to replace the replica's entries, and so must be read back.
     pub needs_check: bool,
 }
@@ -77,7 +79,8 @@ impl DayCopy<'_> {
             state => state == CopyState::Finished,
         };
         if is_finished && self.needs_check {
-            return self.continue_check(archive.start_copy_check(path, indexes.clone()));
+            let check = archive.start_copy_check(path, indexes.clone(), self.needs_snapshot);
+            return self.continue_check(check);
         } else if is_finished {
             return self.write_amendments(path).map(|()| CopyStage::Complete);
         }
@@ -88,14 +91,16 @@ impl DayCopy<'_> {
         }
         // A gap may never be filled, and nothing would remove the unfinished copy.
         archive.require_entries(indexes)?;
-        if *indexes.start() > 1 && archive.verify_snapshot(*indexes.start()).is_err() {
+        if self.needs_snapshot && archive.verify_snapshot(*indexes.start()).is_err() {
             return Ok(CopyStage::LacksSnapshot);
         }
         self.set_superseded_copies_aside()?;
         self.write_amendments(staging_path)?;
-        Ok(CopyStage::Copying(
-            archive.start_copy(staging_path, indexes.clone(), Vec::new())?.into(),
-        ))
+        let mut copy = archive.start_copy(staging_path, indexes.clone(), Vec::new())?;
+        if !self.needs_snapshot {
+            copy.omit_snapshot();
+        }
+        Ok(CopyStage::Copying(copy.into()))
     }
 
     fn write_amendments(&self, path: &Path) -> lotus_journal::Result<()> {
