@@ -17,6 +17,7 @@
     orders; and asking the ledger before each eviction, which needs the same refusal while the partition is unavailable.
   - Cost: the guess was usually right, and now such a cancel is refused. That takes a chain which began more than 8,192 failed
     replaces ago, and whose evicted ids were not all proved absent or whose order has ended. A chain in format 3 has one more byte.
+    The refusal is [an open bug](bug-long_replace_chain_refuses_cancel.md).
 - **Test.** In crates/lotus-ledger/src/tests/cancel_chains.rs, `cancels_the_order_whose_id_an_expired_replace_has_duplicated`, and
   `cancels_the_order_of_the_sequential_model_or_refuses_while_failed_replaces_expire`, which compares 600,000 random steps at
   capacities of 1 to 6 with a model that forgets nothing. `keeps_the_chain_of_a_held_cancel_while_later_replaces_fail` is in

@@ -9,6 +9,7 @@
   a duplicate if the next change of its new id is a loss. Until then the ledger follows the link only if its recent
   orders are complete and have neither id, and otherwise refuses the cancel as `Overloaded`. Cost: that refusal during a
   replay. A replace without a report also counts as a duplicate if an order with its new id was filled shortly before it,
-  after the member's confirmed position. The cancel then removes nothing.
+  after the member's confirmed position. The cancel then removes nothing, which is
+  [an open bug](bug-lost_replace_onto_filled_id_misses_cancel.md).
 - **Test.** `cancels_no_other_order_after_a_resent_replace_onto_an_id_that_was_then_filled` in
   crates/lotus-sim/src/tests/fix_requests.rs.

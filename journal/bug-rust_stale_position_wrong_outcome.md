@@ -10,7 +10,7 @@ order 1.
 **Fix.** Ids start above the Unix time in microseconds. A saved id that is above the clock, because some earlier client used
 such ids, skips one id for each microsecond since the saved login, in Rust and Python. That assumes under a million requests
 per second. After a step back of the clock, two processes can still use the same ids, but only if the step matches their
-distance to within one microsecond per request. Comparing the report's order id instead was rejected: a cancel that follows a
+distance to within one microsecond per request. That is [an open bug](bug-clock_step_repeats_request_id.md). Comparing the report's order id instead was rejected: a cancel that follows a
 failed replace is answered under another id, and would be voided wrongly.
 
 **Test.** `takes_no_report_from_after_a_saved_position_as_an_outcome` in `crates/lotus-client/tests/client/outcomes.rs`, and

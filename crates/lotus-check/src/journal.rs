@@ -11,6 +11,7 @@ use crate::violations::{Violations, add_violation};
 use lotus_types::{
     Action, AppliedRequest, BookControl, CancelReason, DayBoundary, FeedMessage, Instrument,
     Origin, RejectReason, Report, ReportKind, SessionId, Symbol, TimeInForce, Timestamp,
+    TradingPhase,
 };
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -108,8 +109,10 @@ impl JournalModel {
         let expected = if applied.outcome == Err(RejectReason::InternalError) {
             applied.outcome
         } else if applied.outcome == Err(RejectReason::UnknownSymbol) {
-            // The journal does not show a delisting, after which only orders and replaces are invalid.
-            if request.action.is_cancel() && self.books.contains_key(&request.symbol) {
+            // A delisting shows only as a halt, and makes only orders and replaces invalid.
+            if let Some(book) = self.books.get(&request.symbol)
+                && (request.action.is_cancel() || book.get_phase() != TradingPhase::Halted)
+            {
                 add_violation!(violations, "the symbol is listed: {applied:?}");
             }
             applied.outcome

@@ -23,7 +23,11 @@ impl Plan {
         let rules = VenueRules { market: self.market.clone(), protection: self.protection };
         let edited_rules = self.edited_rules.clone();
         RulesParser::new(move |text| {
-            Ok(if text == EDITED_SETTINGS { edited_rules.clone() } else { rules.clone() })
+            Ok(if text.trim_end() == EDITED_SETTINGS {
+                edited_rules.clone()
+            } else {
+                rules.clone()
+            })
         })
     }
 

@@ -31,6 +31,14 @@ fn detects_a_wrong_sequence_number() {
 }
 
 #[test]
+fn detects_an_unknown_symbol_for_an_order_in_a_trading_instrument() {
+    let mut history = History::with_trade();
+    let JournalRecord::Request(applied) = &mut history.journal[1] else { unreachable!() };
+    applied.outcome = Err(RejectReason::UnknownSymbol);
+    history.assert_violation("the symbol is listed");
+}
+
+#[test]
 fn detects_a_trade_out_of_time_priority() {
     let mut history = History::with_trade();
     for record in &mut history.journal {

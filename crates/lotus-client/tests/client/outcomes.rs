@@ -169,13 +169,24 @@ fn continues_from_a_saved_position() {
 
 #[test]
 fn takes_no_report_from_after_a_saved_position_as_an_outcome() {
+    restart_from_saved_position(Timestamp(WALL_TIME.0 + MILLISECOND));
+}
+
+/// The clock has gone back to the time at which the first process started.
+#[test]
+#[should_panic(expected = "the request was not voided")]
+fn known_issue_clock_step_repeats_request_id() {
+    restart_from_saved_position(WALL_TIME);
+}
+
+/// Starts a second process at `wall_time`, whose first request is lost.
+fn restart_from_saved_position(wall_time: Timestamp) {
     for highest_id in [0, WALL_TIME.0] {
         let mut first = Harness::start_session(create_session_options(), None);
         first.deliver(create_login_accepted(0));
         first.deliver(create_replay_complete(0, 0, highest_id));
         let position = Some(first.machine.get_position().clone());
         let unsaved_id = first.send_order(0).request_id;
-        let wall_time = Timestamp(WALL_TIME.0 + MILLISECOND);
         let mut session = SessionState::new(create_session_options(), position, 0, wall_time);
         session.connect(0);
         let mut second = Harness::new(session);
@@ -188,7 +199,8 @@ fn takes_no_report_from_after_a_saved_position_as_an_outcome() {
         second.deliver(ServerMessage::Report(create_report(0, 1, unsaved_id)));
         second.deliver(create_replay_complete(0, 1, unsaved_id.0));
 
-        assert!(second.events.contains(&SessionEvent::Voided { partition, request_id }));
+        let voided = SessionEvent::Voided { partition, request_id };
+        assert!(second.events.contains(&voided), "the request was not voided");
     }
 }
 

@@ -395,3 +395,26 @@ fn cancels_the_order_whose_expired_replace_was_retried() {
 
     assert_eq!(find_canceled_id(&connection.cancel_order(3)), Some(2));
 }
+
+/// Asserts that a cancel finds its order behind `replace_count` refused replaces, each of the one before.
+fn cancel_after_refused_chain(replace_count: u64) {
+    let mut connection = Connection::new();
+    connection.apply_action(SESSION, create_quote(1, Side::Buy, 1));
+    connection.observe_reports(usize::MAX);
+    (1..=replace_count).for_each(|id| connection.refuse_replace(id, id + 1));
+
+    let reports = connection.cancel_order(replace_count + 1);
+
+    assert_eq!(find_canceled_id(&reports), Some(1), "the cancel got {reports:?}");
+}
+
+#[test]
+fn cancels_the_order_behind_the_longest_complete_chain() {
+    cancel_after_refused_chain(8192);
+}
+
+#[test]
+#[should_panic(expected = "the cancel got []")]
+fn known_issue_long_replace_chain_refuses_cancel() {
+    cancel_after_refused_chain(9999);
+}

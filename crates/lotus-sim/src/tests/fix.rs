@@ -20,11 +20,6 @@ fn enable_scripted_fix(plan: &mut Plan) {
 /// Sends `actions` for the first instrument from member 0, in one write.
 fn send_actions(simulation: &mut Simulation, actions: &[Action]) {
     let symbol = simulation.plan.instruments[0].symbol;
-    // A healthy cluster may not have answered the `Logon` yet.
-    let check_login = |simulation: &mut Simulation| {
-        simulation.members[0].is_logged_in().then_some(()).ok_or("no login".to_owned())
-    };
-    simulation.wait_until(SECOND, check_login).expect("member 0 logs in");
     simulation.access_member(0, |member, context| {
         for &action in actions {
             member.send_request(symbol, action, context);
@@ -41,6 +36,11 @@ fn check_cancel_after_refused_resend(seed: u64) {
     let violations = find_violations(seed, enable_scripted_fix, |simulation, _| {
         let (side, price, quantity) = (Side::Buy, Price(50), Quantity(20));
         let (order_id, new_order_id) = (OrderId(1), OrderId(4));
+        // A healthy cluster may not have answered the `Logon` yet.
+        let check_login = |simulation: &mut Simulation| {
+            simulation.members[0].is_logged_in().then_some(()).ok_or("no login".to_owned())
+        };
+        simulation.wait_until(SECOND, check_login)?;
         send_actions(simulation, &[create_order(1, side, 10)]);
         simulation.run_for(ROUND_TRIP)?;
         // Order 3 ends the gap, so the gateway first learns of the replace from the resend.

@@ -274,6 +274,29 @@ fn cancels_the_order_of_a_resent_replace_whose_ids_earlier_orders_have_had() {
     }
 }
 
+/// The order `b` is filled before the failed replace reuses its id.
+fn cancel_after_resend_onto_filled_id(is_lost: bool) {
+    let requests = [
+        ("D", "11=a|54=2|44=0.005"),
+        ("D", "11=b|54=2|44=0.004"),
+        ("D", "11=i|54=1|44=0.004|59=3"),
+        ("G", "11=b|41=a|54=1|44=0.006"),
+        ("0", ""),
+    ];
+    cancel_after_resend(&requests, is_lost, "150=4|11=c|41=a");
+}
+
+#[test]
+fn cancels_the_order_of_a_rejected_and_resent_replace_onto_the_id_of_a_filled_order() {
+    cancel_after_resend_onto_filled_id(false);
+}
+
+#[test]
+#[should_panic(expected = "150=4|11=c|41=a")]
+fn known_issue_lost_replace_onto_filled_id_misses_cancel() {
+    cancel_after_resend_onto_filled_id(true);
+}
+
 #[test]
 fn describes_no_other_order_when_it_rejects_a_request_for_a_forgotten_duplicated_id() {
     for (message_type, fields) in [("F", "11=c|41=b"), ("G", "11=c|41=b|38=1"), ("H", "11=b")] {

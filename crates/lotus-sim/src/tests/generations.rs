@@ -337,10 +337,11 @@ fn numbers_the_uncommitted_entries_of_a_deposed_leader_in_the_new_generation() {
 }
 
 /// Forces a recovery from a deposed leader, and calls `interrupt` with the new leader once that has
-/// committed order 1 and has not logged the generation.
+/// committed order 1 and has not logged the generation. With the term starts, it discards the order.
 fn interrupt_recovery(interrupt: impl Fn(&mut Simulation, usize) -> Verdict) {
-    for seed in 0..4 {
-        let violations = run_script(seed, forget_term_starts, |simulation, roles| {
+    for (seed, has_term_starts) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let adjust_plan: fn(&mut Plan) = if has_term_starts { |_| {} } else { forget_term_starts };
+        let violations = run_script(seed, adjust_plan, |simulation, roles| {
             let isolation = depose_leader(simulation, roles)?;
             start_recovery(simulation, [roles.successor, roles.third], &isolation)?;
             // A leader needs a job of this queue before it logs a generation.
@@ -357,10 +358,13 @@ fn interrupt_recovery(interrupt: impl Fn(&mut Simulation, usize) -> Verdict) {
             for text in ["InvalidReportNumber", "HistoryLost"] {
                 assert!(events.iter().any(|event| event.contains(text)), "no {text} in {events:?}");
             }
-            assert_order_is_renumbered(simulation);
+            match has_term_starts {
+                true => assert_eq!(list_accepted_orders(simulation), [0; 0], "seed {seed}"),
+                false => assert_order_is_renumbered(simulation),
+            }
             Ok(())
         });
-        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}, {has_term_starts}");
     }
 }
 

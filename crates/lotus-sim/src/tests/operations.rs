@@ -5,6 +5,7 @@
 mod operator;
 mod trade_model;
 
+use super::generations::forget_term_starts;
 use super::scenarios::run_script;
 use super::storage::set_small_files;
 use crate::plan::{ARCHIVE_DIRECTORY, NodePlan, Plan};
@@ -13,13 +14,9 @@ use lotus_partition::RetentionOptions;
 use operator::{InFlight, Operation, Operator, Survivor};
 
 fn run_operations(seed: u64, retained_day_count: Option<u32>, operations: &[Operation]) {
-    // The forced entries of a deposed leader then have trades to renumber.
-    run_operations_with(
-        super::generations::forget_term_starts,
-        seed,
-        retained_day_count,
-        operations,
-    );
+    // Only without the term starts do the forced entries of a deposed leader have trades to renumber.
+    run_operations_with(forget_term_starts, seed, retained_day_count, operations);
+    run_operations_with(|_| {}, seed, retained_day_count, operations);
 }
 
 fn run_operations_with(
@@ -69,14 +66,7 @@ fn keeps_every_confirmed_trade_through_random_sequences() {
     for seed in 0..seed_count {
         let mut random = Random::new(seed);
         let operations = [(); 8].map(|()| draw_operation(&mut random));
-        let retained_day_count = random.choose(&[None, Some(0), Some(1)]);
-        run_operations(seed, retained_day_count, &operations);
-        if operations
-            .iter()
-            .any(|it| matches!(it, Operation::ForceRecovery(Survivor::DeposedLeader, _)))
-        {
-            run_operations_with(|_| {}, seed, retained_day_count, &operations);
-        }
+        run_operations(seed, random.choose(&[None, Some(0), Some(1)]), &operations);
     }
 }
 

@@ -125,6 +125,18 @@ fn applies_the_changes_of_an_outage_before_any_transition_or_request() {
 
 #[test]
 fn keeps_a_day_whose_end_was_suspended_between_two_changes_of_one_outage() {
+    [0, 20].into_iter().for_each(suspend_end_during_outage);
+}
+
+#[test]
+#[should_panic(expected = "the day has ended")]
+fn known_issue_many_schedule_changes_undo_extended_day() {
+    suspend_end_during_outage(30);
+}
+
+/// Removes the schedule across the end of the day, and then `repeat_count` more times with 2 KiB of
+/// settings, while partition 0 is down.
+fn suspend_end_during_outage(repeat_count: usize) {
     let adjust_plan = |plan: &mut Plan| {
         let later_phase = (6 * SECOND, Transition::EnterPhase(TradingPhase::Continuous));
         plan.market.calendar =
@@ -138,19 +150,23 @@ fn keeps_a_day_whose_end_was_suspended_between_two_changes_of_one_outage() {
         simulation.start_fault(&create_stop(stopped, None));
         apply_edited_settings(simulation, survivor)?;
         simulation.run_for(6 * SECOND)?;
-        let (previous, settings) = (EDITED_SETTINGS.to_owned(), String::new());
-        assert!(
-            simulation.change_reference(
-                survivor,
-                ReferenceChange::ReplaceSettings { previous, settings }
-            )
-        );
-        simulation.run_for(SECOND)?;
+        let padded_settings = format!("{EDITED_SETTINGS:2048}");
+        let texts =
+            [vec![EDITED_SETTINGS, ""], [padded_settings.as_str(), ""].repeat(repeat_count)]
+                .concat();
+        for pair in texts.windows(2) {
+            let (previous, settings) = (pair[0].to_owned(), pair[1].to_owned());
+            let change = ReferenceChange::ReplaceSettings { previous, settings };
+            assert!(simulation.change_reference(survivor, change));
+            simulation.run_for(SECOND / 5)?;
+        }
+        simulation.run_for(SECOND * 4 / 5)?;
 
         simulation.end_fault(&create_stop(stopped, None));
         simulation.run_for(4 * SECOND)?;
 
-        assert_eq!(simulation.get_market_status(PartitionId(0)).unwrap().day_number, 1);
+        let day_number = simulation.get_market_status(PartitionId(0)).unwrap().day_number;
+        assert_eq!(day_number, 1, "the day has ended");
         Ok(())
     });
 }

@@ -174,6 +174,53 @@ fn learns_from_a_peer_that_a_dead_replica_lacks_a_lost_gap() {
 }
 
 #[test]
+fn counts_a_gap_as_lost_once_the_group_resumes_after_every_replica_has_restarted() {
+    let mut scenario = start_with_lost_gap();
+    scenario.inject(&[Crash(2), Stop(0), Stop(1), Start(0), Start(1)]);
+    scenario.advance(30 * ELECTION_TIMEOUT);
+    assert_eq!(scenario.0.find_leader(), None);
+
+    scenario.inject(&[Start(2)]);
+    scenario.advance(30 * ELECTION_TIMEOUT);
+
+    assert_eq!(scenario.0.get_consensus(0).unwrap().list_lost_gaps(), [1..=199]);
+}
+
+/// Restarts both running replicas of a group with a lost gap, each `timeout_count` election timeouts
+/// after the other has recovered.
+fn restart_beside_dead_replica(timeout_count: u32) {
+    for nodes in [[0, 1], [1, 0]] {
+        let mut scenario = start_with_lost_gap();
+        scenario.inject(&[Crash(2)]);
+        scenario.advance(10 * ELECTION_TIMEOUT);
+
+        for node in nodes {
+            scenario.inject(&[Stop(node), Start(node)]);
+            scenario.wait_until(30 * ELECTION_TIMEOUT, |world| {
+                world.get_consensus(node).unwrap().get_status().recovery.is_none()
+            });
+            scenario.advance(timeout_count * ELECTION_TIMEOUT);
+        }
+        scenario.advance(30 * ELECTION_TIMEOUT);
+
+        assert!(scenario.0.find_leader().is_some());
+        let lost_gaps = scenario.0.get_consensus(0).unwrap().list_lost_gaps();
+        assert_eq!(lost_gaps, [1..=199], "the gap is not lost");
+    }
+}
+
+#[test]
+fn remembers_a_lost_gap_through_restarts_in_turn_beside_a_dead_replica() {
+    restart_beside_dead_replica(10);
+}
+
+#[test]
+#[should_panic(expected = "the gap is not lost")]
+fn known_issue_restart_reopens_accepted_gap() {
+    restart_beside_dead_replica(0);
+}
+
+#[test]
 fn remembers_that_a_dead_replica_lacks_a_lost_gap_while_it_awaits_a_new_one() {
     let mut scenario = start_with_lost_gap();
     scenario.inject(&[Crash(2)]);

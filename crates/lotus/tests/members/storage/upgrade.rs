@@ -176,6 +176,29 @@ fn refuses_the_secret_in_a_row_that_release_0_1_0_had_overridden() {
     assert!(text.contains("session 3 was replaced or revoked earlier"), "{text}");
 }
 
+/// At the upgrade, no row has the secret of session 3 that release 0.1.0 replaced.
+#[test]
+#[should_panic(expected = "the replaced secret is in effect again")]
+fn known_issue_upgrade_forgets_replaced_secret() {
+    let venue =
+        Venue::open(extract_cluster("crates/lotus/tests/histories/format-1-deleted-rows.tar.gz"));
+    let path = venue.directory.path().join("logins.csv");
+    let text = fs::read_to_string(&path).unwrap();
+    // All sessions started with the same secret.
+    let (_, secret) = text.trim_end().rsplit_once(',').unwrap();
+    fs::write(path, format!("{text}3,3,{secret}\n")).unwrap();
+
+    let is_refused = retry_until_ok(|| {
+        let mut command = create_command("admin apply-files --confirm");
+        let output = command.arg("--dir").arg(venue.directory.path()).output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        let is_refused = error.contains("session 3 was replaced or revoked earlier");
+        if is_refused || output.status.success() { Ok(is_refused) } else { Err(error.into_owned()) }
+    });
+
+    assert!(is_refused, "the replaced secret is in effect again");
+}
+
 /// Release 0.1.0 replaced the secret of session 3 and changed the tick size of `OLD`. Each has one
 /// resting order, and their rows were deleted from the files after the stop.
 #[test]
