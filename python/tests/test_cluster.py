@@ -335,8 +335,7 @@ async def test_drop_copy_starts_live_after_the_start_of_the_day_has_expired(tmp_
                 await copies.receive_event()
 
         async with DropCopySubscriber(options, is_live=True) as copies:
-            while not copies.get_last_numbers():
-                await asyncio.sleep(0.01)
+            assert list(copies.get_last_numbers()) == [0]
             async with Session(venue.create_options(1)) as session:
                 accepted = await enter_order(session, Side.BUY, 1, PRICE)
             assert (await copies.receive_event()).report == accepted

@@ -30,7 +30,8 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
 
     `last_numbers` is the result of `get_last_numbers` in an earlier process. A partition that it
     lacks is replayed from the start of the current trading day. If retention has removed that
-    start, `ExpiredError` is raised; with `is_live`, it starts at its next report instead.
+    start, `ExpiredError` is raised; with `is_live`, it starts with the reports after the opening
+    instead, which then waits for every partition.
     """
 
     def __init__(
@@ -60,6 +61,12 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
 
     def _handle_start(self, channel: Channel) -> None:
         self._last_numbers[channel.partition] = channel.next_number - 1
+        self._state_changed.set()
+
+    def _is_ready(self) -> bool:
+        # A report from before a live stream's start would be skipped.
+        numbers = (channel.next_number for channel in self._channels.values())
+        return self._is_logged_in() and UNKNOWN_NUMBER not in numbers
 
     def _record_delivery(self, event: DropCopyReport) -> None:
         self._last_numbers[event.partition] = event.number
