@@ -166,7 +166,7 @@ impl MarketController {
         now: Time,
     ) -> Time {
         let day = &ledger.trading_day;
-        partition.peers.record_days(summarize_days(day, partition.get_wall_time()));
+        partition.peers.record_days(summarize_days(ledger, partition.get_wall_time()));
         if day.command_count < self.expected_command_count {
             return Time::MAX;
         } else if now < self.next_batch_time {
@@ -335,7 +335,9 @@ impl MarketController {
 }
 
 /// Returns one partition's contribution to the venue's days.
-fn summarize_days(day: &TradingDay, now: Timestamp) -> VenueDays {
+fn summarize_days(ledger: &Ledger, wall_time: Timestamp) -> VenueDays {
+    // The earliest time prevails in the venue, so a slow clock must not supply it.
+    let (day, now) = (&ledger.trading_day, wall_time.max(ledger.get_log_time()));
     let open_day_number = (!day.is_awaiting_open || day.is_ending()).then(|| day.get_day_number());
     let boundaries = day.boundaries.iter().rev().take(u32::BITS as usize);
     let ended = VenueDays {

@@ -46,7 +46,7 @@ impl Partition {
             {
                 let days = VenueDays {
                     operator_ended_day_number: day_number,
-                    operator_end_time: self.get_wall_time().0,
+                    operator_end_time: super::get_log_time(ledger, self).0,
                     ..Default::default()
                 };
                 self.peers.record_days(days);

@@ -90,9 +90,12 @@ impl SchedulePlanner<'_> {
         // While it was cut off, the partition has applied this day's opening to the previous day.
         let (calendar, end_time) = (self.calendar?, Timestamp(venue.operator_end_time));
         let phase = day.schedule.phase.filter(|&phase| phase != TradingPhase::Closed)?;
+        // Later opening hours also put an opening after the end, for a partition that had no cut.
+        let has_ended_late =
+            day.get_last_boundary()?.timestamp > add_duration(end_time, MAX_TRANSITION_SKEW);
         let has_consumed_opening = venue.operator_ended_day_number == day_number - 1
             && day.schedule.operator_ended_day_number < day_number - 1
-            && day.schedule.start_time <= end_time
+            && (has_ended_late || day.schedule.start_time <= end_time)
             && iterate_transitions(calendar, end_time)
                 .take_while(|&(time, _)| time < next_time)
                 .any(|(time, _)| {

@@ -143,8 +143,8 @@ impl Market {
     /// Like `run_at`, and adds the partition's days to those of the venue.
     fn run_in_venue(&mut self, hour: u64, days: &mut VenueDays) -> (u32, TradingPhase) {
         let is_complete = (0..100).any(|_| {
-            let (day, now) = (&self.replay.ledger.trading_day, Timestamp(hour * HOUR));
-            *days = days.merge_days(crate::market::summarize_days(day, now));
+            let (ledger, now) = (&self.replay.ledger, Timestamp(hour * HOUR));
+            *days = days.merge_days(crate::market::summarize_days(ledger, now));
             self.venue_days = Some(*days);
             !self.apply_batch(hour)
         });
@@ -366,6 +366,39 @@ fn counts_a_missed_day_that_an_operator_has_opened_apart_from_the_scheduled_days
                 assert_eq!(states[0], states[1], "{stop_hour}..{restart_hour}, {hour}, {is_first}");
             }
         }
+    }
+}
+
+#[test]
+fn opens_the_day_that_a_leader_with_a_slow_clock_has_open() {
+    let (mut markets, mut days) = ([(); 2].map(|()| Market::open()), VenueDays::default());
+    markets.iter_mut().for_each(|market| _ = market.run_in_venue(19, &mut days));
+    markets[0].run_in_venue(24 + 11, &mut days);
+
+    markets[0].run_in_venue(11, &mut days);
+
+    assert_eq!(markets[1].run_in_venue(24 + 11, &mut days), (2, Continuous));
+}
+
+#[test]
+fn reopens_after_a_cut_during_an_end_by_an_operator_and_a_change_of_the_settings() {
+    for change_hour in [3, 5, 7] {
+        let [mut connected, mut isolated] = [(); 2].map(|()| create_market_before_end(4));
+        let mut days = VenueDays::default();
+        for hour in 3..=11 {
+            if hour == change_hour {
+                connected.set_calendar(hour, Some(REGULAR));
+            }
+            connected.run_in_venue(hour, &mut days);
+            if hour == 4 {
+                connected.apply_command(Command::Market(MarketCommand::EndRequestedDay(1)));
+            }
+            isolated.run_in_venue(hour, &mut VenueDays::default());
+        }
+
+        isolated.set_calendar(change_hour, Some(REGULAR));
+
+        assert_eq!(isolated.run_in_venue(11, &mut days), (2, Continuous), "{change_hour}");
     }
 }
 
