@@ -200,9 +200,15 @@ impl SchedulePlanner<'_> {
 
     /// Completes the previous calendar up to `change_time`, and then moves on to the new one.
     fn plan_change(&self, change_time: Timestamp) -> Vec<MarketCommand> {
-        let (commands, _) =
+        let (commands, next) =
             self.plan_transitions(self.previous_calendar, change_time.min(self.now));
-        if !commands.is_empty() {
+        // An end after the change counts the day itself, unless a later day had opened by then.
+        let is_end_due = next.is_some_and(|(time, _)| time <= change_time)
+            || self.venue_days.opened_day_number <= self.day.get_day_number()
+            || Timestamp(self.venue_days.opened_time) > change_time;
+        if let Some(command) = self.plan_catch_up(is_end_due) {
+            return vec![command];
+        } else if !commands.is_empty() {
             return commands;
         }
         let last_time = self.day.last_scheduled_time.unwrap_or_default();

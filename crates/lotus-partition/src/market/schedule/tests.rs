@@ -370,6 +370,33 @@ fn counts_a_missed_day_that_an_operator_has_opened_apart_from_the_scheduled_days
 }
 
 #[test]
+fn counts_a_missed_day_that_an_operator_has_opened_before_a_change_of_the_settings() {
+    let hours = (13..60).flat_map(|change| (change..72).step_by(3).map(move |hour| (change, hour)));
+    for (change_hour, restart_hour) in hours.filter(|&(_, hour)| hour > 18) {
+        for skipped_hours in [0..0, 20..50] {
+            let (mut markets, mut days) = ([(); 2].map(|()| Market::open()), VenueDays::default());
+            for market in &mut markets {
+                market.apply_command(Command::Market(MarketCommand::EndRequestedDay(1)));
+                market.run_in_venue(12, &mut days);
+            }
+            markets[0].set_phase(Continuous);
+            for hour in 13..80 {
+                if hour == change_hour {
+                    markets.iter_mut().for_each(|market| market.set_calendar(hour, Some(REGULAR)));
+                }
+                if !skipped_hours.contains(&hour) {
+                    let expected = markets[0].run_in_venue(hour, &mut days);
+                    if hour >= restart_hour {
+                        let case = (change_hour, restart_hour, &skipped_hours, hour);
+                        assert_eq!(markets[1].run_in_venue(hour, &mut days), expected, "{case:?}");
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn opens_the_day_that_a_leader_with_a_slow_clock_has_open() {
     let (mut markets, mut days) = ([(); 2].map(|()| Market::open()), VenueDays::default());
     markets.iter_mut().for_each(|market| _ = market.run_in_venue(19, &mut days));
