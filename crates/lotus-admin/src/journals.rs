@@ -93,18 +93,15 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
         }
         missing_nodes.push(node);
     }
-    let layout = Layout::read_newest(stores.iter().map(|(_, store)| store));
-    if let Some(layout) = &layout {
-        let has_replicas = |node| layout.iterate_hosted_groups(node).next().is_some();
-        let mut unlisted_nodes = layout.placement.iterate_nodes().skip(config.nodes.len());
-        if let Some(node) = unlisted_nodes.find(|&node| has_replicas(node)) {
-            anyhow::bail!(
-                "node {node} holds replicas but is not in this cluster file; use its own"
-            );
-        }
-        missing_nodes.retain(|node| has_replicas(NodeId(node.id)));
-        empty_nodes.retain(|&node| has_replicas(NodeId(node)));
+    let layout = Layout::read_newest(stores.iter().map(|(_, store)| store))
+        .unwrap_or_else(|| Layout::new(placement));
+    let has_replicas = |node| layout.iterate_hosted_groups(node).next().is_some();
+    let mut unlisted_nodes = layout.placement.iterate_nodes().skip(config.nodes.len());
+    if let Some(node) = unlisted_nodes.find(|&node| has_replicas(node)) {
+        anyhow::bail!("node {node} holds replicas but is not in this cluster file; use its own");
     }
+    missing_nodes.retain(|node| has_replicas(NodeId(node.id)));
+    empty_nodes.retain(|&node| has_replicas(NodeId(node)));
     let missing_zones: BTreeSet<_> = missing_nodes.iter().map(|node| node.zone).collect();
     ensure!(
         missing_zones.len() <= 1 && !stores.is_empty(),
@@ -121,7 +118,6 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
          or read a backup",
         config.path.with_file_name("").display()
     );
-    let layout = layout.unwrap_or_else(|| Layout::new(placement));
     let mut missing_data = Vec::new();
     for (node, store) in &stores {
         let (directory, cluster_id) =

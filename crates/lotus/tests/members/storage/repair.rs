@@ -100,6 +100,20 @@ fn offline_tools_refuse_a_directory_whose_nodes_never_ran() {
 }
 
 #[test]
+fn offline_tools_need_no_data_of_a_node_without_a_replica_in_the_initial_layout() {
+    let directory = tempfile::tempdir().unwrap();
+    let hosts = ["127.0.0.1"; 7].join(",");
+    run_lotus(&format!("init --host {hosts} --partitions 1"), directory.path(), 0);
+    // The check of the zones precedes this one.
+    assert_offline_tools_fail(directory.path(), "has never run");
+
+    for node in 0..2 {
+        fs::remove_dir_all(directory.path().join(format!("node-{node}/data"))).unwrap();
+    }
+    assert_offline_tools_fail(directory.path(), "nodes [0, 1] have no data");
+}
+
+#[test]
 fn fails_verification_on_missing_data_and_waits_if_every_log_is_truncated() {
     let venue = start_with_closed_day();
     let (directory, nodes) = (venue.directory.path(), &venue.cluster.get_config().nodes);
