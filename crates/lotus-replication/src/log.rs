@@ -5,6 +5,7 @@
 //!
 //! Invariant: `base.index <= archived_index <= hard_state.commit <= last index`.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use lotus_journal::{
@@ -19,6 +20,8 @@ use super::segmented_queue::SegmentedQueue;
 
 /// The default `min_retained_bytes` fit in one segment, whose last doubling copies 2 MiB.
 const SLOTS_PER_SEGMENT: usize = 1 << 15;
+/// The recent terms whose first entries a log remembers.
+pub(super) const MAX_TERM_START_COUNT: usize = 16;
 
 struct Slot {
     entry: Entry,
@@ -53,8 +56,8 @@ pub(super) struct Log {
     base_configuration: Configuration,
     base_offset: u64,
     last_empty_index: u64,
-    /// The last appended entry whose predecessor has another term. It may have been replaced since.
-    term_start: LogPosition,
+    /// The last appended entries whose predecessors have another term. Each is in memory or committed.
+    term_starts: VecDeque<LogPosition>,
     /// The nodes that have been voters throughout since `take_continuous_voters`.
     continuous_voters: NodeSet,
     slots: SegmentedQueue<Slot, SLOTS_PER_SEGMENT>,
@@ -149,10 +152,21 @@ impl Log {
         self.get_position(self.hard_state.commit)
     }
 
-    /// Returns the first entry of the last term, if this log had it and has committed it.
-    pub fn find_committed_term_start(&self) -> Option<LogPosition> {
-        let is_committed = self.term_start.term == self.get_commit_position().term;
-        (is_committed && self.term_start.index > 1).then_some(self.term_start)
+    /// Iterates over the first entries of the recent terms that this log has had and has committed.
+    /// It omits those that an override may have committed, where the lost history may have others.
+    pub fn iterate_committed_term_starts(&self) -> impl Iterator<Item = LogPosition> {
+        let indexes = 2..=self.get_unforced_commit();
+        let fork_count = get_fork_count(self.get_commit_position().term);
+        self.term_starts.iter().copied().filter(move |start| {
+            indexes.contains(&start.index) && get_fork_count(start.term) == fork_count
+        })
+    }
+
+    /// Forgets the term starts after `index`, whose entries are being dropped.
+    fn truncate_term_starts(&mut self, index: u64) {
+        while self.term_starts.back().is_some_and(|start| start.index > index) {
+            self.term_starts.pop_back();
+        }
     }
 
     /// Must precede the commit index that a message of `term` has brought.
@@ -326,8 +340,12 @@ impl Log {
             entry.index,
         );
         self.slots.truncate((entry.index - self.base.index - 1) as usize);
+        self.truncate_term_starts(entry.index - 1);
         if entry.data.is_empty() && entry.term > self.get_last_position().term {
-            self.term_start = entry.get_position();
+            if self.term_starts.len() == MAX_TERM_START_COUNT {
+                self.term_starts.pop_front();
+            }
+            self.term_starts.push_back(entry.get_position());
         }
         if !entry.configuration.is_known() {
             entry.configuration = self.get_configuration();
@@ -363,6 +381,7 @@ impl Log {
         let commit = self.hard_state.commit;
         assert!(base.index > commit, "the archive's {base:?} conflicts with commit index {commit}");
         self.slots = SegmentedQueue::default();
+        self.truncate_term_starts(commit);
         self.base = base;
         self.base_configuration = configuration;
         self.archived_index = base.index;
@@ -378,6 +397,56 @@ mod tests {
     use crate::configuration::create_configuration;
     use lotus_journal::get_next_fork_term;
     use lotus_types::NodeId;
+
+    /// Returns a log of entries without data that have `terms`, with the commit index 1.
+    fn create_log(terms: &[u64]) -> Log {
+        let create_entry = |(index, &term)| Entry { index, term, ..Entry::default() };
+        Log::new(StoredGroup {
+            hard_state: HardState { term: terms[terms.len() - 1], vote: 0, commit: 1 },
+            entries: (1..).zip(terms).map(create_entry).collect(),
+            ..StoredGroup::default()
+        })
+    }
+
+    fn list_start_indexes(log: &Log) -> Vec<u64> {
+        log.iterate_committed_term_starts().map(|start| start.index).collect()
+    }
+
+    #[test]
+    fn reports_the_start_of_every_committed_term() {
+        let mut log = create_log(&[1, 2, 2, 3, 4]);
+        assert_eq!(list_start_indexes(&log), [0; 0]);
+
+        log.hard_state.commit = 4;
+
+        assert_eq!(list_start_indexes(&log), [2, 4]);
+    }
+
+    #[test]
+    fn reports_no_term_start_that_an_append_or_a_catch_up_has_replaced() {
+        let mut log = create_log(&[1, 1, 3]);
+        log.append_entry(Entry { index: 3, term: 1, ..Entry::default() });
+        log.hard_state.commit = 3;
+        assert_eq!(list_start_indexes(&log), [0; 0]);
+
+        let mut log = create_log(&[1, 2, 3]);
+        log.hard_state.commit = 2;
+        let position = LogPosition { term: 4, index: 9 };
+        log.reset_entries(ArchiveEnd { position, configuration: Configuration::default() });
+        assert_eq!(list_start_indexes(&log), [2]);
+    }
+
+    #[test]
+    fn reports_no_term_start_that_an_override_has_committed() {
+        let (mut log, fork_term) = (create_log(&[1, 1, 3]), get_next_fork_term(3));
+        log.set_term_and_vote(fork_term, 0);
+        log.append_entry(Entry { index: 4, term: fork_term, ..Entry::default() });
+        log.hard_state.commit = 3;
+        assert_eq!(list_start_indexes(&log), [0; 0]);
+
+        log.hard_state.commit = 4;
+        assert_eq!(list_start_indexes(&log), [4]);
+    }
 
     #[test]
     fn includes_the_commits_of_an_unrecorded_override_in_the_next_range() {

@@ -67,7 +67,7 @@ impl Default for ReplicaOptions {
             scrub_step_interval: Duration::from_secs(1),
             scrub_pause: Duration::from_mins(10),
             adopts_peer_expiry: false,
-            max_term_start_count: 16,
+            max_term_start_count: crate::log::MAX_TERM_START_COUNT,
         }
     }
 }

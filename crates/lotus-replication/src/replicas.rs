@@ -95,8 +95,9 @@ impl Router {
     /// Adds what the local replicas of partitions know to the node's term starts.
     pub fn record_term_starts(&self) {
         for (&id, group) in self.groups.borrow().iter().filter(|(id, _)| **id != CONTROL_GROUP) {
-            let start = group.state.consensus.borrow().get_log().find_committed_term_start();
-            self.services.committed_positions.record_term_starts(id, start);
+            let consensus = group.state.consensus.borrow();
+            let starts = consensus.get_log().iterate_committed_term_starts();
+            self.services.committed_positions.record_term_starts(id, starts);
         }
     }
 
@@ -226,6 +227,8 @@ impl Replicas {
                 _ => {}
             }
         }
+        // The next start does not read the archived entries.
+        self.router.record_term_starts();
         self.router.prepare_evidence_write().map_or(Ok(()), |write| write())
     }
 

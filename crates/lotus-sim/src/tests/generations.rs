@@ -9,7 +9,8 @@ use crate::plan::Plan;
 use crate::random::{MICROSECOND, Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_client::StreamEvent;
-use lotus_partition::MarketRequest;
+use lotus_node::Node;
+use lotus_partition::{MarketRequest, PartitionPhase};
 use lotus_runtime::JobQueue;
 use lotus_types::{JournalRecord, OrderId, ReportKind, Side, Symbol, TradingPhase};
 
@@ -198,9 +199,11 @@ fn continues_a_member_whose_last_order_only_a_standby_holds_without_its_commit()
     }
 }
 
-/// Leaves order 1 uncommitted on the leader while the others commit order 2. Returns the fault that
-/// still isolates the leader.
-fn depose_leader(simulation: &mut Simulation, roles: Roles) -> Result<Fault, Vec<String>> {
+/// Leaves order 1 uncommitted on the leader, and returns the fault that isolates the leader.
+fn isolate_leader_with_order(
+    simulation: &mut Simulation,
+    roles: Roles,
+) -> Result<Fault, Vec<String>> {
     let Roles { leader, successor, third } = roles;
     simulation.run_for(2 * SECOND)?;
     let cut = Fault::Cut { links: list_two_way_links(&[leader], &[successor, third]) };
@@ -211,6 +214,14 @@ fn depose_leader(simulation: &mut Simulation, roles: Roles) -> Result<Fault, Vec
         Fault::Cut { links: list_two_way_links(&[leader], &[successor, third, GATEWAY]) };
     simulation.start_fault(&isolation);
     simulation.end_fault(&cut);
+    Ok(isolation)
+}
+
+/// Leaves order 1 uncommitted on the leader while the others commit order 2. Returns the fault that
+/// still isolates the leader.
+fn depose_leader(simulation: &mut Simulation, roles: Roles) -> Result<Fault, Vec<String>> {
+    let Roles { successor, third, .. } = roles;
+    let isolation = isolate_leader_with_order(simulation, roles)?;
     simulation.run_for(2 * SECOND)?;
     // The majority gives this order the numbers that order 1 has in the deposed leader's log.
     send_action(simulation, create_order(2, Side::Sell, 10))?;
@@ -254,6 +265,44 @@ fn discards_the_requests_of_a_deposed_leader_that_its_successor_has_replaced() {
                 }
 
                 force_recovery(simulation, [roles.successor, roles.third], &isolation)?;
+
+                assert_eq!(list_accepted_orders(simulation), [0; 0], "seed {seed}");
+                Ok(())
+            },
+        );
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
+#[test]
+fn discards_the_requests_of_a_deposed_leader_whose_successor_hands_over_at_once() {
+    for seed in 0..4 {
+        let violations = run_script(
+            seed,
+            |_| {},
+            |simulation, roles| {
+                let standbys = [roles.successor, roles.third];
+                let isolation = isolate_leader_with_order(simulation, roles)?;
+                let find_leader = |simulation: &Simulation| {
+                    let is_serving = |&node: &usize| {
+                        let status = simulation.nodes[node].get_status();
+                        status.is_some_and(|it| it.partitions[0].phase == PartitionPhase::Trading)
+                    };
+                    standbys.into_iter().find(is_serving).ok_or("no standby leads".to_owned())
+                };
+                simulation.poll_until(5 * SECOND, 100 * MICROSECOND, |simulation| {
+                    find_leader(simulation).map(drop)
+                })?;
+                let successor = find_leader(simulation).unwrap();
+                let short_term = get_status(simulation, successor).term;
+                simulation.nodes[successor].access_venue(simulation.now, Node::prepare_to_stop);
+                simulation.network.wake_host(successor, simulation.now);
+                simulation.run_for(ROUND_TRIP)?;
+                assert!(get_status(simulation, successor).term > short_term, "seed {seed}");
+                simulation.run_for(3 * SECOND)?;
+                run_fault(simulation, &create_kill(&standbys), SECOND)?;
+
+                force_recovery(simulation, standbys, &isolation)?;
 
                 assert_eq!(list_accepted_orders(simulation), [0; 0], "seed {seed}");
                 Ok(())
