@@ -84,10 +84,13 @@ pub(super) struct Application {
 impl Application {
     pub fn new(logon: Logon, mut checkpoint: Checkpoint, output: &Output) -> Self {
         let epochs = &mut checkpoint.epochs;
-        let awaits_reply =
-            epochs.highest_login >= logon.epoch || logon.may_precede(epochs.highest_login);
+        // A lower number can be that of a delayed `Logon` from a faster clock, whose requests have
+        // been resent and refused.
+        let awaits_reply = epochs.highest_login >= logon.epoch
+            || logon.may_precede(epochs.highest_login)
+            || logon.number < epochs.logon_number;
         epochs.highest_login = logon.epoch.max(epochs.highest_login.saturating_add(1));
-        epochs.logon_number = logon.number;
+        epochs.logon_number = logon.number.max(epochs.logon_number);
         let logon_age = output.wall_time.0.saturating_sub(logon.read_time.0);
         let confirmed = &checkpoint.confirmed;
         let create_progress =

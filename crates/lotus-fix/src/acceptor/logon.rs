@@ -116,7 +116,7 @@ impl Logon {
             Checkpoint::decode(stored, self, 0)?;
         if self.may_precede(epochs.highest_login) && self.number < epochs.logon_number {
             let text = format!(
-                "MsgSeqNum {} is below that of a Logon of the same second, {}",
+                "MsgSeqNum {} is below that of an earlier Logon, {}, and SendingTime is in the same second as the last one",
                 self.number, epochs.logon_number
             );
             return Err(Disconnect::Violation(text));

@@ -322,3 +322,18 @@ fn attaches_no_delayed_logon_of_the_same_whole_second() {
     gateway.send("35=0|34=2|112=Logon");
     assert!(is_attached(&gateway));
 }
+
+#[test]
+fn attaches_no_delayed_logon_from_a_faster_clock() {
+    let is_attached =
+        |gateway: &Gateway| gateway.acceptor.as_ref().unwrap().get_login_epoch().is_some();
+    let mut gateway = Gateway::start();
+    gateway.log_on("34=6|52=20270115-08:00:01.000");
+    assert!(is_attached(&gateway));
+
+    // The standby has resent messages 3 and 5, which follow these two attempts of the primary.
+    for fields in ["34=2|52=20270115-08:00:01.100", "34=4|52=20270115-08:00:01.200"] {
+        gateway.log_on(fields);
+        assert!(!is_attached(&gateway), "{fields}");
+    }
+}
