@@ -6,7 +6,7 @@ use lotus_types::RequestId;
 
 /// Delay before the first extra heartbeat after a slow exchange. Each further one waits four times
 /// as long, so a network that is always slow costs a few heartbeats per login.
-const FIRST_REFINEMENT_DELAY_NS: u64 = MILLISECOND;
+pub(super) const FIRST_REFINEMENT_DELAY_NS: u64 = MILLISECOND;
 
 /// The message whose response is awaited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

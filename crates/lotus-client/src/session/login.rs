@@ -1,7 +1,7 @@
 //! Logs a session in at its selected gateway.
 
 use super::clock::ClockOffset;
-use super::liveness::Liveness;
+use super::liveness::{FIRST_REFINEMENT_DELAY_NS, Liveness};
 use super::{FAILOVER_ATTEMPT_COUNT, Phase, SessionEvent, SessionState};
 use crate::ConnectionId;
 use crate::machine::{MILLISECOND, convert_to_ns};
@@ -71,13 +71,19 @@ impl SessionState {
         self.order_deadline_ns = convert_to_ns(order_deadline);
         let interval_ns = u64::from(heartbeat_interval_ms) * MILLISECOND;
         let clock = ClockOffset::new(send_time, gateway_time, now, self.options.max_drift_ppm);
+        let clock = self.link_delay.record_login(clock);
+        let mut heartbeat_delay_ns = self.random.random_range(interval_ns / 2..=interval_ns);
+        if !self.link_delay.is_measured() {
+            // `Client::connect` waits for the heartbeat that measures the link.
+            heartbeat_delay_ns = heartbeat_delay_ns.min(FIRST_REFINEMENT_DELAY_NS);
+        }
         let mut liveness = Liveness::new(
             now,
-            self.link_delay.record_login(clock),
+            clock,
             self.order_deadline_ns,
             interval_ns,
             convert_to_ns(self.options.response_timeout.saturating_add(2 * order_deadline)),
-            now + self.random.random_range(interval_ns / 2..=interval_ns),
+            now + heartbeat_delay_ns,
         );
         if self.ledger.outstanding.get_count() > 0 {
             liveness.record_outstanding(now);

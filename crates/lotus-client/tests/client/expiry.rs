@@ -79,6 +79,20 @@ fn adds_no_slow_first_login_to_the_lifetime() {
 }
 
 #[test]
+fn measures_the_link_at_once_after_a_slow_first_login_whatever_the_order_deadline() {
+    for deadline_ms in [5, 500] {
+        let mut harness = Harness::start_session(create_session_options(), None);
+        harness.advance_time(80 * MILLISECOND);
+        harness.deliver(create_login_accepted_with_deadline(0, deadline_ms * MILLISECOND));
+
+        harness.advance_time(MILLISECOND);
+
+        assert_eq!(harness.answer_heartbeats(MILLISECOND), 1, "deadline of {deadline_ms} ms");
+        assert!(harness.machine.is_link_measured());
+    }
+}
+
+#[test]
 fn restarts_the_offset_after_the_clients_clock_was_suspended() {
     const SUSPENSION: u64 = 60_000 * MILLISECOND;
     let mut harness = Harness::log_in();

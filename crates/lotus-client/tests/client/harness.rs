@@ -29,11 +29,15 @@ pub fn get_symbol(partition: u16) -> Symbol {
 }
 
 pub fn create_login_accepted(gateway_time: u64) -> ServerMessage {
+    create_login_accepted_with_deadline(gateway_time, 5 * MILLISECOND)
+}
+
+pub fn create_login_accepted_with_deadline(gateway_time: u64, deadline_ns: u64) -> ServerMessage {
     ServerMessage::LoginAccepted {
         firm: FirmId(1),
         partition_count: PARTITION_COUNT,
         gateway_time,
-        order_deadline_ns: 5 * MILLISECOND,
+        order_deadline_ns: deadline_ns,
         heartbeat_interval_ms: 10_000,
     }
 }

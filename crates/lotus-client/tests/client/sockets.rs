@@ -126,6 +126,37 @@ fn names_the_address_and_cause_when_no_gateway_accepts() {
 }
 
 #[test]
+fn connects_after_a_slow_login_without_waiting_for_the_heartbeat_interval() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let options = create_options(&[listener.local_addr().unwrap()]);
+    thread::spawn(move || {
+        let mut stream = listener.accept()?.0;
+        let (mut input, mut output) = (Vec::new(), Vec::new());
+        while ClientMessage::decode(&input).unwrap().is_none() {
+            let mut byte = [0];
+            stream.read_exact(&mut byte)?;
+            input.extend(byte);
+        }
+        thread::sleep(Duration::from_millis(80));
+        // Neither value lets a regular or a refining heartbeat precede `TIMEOUT`.
+        let accepted = ServerMessage::LoginAccepted {
+            firm: FirmId(1),
+            partition_count: PARTITION_COUNT,
+            gateway_time: 0,
+            order_deadline_ns: 2 * TIMEOUT.as_nanos() as u64,
+            heartbeat_interval_ms: 4 * TIMEOUT.as_millis() as u32,
+        };
+        accepted.encode(&mut output);
+        stream.write_all(&output)?;
+        serve_connection(stream, |_| vec![])
+    });
+
+    let client = Client::connect(options, None, TIMEOUT).unwrap();
+
+    assert!(client.get_state().is_link_measured());
+}
+
+#[test]
 fn submits_again_above_the_request_ids_of_an_earlier_client() {
     const HIGHEST_ID: u64 = 1 << 62;
     let gateway = start_gateway(1, |message| match get_request_id(&message) {
