@@ -125,10 +125,30 @@ impl Application {
 
     /// Sends a `TestRequest` after the `Logon` if the login or the member's clock needs a reply.
     pub fn send_logon_probe(&self, sender: &mut Sender) {
-        let Output { now, wall_time, .. } = *sender.output;
-        if self.awaits_reply || self.clock.needs_round_trip(now, wall_time) {
+        if self.needs_reply(sender.output) {
             sender.link.send_message(sender.output, TEST_REQUEST, |writer| {
                 writer.put_text(tag::TEST_REQ_ID, LOGON_PROBE_ID);
+            });
+        }
+    }
+
+    /// Replaces that `TestRequest` after a resend, whose gap fill may have covered it.
+    pub fn repeat_logon_probe(&mut self, sender: &mut Sender) {
+        if self.needs_reply(sender.output) {
+            self.clock.discard_probe();
+            self.send_clock_probe(sender);
+        }
+    }
+
+    fn needs_reply(&self, output: &Output) -> bool {
+        self.awaits_reply || self.clock.needs_round_trip(output.now, output.wall_time)
+    }
+
+    fn send_clock_probe(&mut self, sender: &mut Sender) {
+        let now = sender.output.now;
+        if self.clock.try_start_probe(now) {
+            sender.link.send_message(sender.output, TEST_REQUEST, |writer| {
+                writer.put_text(tag::TEST_REQ_ID, format!("{PROBE_ID_PREFIX}{now}"));
             });
         }
     }
@@ -230,15 +250,11 @@ impl Application {
         let Output { now, wall_time, .. } = *sender.output;
         let constant_delay = self.clock.get_constant_delay(now, wall_time);
         let send_time = self.clock.convert_time(sending_time, now).saturating_sub(constant_delay);
-        // A gap fill can have replaced the probe after the `Logon`.
+        // The member's gap fill can have replaced its reply to the probe after the `Logon`.
         let is_unmeasured =
             now >= self.logon_reply_time + SECOND && self.clock.needs_round_trip(now, wall_time);
-        if (arrival_time > send_time + MIN_ORDER_LIFETIME / 2 || is_unmeasured)
-            && self.clock.try_start_probe(now)
-        {
-            sender.link.send_message(sender.output, TEST_REQUEST, |writer| {
-                writer.put_text(tag::TEST_REQ_ID, format!("{PROBE_ID_PREFIX}{now}"));
-            });
+        if arrival_time > send_time + MIN_ORDER_LIFETIME / 2 || is_unmeasured {
+            self.send_clock_probe(sender);
         }
         if arrival_time > self.logon_reply_time {
             return send_time;

@@ -98,6 +98,11 @@ impl MemberClock {
         is_due
     }
 
+    /// Makes a probe due, because a gap fill may have covered the unanswered one.
+    pub fn discard_probe(&mut self) {
+        self.probe_time = None;
+    }
+
     /// Corrects the bound if it puts the reply before its probe.
     pub fn handle_probe_reply(&mut self, probe_time: u64, sending_time: Timestamp, now: u64) {
         self.record_round_trip(probe_time, now);

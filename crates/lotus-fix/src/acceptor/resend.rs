@@ -137,7 +137,9 @@ impl Application {
             }
             queue.answer = None;
             sender.link.release_new_messages(sender.output);
+            self.repeat_logon_probe(sender);
         }
+        let queue = &self.resend_queue;
         match queue.requests.is_empty() || queue.awaits_checkpoint {
             true => u64::MAX,
             false => queue.idle_time.saturating_sub(BURST_TIME).max(now + 1),

@@ -158,6 +158,24 @@ fn probes_a_clock_that_seems_slow_at_the_logon_and_until_a_reply() {
 }
 
 #[test]
+fn repeats_the_probe_after_each_gap_fill_until_a_reply() {
+    let mut member = Member::log_on(400, true);
+    member.skew_ms = 0;
+    for _ in 0..2 {
+        member.gateway.take_messages();
+        member.advance_time(400);
+        member.send_delayed("35=2|7=1|16=0", 400);
+    }
+
+    member.answer_probe(400);
+
+    assert_eq!(member.measure_age(400), 300);
+    member.gateway.take_messages();
+    member.send_delayed("35=2|7=1|16=0", 400);
+    member.gateway.expect_messages(&["35=4"]);
+}
+
+#[test]
 fn forgets_a_slow_reply_of_a_member_with_a_slow_clock() {
     let mut member = Member::log_on(60_000, true);
     member.advance_time(500);
