@@ -6,5 +6,5 @@
 - **Fix:** a `Logon` that only its arrival orders after the previous one attaches once the engine has answered a `TestRequest`, which an abandoned
   connection never does. The checkpoint also has the last `Logon`'s number, so a lower one of that second is refused before it displaces anything.
   Refusing every second `Logon` of a second was rejected, because an engine would wait for its reconnect interval after a quick logout.
-- **Cost:** one round trip for such a logon. A delayed one still ends the live connection if either has restarted the numbers: nothing orders those.
+- **Cost:** one round trip for such a logon. Logons that restart the numbers needed [a further fix](bug-delayed_reset_logon_ends_live_session.md).
 - **Test:** `attaches_no_delayed_logon_of_the_same_whole_second` in `lotus-fix`.

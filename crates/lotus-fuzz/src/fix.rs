@@ -41,7 +41,7 @@ impl Gateway {
                 }
             }
             None => match Logon::decode(message, now, output.wall_time)
-                .and_then(|logon| logon.check(stored).map(|()| logon))
+                .and_then(|mut logon| logon.check(stored).map(|()| logon))
             {
                 Ok(logon) => {
                     self.acceptor = Some(Acceptor::new(logon, stored, 1, output).unwrap());

@@ -90,7 +90,9 @@ impl Application {
             || logon.may_precede(epochs.highest_login)
             || logon.number < epochs.logon_number;
         epochs.highest_login = logon.epoch.max(epochs.highest_login.saturating_add(1));
-        epochs.logon_number = logon.number.max(epochs.logon_number);
+        if !logon.is_reset {
+            epochs.logon_number = logon.number.max(epochs.logon_number);
+        }
         let logon_age = output.wall_time.0.saturating_sub(logon.read_time.0);
         let confirmed = &checkpoint.confirmed;
         let create_progress =

@@ -56,7 +56,7 @@ pub(super) struct Checkpoint {
 pub(super) struct Epochs {
     /// The highest login epoch that is known to have held the session, in any protocol.
     pub highest_login: u64,
-    /// The highest `MsgSeqNum` of a `Logon` since the numbers restarted, or 0.
+    /// The highest `MsgSeqNum` of a `Logon` without `ResetSeqNumFlag` since the numbers restarted, or 0.
     pub logon_number: u32,
     /// Contains every request with a report within the confirmed `report_numbers`.
     pub omitted_requests: RequestBounds,

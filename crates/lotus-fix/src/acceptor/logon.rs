@@ -12,6 +12,8 @@ use std::time::Duration;
 /// The venue's `SenderCompID`.
 pub const VENUE_COMP_ID: &str = "LOTUS";
 const MAX_HEARTBEAT_SECONDS: u32 = 300;
+/// The end of a whole second that is left for the epochs of its later logons.
+const EPOCH_RESERVE: u64 = SECOND / 100;
 
 /// A well-formed `Logon`, whose credentials have not been checked.
 #[derive(Clone, Copy, Debug)]
@@ -87,8 +89,8 @@ impl Logon {
         let Timestamp(mut sending_time) = message.get_field(tag::SENDING_TIME)?;
         let has_whole_seconds = !message.get_field::<&str>(tag::SENDING_TIME)?.contains('.');
         if has_whole_seconds {
-            // Two logons within one second must still be ordered.
-            sending_time = wall_time.0.clamp(sending_time, sending_time + SECOND - 1);
+            // The arrival orders it among the other logins of its second.
+            sending_time = wall_time.0.clamp(sending_time, sending_time + SECOND - EPOCH_RESERVE);
         }
         Ok(Self {
             session: SessionId(session),
@@ -111,18 +113,23 @@ impl Logon {
 
     /// Checks the sequence numbers against the session's latest `stored` state. Call it before
     /// anything displaces the session's connection: [`Acceptor`](crate::Acceptor) refuses no `Logon`.
-    pub fn check(&self, stored: StoredState) -> Result<(), Disconnect> {
+    ///
+    /// If `SendingTime` is the whole second of the previous `Logon`, `MsgSeqNum` must order the two,
+    /// and `epoch` is raised to match.
+    pub fn check(&mut self, stored: StoredState) -> Result<(), Disconnect> {
         let Checkpoint { confirmed, next_outbound, epochs, .. } =
             Checkpoint::decode(stored, self, 0)?;
-        if self.may_precede(epochs.highest_login) && self.number < epochs.logon_number {
-            let text = format!(
-                "MsgSeqNum {} is below that of an earlier Logon, {}, and SendingTime is in the same second as the last one",
-                self.number, epochs.logon_number
-            );
-            return Err(Disconnect::Violation(text));
-        } else if let Some(expected) =
-            self.next_expected.filter(|&expected| expected > next_outbound)
-        {
+        let second = self.sending_time.0 / 1000..(self.sending_time.0 + SECOND) / 1000;
+        if self.has_whole_seconds && second.contains(&stored.login_epoch) {
+            if !(1..self.number).contains(&epochs.logon_number) {
+                let text = "a Logon in the same second as the previous one needs a higher MsgSeqNum, and neither may reset the numbers";
+                return Err(Disconnect::Violation(text.to_owned()));
+            }
+            // This step keeps the request ids above those of the previous connection.
+            let epoch = stored.login_epoch + u64::from(self.number - epochs.logon_number);
+            self.epoch = epoch.clamp(self.epoch, second.end - 1);
+        }
+        if let Some(expected) = self.next_expected.filter(|&expected| expected > next_outbound) {
             let text =
                 format!("NextExpectedMsgSeqNum {expected} is above the next one, {next_outbound}");
             return Err(Disconnect::Violation(text));

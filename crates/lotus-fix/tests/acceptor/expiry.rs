@@ -15,7 +15,8 @@ struct Member {
 impl Member {
     fn log_on(skew_ms: i64, has_fractions: bool) -> Self {
         let mut member = Self { gateway: Gateway::start(), next_number: 2, skew_ms, has_fractions };
-        member.advance_time(1);
+        // `SendingTime` must be later than that of the first `Logon`.
+        member.advance_time(if has_fractions { 1 } else { 1001 });
         member.gateway.log_on(&format!("34=1|141=Y|52={}", member.format_time(0)));
         member.gateway.take_messages();
         member

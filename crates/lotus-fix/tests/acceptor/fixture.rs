@@ -29,7 +29,7 @@ pub struct Gateway {
     pub context: AcceptorContext,
     pub acceptor: Option<Acceptor>,
     pub checkpoint: Vec<u8>,
-    login_epoch: u64,
+    pub login_epoch: u64,
     /// What a `Logon` is checked against, if not `checkpoint`.
     pub previewed_checkpoint: Option<Vec<u8>>,
     partition_count: u16,
@@ -69,13 +69,17 @@ impl Gateway {
         gateway
     }
 
-    /// Starts a connection. An earlier one that is still open ends as in a crash.
-    pub fn log_on(&mut self, fields: &str) {
+    pub fn decode_logon(&self, fields: &str) -> Logon {
         let frame = create_frame(&format!("35=A|{fields}|98=0|108=30|554={}", "ab".repeat(32)));
         let Frame::Message(message) = split_frame(&frame) else { panic!("invalid frame") };
+        Logon::decode(&message, self.context.output.now, self.context.output.wall_time).unwrap()
+    }
+
+    /// Starts a connection. An earlier one that is still open ends as in a crash.
+    pub fn log_on(&mut self, fields: &str) {
+        let mut logon = self.decode_logon(fields);
         let output = &mut self.context.output;
         output.bytes.clear();
-        let mut logon = Logon::decode(&message, output.now, output.wall_time).unwrap();
         // A gateway accepts only increasing epochs, and the tests' `SendingTime` is constant.
         logon.epoch = logon.epoch.max(self.login_epoch + 1);
         logon.legacy_end_time = self.legacy_end_time.unwrap_or(logon.legacy_end_time);

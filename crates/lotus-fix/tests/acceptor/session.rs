@@ -1,7 +1,7 @@
 //! The rules of the session layer within one connection.
 
 use crate::fixture::*;
-use lotus_fix::{Frame, split_frame};
+use lotus_fix::{Frame, StoredState, split_frame};
 
 fn take_names(gateway: &mut Gateway) -> Vec<String> {
     gateway
@@ -315,11 +315,12 @@ fn attaches_no_delayed_logon_of_the_same_whole_second() {
     log_on(&mut gateway, "34=2");
     gateway.expect_messages(&["35=5|34=1"]);
 
-    // The numbers do not order restarts, so only an engine that still answers may trade.
-    log_on(&mut gateway, "34=1|141=Y");
-    gateway.expect_messages(&["35=A|34=1", "35=1|112=Logon"]);
+    // Only an engine that still answers may trade.
+    log_on(&mut gateway, "34=5");
+    gateway.expect_messages(&["35=A", "35=1|112=Logon", "35=2"]);
     assert!(!is_attached(&gateway));
-    gateway.send("35=0|34=2|112=Logon");
+    gateway.resend("35=4|34=1|123=Y|36=6");
+    gateway.send("35=0|34=6|112=Logon");
     assert!(is_attached(&gateway));
 }
 
@@ -335,5 +336,42 @@ fn attaches_no_delayed_logon_from_a_faster_clock() {
     for fields in ["34=2|52=20270115-08:00:01.100", "34=4|52=20270115-08:00:01.200"] {
         gateway.log_on(fields);
         assert!(!is_attached(&gateway), "{fields}");
+    }
+}
+
+#[test]
+fn refuses_a_logon_of_the_same_whole_second_that_its_number_does_not_order() {
+    let (reset, time) = ("34=1|141=Y", "52=20270115-08:00:01");
+    for (live, delayed) in [(reset, reset), ("34=4", reset), (reset, "34=4"), ("34=4", "34=4")] {
+        let mut gateway = Gateway::start();
+        gateway.context.output.wall_time.0 += 1200 * MILLISECOND;
+        gateway.log_on(&format!("{live}|{time}"));
+        gateway.context.output.wall_time.0 += 200 * MILLISECOND;
+        let checkpoint = gateway.checkpoint.clone();
+
+        gateway.log_on(&format!("{delayed}|{time}"));
+
+        gateway.expect_messages(&["35=5|34=1"]);
+        assert_eq!(gateway.checkpoint, checkpoint, "{live}, {delayed}");
+        gateway.log_on(&format!("{delayed}|52=20270115-08:00:02"));
+        assert!(gateway.take_messages()[0].contains("|35=A|"), "{live}, {delayed}");
+    }
+}
+
+#[test]
+fn orders_logons_of_the_same_whole_second_by_number_whatever_the_clock_offset() {
+    for wall_time_ms in [1000, 3500, 6000] {
+        let mut gateway = Gateway::start();
+        gateway.context.output.wall_time.0 += wall_time_ms * MILLISECOND;
+        for number in [2, 4, 6] {
+            let fields = format!("34={number}|52=20270115-08:00:03");
+            let (mut logon, login_epoch) = (gateway.decode_logon(&fields), gateway.login_epoch);
+
+            logon.check(StoredState { checkpoint: &gateway.checkpoint, login_epoch }).unwrap();
+
+            assert!(logon.epoch > login_epoch, "Logon {number} at {wall_time_ms} ms");
+            assert_eq!(logon.epoch / 1_000_000, 1_800_000_003);
+            gateway.log_on(&fields);
+        }
     }
 }

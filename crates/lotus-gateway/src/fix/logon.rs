@@ -93,7 +93,8 @@ impl Session {
         else {
             return;
         };
-        let (logon, login_epoch) = (pending.logon, pending.register.get_writer_epoch());
+        let (mut logon, login_epoch) = (pending.logon, pending.register.get_writer_epoch());
+        let result = logon.check(StoredState { checkpoint: &checkpoint, login_epoch });
         let result = match login_epoch.checked_sub(logon.epoch) {
             Some(lead_us) => Err(Logout::with_text(
                 LogoutReason::InvalidEpoch,
@@ -102,9 +103,7 @@ impl Session {
                     lead_us / 1000
                 ),
             )),
-            None => logon
-                .check(StoredState { checkpoint: &checkpoint, login_epoch })
-                .map_err(convert_disconnect),
+            None => result.map_err(convert_disconnect),
         };
         match result.and_then(|()| self.log_on(logon, context)) {
             Ok(()) => self.run_as_member(context, |_| Ok(())),

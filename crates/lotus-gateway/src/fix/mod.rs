@@ -328,7 +328,7 @@ impl Session {
     ) -> Result<(), Logout> {
         if let Some(member) = self.member.as_ref().filter(|_| Logon::is_reset_request(message)) {
             let wall_time = Timestamp(self.gateway.system.get_wall_time());
-            let logon =
+            let mut logon =
                 Logon::decode(message, arrival_time, wall_time).map_err(convert_disconnect)?;
             if logon.session != member.session || member.find_oldest_message_number().is_some() {
                 let text = "a reset needs the same SenderCompID and no unanswered request";
