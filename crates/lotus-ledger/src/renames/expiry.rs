@@ -3,21 +3,22 @@
 //! The gateway does not know the live ids, so a chain never skips an id that may be live. A link
 //! stays beyond its expiry while another request depends on it. If too many do, the oldest is evicted
 //! and its dependents become incomplete: the ledger refuses their cancels unless it finds the order.
+//! A link without dependents stays until `2 * capacity` later failures, since a replace may yet name it.
 
 use super::{Key, Link, NewIdState, Renames, get_later_keys};
 use lotus_types::{OrderId, RequestId, Symbol, charge_reductions};
 use std::collections::{BTreeSet, VecDeque};
 
-/// The failed replaces that a connection can name, and the expired ones that it retains at most.
+/// The later failures after which a link expires, and the expired links with dependents at most.
 pub(super) const FAILED_CAPACITY: usize = 4096;
-/// Each failure adds one link and at most two checks, so this count keeps `unchecked_keys` short.
+/// Each failure makes one link removable and adds at most two checks, so this count keeps `unchecked_keys` short.
 const CHECKS_PER_FAILURE: usize = 3;
 
 pub(super) struct FailedLinks {
     capacity: usize,
-    /// In the order of their outcomes.
+    /// The last `2 * capacity` failures, in the order of their outcomes.
     recent_keys: VecDeque<Key>,
-    /// The expired links, oldest request first.
+    /// The expired links that had dependents or are removable, oldest request first.
     retained_keys: BTreeSet<(RequestId, Symbol, OrderId)>,
     /// Links that may have expired and have no dependents.
     unchecked_keys: Vec<Key>,
@@ -31,6 +32,10 @@ impl Default for FailedLinks {
 }
 
 impl FailedLinks {
+    fn retain_key(&mut self, (symbol, order_id, request_id): Key) {
+        self.retained_keys.insert((request_id, symbol, order_id));
+    }
+
     pub fn remove_key(&mut self, (symbol, order_id, request_id): Key) {
         self.retained_keys.remove(&(request_id, symbol, order_id));
     }
@@ -49,19 +54,26 @@ impl Renames {
 
     #[inline(never)]
     pub(super) fn record_failure(&mut self, key: Key) {
-        let failed = &mut self.failed;
-        failed.recent_keys.push_back(key);
-        if failed.recent_keys.len() > failed.capacity
-            && let Some(expired @ (symbol, order_id, request_id)) = failed.recent_keys.pop_front()
+        self.failed.recent_keys.push_back(key);
+        if let Some(&expired) = self.failed.recent_keys.iter().nth_back(self.failed.capacity)
             && self.links.contains_key(&expired)
+            && self.has_dependents(expired)
         {
-            failed.retained_keys.insert((request_id, symbol, order_id));
-            failed.unchecked_keys.push(expired);
+            self.failed.retain_key(expired);
+        }
+        if self.failed.recent_keys.len() > 2 * self.failed.capacity
+            && let Some(oldest) = self.failed.recent_keys.pop_front()
+            && let Some(link) = self.links.get_mut(&oldest)
+        {
+            link.is_removable = true;
+            self.failed.retain_key(oldest);
+            self.failed.unchecked_keys.push(oldest);
         }
         for _ in 0..CHECKS_PER_FAILURE {
             self.failed.unchecked_keys.pop().inspect(|&key| self.remove_unused_link(key));
         }
-        if self.failed.retained_keys.len() > self.failed.capacity
+        // At most two iterations, one for each `retain_key` above.
+        while self.failed.retained_keys.len() > self.failed.capacity
             && let Some(&(request_id, symbol, order_id)) = self.failed.retained_keys.first()
         {
             // Its removal must not expose an earlier replace that creates the same id.
@@ -72,17 +84,21 @@ impl Renames {
         }
     }
 
-    /// Removes the link at `key` if it has expired, hides no earlier one, and has no dependents.
-    fn remove_unused_link(&mut self, key @ (symbol, order_id, request_id): Key) {
-        if self.failed.retained_keys.contains(&(request_id, symbol, order_id))
+    /// Removes the link at `key` if it is removable, hides no earlier one, and has no dependents.
+    fn remove_unused_link(&mut self, key @ (symbol, ..): Key) {
+        if self.links.get(&key).is_some_and(|link| link.is_removable)
             && self.find_link(key).is_none()
-            && self.iterate_dependents(self.get_dependent_keys(key)).next().is_none()
-            && self.pending_cancels.range(self.get_dependent_keys(key)).next().is_none()
+            && !self.has_dependents(key)
         {
             let parent = self.find_parent(symbol, self.links[&key]);
             self.failed.unchecked_keys.extend(parent.map(|(key, _)| key));
             self.remove_link(key);
         }
+    }
+
+    fn has_dependents(&self, key: Key) -> bool {
+        self.iterate_dependents(self.get_dependent_keys(key)).next().is_some()
+            || self.pending_cancels.range(self.get_dependent_keys(key)).next().is_some()
     }
 
     fn evict_link(&mut self, key: Key, link: Link) {

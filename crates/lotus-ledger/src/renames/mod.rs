@@ -68,6 +68,8 @@ struct Link {
     is_exhausted: bool,
     /// Whether the chain lacks an evicted link between this one and its parent.
     is_incomplete: bool,
+    /// Whether `2 * FAILED_CAPACITY` later replaces have failed, so that it stays only for dependents.
+    is_removable: bool,
 }
 
 impl Link {

@@ -218,13 +218,14 @@ fn keeps_the_first_id_of_every_recent_failure_when_its_first_link_expires() {
     let rows = interleave_failures(&[(&[(1, 2)], gap), (&[(2, 3)], gap), (&[(3, 4)], gap)]);
     assert_chain(&rows[..2 * FAILED_CAPACITY], 3, &[2, 1]);
     assert_chain(&rows, 4, &[3, 2, 1]);
-    assert_eq!(record_rows(&rows, false).links.len(), FAILED_CAPACITY + 2);
+    assert_eq!(record_rows(&rows, false).links.len(), 2 * FAILED_CAPACITY + 1);
 }
 
 #[test]
 fn never_resolves_an_id_through_an_older_failure_than_its_last() {
     let pairs = [(1, 2), (2, 3), (7, 2)];
-    assert_chain(&interleave_failures(&[(&pairs, FAILED_CAPACITY)]), 2, &[]);
+    assert_chain(&interleave_failures(&[(&pairs, FAILED_CAPACITY)]), 2, &[7]);
+    assert_chain(&interleave_failures(&[(&pairs, 2 * FAILED_CAPACITY)]), 2, &[]);
     // The replace of 3 retains the first link.
-    assert_chain(&interleave_failures(&[(&pairs, 100), (&[(3, 4)], 4000)]), 2, &[7]);
+    assert_chain(&interleave_failures(&[(&pairs, 100), (&[(3, 4)], 8100)]), 2, &[7]);
 }

@@ -174,7 +174,7 @@ struct SequentialModel {
 
 impl Alias {
     fn has_expired(&self, failure_count: usize, capacity: usize) -> bool {
-        self.follows_expired_alias || failure_count - self.failure_counts.0 > capacity
+        self.follows_expired_alias || failure_count - self.failure_counts.0 > 2 * capacity
     }
 }
 
@@ -332,7 +332,7 @@ fn check_random_cancels(seed: u64, capacity: usize, counts: &mut CancelCounts) {
         model.aliases.retain(|_, alias| model.live_ids.contains(&alias.ids[0]));
         reports.into_iter().for_each(|kind| model.apply_report(kind));
         connection.observe_reports(random.random_range(0..=max_observed_count));
-        let max_link_count = 2 * capacity + connection.in_flight.len();
+        let max_link_count = 3 * capacity + connection.in_flight.len();
         assert!(connection.renames.count_links() <= max_link_count, "seed {seed}, step {step}");
     }
 }
@@ -417,4 +417,46 @@ fn cancels_the_order_behind_the_longest_complete_chain() {
 #[should_panic(expected = "the cancel got []")]
 fn known_issue_long_replace_chain_refuses_cancel() {
     cancel_after_refused_chain(9999);
+}
+
+/// Refuses the replace of 1 by 2, `other_count` unrelated ones, and then that of 2 by 3.
+fn refuse_interleaved_replaces(other_count: u64) -> Connection {
+    let mut connection = Connection::new();
+    connection.apply_action(SESSION, create_quote(1, Side::Buy, 1));
+    connection.observe_reports(usize::MAX);
+    connection.refuse_replace(1, 2);
+    (0..other_count).for_each(|index| connection.refuse_replace(100, 1000 + index));
+    connection.refuse_replace(2, 3);
+    connection
+}
+
+#[test]
+fn cancels_the_order_whose_replace_names_any_of_the_last_8192_failures() {
+    for other_count in [4095, 4096, 8190, 8191] {
+        let reports = refuse_interleaved_replaces(other_count).cancel_order(3);
+        assert_eq!(find_canceled_id(&reports), Some(1), "other_count {other_count}: {reports:?}");
+    }
+}
+
+#[test]
+fn rejects_the_cancel_of_a_finished_order_after_failed_replaces_were_removed() {
+    let mut connection = refuse_interleaved_replaces(20_000);
+    connection.refuse_replace(1, 4);
+    connection.cancel_order(1);
+
+    for order_id in [1, 4] {
+        let reports = connection.cancel_order(order_id);
+        let reason = RejectReason::UnknownOrder;
+        assert!(
+            matches!(reports[..], [ReportKind::Rejected { reason: actual, .. }] if actual == reason)
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "UnknownOrder")]
+fn known_issue_replace_of_forgotten_id_misses_cancel() {
+    let reports = refuse_interleaved_replaces(8192).cancel_order(3);
+    let is_refused = reports.is_empty();
+    assert!(is_refused || find_canceled_id(&reports) == Some(1), "the cancel got {reports:?}");
 }

@@ -1,5 +1,6 @@
 //! Archiving and removing closed days while replicas stop, return and lose their disks.
 
+use super::logins::Connection;
 use super::scenarios::*;
 use super::storage::{list_files, set_small_files};
 use super::trading_day::execute_request;
@@ -10,6 +11,7 @@ use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_ledger::{Command, MarketCommand};
 use lotus_partition::{MarketRequest, RetentionOptions};
+use lotus_protocol::{PartitionPosition, ServerMessage};
 use lotus_types::TradingPhase;
 
 fn set_retention(plan: &mut Plan) {
@@ -173,6 +175,50 @@ fn reads_offline_the_days_that_only_one_replica_has_removed() {
         wait_for_removal(simulation, &[third])
     });
     assert_eq!(violations, Vec::<String>::new());
+}
+
+/// Asserts that a session gets a replay of the day that only the node of `select_node` has removed.
+fn replay_after_removal(select_node: fn(Roles) -> usize) {
+    let adjust_plan = |plan: &mut Plan| {
+        set_small_files(plan);
+        plan.replica.leader_return_delay = std::time::Duration::from_millis(100);
+    };
+    let violations = run_script(0, adjust_plan, |simulation, roles| {
+        simulation.plan.retention.retained_day_count = Some(0);
+        run_fault(simulation, &create_kill(&[select_node(roles)]), ROUND_TRIP)?;
+        simulation.wait_until_healthy()?;
+        simulation.run_for(2 * SECOND)?;
+        trade_day(simulation, 1)?;
+        wait_for_removal(simulation, &[select_node(roles)])?;
+        assert_eq!(simulation.find_leader(PARTITION), Some(roles.leader));
+        simulation.access_member(0, |member, context| member.disconnect(context));
+        simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
+
+        let position =
+            PartitionPosition { partition: PARTITION, last_report_number: 1, is_urgent: true };
+        let messages = Connection::log_in_with_positions(simulation, GATEWAY, 1, vec![position])
+            .receive_messages(simulation, SECOND)?;
+
+        let first = messages.iter().find(|message| {
+            matches!(message, ServerMessage::Report(_) | ServerMessage::ReportsExpired { .. })
+        });
+        let is_replayed =
+            matches!(first, Some(ServerMessage::Report(report)) if report.number == 2);
+        assert!(is_replayed, "the replay starts with {first:?}");
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
+fn replays_the_reports_that_only_a_standby_has_removed() {
+    replay_after_removal(|roles| roles.third);
+}
+
+#[test]
+#[should_panic(expected = "the replay starts with Some(ReportsExpired")]
+fn known_issue_replay_expires_at_leader_only() {
+    replay_after_removal(|roles| roles.leader);
 }
 
 #[test]
