@@ -3,7 +3,7 @@
 //! A copy is a data directory with one group, which [`lotus_journal::read_store`] reads.
 
 use crate::Partition;
-use crate::history::LogView;
+use crate::history::{HistoryError, LogView, apply_log, load_snapshot};
 use crate::status::PartitionPhase;
 use lotus_types::PartitionId;
 use std::fmt;
@@ -55,6 +55,7 @@ pub struct Backup {
     log: LogView,
     commit_index: u64,
     phase: PartitionPhase,
+    hash_seed: u64,
 }
 
 impl Backup {
@@ -71,6 +72,7 @@ impl Backup {
                 log,
                 commit_index,
                 phase: partition.get_phase(),
+                hash_seed: partition.hash_seed,
             }
         });
         backup.log.continue_capture(group, backup.commit_index, CAPTURE_STEP_LENGTH);
@@ -93,15 +95,76 @@ impl Backup {
         self.log.get_last_index()
     }
 
+    /// Computes the snapshot at `index` if the archive has only the one at `index - 1`. That is so
+    /// after a gap that ends with the newest snapshot's own entry.
+    fn compute_missing_snapshot(&self, index: u64) -> Result<Option<Vec<u8>>, HistoryError> {
+        let snapshots = self.log.archive.list_snapshots();
+        if snapshots.contains(&index) || !snapshots.contains(&(index - 1)) {
+            return Ok(None);
+        }
+        let mut replay = load_snapshot(&self.log.archive, index - 1, self.hash_seed)
+            .filter(|_| index <= self.log.get_last_index())
+            .ok_or(HistoryError::MissingEntry(index - 1))?;
+        replay.ledger.set_amendments(&self.log.find_amendments(index)?)?;
+        apply_log(&mut replay, &self.log, &mut (), |_, _| Ok(false))?;
+        Ok(Some(replay.encode_snapshot()))
+    }
+
     /// Writes the copy into a subdirectory of `directory`. It blocks, and calls `pause` between steps.
-    pub fn write(self, directory: &Path, mut pause: impl FnMut()) -> lotus_journal::Result<()> {
+    pub fn write(self, directory: &Path, mut pause: impl FnMut()) -> Result<(), HistoryError> {
         let indexes = self.log.archive.find_replayable_start()..=self.log.get_last_index();
+        let snapshot = self.compute_missing_snapshot(*indexes.start())?;
         let (LogView { archive, tail, .. }, path) =
             (self.log, directory.join(self.name.to_string()));
         let mut copy = archive.start_copy(&path, indexes, tail)?;
+        if let Some(snapshot) = snapshot {
+            copy.write_snapshot(&snapshot)?;
+        }
         while copy.copy_part()? {
             pause();
         }
-        copy.finish()
+        Ok(copy.finish()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{TestLog, create_order};
+    use lotus_journal::{ClusterId, GroupId, Identity, read_store};
+    use lotus_types::Side;
+    use std::sync::Arc;
+
+    #[test]
+    fn starts_a_backup_after_a_lost_gap_that_ends_at_the_newest_snapshot() {
+        let mut log = TestLog::new();
+        let replica = log.copy_to_directory("/replica");
+        let gap_start = log.get_history().get_last_index() + 1;
+        let index = gap_start + 2;
+        (1..=4).for_each(|id| log.append_actions(1, [create_order(id, Side::Sell, id)]));
+        // The first entry after the gap is renumbered, and the snapshot must have that effect.
+        log.append_generation(index);
+        let compute_snapshot = |index| {
+            let mut history = log.get_history();
+            history.log.archived_index = index;
+            history.advance_state(None).unwrap().encode_snapshot()
+        };
+        replica.archive.write_snapshot(index - 1, &compute_snapshot(index - 1)).unwrap();
+        replica.archive.append(&log.archive.read(index, usize::MAX).unwrap()).unwrap();
+        replica.archive.set_lost_gaps(vec![gap_start..=index - 1]);
+        let name = CopyName { partition: PartitionId(0), partition_count: 1, node: 0 };
+        let view = replica.get_history().log;
+        let commit_index = view.get_last_index();
+        let backup =
+            Backup { name, log: view, commit_index, phase: PartitionPhase::Standby, hash_seed: 1 };
+
+        backup.write("/backup".as_ref(), || {}).unwrap();
+
+        let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: 0 };
+        let path = Path::new("/backup").join(name.to_string());
+        let store = read_store(Arc::new(log.disk.clone()), &path, identity).unwrap();
+        let copy = store.get_archive(GroupId(0));
+        assert_eq!(copy.list_held_ranges(&(1..=commit_index)), [index..=commit_index]);
+        assert_eq!(copy.read_snapshot(index).unwrap(), compute_snapshot(index));
     }
 }

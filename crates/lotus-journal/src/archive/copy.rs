@@ -83,6 +83,12 @@ impl ArchiveCopy {
         }
     }
 
+    /// Stores `bytes` as the snapshot at the first index, in place of the source's.
+    pub fn write_snapshot(&mut self, bytes: &[u8]) -> Result<()> {
+        self.snapshot_offset = None;
+        self.target.write_snapshot(*self.indexes.start(), bytes)
+    }
+
     /// Copies the next part, and returns whether more remain. A running node leaves
     /// `disk_reserve_size` free, because the copy may be on the disk of its store.
     pub fn copy_part(&mut self) -> Result<bool> {
