@@ -135,6 +135,27 @@ fn supersedes_a_copy_that_ends_before_its_day_starts() {
 }
 
 #[test]
+fn supersedes_only_the_discarded_pieces_of_an_incomplete_day() {
+    let mut discarded = TestLog::new();
+    let replica = discarded.copy_to_directory("/replica");
+    (1..=3).for_each(|quantity| append_order(&mut discarded, quantity));
+    let (index, mut log) =
+        (discarded.get_history().get_last_index(), fork_log(&discarded, "/fork"));
+    let snapshot = discarded.apply_entries(&mut ()).encode_snapshot();
+    replica.archive.write_snapshot(index, &snapshot).unwrap();
+    end_day(&mut discarded, 1);
+    replica.archive.append(&discarded.archive.read(index, usize::MAX).unwrap()).unwrap();
+    replica.archive.set_expired_gaps(replica.archive.get_coverage().gaps);
+    run_retention(&replica, 1, &discarded).unwrap();
+
+    end_day(&mut log, 1);
+    run_retention(&log, 0, &log).unwrap();
+
+    let superseded = "superseded-1-incomplete-day-000001-from-5";
+    assert_eq!(list_archived_days(&log), ["day-000001", "incomplete-day-000001", superseded]);
+}
+
+#[test]
 fn supersedes_the_copy_of_a_day_that_the_new_history_skips() {
     let mut discarded = TestLog::new();
     end_day(&mut discarded, 1);

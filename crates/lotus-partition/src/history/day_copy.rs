@@ -1,6 +1,7 @@
 //! Makes sure that the archive directory has this replica's copy of one closed day or part.
 
 use super::{History, HistoryError};
+use crate::journal_copy::INCOMPLETE_PREFIX;
 use lotus_journal::format::encode_value;
 use lotus_journal::{Archive, ArchiveCopy, CopyCheck, CopyState};
 use lotus_types::PartitionId;
@@ -118,7 +119,9 @@ impl DayCopy<'_> {
         if self.history.amendments.generation_starts.is_empty() {
             return Ok(());
         }
-        self.day_numbers.clone().map(format_day_name).try_for_each(|day_name| {
+        let day_names = self.day_numbers.clone().map(format_day_name);
+        let mut prefixes = day_names.flat_map(|name| [format!("{INCOMPLETE_PREFIX}{name}"), name]);
+        prefixes.try_for_each(|day_name| {
             open_copies(archive, self.archive_directory, &day_name, self.partition)?
                 .into_iter()
                 .filter(|(_, copy)| archive.supersedes_copy(copy, self.day_start_index))
