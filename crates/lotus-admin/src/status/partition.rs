@@ -117,6 +117,10 @@ impl PartitionSummary {
             format!(
                 "nodes {nodes:?}, without which the restarted node {node} cannot verify its log"
             )
+        } else if !unreachable.is_empty()
+            && !list_replicas(&format_variant(PartitionPhase::AwaitingSkip)).is_empty()
+        {
+            format!("nodes {unreachable:?}, without which a command that panics cannot be skipped")
         } else {
             "a recovery, a rebuild or an election".to_owned()
         }
@@ -272,6 +276,35 @@ pub(super) fn summarize_group(
 mod tests {
     use super::*;
     use lotus_replication::FollowerStatus;
+
+    #[test]
+    fn names_the_node_without_which_no_command_is_skipped() {
+        let create_replica = |(node, state): (u16, &str)| ReplicaSummary {
+            node,
+            state: state.to_owned(),
+            is_retiring: false,
+            lag: None,
+            missing_entry_count: 0,
+            lost_entry_count: 0,
+            waiting_for: Vec::new(),
+            can_force_recovery: false,
+        };
+        let states = [(0, "awaiting_skip"), (1, "unreachable"), (2, "awaiting_skip")];
+        let partition = PartitionSummary {
+            id: PartitionId(0),
+            leader: None,
+            is_trading: false,
+            is_elected: false,
+            term: 1,
+            commit_index: 1,
+            is_settled: false,
+            replicas: states.map(create_replica).into(),
+        };
+
+        let text = partition.describe_wait();
+
+        assert_eq!(text, "nodes [1], without which a command that panics cannot be skipped");
+    }
 
     #[test]
     fn requires_working_disks_in_a_quorum_of_a_joint_configuration() {
