@@ -143,3 +143,31 @@ fn refuses_a_backup_of_another_format_version() {
 
     assert!(text.contains("has format version 99") && !restored.exists(), "{text}");
 }
+
+/// Opening a FIFO that has no writer blocks, as any call on a hung network file system does.
+#[test]
+fn writes_a_backup_while_an_abandoned_one_hangs_on_another_directory() {
+    let venue = Venue::start();
+    let config = venue.cluster.get_config();
+    let send_request = |name: &str, timeout| {
+        let directory = venue.directory.path().join(name);
+        fs::create_dir_all(&directory).unwrap();
+        lotus_admin::AdminClient::for_cluster(config, config.nodes[0].admin_address)
+            .with_timeout(timeout)
+            .post_json::<()>("/partitions/0/backup", &BackupRequest { directory, min_index: 0 })
+            .map_err(|error| format!("{error:#}"))
+    };
+    let group = format!("hung/partition-0-of-{PARTITION_COUNT}-node-0/group-0");
+    let group = venue.directory.path().join(group);
+    fs::create_dir_all(&group).unwrap();
+    let snapshot = group.join(format!("snapshot-{:020}", 1));
+    lotus_testing::run_tool(std::process::Command::new("mkfifo").arg(snapshot));
+    lotus_testing::wait_until(|| {
+        let result = send_request("hung", std::time::Duration::from_millis(500));
+        result.unwrap_err().contains("writing another backup")
+    });
+
+    lotus_testing::wait_until(|| send_request("working", TIMEOUT).is_ok());
+
+    venue.cluster.kill_nodes(&Vec::from_iter(venue.cluster.get_node_ids())).unwrap();
+}

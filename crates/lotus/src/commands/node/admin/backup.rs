@@ -9,10 +9,32 @@ use axum::{Json, Router};
 use lotus_admin::BackupRequest;
 use lotus_partition::journal_copy::COPY_STEP_INTERVAL;
 use lotus_types::PartitionId;
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::{Mutex, PoisonError};
 use tokio::sync::Semaphore;
 
-/// A node writes one copy at a time.
+/// A node serves one request at a time. A closed connection releases the permit, because the copy
+/// may be blocked on its target indefinitely.
 static COPY_PERMITS: Semaphore = Semaphore::const_new(1);
+/// The canonical directories to which a copy is being written, also of abandoned requests.
+static ACTIVE_DIRECTORIES: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
+/// Keeps its path in [`ACTIVE_DIRECTORIES`] until it is dropped.
+struct DirectoryGuard(PathBuf);
+
+impl DirectoryGuard {
+    fn try_acquire(path: PathBuf) -> Option<Self> {
+        let mut paths = ACTIVE_DIRECTORIES.lock().unwrap_or_else(PoisonError::into_inner);
+        paths.insert(path.clone()).then(|| Self(path))
+    }
+}
+
+impl Drop for DirectoryGuard {
+    fn drop(&mut self) {
+        ACTIVE_DIRECTORIES.lock().unwrap_or_else(PoisonError::into_inner).remove(&self.0);
+    }
+}
 
 pub(super) fn create_routes() -> Router<Api> {
     Router::new()
@@ -30,12 +52,15 @@ async fn write_backup(
     Path(partition): Path<u16>,
     Json(BackupRequest { directory, min_index }): Json<BackupRequest>,
 ) -> Answer<()> {
-    if !directory.is_absolute() || !directory.is_dir() {
+    let path = directory.clone();
+    let resolve = move || path.canonicalize().ok().filter(|it| path.is_absolute() && it.is_dir());
+    let Ok(Some(canonical_path)) = tokio::task::spawn_blocking(resolve).await else {
         let message = format!("{directory:?} is not the absolute path of a directory on this node");
         return Err((StatusCode::UNPROCESSABLE_ENTITY, message));
-    }
-    let permit = (COPY_PERMITS.try_acquire())
-        .map_err(|_| (StatusCode::CONFLICT, "this node is writing another backup".to_owned()))?;
+    };
+    let (_permit, guard) = (COPY_PERMITS.try_acquire().ok())
+        .zip(DirectoryGuard::try_acquire(canonical_path))
+        .ok_or((StatusCode::CONFLICT, "this node is writing another backup".to_owned()))?;
     let (id, mut previous) = (PartitionId(partition), None);
     let backup = loop {
         let backup = api.execute(move |running| running.node.capture_backup(id, previous));
@@ -61,7 +86,7 @@ async fn write_backup(
         return Err((StatusCode::CONFLICT, message));
     }
     let write = move || {
-        let _permit = permit;
+        let _guard = guard;
         backup.write(&directory, || std::thread::sleep(COPY_STEP_INTERVAL))
     };
     let create_error = |cause: String| (StatusCode::INTERNAL_SERVER_ERROR, cause);
