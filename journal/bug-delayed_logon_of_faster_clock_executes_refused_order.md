@@ -5,5 +5,5 @@
 - **Cause:** the primary's clock was 0.3 s ahead, so its earlier `Logon` had the higher epoch.
 - **Fix:** a `Logon` whose number is below that of any earlier one since the numbers restarted attaches only once the engine has answered a `TestRequest`,
   which an abandoned connection never does. It is not refused, because engines with separate stores send such numbers. Cost: one round trip for such a logon.
-  It still takes over the session's checkpoint. An engine that answers beside its standby, or a `Logon` with 141=Y, is not held back.
+  It still ends the live connection, which logs on again. An engine that answers beside its standby, or a `Logon` with 141=Y, is not held back.
 - **Test:** `attaches_no_delayed_logon_from_a_faster_clock` in `lotus-fix`.

@@ -44,7 +44,7 @@ pub use journals::{OpenedJournals, open_journal_copies, open_journals};
 pub use local_cluster::{LocalCluster, load_cluster_config};
 pub use market::{
     MarketResponse, MarketSubmission, execute_market_request, fetch_market_status,
-    release_disk_reserves, wait_for_market_status,
+    release_disk_reserves, wait_for_any_market_status, wait_for_market_status,
 };
 pub use members::{
     ConnectionList, MAX_ORDER_COUNT, OrderList, OrderView, QueryTimeouts, TraceView, cancel_order,
@@ -56,9 +56,9 @@ pub use ports::reserve_addresses;
 pub use protection::{OperatorRequest, execute_operator_action, fetch_firm_risks};
 pub use reference::{
     BACKUP_RECORDS_FILE, ChangeResponse, Difference, Directory, MAX_CHANGE_COUNT, RecordPage,
-    ReferenceFiles, ReferenceVersions, check_login_firms, commit_changes_since,
-    commit_reference_changes, delist_instrument, fetch_reference_version, load_initial_records,
-    prepare_settings_change, wait_for_reference_version,
+    ReferenceFiles, ReferenceVersions, check_firm_unused, check_login_firms, commit_changes_since,
+    commit_reference_changes, delist_instrument, fetch_reference_version, is_new_firm,
+    load_initial_records, prepare_settings_change, wait_for_reference_version,
 };
 pub use status::{
     ClusterStatus, FileReport, NodeReport, PartitionSummary, ReplicaSummary, StatusResponse,

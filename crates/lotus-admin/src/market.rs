@@ -39,6 +39,18 @@ pub fn fetch_market_status(config: &ClusterConfig) -> Result<Vec<MarketStatus>> 
     merge_responses(call_nodes(config, None)?)
 }
 
+/// Like [`fetch_market_status`], but waits up to `timeout` until some partition has a leader.
+pub fn wait_for_any_market_status(
+    config: &ClusterConfig,
+    timeout: Duration,
+) -> Result<Vec<MarketStatus>> {
+    crate::broadcast::retry_until(timeout, || {
+        let statuses = fetch_market_status(config)?;
+        ensure!(!statuses.is_empty(), "no partition has a leader after {timeout:?}");
+        Ok(statuses)
+    })
+}
+
 /// Like [`fetch_market_status`], but waits up to `timeout` until every partition has a leader
 /// that has applied the earlier requests.
 pub fn wait_for_market_status(

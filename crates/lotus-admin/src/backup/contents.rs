@@ -27,6 +27,9 @@ pub(super) struct BackupDescription {
     /// Where the operator keeps the members' secrets, which the backup does not hold.
     #[serde(default)]
     pub logins_file: Option<PathBuf>,
+    /// The absolute path of a relative `archive_directory`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive_path: Option<PathBuf>,
     /// The result of [`compute_fingerprints`]. Formats 1 and 2 have none.
     #[serde(default)]
     pub fingerprints: BTreeMap<String, String>,

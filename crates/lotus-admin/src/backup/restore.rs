@@ -1,7 +1,7 @@
 //! Restores a backup into a new cluster.
 
 use super::contents::Backup;
-use super::run_in_parallel;
+use super::{resolve_relative_archive, run_in_parallel};
 use crate::copies::JournalCopy;
 use crate::{LocalCluster, LocalClusterOptions};
 use anyhow::{Context, Result, ensure};
@@ -55,13 +55,42 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
         settings,
         reference_data: ReferenceData::default(),
     };
-    LocalCluster::create_with(directory, &options, restore)?.get_config().mark_restored()?;
+    let cluster = LocalCluster::create_with(directory, &options, restore)?;
+    cluster.get_config().mark_restored()?;
+    let archive_paths =
+        description.archive_path.zip(resolve_relative_archive(cluster.get_config()));
+    let archive_notice = archive_paths.and_then(|(source, target)| link_archives(&source, &target));
     let describe = |address| {
         format!(
             "the MoldUDP64 destination {address} is removed, because a local cluster cannot reach it"
         )
     };
-    Ok(destinations.into_iter().map(describe).collect())
+    Ok(destinations.into_iter().map(describe).chain(archive_notice).collect())
+}
+
+/// Links each cluster's directory in the old archive `source` into the new one, `target`, where the
+/// nodes read the earlier parts of a cut day. Returns a notice, unless no link is needed.
+fn link_archives(source: &Path, target: &Path) -> Option<String> {
+    let create_links = || {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(source)? {
+            names.push(entry?.file_name());
+        }
+        names.retain(|name| !target.join(name).exists());
+        for name in &names {
+            fs::create_dir_all(target)?;
+            std::os::unix::fs::symlink(source.join(name), target.join(name))?;
+        }
+        std::io::Result::Ok(names.len())
+    };
+    let (source, target) = (source.display(), target.display());
+    match create_links() {
+        Ok(0) => None,
+        Ok(_) => Some(format!("{target} links to the archived days in {source}; keep them")),
+        Err(error) => Some(format!(
+            "cannot link the archived days in {source}: {error}; if there are any, copy them to {target}"
+        )),
+    }
 }
 
 fn restore_venue_settings(

@@ -1,8 +1,8 @@
 //! Commits changes of the reference data once, through any node that can reach the control group.
 
-use super::{ChangeResponse, MAX_CHANGE_COUNT, list_reference_nodes};
+use super::{ChangeResponse, Directory, MAX_CHANGE_COUNT, ReferenceFiles, list_reference_nodes};
 use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use lotus_access::{ChangeRequest, ReferenceChange, ReferenceRecord};
 use lotus_config::ClusterConfig;
 use lotus_types::{FirmId, SessionId};
@@ -44,6 +44,33 @@ pub fn check_login_firms(
              session id"
         );
     }
+    Ok(())
+}
+
+/// Returns whether the reference data lacks `firm`, and the firms file does not list it with `name`.
+pub fn is_new_firm(
+    config: &ClusterConfig,
+    firm: FirmId,
+    name: &str,
+    timeout: Duration,
+) -> Result<bool> {
+    let rows = ReferenceFiles::load_without_logins(config).ok().and_then(|files| files.firms);
+    let is_listed = rows.iter().flatten().any(|row| row.id == firm && row.name == name);
+    Ok(!is_listed && retry_until(timeout, || Directory::fetch(config))?.find_firm(firm).is_err())
+}
+
+/// Fails if a reachable partition has sessions of the new `firm`, whose drop copy would then include
+/// their reports. That needs a control group which has lost the former firm.
+pub fn check_firm_unused(config: &ClusterConfig, firm: FirmId, timeout: Duration) -> Result<()> {
+    let path = format!("/reference/has-sessions/{firm}");
+    let answers = retry_until(timeout, || {
+        call_all_nodes(config, 5 * NODE_TIMEOUT, |client| client.get_json::<bool>(&path))
+    })?;
+    ensure!(
+        !answers.into_values().any(|has_sessions| has_sessions),
+        "the id {firm} belongs to a firm whose record is lost, and gives access to its reports; use \
+         a new id, or list the former firm in the firms file to add it again"
+    );
     Ok(())
 }
 

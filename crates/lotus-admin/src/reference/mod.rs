@@ -8,7 +8,8 @@ mod files;
 pub(crate) use backup::{BACKUP_FILES, BackupReference, back_up_reference};
 pub use backup::{BACKUP_RECORDS_FILE, load_initial_records};
 pub use commit::{
-    check_login_firms, commit_changes_since, commit_reference_changes, fetch_reference_version,
+    check_firm_unused, check_login_firms, commit_changes_since, commit_reference_changes,
+    fetch_reference_version, is_new_firm,
 };
 pub use directory::Directory;
 pub use files::{Difference, ReferenceFiles};

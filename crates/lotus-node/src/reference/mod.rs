@@ -176,6 +176,14 @@ impl Node {
         })
     }
 
+    /// Returns whether a session of `firm` has attached to a partition that this node leads.
+    pub fn has_firm_sessions(&self, firm: FirmId) -> bool {
+        self.list_partitions().into_iter().any(|partition| {
+            partition.read_serving_ledger(|ledger| ledger.count_firm_sessions(firm) > 0)
+                == Some(true)
+        })
+    }
+
     /// Returns whether some connections do not yet reflect the applied reference data.
     pub fn is_updating_sessions(&self) -> bool {
         self.follower.call(|follower, _| follower.sessions.has_work()) != Ok(false)

@@ -8,8 +8,9 @@ use lotus_access::{
     FirmLimits, ListingRecord, RecordKey, ReferenceChange, ReferenceRecord, SecretHashes,
 };
 use lotus_admin::{
-    Directory, ReferenceFiles, UnconfirmedCommand, check_login_firms, commit_changes_since,
-    fetch_reference_version, has_traded, read_json, wait_for_reference_version,
+    Directory, ReferenceFiles, UnconfirmedCommand, check_firm_unused, check_login_firms,
+    commit_changes_since, fetch_reference_version, has_traded, is_new_firm, read_json,
+    wait_for_reference_version,
 };
 use lotus_config::{ClusterConfig, generate_secret, read_secret, write_secret};
 use lotus_types::{FirmId, Instrument, Price, Quantity, Secret, SessionId, Symbol};
@@ -185,7 +186,7 @@ pub fn run(command: Command) -> Result<()> {
             (target, ReferenceChange::DelistInstrument(symbol))
         }
         Command::AddFirm { firm: FirmArguments { firm, target }, name } => {
-            (target, ReferenceChange::AddFirm(FirmId(firm), name))
+            return add_firm(&target, FirmId(firm), name);
         }
         Command::RevokeFirm(FirmArguments { firm, target }) => {
             (target, ReferenceChange::SetFirmRevoked(FirmId(firm), true))
@@ -226,6 +227,17 @@ pub fn run(command: Command) -> Result<()> {
         }
     };
     apply_changes(&target, base_version, &[change], new_secret, notice)
+}
+
+fn add_firm(target: &Target, firm: FirmId, name: String) -> Result<()> {
+    let config = target.load_config()?;
+    let is_new = is_new_firm(&config, firm, &name, target.timeout)?;
+    let check_id =
+        || if is_new { check_firm_unused(&config, firm, target.timeout) } else { Ok(()) };
+    check_id()?;
+    apply_changes(target, None, &[ReferenceChange::AddFirm(firm, name)], None, None)?;
+    // A partition can have had no leader during the check before the commit.
+    check_id().context("the firm is added, but must get no login")
 }
 
 /// Returns whether the listed reference price is no multiple of the tick size of `new`.

@@ -3,7 +3,7 @@
 use super::Target;
 use crate::output::{format_side, print_result, start_progress};
 use anyhow::{Context, Result, ensure};
-use lotus_admin::{Directory, fetch_market_status, visit_trades};
+use lotus_admin::{Directory, visit_trades, wait_for_any_market_status};
 use lotus_config::{WriteMode, escape_cell, publish_file};
 use lotus_partition::{TradeQuery, TradeSide};
 use lotus_types::{FirmId, PartitionId, ReportKind};
@@ -38,10 +38,9 @@ pub fn run(Arguments { path, firm, day_number, target }: Arguments) -> Result<()
     let (config, firm) = (target.load_config()?, firm.map(FirmId));
     let directory = Directory::fetch(&config)?;
     firm.map(|firm| directory.find_firm(firm)).transpose()?;
-    let statuses = fetch_market_status(&config)?;
+    let statuses = wait_for_any_market_status(&config, target.timeout)?;
     let ended_day = statuses.iter().map(|status| status.ended_day_number).fold(1, u32::max);
-    let current_day = statuses.iter().map(|status| status.day_number).max();
-    let current_day = current_day.context("no partition has a leader")?;
+    let current_day = statuses.iter().map(|status| status.day_number).fold(1, u32::max);
     let day_number = day_number.unwrap_or(ended_day);
     ensure!(day_number <= current_day, "--day {day_number} is after the current day {current_day}");
 

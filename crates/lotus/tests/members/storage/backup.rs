@@ -160,7 +160,7 @@ fn writes_a_backup_while_an_abandoned_one_hangs_on_another_directory() {
     let group = format!("hung/partition-0-of-{PARTITION_COUNT}-node-0/group-0");
     let group = venue.directory.path().join(group);
     fs::create_dir_all(&group).unwrap();
-    let snapshot = group.join(format!("snapshot-{:020}", 1));
+    let snapshot = group.join(format!("snapshot-{:012}", 1));
     lotus_testing::run_tool(std::process::Command::new("mkfifo").arg(snapshot));
     lotus_testing::wait_until(|| {
         let result = send_request("hung", std::time::Duration::from_millis(500));

@@ -608,6 +608,34 @@ fn refuses_a_row_that_gives_a_session_of_the_backup_to_another_firm() {
 }
 
 #[test]
+fn adds_no_new_firm_with_an_id_that_only_a_partition_knows() {
+    let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    venue.trade_quantity(3);
+    restore_backup(&venue.write_backup("backup"), restored.path(), 0);
+    drop(venue);
+    let config = edit_logins(restored.path(), |rows| rows.retain(|row| row.firm != FirmId(1)));
+    let original_files = lotus_admin::ReferenceFiles::load(&config).unwrap();
+    let mut files = lotus_admin::ReferenceFiles::load(&config).unwrap();
+    let firms = files.firms.as_mut().unwrap();
+    let former_firm = firms.remove(firms.iter().position(|row| row.id == FirmId(1)).unwrap());
+    files.store_files(&config).unwrap();
+    // As after a forced recovery, the control group then lacks the firm.
+    fs::write(restored.path().join("restored-reference.json"), "[]").unwrap();
+    let venue = Venue::open(restored);
+
+    let output = venue.run_operator_command("admin add-firm 1 Other", 1);
+
+    assert!(output.contains("belongs to a firm whose record is lost"), "{output}");
+    // During an election, only the check after the commit reaches the partition.
+    if !output.contains("is added") {
+        original_files.store_files(&config).unwrap();
+        let mut command = crate::common::create_command("admin add-firm 1");
+        command.arg(former_firm.name).arg("--dir").arg(venue.directory.path());
+        crate::common::capture_output(&mut command, 0);
+    }
+}
+
+#[test]
 fn adds_a_login_that_only_a_partition_knows_for_no_other_firm() {
     let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
     venue.trade_quantity(3);

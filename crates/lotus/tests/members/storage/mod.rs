@@ -98,9 +98,18 @@ fn start_venue_with_removed_part(adjust_settings: impl FnOnce(&mut Settings)) ->
 
 #[test]
 fn traces_and_lists_the_trades_of_an_archived_part_also_after_a_restore() {
-    let (archive, restored) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    check_archived_part_after_restore(tempfile::tempdir().unwrap().path());
+}
+
+#[test]
+fn finds_an_archived_part_in_a_relative_archive_directory_after_a_restore() {
+    check_archived_part_after_restore("archive".as_ref());
+}
+
+fn check_archived_part_after_restore(archive_directory: &Path) {
+    let restored = tempfile::tempdir().unwrap();
     let venue = start_venue_with_removed_part(|settings| {
-        settings.archive_directory = Some(archive.path().to_owned())
+        settings.archive_directory = Some(archive_directory.to_owned())
     });
     venue.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);
     let backup = venue.directory.path().join("backup");
@@ -114,6 +123,26 @@ fn traces_and_lists_the_trades_of_an_archived_part_also_after_a_restore() {
         let text = venue.run_operator_command(&format!("admin trade-file {}", path.display()), 0);
         assert!(text.contains("Wrote 2 rows"), "{text}");
     }
+}
+
+#[test]
+fn waits_for_a_leader_until_the_timeout_of_a_trade_file() {
+    let venue = Venue::start();
+    venue.run_command(&format!("order new sell AAPL 100 99 {RETRIES}"), 0);
+    venue.wait_until_replicated();
+    venue.cluster.kill_nodes(&[1, 2]).unwrap();
+    let config = venue.cluster.get_config();
+    lotus_testing::wait_until(|| {
+        lotus_admin::fetch_market_status(config).is_ok_and(|statuses| statuses.is_empty())
+    });
+    let path = venue.directory.path().join("trades.csv");
+    let start = std::time::Instant::now();
+
+    let text =
+        venue.run_operator_command(&format!("admin trade-file {} --timeout 1", path.display()), 1);
+
+    assert!(text.contains("no partition has a leader after 1s"), "{text}");
+    assert!(start.elapsed() >= Duration::from_secs(1));
 }
 
 #[test]

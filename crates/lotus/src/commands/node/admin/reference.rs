@@ -24,6 +24,7 @@ pub(super) fn create_routes() -> Router<Api> {
     Router::new()
         .route("/reference/changes", changes)
         .route("/reference/other-firm", post(find_other_firm))
+        .route("/reference/has-sessions/{firm}", get(has_firm_sessions))
         .route("/reference/versions", get(get_versions))
         .route("/reference/records/{after_version}", get(list_records::<false>))
         .route("/reference/records-and-logins/{after_version}", get(list_records::<true>))
@@ -62,6 +63,10 @@ async fn find_other_firm(
         }
     }
     Ok(Json(None))
+}
+
+async fn has_firm_sessions(State(api): State<Api>, Path(firm): Path<u32>) -> Answer<bool> {
+    api.execute(move |running| running.node.has_firm_sessions(FirmId(firm))).await.map(Json)
 }
 
 async fn get_versions(State(api): State<Api>) -> Answer<ReferenceVersions> {
