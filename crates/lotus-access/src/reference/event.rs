@@ -5,14 +5,15 @@
 //! of its last occurrence.
 
 use super::{RecordKey, Reference, ReferenceRecord, decode_value};
-use lotus_placement::RecordWrite;
+use lotus_placement::{Record, RecordWrite};
 use lotus_types::{FirmId, SessionId, SettingsChange, Symbol, Timestamp};
 use serde::{Deserialize, Serialize};
 
 pub(super) const EVENT_KEY_PREFIX: &str = "reference/event/";
-/// The recent changes of the schedule, which a partition that has missed them follows one by one.
+/// The numbered pages of all changes of the schedule, which a partition that has missed them follows
+/// one by one.
 const SCHEDULE_CHANGES_KEY: &str = "schedule-changes";
-/// The bytes that those changes and the settings may take together. Overflow drops the oldest.
+/// The bytes that one page and the settings may take together. Overflow starts the next page.
 const MAX_SCHEDULE_CHANGES_LENGTH: usize = 56 << 10;
 /// The secrets that are remembered for one login.
 const RETIRED_SECRET_COUNT: usize = 512;
@@ -90,12 +91,38 @@ impl ReferenceRecord {
     }
 }
 
+fn format_schedule_page_key(page_index: usize) -> String {
+    match page_index {
+        0 => SCHEDULE_CHANGES_KEY.to_owned(),
+        _ => format!("{SCHEDULE_CHANGES_KEY}/{page_index}"),
+    }
+}
+
 impl Reference {
-    /// Returns the retained changes of the schedule that are later than `after`, oldest first.
-    pub fn list_schedule_changes(&self, after: Timestamp) -> Vec<SettingsChange> {
-        let record = self.control.get_record(SCHEDULE_CHANGES_KEY);
-        let changes = record.iter().flat_map(decode_value::<Vec<SettingsChange>>);
-        changes.filter(|change| change.time > after).collect()
+    fn list_schedule_pages(&self) -> Vec<Record> {
+        let pages = (0..).map_while(|index| {
+            lotus_types::charge_reductions(2);
+            self.control.get_record(&format_schedule_page_key(index))
+        });
+        pages.collect()
+    }
+
+    /// Returns at most one page of the changes of the schedule that are later than `after`, oldest
+    /// first. If more follow, it also returns the settings that precede those.
+    pub fn list_schedule_changes(
+        &self,
+        after: Timestamp,
+    ) -> (Vec<SettingsChange>, Option<Box<str>>) {
+        let decode_page = |record: &Record| {
+            let mut changes: Vec<SettingsChange> = decode_value(record);
+            changes.retain(|change| change.time > after);
+            changes
+        };
+        let records = self.list_schedule_pages();
+        let first_index = records.partition_point(|record| decode_page(record).is_empty());
+        let mut pages = records[first_index..].iter().map(decode_page);
+        let changes = pages.next().unwrap_or_default();
+        (changes, pages.flatten().next().and_then(|change| change.previous_settings))
     }
 
     /// Returns the write that records a change of the schedule, if `settings` have one.
@@ -115,17 +142,20 @@ impl Reference {
             Some(ReferenceRecord::Settings(text)) => Some(text.as_str().into()),
             _ => None,
         };
-        let mut changes = self.list_schedule_changes(Timestamp(0));
+        let pages = self.list_schedule_pages();
+        let mut page_index = pages.len().saturating_sub(1);
+        let mut changes: Vec<SettingsChange> = pages.last().map(decode_value).unwrap_or_default();
         let earliest_time = changes.last().map_or(0, |change| change.time.0) + 1;
         let time = Timestamp(self.control.get_wall_time().max(earliest_time));
         changes.push(SettingsChange { previous_settings, time });
-        let mut length = settings.len();
-        let overflow_index = changes.iter().rposition(|change| {
-            length += size_of_val(change) + change.previous_settings.as_deref().map_or(0, str::len);
-            length > MAX_SCHEDULE_CHANGES_LENGTH
+        let lengths = changes.iter().map(|change| {
+            size_of_val(change) + change.previous_settings.as_deref().map_or(0, str::len)
         });
-        changes.drain(..overflow_index.map_or(0, |index| index + 1));
-        Some(self.create_write(SCHEDULE_CHANGES_KEY.to_owned(), &changes))
+        if settings.len() + lengths.sum::<usize>() > MAX_SCHEDULE_CHANGES_LENGTH {
+            changes.drain(..changes.len() - 1);
+            page_index = pages.len();
+        }
+        Some(self.create_write(format_schedule_page_key(page_index), &changes))
     }
 
     /// Returns the write for the event of replacing `current` with `new`, if there is one.

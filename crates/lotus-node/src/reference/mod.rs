@@ -115,8 +115,9 @@ pub(crate) fn load_reference(
 /// Returns whether the records that `ledger` has yet to apply include a change of the schedule.
 pub(crate) fn has_newer_schedule(reference: &Reference, ledger: &lotus_ledger::Ledger) -> bool {
     let version = ledger.protection.get_reference_version(reference.cluster_id);
+    let change_time = ledger.trading_day.schedule.last_change_time;
     !reference.control.list_changes(version, 1).is_empty()
-        && !reference.list_schedule_changes(ledger.trading_day.schedule.last_change_time).is_empty()
+        && !reference.list_schedule_changes(change_time).0.is_empty()
 }
 
 impl Process for Follower {

@@ -129,9 +129,8 @@ fn keeps_a_day_whose_end_was_suspended_between_two_changes_of_one_outage() {
 }
 
 #[test]
-#[should_panic(expected = "the day has ended")]
-fn known_issue_many_schedule_changes_undo_extended_day() {
-    suspend_end_during_outage(30);
+fn keeps_a_day_whose_end_was_suspended_before_several_pages_of_schedule_changes() {
+    suspend_end_during_outage(60);
 }
 
 /// Removes the schedule across the end of the day, and then `repeat_count` more times with 2 KiB of
@@ -167,6 +166,16 @@ fn suspend_end_during_outage(repeat_count: usize) {
 
         let day_number = simulation.get_market_status(PartitionId(0)).unwrap().day_number;
         assert_eq!(day_number, 1, "the day has ended");
+        let leader = simulation.find_leader(PartitionId(0)).unwrap();
+        let state = simulation.nodes[leader].access_venue(simulation.now, |node| {
+            node.find_partition(PartitionId(0))?.access_ledger(|ledger| {
+                let schedule = &ledger.trading_day.schedule;
+                let (missing, _) =
+                    node.get_reference().list_schedule_changes(schedule.last_change_time);
+                (ledger.get_settings().map(str::len), schedule.changes.len(), missing.len())
+            })
+        });
+        assert_eq!(state.flatten(), Some((Some(0), 0, 0)));
         Ok(())
     });
 }
