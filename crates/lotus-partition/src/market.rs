@@ -67,6 +67,10 @@ pub(super) struct MarketController {
     is_schedule_current: bool,
     /// Whether the next transition was due at the last poll by only some of the clocks.
     is_disputed: bool,
+    /// Whether the uncross of an ending day was overdue at the last plan by only some of the clocks.
+    is_uncross_disputed: bool,
+    /// The venue's `operator_ended_day_number` at the first plan of the term.
+    first_ended_day_number: Option<u32>,
     /// The last `next_transition_time` from outside an end of day.
     schedule_expiry_time: Timestamp,
     /// The input of the last plan of the schedule.
@@ -189,7 +193,7 @@ impl MarketController {
             (self.has_proposed_phase, self.is_schedule_current) = (false, false);
             return now + EXPIRY_INTERVAL;
         }
-        let transitions = self.plan_schedule(day, options, partition);
+        let transitions = self.plan_schedule(day, options, partition, clock_spread);
         // The change may be in the log already, and a transition behind it could not be taken back.
         if !transitions.is_empty() && (partition.has_newer_schedule)(ledger) {
             self.is_schedule_current = false;
@@ -197,9 +201,10 @@ impl MarketController {
         }
         // Neither a transition nor a trade after its time can be taken back, so the partition
         // makes neither while the clocks disagree on whether it is due.
-        let is_disputed = clock_spread > 0
-            && options.calendar.is_some()
-            && (1..=median_time).contains(&self.next_transition_time.0);
+        let is_disputed = self.is_uncross_disputed
+            || clock_spread > 0
+                && options.calendar.is_some()
+                && (1..=median_time).contains(&self.next_transition_time.0);
         if std::mem::replace(&mut self.is_disputed, is_disputed) != is_disputed && is_disputed {
             let (partition, clock_spread) = (partition.id, Duration::from_nanos(clock_spread));
             tracing::error!(%partition, ?clock_spread, "not trading: clocks disagree on the phase");
@@ -236,7 +241,6 @@ impl MarketController {
                 now + if day.is_ending() { EXPIRY_INTERVAL } else { BATCH_INTERVAL };
             return Time::MAX;
         }
-        let has_auction = day.instruments.iter().any(|state| state.phase.get_auction().is_some());
         let transition_time = Timestamp(self.next_transition_time.0.saturating_sub(clock_spread));
         (day.instruments.iter().filter_map(|state| state.auction_end))
             .chain(options.calendar.is_some().then_some(transition_time))
@@ -244,7 +248,7 @@ impl MarketController {
                 now + Duration::from_nanos(due.0.saturating_sub(wall_time))
                     .clamp(BATCH_INTERVAL, MAX_TIMER)
             })
-            .chain(has_auction.then_some(self.next_imbalance_time))
+            .chain(has_auction(day).then_some(self.next_imbalance_time))
             .min()
             .unwrap_or(Time::MAX)
     }
@@ -254,9 +258,12 @@ impl MarketController {
         day: &TradingDay,
         options: &MarketOptions,
         partition: &Partition,
+        clock_spread: u64,
     ) -> Vec<MarketCommand> {
         let (now, venue_days) = (partition.get_wall_time(), partition.peers.get_days());
-        self.venue_days = venue_days;
+        (self.venue_days, self.is_uncross_disputed) = (venue_days, false);
+        let first_ended_day_number =
+            *self.first_ended_day_number.get_or_insert(venue_days.operator_ended_day_number);
         let changes = &day.schedule.changes;
         if now < self.next_transition_time
             && changes.is_empty()
@@ -279,6 +286,15 @@ impl MarketController {
         let planner = SchedulePlanner { day, calendar, previous_calendar, venue_days, now };
         let commands;
         (commands, self.next_transition_time) = planner.plan_commands();
+        // The earliest clock has also dated an operator's request from this term.
+        let is_new_request =
+            day.allows_late_uncross() && first_ended_day_number < day.get_day_number();
+        let median_time = Timestamp(now.0.saturating_add(clock_spread));
+        self.is_uncross_disputed = clock_spread > 0
+            && !is_new_request
+            && !planner.is_uncross_overdue()
+            && SchedulePlanner { now: median_time, ..planner }.is_uncross_overdue()
+            && has_auction(day);
         commands
     }
 
@@ -332,6 +348,10 @@ impl MarketController {
                 .for_each(|&command| sequencer.append_command(&Command::Market(command)));
         });
     }
+}
+
+fn has_auction(day: &TradingDay) -> bool {
+    day.instruments.iter().any(|state| state.phase.get_auction().is_some())
 }
 
 /// Returns one partition's contribution to the venue's days.

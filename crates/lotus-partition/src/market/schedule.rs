@@ -35,13 +35,9 @@ impl SchedulePlanner<'_> {
     /// the time of the next transition.
     pub fn plan_commands(&self) -> (Vec<MarketCommand>, Timestamp) {
         let (day, calendar) = (self.day, self.calendar);
-        let is_first_schedule = calendar.is_some() && day.last_scheduled_time.is_none();
-        let change_time = (day.schedule.changes.front().map(|change| change.time))
-            .or(is_first_schedule.then_some(self.now));
+        let change_time = self.find_change_time();
         if day.is_ending() {
-            let is_overdue = day.allows_late_uncross()
-                && self.venue_days.operator_ended_day_number >= day.get_day_number()
-                && self.is_requested_end_overdue(change_time);
+            let is_overdue = day.allows_late_uncross() && self.is_uncross_overdue();
             let command = MarketCommand::EndOverdueDay(day.get_day_number());
             return (Vec::from_iter(is_overdue.then_some(command)), Timestamp(0));
         } else if let Some(commands) = self.plan_requested_end(change_time) {
@@ -60,6 +56,24 @@ impl SchedulePlanner<'_> {
         let next_time = next.map_or(Timestamp(u64::MAX), |(time, _)| time);
         let next_time = if commands.is_empty() { next_time } else { Timestamp(0) };
         (commands, next_time)
+    }
+
+    /// Returns the time of the next change of the settings that the schedule has yet to follow.
+    fn find_change_time(&self) -> Option<Timestamp> {
+        let is_first_schedule = self.calendar.is_some() && self.day.last_scheduled_time.is_none();
+        (self.day.schedule.changes.front().map(|change| change.time))
+            .or(is_first_schedule.then_some(self.now))
+    }
+
+    /// Returns whether the day is ending, and `now` is too late for an uncross.
+    pub fn is_uncross_overdue(&self) -> bool {
+        let (day, max_delay) = (self.day, Duration::from_millis(MAX_UNCROSS_DELAY_MS.into()));
+        if day.allows_late_uncross() {
+            return self.venue_days.operator_ended_day_number >= day.get_day_number()
+                && self.is_requested_end_overdue(self.find_change_time());
+        }
+        day.is_ending()
+            && self.now > add_duration(day.last_scheduled_time.unwrap_or_default(), max_delay)
     }
 
     /// Returns the next command towards the day that the other partitions have reached.

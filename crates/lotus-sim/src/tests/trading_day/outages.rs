@@ -486,6 +486,85 @@ fn ends_the_day_on_time_when_one_restarted_clock_is_fast_or_precedes_the_log() {
     }
 }
 
+/// Returns whether the closing auction uncrosses if three of six nodes restart a day later, and the
+/// clock of one has stood still meanwhile. By that clock the restart is at 4 s, and the day ends at an
+/// operator's `request_time`, or else at 12 s by the schedule.
+fn check_uncross_with_slow_clock(request_time: Option<u64>) -> bool {
+    let schedule_close = |plan: &mut Plan| {
+        let transitions = [(3, Transition::EnterPhase(ClosingAuction)), (12, Transition::EndDay)];
+        let transitions = transitions.into_iter().take(if request_time.is_some() { 1 } else { 2 });
+        plan.market.calendar =
+            Some(create_calendar(transitions.map(|(second, next)| (second * SECOND, next))));
+        plan.market.rules = TradingRules {
+            self_trade_prevention: SelfTradePrevention::Off,
+            ..TradingRules::default()
+        };
+        plan.venue.order_deadline = Duration::from_millis(100);
+    };
+    let has_uncrossed = std::cell::Cell::new(false);
+    run_cluster((6, 1), schedule_close, |simulation| {
+        simulation.set_trading(false);
+        run_until(simulation, 3 * SECOND + 200 * MILLISECOND)?;
+        send_action(simulation, create_order(1, Side::Buy, 10))?;
+        send_action(simulation, create_order(2, Side::Sell, 10))?;
+        let (nodes, request) =
+            (list_voters(simulation, GroupId(0)), MarketRequest::EndDay { day_number: 1 });
+        run_until(simulation, 4 * SECOND)?;
+        // The leader receives no acknowledgement, so the request commits only after the restart.
+        let leader = simulation.find_leader(PARTITION).unwrap();
+        let links = list_other_nodes(simulation, &[leader]).into_iter().map(|node| (node, leader));
+        let cut = Fault::Cut { links: links.collect() };
+        simulation.start_fault(&cut);
+        if request_time == Some(4 * SECOND) {
+            simulation.submit_market_request(request);
+        }
+        simulation.run_for(10 * MILLISECOND)?;
+        let kill = create_kill(&list_other_nodes(simulation, &nodes));
+        simulation.start_fault(&kill);
+        simulation.start_fault(&create_kill(&nodes));
+        simulation.end_fault(&cut);
+        simulation.end_fault(&create_kill(&nodes));
+        let offset = 86_400 * SECOND as i64;
+        for &node in &nodes[..2] {
+            simulation.start_fault(&Fault::StepClock { node, offset });
+        }
+        if let Some(time) = request_time.filter(|&time| time > simulation.now) {
+            run_until(simulation, time)?;
+            repeat_request(simulation, request)?;
+        }
+
+        run_until(simulation, 20 * SECOND)?;
+        for node in list_other_nodes(simulation, &nodes) {
+            simulation.start_fault(&Fault::StepClock { node, offset });
+        }
+        simulation.end_fault(&kill);
+
+        assert_day_number(simulation, 24, 2)?;
+        let member = simulation.plan.member_count;
+        has_uncrossed.set(simulation.read_journals().unwrap()[0].iter().any(|record| {
+            matches!(record, JournalRecord::Report(session, Report { kind: ReportKind::Executed { .. }, .. })
+                if session.0 as usize == member)
+        }));
+        Ok(())
+    });
+    has_uncrossed.get()
+}
+
+#[test]
+fn abandons_the_auction_of_a_scheduled_end_that_only_a_slow_clock_finds_on_time() {
+    assert!(!check_uncross_with_slow_clock(None));
+}
+
+#[test]
+fn abandons_the_auction_of_an_interrupted_end_that_only_a_slow_clock_finds_on_time() {
+    assert!(!check_uncross_with_slow_clock(Some(4 * SECOND)));
+}
+
+#[test]
+fn uncrosses_at_an_end_that_an_operator_requests_while_the_clocks_disagree() {
+    assert!(check_uncross_with_slow_clock(Some(9 * SECOND)));
+}
+
 /// The three nodes that run cannot tell two slow clocks from one fast clock.
 #[test]
 #[should_panic(expected = "the day number at 22 s")]
