@@ -94,16 +94,28 @@ fn wait_until_stoppable(
         check_readiness(status, node, Stage::BeforeStop)?;
         check_peer_disks(status, node, |peer| status.is_disk_stalled(peer))
     };
-    let start = Instant::now();
-    loop {
+    repeat_until_timeout(timeout_seconds, |get_remaining_seconds| {
         let failed_nodes = cluster.probe_disks();
         check_peer_disks(&cluster.status, node, |peer| failed_nodes.contains(&peer))?;
-        if cluster.refresh().and_then(|()| check_status(&cluster.status)).is_ok() {
-            return Ok(());
+        let cause = cluster.refresh().and_then(|()| check_status(&cluster.status)).err();
+        if cause.is_some() {
+            wait_until(cluster, get_remaining_seconds(), check_status)?;
         }
-        let remaining_seconds = timeout_seconds.saturating_sub(start.elapsed().as_secs());
-        wait_until(cluster, remaining_seconds, check_status)?;
+        Ok(cause)
+    })
+}
+
+/// Repeats `attempt` while it returns a cause for that. It can ask for the remaining seconds.
+fn repeat_until_timeout(
+    timeout_seconds: u64,
+    mut attempt: impl FnMut(&dyn Fn() -> u64) -> Result<Option<anyhow::Error>>,
+) -> Result<()> {
+    let start = Instant::now();
+    let get_remaining_seconds = || timeout_seconds.saturating_sub(start.elapsed().as_secs());
+    while let Some(cause) = attempt(&get_remaining_seconds)? {
+        ensure!(get_remaining_seconds() > 0, "after {timeout_seconds} s, {cause:#}");
     }
+    Ok(())
 }
 
 fn check_start(config: &ClusterConfig, node: &NodeConfig) -> Result<()> {
@@ -209,4 +221,20 @@ fn check_readiness(status: &ClusterStatus, node: u16, stage: Stage) -> Result<()
         );
         check_relays(status, group, node)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stops_at_the_timeout_if_each_probe_fails_and_each_wait_succeeds() {
+        for (timeout_seconds, expected) in [(0, Some("after 0 s, stalled")), (u64::MAX, None)] {
+            let mut causes = (0..3).map(|_| anyhow::anyhow!("stalled"));
+
+            let result = repeat_until_timeout(timeout_seconds, |_| Ok(causes.next()));
+
+            assert_eq!(result.err().map(|error| error.to_string()).as_deref(), expected);
+        }
+    }
 }
