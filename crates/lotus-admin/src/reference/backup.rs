@@ -181,7 +181,8 @@ fn retire_superseded_secrets(restored: &RestoredRecords, rows: Directory) -> Vec
 /// Fails if one of `rows` gives a session of the backup to another firm. The partitions would keep its
 /// orders for the former firm, and refuse its logins.
 fn check_session_firms(restored: &RestoredRecords, rows: &Directory) -> Result<()> {
-    for record in &restored.fallback_records {
+    // A revoked login has no row in the backup.
+    for record in restored.fallback_records.iter().chain(&restored.records) {
         if let ReferenceRecord::Login(session, login) = record
             && let Some(firm) = rows.find_session_firm(*session).filter(|&firm| firm != login.firm)
         {

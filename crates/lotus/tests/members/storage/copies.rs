@@ -608,6 +608,20 @@ fn refuses_a_row_that_gives_a_session_of_the_backup_to_another_firm() {
 }
 
 #[test]
+fn refuses_a_row_that_gives_a_revoked_session_of_the_backup_to_another_firm() {
+    let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    venue.run_operator_command("admin revoke-login 1", 0);
+    restore_backup(&venue.write_backup("backup"), restored.path(), 0);
+    let config = edit_logins(restored.path(), |rows| {
+        rows.push(LoginRow { session: lotus_types::SessionId(1), firm: FirmId(2), ..rows[0] });
+    });
+
+    let error = lotus_admin::load_initial_records(&config).map(drop).unwrap_err().to_string();
+
+    assert!(error.contains("session 1 has firm 2, but belongs to firm 1"), "{error}");
+}
+
+#[test]
 fn adds_no_new_firm_with_an_id_that_only_a_partition_knows() {
     let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
     venue.trade_quantity(3);
