@@ -102,9 +102,12 @@ pub(crate) struct Tracer {
     live_numbers: HashMap<(Symbol, SessionId, OrderId), u64>,
     /// The orders that rested at the start of this pass, or after one of its gaps.
     carried_count: u64,
+    /// The gaps that this pass has skipped.
+    gap_count: u32,
     /// Whether this is the second pass.
     is_collecting: bool,
-    pub traces: BTreeMap<u64, OrderTrace>,
+    /// By `gap_count` and number.
+    pub traces: BTreeMap<(u32, u64), OrderTrace>,
 }
 
 impl Tracer {
@@ -119,6 +122,7 @@ impl Tracer {
             filter,
             live_numbers: HashMap::new(),
             carried_count: 0,
+            gap_count: 0,
             is_collecting: false,
             traces: BTreeMap::new(),
         }
@@ -154,7 +158,7 @@ impl Tracer {
                         == Some((symbol, label.map_or(reference, |label| label.entry_sequence)))
                 {
                     self.traces.insert(
-                        number,
+                        (self.gap_count, number),
                         OrderTrace {
                             symbol,
                             session,
@@ -171,8 +175,11 @@ impl Tracer {
     /// Continues the pass at `replay`. An id may name another order after the gap, so no trace does.
     pub fn skip_gap(&mut self, replay: &Replay) {
         for (_, number) in self.live_numbers.drain() {
-            self.traces.entry(number).and_modify(|trace| trace.is_truncated = true);
+            self.traces
+                .entry((self.gap_count, number))
+                .and_modify(|trace| trace.is_truncated = true);
         }
+        self.gap_count += 1;
         self.start_pass(replay);
     }
 
@@ -184,7 +191,7 @@ impl Tracer {
     /// Ends a pass. Returns whether the same reports must be replayed again.
     pub fn finish_pass(&mut self) -> bool {
         self.live_numbers.clear();
-        self.carried_count = 0;
+        (self.carried_count, self.gap_count) = (0, 0);
         !std::mem::replace(&mut self.is_collecting, true) && !self.traces.is_empty()
     }
 
@@ -232,10 +239,10 @@ impl OutputSink for Tracer {
         }
         if self.is_collecting {
             self.traces
-                .entry(number)
+                .entry((self.gap_count, number))
                 .and_modify(|trace| trace.reports.push(routed.to_labeled_report()));
         } else if self.has_selected_id(routed, order_ids) {
-            self.traces.entry(number).or_insert(OrderTrace {
+            self.traces.entry((self.gap_count, number)).or_insert(OrderTrace {
                 symbol,
                 session,
                 is_carried: number < FIRST_REPORT_NUMBER,

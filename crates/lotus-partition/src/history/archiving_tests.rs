@@ -343,7 +343,7 @@ fn traces_the_orders_before_a_lost_gap() {
         format!("{:?}", Vec::from_iter(traces.unwrap().iter().map(|trace| trace.get_state())))
     });
 
-    assert_eq!(states, ["[Filled]", "[Unknown]", "[Filled, Unknown]", "[]", "[Filled]"]);
+    assert_eq!(states, ["[Filled]", "[Unknown]", "[Unknown, Filled]", "[]", "[Filled]"]);
 }
 
 #[test]
