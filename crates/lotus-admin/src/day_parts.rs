@@ -113,6 +113,17 @@ impl DayParts {
     }
 }
 
+/// Returns whether the next archived copy of `partition` shows that it has skipped the day of the
+/// canonical `directory`. It does so if it was down, and cut off from those that opened that day.
+pub(crate) fn has_skipped_day(directory: &Path, partition: PartitionId) -> bool {
+    let Some((day_number, _)) = parse_name(directory) else { return false };
+    let entries = directory.parent().into_iter().flat_map(Path::read_dir).flatten().flatten();
+    let paths = entries.filter_map(|entry| Some((parse_name(&entry.path())?, entry.path())));
+    let later_paths = BTreeMap::from_iter(paths.filter(|((day, _), _)| *day > day_number));
+    (later_paths.values().find_map(|path| open_partition(path, partition).ok()?))
+        .is_some_and(|journals| journals.has_skipped_day(partition, day_number).unwrap_or(false))
+}
+
 pub(crate) fn open_partition(
     directory: &Path,
     partition: PartitionId,

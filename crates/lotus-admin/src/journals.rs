@@ -3,6 +3,7 @@
 use crate::DayParts;
 use crate::backup::check_backup;
 use crate::copies::{Copies, JournalCopy, check_partitions};
+use crate::day_parts::has_skipped_day;
 use crate::incomplete_days::IncompleteDay;
 use anyhow::{Result, anyhow, bail, ensure};
 use lotus_config::{ClusterConfig, NodeConfig, Role};
@@ -25,7 +26,7 @@ pub struct OpenedJournals {
     pub journals: ClusterJournals,
     /// The number of partitions.
     pub partition_count: u16,
-    /// The partitions whose day ended before this part of an archived day, or that this piece lacks.
+    /// The partitions that skipped an archived day or ended it before this part, or that this piece lacks.
     ended_partitions: Vec<u16>,
     /// The other parts, if this is a part of an archived day.
     pub day_parts: Option<DayParts>,
@@ -210,6 +211,7 @@ pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
         missing.retain(|id| !ended_partitions.contains(id));
     }
     let (path, mut piece_defect) = (directory.canonicalize()?, None);
+    ended_partitions.extend(missing.extract_if(.., |id| has_skipped_day(&path, PartitionId(*id))));
     if let Some(day) = IncompleteDay::find(&path) {
         if path == day.intact_directory {
             ensure!(
@@ -260,6 +262,56 @@ mod tests {
     use super::*;
     use lotus_journal::{Configuration, create_store, read_store};
     use lotus_transport::{Placement, PlacementNode};
+
+    /// Writes the copy of one of two partitions for the last of `day_count` days. Its log skips the
+    /// day `skipped_day_number`, and ends the others.
+    fn write_day_copy(directory: &Path, partition: u16, day_count: u32, skipped_day_number: u32) {
+        use lotus_journal::{Entry, StoreOptions, open_store};
+        use lotus_ledger::encoding::{Item, append_encoded};
+        use lotus_ledger::{Command, EntryHeader, MarketCommand};
+        let (data_directory, timestamp) = (tempfile::tempdir().unwrap(), lotus_types::Timestamp(1));
+        let days = (1..=day_count).flat_map(|day_number| match day_number == skipped_day_number {
+            true => vec![MarketCommand::SkipDay(timestamp)],
+            false => vec![
+                MarketCommand::EndDay { day_number, scheduled_time: None },
+                MarketCommand::FinishDay,
+            ],
+        });
+        let commands = [Command::StartFormat2, Command::StartFormat3].into_iter();
+        let entries = commands.chain(days.map(Command::Market)).zip(1..).map(|(command, index)| {
+            let mut data = Vec::new();
+            append_encoded(&mut data, &EntryHeader::Commands { timestamp });
+            command.append_to(&mut data);
+            Entry { index, term: 1, data: data.into(), ..Entry::default() }
+        });
+        let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: 0 };
+        let options = StoreOptions::for_simulation();
+        let store = open_store(Arc::new(OsFileSystem), data_directory.path(), identity, options);
+        let archive = store.unwrap().get_archive(GroupId(partition));
+        archive.append(&Vec::from_iter(entries)).unwrap();
+        let path = directory.join(format!("day-{day_count:06}/partition-{partition}-of-2-node-0"));
+        let indexes = 1..=archive.get_last_position().index;
+        let mut copy = archive.start_copy(&path, indexes, Vec::new()).unwrap();
+        while copy.copy_part().unwrap() {}
+        copy.finish().unwrap();
+    }
+
+    #[test]
+    fn opens_a_day_without_a_partition_only_if_that_has_skipped_it() {
+        for (skipped_day_number, expected) in
+            [(2, Some(vec![PartitionId(0)])), (3, None), (0, None)]
+        {
+            let directory = tempfile::tempdir().unwrap();
+            write_day_copy(directory.path(), 0, 2, 0);
+            write_day_copy(directory.path(), 0, 3, 0);
+            write_day_copy(directory.path(), 1, 4, skipped_day_number);
+
+            let result = open_journal_copies(&directory.path().join("day-000002"))
+                .map(|opened| Vec::from_iter(opened.iterate_partitions()));
+
+            assert_eq!(result.as_ref().ok(), expected.as_ref(), "{result:?}");
+        }
+    }
 
     #[test]
     fn fails_if_the_missing_logs_are_a_majority_before_or_after_a_joint_configuration() {

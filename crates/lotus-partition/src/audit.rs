@@ -202,6 +202,25 @@ impl ClusterJournals {
         Ok(get_cluster_id(&replay).map(ClusterId))
     }
 
+    /// Returns whether the partition's retained history skips the day `day_number`.
+    pub fn has_skipped_day(
+        &self,
+        partition: PartitionId,
+        day_number: u32,
+    ) -> Result<bool, AuditError> {
+        struct SkippedDays(Vec<u32>);
+        impl OutputSink for SkippedDays {
+            fn handle_day_skip(&mut self, day_number: u32) {
+                self.0.push(day_number);
+            }
+        }
+        let (replicas, mut days) = (self.get_replicas(partition)?, SkippedDays(Vec::new()));
+        replay_replica(partition, &replicas[0], replicas, &mut days, |replay| {
+            replay.ledger.trading_day.get_day_number() <= day_number
+        })?;
+        Ok(days.0.contains(&day_number))
+    }
+
     fn load_start(&self, partition: PartitionId) -> Result<Replay, AuditError> {
         let replicas = self.get_replicas(partition)?;
         load_initial_state(replicas).map_err(|source| AuditError::Replay {
