@@ -348,6 +348,46 @@ fn follows_the_other_partitions_after_a_cut_during_an_end_by_an_operator() {
     }
 }
 
+/// Returns the states of two partitions at `last_hour`. Until hour 35 a cut hides from the second
+/// that the first date has become a holiday, or else that an operator has ended a day before its open.
+fn run_after_long_cut(is_holiday: bool, last_hour: u64) -> [(u32, TradingPhase); 2] {
+    let [mut connected, mut isolated] = [(); 2].map(|()| match is_holiday {
+        true => Market::new(REGULAR),
+        false => create_market_before_end(3),
+    });
+    let (mut days, calendar) =
+        (VenueDays::default(), DailyCalendar { holiday: Some(0), ..REGULAR });
+    connected.run_in_venue(3, &mut days);
+    match is_holiday {
+        true => connected.set_calendar(3, Some(calendar)),
+        false => connected.apply_command(Command::Market(MarketCommand::EndRequestedDay(1))),
+    }
+    for hour in 3..=last_hour {
+        if hour == 35 && is_holiday {
+            isolated.set_calendar(3, Some(calendar));
+        }
+        connected.run_in_venue(hour, &mut days);
+        let mut own_days = VenueDays::default();
+        isolated.run_in_venue(hour, if hour < 35 { &mut own_days } else { &mut days });
+    }
+    [connected, isolated].map(|mut market| market.run_in_venue(last_hour, &mut days))
+}
+
+#[test]
+#[should_panic(expected = "the day numbers differ")]
+fn known_issue_cut_off_partition_misnumbers_day() {
+    let states = [false, true].map(|is_holiday| run_after_long_cut(is_holiday, 36));
+
+    assert!(states.iter().all(|[left, right]| left == right), "the day numbers differ: {states:?}");
+}
+
+#[test]
+fn shares_the_day_number_again_at_the_first_open_after_a_long_cut() {
+    for (is_holiday, day_number) in [(false, 4), (true, 3)] {
+        assert_eq!(run_after_long_cut(is_holiday, 48 + 6), [(day_number, PreOpen); 2]);
+    }
+}
+
 #[test]
 fn counts_a_missed_day_that_an_operator_has_opened_apart_from_the_scheduled_days() {
     for stop_hour in [13, 19] {
