@@ -103,6 +103,9 @@ impl Ledger {
                 cursor.read_length = data.len() - commands.len();
                 step.position.offset += 1;
             }
+            if !self.pending_skips.is_empty() {
+                self.record_unreached_skips(index);
+            }
             charge_reductions(1);
             (has_progress, cursor.read_length, self.applied_index) = (true, 0, index);
             self.applied_bytes += data.len() as u64;

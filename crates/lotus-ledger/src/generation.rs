@@ -170,6 +170,21 @@ impl Ledger {
         self.discarded_requests.iter().any(|discarded| discarded.indexes.contains(&index))
     }
 
+    /// Counts the declared skips of the applied entry at `index` as applied, if it lies between a
+    /// discard and its generation. They may stem from a replay that executed the discarded requests.
+    #[cold]
+    pub(crate) fn record_unreached_skips(&mut self, index: u64) {
+        let Generations { generations, fork_count, .. } = &self.generations;
+        let awaits_start = generations.last().is_some_and(|it| it.start.fork_count > *fork_count);
+        if awaits_start && !self.discarded_requests.is_empty() {
+            for &skip in self.pending_skips.iter().filter(|skip| skip.index == index) {
+                if !self.skipped.contains(&skip) {
+                    self.skipped.push(skip);
+                }
+            }
+        }
+    }
+
     /// Returns the [`GenerationStart::wall_time_us`] for a leader whose clock shows `wall_time_us`.
     /// A clock that is behind the log, its numbers or `min_time_us` gives no number above the lost
     /// ones, so whole steps are added. The remainder still distinguishes two restores of one backup.

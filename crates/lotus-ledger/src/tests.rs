@@ -193,6 +193,39 @@ fn cancels_the_remainder_and_halts_when_a_step_of_a_match_is_skipped() {
 }
 
 #[test]
+fn accepts_the_skips_that_a_discard_makes_unreachable() {
+    let mut replay = create_empty_book();
+    apply_commands(&mut replay, [Command::StartFormat2, Command::StartFormat3]);
+    let index = replay.ledger.applied_index + 1;
+    let start = GenerationStart { fork_count: 1, wall_time_us: 1000, first_index: Some(index) };
+    // A discarded request, and a step that a later command took only because of discarded orders.
+    let skips =
+        [CommandPosition { index, offset: 0 }, CommandPosition { index: index + 1, offset: 5 }];
+    let amendments = Amendments {
+        skips: skips.to_vec(),
+        generation_starts: vec![start],
+        discarded_requests: vec![DiscardedRequests {
+            start_time_us: start.wall_time_us,
+            indexes: index..index + 1,
+        }],
+    };
+    replay.ledger.set_amendments(&amendments).unwrap();
+
+    let output = apply_commands(&mut replay, [create_order(1, Side::Buy, 1, 1)]);
+    apply_commands(&mut replay, create_phase_change(TradingPhase::Continuous));
+
+    for (index, skip) in (index + 2..).zip(skips) {
+        let mut data = Vec::new();
+        append_encoded(&mut data, &EntryHeader::Skip(skip));
+        replay.ledger.apply_entry(index, &data, &mut replay.books, &mut ()).unwrap();
+    }
+    assert_eq!(output.reports, []);
+    assert_eq!(replay.books.get_book(0).get_phase(), TradingPhase::Continuous);
+    let mut restarted = Replay::decode_snapshot(&replay.encode_snapshot(), 2).unwrap();
+    restarted.ledger.set_amendments(&amendments).unwrap();
+}
+
+#[test]
 fn times_a_volatility_auction_that_starts_at_a_step_of_a_match() {
     // From the best offer, 18,501, the band allows 128 trades at 69 basis points.
     for volatility_band_bps in 68..=70 {
