@@ -26,6 +26,7 @@ mod replicas;
 mod segmented_queue;
 pub mod simulation;
 mod status;
+mod term_start;
 mod tombstones;
 mod witness;
 
@@ -35,3 +36,4 @@ pub use group::{Entries, Group, NotLeader};
 pub use options::ReplicaOptions;
 pub use replicas::Replicas;
 pub use status::{FollowerStatus, GroupStatus, HistoryStatus, Readiness, RecoveryPhase, Role};
+pub use term_start::TermStart;

@@ -17,6 +17,7 @@ use lotus_transport::NodeSet;
 use super::configuration::ConfigurationExt;
 use super::consensus::find_stored_unforced_commit;
 use super::segmented_queue::SegmentedQueue;
+use super::term_start::TermStart;
 
 /// The default `min_retained_bytes` fit in one segment, whose last doubling copies 2 MiB.
 const SLOTS_PER_SEGMENT: usize = 1 << 15;
@@ -57,7 +58,7 @@ pub(super) struct Log {
     base_offset: u64,
     last_empty_index: u64,
     /// The last appended entries whose predecessors have another term. Each is in memory or committed.
-    term_starts: VecDeque<LogPosition>,
+    term_starts: VecDeque<TermStart>,
     /// The nodes that have been voters throughout since `take_continuous_voters`.
     continuous_voters: NodeSet,
     slots: SegmentedQueue<Slot, SLOTS_PER_SEGMENT>,
@@ -154,7 +155,7 @@ impl Log {
 
     /// Iterates over the first entries of the recent terms that this log has had and has committed.
     /// It omits those that an override may have committed, where the lost history may have others.
-    pub fn iterate_committed_term_starts(&self) -> impl Iterator<Item = LogPosition> {
+    pub fn iterate_committed_term_starts(&self) -> impl Iterator<Item = TermStart> {
         let indexes = 2..=self.get_unforced_commit();
         let fork_count = get_fork_count(self.get_commit_position().term);
         self.term_starts.iter().copied().filter(move |start| {
@@ -341,11 +342,16 @@ impl Log {
         );
         self.slots.truncate((entry.index - self.base.index - 1) as usize);
         self.truncate_term_starts(entry.index - 1);
-        if entry.data.is_empty() && entry.term > self.get_last_position().term {
+        let previous_term = self.get_last_position().term;
+        if entry.data.is_empty() && entry.term > previous_term {
             if self.term_starts.len() == MAX_TERM_START_COUNT {
                 self.term_starts.pop_front();
             }
-            self.term_starts.push_back(entry.get_position());
+            self.term_starts.push_back(TermStart {
+                term: entry.term,
+                index: entry.index,
+                previous_term,
+            });
         }
         if !entry.configuration.is_known() {
             entry.configuration = self.get_configuration();

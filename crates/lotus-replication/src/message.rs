@@ -90,7 +90,7 @@ pub(super) enum Message {
         nonce: u64,
     },
     /// The committed first entries of the group's recent terms, for the receiver's node to remember.
-    TermStarts(Vec<LogPosition>),
+    TermStarts(Vec<crate::TermStart>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -354,7 +354,7 @@ fn finds_the_forced_entries_that_a_term_of_the_same_fork_has_replaced() {
     log.term = get_next_fork_term(term);
     append_order(&mut log, 4);
     let find_entries = |first_index, term, fork_count| {
-        let starts = [lotus_journal::LogPosition { term, index }];
+        let starts = [lotus_replication::TermStart { term, index, previous_term: 0 }];
         log.get_history().log.find_uncommitted_entries(first_index, &starts, fork_count).unwrap()
     };
 

@@ -1,12 +1,12 @@
 //! A committed log prefix that a background job can read.
 
 use super::HistoryError;
-use lotus_journal::{Archive, Entry, ForcedRange, LogPosition, get_fork_count};
+use lotus_journal::{Archive, Entry, ForcedRange, get_fork_count};
 use lotus_ledger::encoding::decode_sequence;
 use lotus_ledger::{
     Amendments, Command, CommandPosition, DiscardedRequests, EntryHeader, GenerationStart,
 };
-use lotus_replication::Group;
+use lotus_replication::{Group, TermStart};
 use std::ops::{ControlFlow, Range};
 
 /// The unarchived entries that a query may capture. A working archive lags by under half of this.
@@ -140,30 +140,24 @@ impl LogView {
     }
 
     /// Returns the entries from `first_index` on that the lost history cannot have committed, because
-    /// it has one of `term_starts` at the index of the first. That history may have refused their
+    /// one of its `term_starts` contradicts the first. That history may have refused their
     /// requests. Entries that precede the generation of `fork_count` are settled.
     pub fn find_uncommitted_entries(
         &self,
         first_index: u64,
-        term_starts: &[LogPosition],
+        term_starts: &[TermStart],
         fork_count: u64,
     ) -> Result<Option<Range<u64>>, HistoryError> {
         let mut found: Option<(Range<u64>, u64)> = None;
         self.visit_entries(first_index, |entry| {
             let entry_fork_count = get_fork_count(entry.term);
-            // Positions of different forks say nothing about each other.
-            let has_replaced_entry = |start: &LogPosition| {
-                start.index == entry.index
-                    && start.term > entry.term
-                    && get_fork_count(start.term) == entry_fork_count
-            };
             match &mut found {
                 Some((_, count)) if *count != entry_fork_count => {
                     return Ok(ControlFlow::Break(()));
                 }
                 Some((indexes, _)) => indexes.end += 1,
                 None if entry_fork_count >= fork_count
-                    && term_starts.iter().any(has_replaced_entry) =>
+                    && term_starts.iter().any(|start| start.has_replaced_entry(entry)) =>
                 {
                     found = Some((entry.index..entry.index + 1, entry_fork_count));
                 }

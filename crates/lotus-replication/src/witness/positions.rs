@@ -6,6 +6,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use lotus_journal::{GroupId, LogPosition, StateFile, get_fork_count};
 
+use crate::TermStart;
+
 /// How often a displaced position is sent to a quorum of its group's voters.
 const FORWARDING_COUNT: u32 = 3;
 /// Bounds the displaced positions of one group while its voters are unreachable.
@@ -24,7 +26,7 @@ pub(crate) struct CommittedPositions {
     groups: RefCell<BTreeMap<GroupId, GroupPositions>>,
     /// The committed first entries of each group's recent terms. No entry of an earlier term was
     /// committed at or after one of them.
-    term_starts: RefCell<BTreeMap<GroupId, BTreeSet<LogPosition>>>,
+    term_starts: RefCell<BTreeMap<GroupId, BTreeSet<TermStart>>>,
     max_term_start_count: usize,
     /// The file and the number of its last write. A job may still run during the write at a stop.
     file: Arc<Mutex<(StateFile, u64)>>,
@@ -42,7 +44,7 @@ impl CommittedPositions {
         let bytes = bytes.unwrap_or_default();
         let (stored, rest): (Vec<(u16, LogPosition)>, _) =
             postcard::take_from_bytes(&bytes).unwrap_or_default();
-        let term_starts: Vec<(u16, Vec<LogPosition>)> =
+        let term_starts: Vec<(u16, Vec<TermStart>)> =
             postcard::from_bytes(rest).unwrap_or_default();
         let positions = Self {
             groups: RefCell::default(),
@@ -88,7 +90,7 @@ impl CommittedPositions {
     pub fn record_term_starts(
         &self,
         group: GroupId,
-        positions: impl IntoIterator<Item = LogPosition>,
+        positions: impl IntoIterator<Item = TermStart>,
     ) {
         let mut groups = self.term_starts.borrow_mut();
         let starts = groups.entry(group).or_default();
@@ -103,7 +105,7 @@ impl CommittedPositions {
     }
 
     /// Returns the term starts of each group that has any.
-    pub fn list_term_starts(&self) -> BTreeMap<GroupId, Vec<LogPosition>> {
+    pub fn list_term_starts(&self) -> BTreeMap<GroupId, Vec<TermStart>> {
         let groups = self.term_starts.borrow();
         let known = groups.iter().filter(|(_, starts)| !starts.is_empty());
         known.map(|(&group, starts)| (group, starts.iter().copied().collect())).collect()

@@ -9,10 +9,14 @@ use crate::plan::Plan;
 use crate::random::{MICROSECOND, Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_client::StreamEvent;
+use lotus_journal::GroupId;
+use lotus_ledger::EntryHeader;
+use lotus_ledger::encoding::append_encoded;
 use lotus_node::Node;
 use lotus_partition::{MarketRequest, PartitionPhase};
+use lotus_replication::Role;
 use lotus_runtime::JobQueue;
-use lotus_types::{JournalRecord, OrderId, ReportKind, Side, Symbol, TradingPhase};
+use lotus_types::{JournalRecord, OrderId, ReportKind, Side, Symbol, Timestamp, TradingPhase};
 
 pub(super) fn set_phase(simulation: &mut Simulation, phase: TradingPhase) -> Verdict {
     let leader = simulation.find_leader(PARTITION).expect("the partition has a leader");
@@ -310,6 +314,53 @@ fn discards_the_requests_of_a_deposed_leader_whose_successor_hands_over_at_once(
         );
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
+}
+
+#[test]
+fn discards_the_requests_of_a_deposed_leader_that_entries_of_an_earlier_term_have_replaced() {
+    let violations = run_script(
+        0,
+        |_| {},
+        |simulation, Roles { leader, successor, third }| {
+            simulation.run_for(2 * SECOND)?;
+            let isolate = |node, others: [usize; 3]| Fault::Cut {
+                links: list_two_way_links(&[node], &others),
+            };
+            let isolations = [
+                isolate(leader, [successor, third, GATEWAY]),
+                isolate(third, [leader, successor, GATEWAY]),
+                isolate(successor, [leader, third, GATEWAY]),
+            ];
+            simulation.start_fault(&isolations[0]);
+            simulation.nodes[leader].access_venue(simulation.now, |node| {
+                let (group, mut entry) =
+                    (node.get_replicas().get_group(GroupId(0)).unwrap(), Vec::new());
+                append_encoded(&mut entry, &EntryHeader::Commands { timestamp: Timestamp(0) });
+                (0..8).for_each(|_| _ = group.propose(&entry).unwrap());
+            });
+            simulation.network.wake_host(leader, simulation.now);
+            simulation.poll_until(5 * SECOND, 10 * MICROSECOND, |simulation| {
+                let is_elected = get_status(simulation, successor).role == Role::Leader;
+                is_elected.then_some(()).ok_or("the successor does not lead".to_owned())
+            })?;
+            simulation.start_fault(&isolations[1]);
+            simulation.run_for(ROUND_TRIP / 4)?;
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+
+            // The first leader commits its own entries at the indexes of the successor's.
+            simulation.start_fault(&isolations[2]);
+            isolations[..2].iter().for_each(|fault| simulation.end_fault(fault));
+            simulation.run_for(4 * SECOND)?;
+            assert_eq!(list_reports(simulation), []);
+            run_fault(simulation, &create_kill(&[leader, third]), SECOND)?;
+
+            force_recovery(simulation, [leader, third], &isolations[2])?;
+
+            assert_eq!(list_accepted_orders(simulation), [0; 0]);
+            Ok(())
+        },
+    );
+    assert_eq!(violations, Vec::<String>::new());
 }
 
 #[test]
