@@ -7,8 +7,7 @@
 **Cause.** A replica forgot that node's answer while it awaited the new replica's, and the new replica could not ask it.
 
 **Fix.** Once a gap has been lost, no node can gain its entries, so the answers stay valid. A replica keeps them, and passes them
-on with its own. They are not stored: if every replica restarts while that node is dead and still listed, the operator must start
-or remove it. That is [an open bug](bug-restart_reopens_accepted_gap.md).
+on with its own. [A later fix](bug-restart_reopens_accepted_gap.md) also stores them.
 
 **Test.** `remembers_that_a_dead_replica_lacks_a_lost_gap_while_it_awaits_a_new_one` and
 `learns_from_a_peer_that_a_dead_replica_lacks_a_lost_gap` in `crates/lotus-replication/src/simulation/tests/retention.rs`.

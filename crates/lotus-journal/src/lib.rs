@@ -32,7 +32,8 @@ mod types;
 mod version;
 
 pub use archive::{
-    Archive, ArchiveCopy, ArchiveEnd, Archives, CopyCheck, CopyState, Coverage, SnapshotPart,
+    Archive, ArchiveCopy, ArchiveEnd, Archives, CopyCheck, CopyState, Coverage, LossRecord,
+    SnapshotPart,
 };
 pub use device::{BackendKind, LogDevice, OsLogBackend, SimulatedLogBackend};
 pub use disk_monitor::{DiskLevel, DiskStatus};

@@ -143,6 +143,7 @@ impl Archiver {
             ArchiveUpdate::Snapshot(_, pieces) => pieces.iter().map(|piece| piece.len()).sum(),
             ArchiveUpdate::SetFirstIndex(_)
             | ArchiveUpdate::SetExpiredGaps(..)
+            | ArchiveUpdate::SetLossRecords(_)
             | ArchiveUpdate::Barrier => 0,
         };
         let seconds = byte_count as f64 / options.catch_up_bytes_per_second as f64;
@@ -233,7 +234,11 @@ impl Archiver {
             self.maintenance_job = None;
             self.maintenance.handle_result(now, result, &self.services.options);
         }
+        let is_first_coverage = self.coverage_version == 0;
         if let Some(coverage) = self.archive.poll_coverage(&mut self.coverage_version) {
+            if is_first_coverage {
+                consensus.set_loss_records(self.archive.list_loss_records());
+            }
             self.maintenance.handle_coverage(now, &coverage);
             if !coverage.gaps.is_empty() {
                 consensus.set_snapshots(self.archive.list_snapshots());

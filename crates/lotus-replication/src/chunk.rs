@@ -82,6 +82,7 @@ pub(super) enum ArchiveUpdate {
     SetFirstIndex(u64),
     /// The expired and the lost gaps.
     SetExpiredGaps(Vec<RangeInclusive<u64>>, Vec<RangeInclusive<u64>>),
+    SetLossRecords(Vec<lotus_journal::LossRecord>),
     /// Changes nothing. Like every update, it ends after all earlier ones.
     Barrier,
 }
@@ -218,6 +219,7 @@ pub(super) fn apply_update(archive: &Archive, update: &ArchiveUpdate) -> Result<
         ArchiveUpdate::Snapshot(part, pieces) => Ok(archive.write_snapshot_part(*part, pieces)?),
         ArchiveUpdate::Barrier => Ok(()),
         ArchiveUpdate::SetFirstIndex(index) => Ok(archive.set_first_index(*index)?),
+        ArchiveUpdate::SetLossRecords(records) => Ok(archive.write_loss_records(records)?),
         ArchiveUpdate::SetExpiredGaps(gaps, lost_gaps) => {
             archive.set_expired_gaps(gaps.clone());
             archive.set_lost_gaps(lost_gaps.clone());

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use super::file::EntriesFile;
-use crate::{Configuration, Entry, LogPosition};
+use crate::{Configuration, Entry, LogPosition, LossRecord};
 
 /// The last entry of an archive, without its data. The default belongs to an empty archive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,6 +54,7 @@ pub(super) struct Contents {
     pub expired_gaps: Vec<RangeInclusive<u64>>,
     /// The gaps that no peer can fill for another reason. Not stored.
     pub lost_gaps: Vec<RangeInclusive<u64>>,
+    pub loss_records: Vec<LossRecord>,
 }
 
 impl Contents {

@@ -10,7 +10,7 @@ use super::retention::START_MARKER_PREFIX;
 use super::snapshots::{SNAPSHOT_PREFIX, get_snapshot_label, get_snapshot_name};
 use crate::directory::Directory;
 use crate::read_window::ReadWindow;
-use crate::{ArchiveEnd, Error, GroupId, OpenMode, Result};
+use crate::{ArchiveEnd, Error, GroupId, LossRecord, OpenMode, Result};
 
 pub(crate) struct ArchiveScan {
     pub(super) contents: Contents,
@@ -56,6 +56,7 @@ pub(crate) fn scan_archive(directory: &Directory, group: GroupId) -> Result<Arch
     }
     let first_index = directory.list_numbers::<u64>(START_MARKER_PREFIX)?.pop();
     contents.expired_index = first_index.map_or(0, |index| index.clamp(1, MAX_INDEX) - 1);
+    contents.loss_records = names.iter().filter_map(|name| LossRecord::parse_name(name)).collect();
     Ok(ArchiveScan { contents, damage, is_damaged: false, last_name, empty_files, misplaced_files })
 }
 

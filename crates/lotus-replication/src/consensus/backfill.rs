@@ -6,11 +6,12 @@
 //! Each node has its own retention, so a peer's expiry removes nothing here. A gap is *expired* if
 //! one peer has removed its entries and no other holds them. It does not make the replica incomplete.
 //! A gap is *lost* if every peer lacks its entries and none has removed them. Nor does that, since
-//! waiting cannot fill it, but the status reports it.
+//! waiting cannot fill it, but the status reports it. The archive stores which nodes lack it, because
+//! a restarted replica cannot ask those that have died since.
 
 use std::ops::RangeInclusive;
 
-use lotus_journal::Coverage;
+use lotus_journal::{Coverage, LossRecord};
 use lotus_transport::NodeSet;
 
 use crate::options::TICKS_PER_TIMEOUT;
@@ -51,6 +52,8 @@ pub(super) struct Backfill {
     unfilled_gaps: Vec<UnfilledGap>,
     /// Those of `unfilled_gaps` that every possible holder lacks.
     lost_gaps: Vec<RangeInclusive<u64>>,
+    /// What the archive stores, or has been told to store.
+    pub loss_records: Vec<LossRecord>,
     ticks_since_attempt: u32,
 }
 
@@ -82,11 +85,33 @@ impl Backfill {
 
     /// Records that `sources` lack `indexes` without an expiry, unless those are only a part of a gap.
     pub fn set_lacking_sources(&mut self, indexes: RangeInclusive<u64>, sources: NodeSet) {
+        // A record counts only after a transfer has failed, in which a peer has confirmed the gap.
+        let recorded_nodes =
+            if sources.is_empty() { sources } else { self.find_recorded_nodes(&indexes) };
+        let (sources, has_been_lost) = (sources | recorded_nodes, !recorded_nodes.is_empty());
         if let Some(gap) = self.unfilled_gaps.iter_mut().find(|gap| gap.indexes == indexes) {
+            gap.has_been_lost |= has_been_lost;
             gap.sources = if gap.has_been_lost { gap.sources | sources } else { sources };
         } else if self.coverage.gaps.contains(&indexes) {
-            self.unfilled_gaps.push(UnfilledGap { indexes, sources, has_been_lost: false });
+            self.unfilled_gaps.push(UnfilledGap { indexes, sources, has_been_lost });
         }
+    }
+
+    fn find_recorded_nodes(&self, indexes: &RangeInclusive<u64>) -> NodeSet {
+        let records = self.loss_records.iter().filter(|record| record.indexes == *indexes);
+        NodeSet(records.fold(0, |nodes, record| nodes | record.nodes))
+    }
+
+    /// Returns a record for each present gap that has been lost, if the archive has other records.
+    pub fn take_loss_record_change(&mut self) -> Option<Vec<LossRecord>> {
+        let records = Vec::from_iter(self.coverage.gaps.iter().filter_map(|gap| {
+            let nodes = self.find_recorded_nodes(gap) | self.find_lacking_nodes(*gap.start());
+            (!nodes.is_empty()).then(|| LossRecord { indexes: gap.clone(), nodes: nodes.0 })
+        }));
+        (records != self.loss_records).then(|| {
+            self.loss_records.clone_from(&records);
+            records
+        })
     }
 
     /// Returns the other nodes that lack the gap with `index`, if that has been lost. A new replica

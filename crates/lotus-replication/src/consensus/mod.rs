@@ -30,7 +30,7 @@ pub(super) mod tests;
 mod transfer;
 mod vote_gate;
 
-use lotus_journal::{ArchiveEnd, Coverage, DiskLevel, LogPosition, StoredGroup};
+use lotus_journal::{ArchiveEnd, Coverage, DiskLevel, LogPosition, LossRecord, StoredGroup};
 use lotus_runtime::Time;
 use lotus_transport::{LinkSpeed, NodeSet};
 use lotus_types::NodeId;
@@ -586,6 +586,11 @@ impl Consensus {
 
     pub fn set_coverage(&mut self, coverage: Coverage) {
         self.transfers.backfill.set_coverage(coverage);
+    }
+
+    /// Must accompany the first coverage.
+    pub fn set_loss_records(&mut self, records: Vec<LossRecord>) {
+        self.transfers.backfill.loss_records = records;
     }
 
     /// Must accompany each coverage that has a gap.

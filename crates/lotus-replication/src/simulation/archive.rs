@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use lotus_journal::format::BodySummary;
-use lotus_journal::{ArchiveEnd, Coverage, Entry, LogPosition, SnapshotPart};
+use lotus_journal::{ArchiveEnd, Coverage, Entry, LogPosition, LossRecord, SnapshotPart};
 use lotus_types::NodeId;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -33,6 +33,7 @@ pub(super) struct ArchiveModel {
     snapshots: BTreeSet<u64>,
     skipped_snapshots: BTreeSet<u64>,
     expired_index: u64,
+    pub loss_records: Vec<LossRecord>,
 }
 
 impl ArchiveModel {
@@ -213,6 +214,9 @@ impl World {
             ArchiveUpdate::Snapshot(..)
             | ArchiveUpdate::SetExpiredGaps(..)
             | ArchiveUpdate::Barrier => {}
+            ArchiveUpdate::SetLossRecords(records) => {
+                self.get_archive(node).loss_records.clone_from(records)
+            }
             ArchiveUpdate::SetFirstIndex(index) => {
                 let may_remove = self.parameters.options.adopts_peer_expiry;
                 let archive = self.get_archive(node);

@@ -206,6 +206,8 @@ impl World {
         self.get_running(node).consensus.set_stored_token(token);
         let zones = (0..self.nodes.len() as u16).map(|node| node % ZONE_COUNT);
         self.get_running(node).consensus.set_zones(zones);
+        let records = self.nodes[node].disk.archive.loss_records.clone();
+        self.get_running(node).consensus.set_loss_records(records);
         self.report_coverage(node);
         self.resume_events(node);
     }

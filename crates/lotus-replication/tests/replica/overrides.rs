@@ -93,3 +93,33 @@ fn adds_voters_to_a_sole_voter_that_lacks_the_snapshot_at_its_first_index() {
     fixture.wait_until(10 * SECOND, |groups| groups[survivor].is_settled());
     assert_eq!(fixture.get_group(second).get_archive().list_snapshots(), [100]);
 }
+
+#[test]
+fn remembers_a_lost_gap_through_a_power_loss_and_a_forced_recovery() {
+    let mut fixture = Fixture::start(3);
+    fixture.commit_entries(200);
+    fixture.harness.advance(SECOND);
+    let [first, second, third] = fixture.voters[..] else { unreachable!() };
+    create_gap_before_snapshot(&fixture, first);
+    [second, third].into_iter().for_each(|node| fixture.wipe_disk(node));
+    fixture.lose_power(first);
+    fixture.restart_node(first);
+    fixture.harness.advance(SECOND);
+    assert!(fixture.get_group(first).force_sole_voter());
+    [second, third].into_iter().for_each(|node| fixture.restart_node(node));
+    fixture.wait_until(10 * SECOND, |groups| groups[first].is_settled());
+    fixture.harness.advance(2 * SECOND);
+    let expected = fixture.get_group(first).get_status().history.lost_entry_count;
+    assert!(expected > 0);
+
+    (0..3).for_each(|node| fixture.lose_power(node));
+    [first, second].into_iter().for_each(|node| fixture.restart_node(node));
+    fixture.harness.advance(3 * SECOND);
+    [first, second].into_iter().for_each(|node| fixture.force_recovery(node));
+    fixture.harness.advance(5 * SECOND);
+
+    for node in [first, second] {
+        let history = fixture.get_group(node).get_status().history;
+        assert_eq!((history.missing_entry_count, history.lost_entry_count), (0, expected));
+    }
+}

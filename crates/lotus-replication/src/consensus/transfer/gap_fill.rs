@@ -108,6 +108,9 @@ impl Transfers {
     pub(super) fn update_expired_gaps(&mut self, core: &mut Core) {
         self.backfill.reopen_gaps(select_required_sources(core));
         self.update_lost_gaps(core);
+        if let Some(records) = self.backfill.take_loss_record_change() {
+            self.update_archive(core, ArchiveUpdate::SetLossRecords(records));
+        }
         if let Some(expired) = self.backfill.take_expiry_change() {
             let lost = self.backfill.get_lost_gaps().to_vec();
             // A backup of this replica starts with a snapshot after the gaps.

@@ -215,9 +215,31 @@ fn remembers_a_lost_gap_through_restarts_in_turn_beside_a_dead_replica() {
 }
 
 #[test]
-#[should_panic(expected = "the gap is not lost")]
-fn known_issue_restart_reopens_accepted_gap() {
+fn remembers_a_lost_gap_through_immediate_restarts_beside_a_dead_replica() {
     restart_beside_dead_replica(0);
+}
+
+#[test]
+fn awaits_a_dead_holder_of_a_gap_that_has_been_lost_and_filled_before() {
+    let mut scenario = start_with_lost_gap();
+    assert_eq!(scenario.0.nodes[0].disk.archive.loss_records.len(), 1);
+    scenario.inject(&[Crash(2)]);
+    for (entry, _) in &scenario.0.checker.committed[..199] {
+        scenario.0.nodes[2].disk.archive.entries.insert(entry.index, entry.clone());
+    }
+    scenario.inject(&[Start(2)]);
+    scenario.advance(30 * ELECTION_TIMEOUT);
+    scenario.inject(&[Crash(2)]);
+    scenario.advance(10 * ELECTION_TIMEOUT);
+
+    for node in [0, 1] {
+        scenario.0.nodes[node].disk.archive.entries.retain(|&index, _| index >= 200);
+        scenario.0.report_coverage(node);
+    }
+    scenario.inject(&[Stop(0), Start(0)]);
+    scenario.advance(30 * ELECTION_TIMEOUT);
+
+    assert_eq!([0, 1].map(|node| scenario.get_status(node).history.missing_entry_count), [199; 2]);
 }
 
 #[test]
