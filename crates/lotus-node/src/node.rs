@@ -249,6 +249,7 @@ impl Node {
                 .iter()
                 .map(|partition| partition.get_status())
                 .collect(),
+            diverged_tombstones: self.replicas.list_diverged_tombstones(),
             gateway: self.dispatcher.gateway.as_ref().map(|gateway| GatewayStatus {
                 session_count: gateway.get_session_count(),
                 open_partition_count: gateway.get_open_route_count(),

@@ -1,6 +1,6 @@
 //! What a node reports to its operators.
 
-use lotus_journal::DiskStatus;
+use lotus_journal::{DiskStatus, GroupId};
 use lotus_partition::{PartitionPhase, PartitionStatus};
 use lotus_placement::ControlStatus;
 use lotus_replication::{GroupStatus, Readiness};
@@ -23,6 +23,9 @@ pub struct NodeStatus {
     pub disk: DiskStatus,
     /// Its replicas.
     pub partitions: Vec<PartitionStatus>,
+    /// The groups that it does not run, and of which it stores entries that a forced recovery discarded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub diverged_tombstones: Vec<GroupId>,
     /// Its gateway, if it has that role.
     pub gateway: Option<GatewayStatus>,
 }
@@ -56,6 +59,12 @@ impl NodeStatus {
         } else {
             Ok(())
         }
+    }
+
+    /// Returns whether it stores committed entries that a forced recovery has discarded.
+    pub fn has_diverged(&self) -> bool {
+        !self.diverged_tombstones.is_empty()
+            || self.iterate_replicas().any(GroupStatus::has_diverged)
     }
 
     fn iterate_replicas(&self) -> impl Iterator<Item = &GroupStatus> {

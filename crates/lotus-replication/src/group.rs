@@ -182,7 +182,7 @@ impl Group {
     /// Returns the committed first entries of the recent terms that this node has heard of, in
     /// ascending order. Some may belong to a lost history.
     pub fn list_term_starts(&self) -> Vec<crate::TermStart> {
-        self.state.committed_positions.list_term_starts().remove(&self.state.id).unwrap_or_default()
+        self.state.committed_positions.get_term_starts(self.state.id)
     }
 
     /// Returns the last index of the log, committed or not.

@@ -43,7 +43,7 @@ pub struct ReplicaOptions {
     /// Whether entries that one peer has removed are removed here too. It is always set for the
     /// control group, whose snapshots replace its history.
     pub adopts_peer_expiry: bool,
-    /// The recent terms of each partition whose first entries the node remembers. With 0, a forced
+    /// The recent terms of each group whose first entries the node remembers. With 0, a forced
     /// recovery keeps all requests of a deposed leader, as it does if no other node has survived.
     pub max_term_start_count: usize,
 }

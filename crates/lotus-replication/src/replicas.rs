@@ -64,12 +64,15 @@ impl Router {
             }
             return Ok(());
         }
-        let (_, message) = decode_frame(frame)?;
+        let (_, mut message) = decode_frame(frame)?;
         if let Message::Committed(position) = message {
             self.services.committed_positions.record_position(group, position);
-        } else if let Message::TermStarts(positions) = message {
-            self.services.committed_positions.record_term_starts(group, positions);
-            return Ok(());
+        } else if let Message::TermStarts(starts) = &mut message {
+            self.services.committed_positions.record_term_starts(group, starts.iter().copied());
+            if !starts.iter().any(|start| start.is_fork_start()) {
+                return Ok(());
+            }
+            *starts = self.services.committed_positions.get_term_starts(group);
         } else if message == Message::EvidenceEnd {
             self.services.evidence_sources.record_table(&self.services.peers, from);
             if !self.services.get_cluster_evidence().is_pending {
@@ -92,9 +95,9 @@ impl Router {
         evidence_sources.has_table().then(|| committed_positions.prepare_write())?
     }
 
-    /// Adds what the local replicas of partitions know to the node's term starts.
+    /// Adds what the local replicas know to the node's term starts.
     pub fn record_term_starts(&self) {
-        for (&id, group) in self.groups.borrow().iter().filter(|(id, _)| **id != CONTROL_GROUP) {
+        for (&id, group) in self.groups.borrow().iter() {
             let consensus = group.state.consensus.borrow();
             let starts = consensus.get_log().iterate_committed_term_starts();
             self.services.committed_positions.record_term_starts(id, starts);
@@ -242,6 +245,13 @@ impl Replicas {
         self.services.tombstones.groups.borrow().keys().copied().collect()
     }
 
+    /// Returns those of the stored groups that have committed entries which a forced recovery has
+    /// discarded. They keep their files, and cannot join again.
+    pub fn list_diverged_tombstones(&self) -> Vec<GroupId> {
+        let groups = self.list_stored_groups().into_iter();
+        groups.filter(|&group| self.services.has_tombstone_diverged(group)).collect()
+    }
+
     /// Reduces `group` to a tombstone and frees its disk space. Call it once the group's leader
     /// [is settled](Group::is_settled) without this node.
     ///
@@ -279,6 +289,7 @@ impl Replicas {
         let token = record.and_then(|record| record.verify_disk(&stored));
         let mut consensus = Consensus::new(now, node, &voters, stored, options, random);
         consensus.set_stored_token(token);
+        consensus.set_term_starts(self.services.committed_positions.get_term_starts(group));
         consensus
             .handle_committed_position(now, self.services.committed_positions.get_position(group));
         let (consensus, subscribers) = (RefCell::new(consensus.into()), RefCell::default());

@@ -158,6 +158,11 @@ impl GroupStatus {
         self.recovery == Some(RecoveryPhase::LossProven)
     }
 
+    /// Returns whether the replica has committed entries that a forced recovery discarded.
+    pub fn has_diverged(&self) -> bool {
+        self.recovery == Some(RecoveryPhase::Diverged)
+    }
+
     /// Returns whether the replica has regained what its node may have lost: its vote, the current
     /// log and the history.
     pub fn is_restored(&self) -> bool {

@@ -10,10 +10,11 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lotus_journal::{GroupId, StoredGroup};
+use lotus_journal::{Entry, GroupId, StoredGroup};
 use lotus_runtime::{Context, Job, JobQueue, Outcome, Process};
 
 use super::replicas::Services;
+use super::term_start::is_position_discarded;
 
 /// The time between two removals of a file.
 const DISCARD_INTERVAL: Duration = Duration::from_millis(50);
@@ -23,6 +24,20 @@ pub(super) struct Tombstones {
     pub groups: RefCell<BTreeMap<GroupId, StoredGroup>>,
     /// The groups whose archives still have files to discard.
     pub discarded_groups: RefCell<BTreeSet<GroupId>>,
+}
+
+impl Services {
+    /// Returns whether a forced recovery has discarded committed entries of the tombstone of `group`.
+    pub fn has_tombstone_diverged(&self, group: GroupId) -> bool {
+        let starts = self.committed_positions.get_term_starts(group);
+        let groups = self.tombstones.groups.borrow();
+        groups.get(&group).zip(starts.last()).is_some_and(|(stored, last_start)| {
+            let offset = stored.hard_state.commit.checked_sub(stored.base.index + 1);
+            let entry = offset.and_then(|offset| stored.entries.get(offset as usize));
+            let commit = entry.map_or(stored.base, Entry::get_position);
+            is_position_discarded(commit, last_start.term, &starts)
+        })
+    }
 }
 
 /// Copies the tombstones forward in the write-ahead log, and discards their archives.
@@ -85,6 +100,17 @@ impl Process for TombstoneProcess {
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         self.is_timer_set = false;
         let Services { system, archives, tombstones, .. } = &*self.services;
+        if self.services.get_cluster_evidence().is_pending {
+            return self.handle_wakeup(context);
+        }
+        // The files of a diverged group may be the only record of the lost trades.
+        tombstones.discarded_groups.borrow_mut().retain(|&group| {
+            let has_diverged = self.services.has_tombstone_diverged(group);
+            if has_diverged {
+                tracing::error!(%group, "this node stores entries that a forced recovery discarded; move its data directory aside");
+            }
+            !has_diverged
+        });
         self.job = tombstones.discarded_groups.borrow().first().map(|&group| {
             let archive = archives.get_archive(group);
             let discard_file = move || archive.discard_file();

@@ -236,6 +236,11 @@ impl ClusterStatus {
         Ok(())
     }
 
+    /// Fails if a replica of `node` is moving to a node that cannot take it without an operator.
+    pub fn check_divergence(&self, node: NodeId) -> Result<()> {
+        self.iterate_groups().try_for_each(|group| group.check_divergence(node))
+    }
+
     /// Iterates over the partitions and the control group.
     pub fn iterate_groups(&self) -> impl Iterator<Item = &PartitionSummary> {
         self.partitions.iter().chain([&self.control])
@@ -249,6 +254,9 @@ impl ClusterStatus {
         })
     }
 }
+
+const DIVERGENCE_WARNING: &str = "it stores entries that a forced recovery discarded; stop it, move \
+    its data directory aside, and start it with an empty one";
 
 fn list_warnings(StatusResponse { status, files, .. }: &StatusResponse) -> Vec<String> {
     let disk_warning = (status.disk.level > lotus_journal::DiskLevel::Normal).then(|| {
@@ -265,6 +273,7 @@ fn list_warnings(StatusResponse { status, files, .. }: &StatusResponse) -> Vec<S
     });
     disk_warning
         .into_iter()
+        .chain(status.has_diverged().then(|| DIVERGENCE_WARNING.to_owned()))
         .chain(reference_warning)
         .chain(status.membership.deadline_warning.map(|warning| warning.to_string()))
         .chain(files.list_warnings())

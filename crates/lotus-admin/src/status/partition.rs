@@ -1,6 +1,6 @@
 //! The state of one replica group, merged from the answers of its nodes.
 
-use super::{NodeReport, format_variant};
+use super::{DIVERGENCE_WARNING, NodeReport, format_variant};
 use lotus_node::NodeStatus;
 use lotus_partition::PartitionPhase;
 use lotus_placement::Layout;
@@ -80,6 +80,20 @@ impl PartitionSummary {
             replica.can_force_recovery || phases.contains(&replica.state)
         };
         self.leader.is_none() && self.replicas.iter().any(is_waiting)
+    }
+
+    /// Fails if the replica of `node` is retiring, and a target voter has diverged.
+    pub(super) fn check_divergence(&self, NodeId(node): NodeId) -> anyhow::Result<()> {
+        let is_moving = self.replicas.iter().any(|it| it.node == node && it.is_retiring);
+        for target in self.replicas.iter().filter(|replica| is_moving && !replica.is_retiring) {
+            anyhow::ensure!(
+                target.state != format_variant(RecoveryPhase::Diverged),
+                "node {} cannot join {}: {DIVERGENCE_WARNING}",
+                target.node,
+                self.get_name()
+            );
+        }
+        Ok(())
     }
 
     /// Returns what a partition that is not trading waits for, such as `an election`.
@@ -224,6 +238,7 @@ pub(super) fn summarize_group(
             None if get_status(node).is_none() => "unreachable".to_owned(),
             None => "joining".to_owned(),
             Some(_) if leader == Some(node) => "leader".to_owned(),
+            Some(view) if view.replica.has_diverged() => format_variant(RecoveryPhase::Diverged),
             Some(view) if view.phase == PartitionPhase::Trading => "deposed".to_owned(),
             Some(view) if leader.is_some() && !view.replica.voters.contains(&NodeId(node)) => {
                 "joining".to_owned()
@@ -277,8 +292,7 @@ mod tests {
     use super::*;
     use lotus_replication::FollowerStatus;
 
-    #[test]
-    fn names_the_node_without_which_no_command_is_skipped() {
+    fn create_summary(states: [(u16, &str); 3]) -> PartitionSummary {
         let create_replica = |(node, state): (u16, &str)| ReplicaSummary {
             node,
             state: state.to_owned(),
@@ -289,8 +303,7 @@ mod tests {
             waiting_for: Vec::new(),
             can_force_recovery: false,
         };
-        let states = [(0, "awaiting_skip"), (1, "unreachable"), (2, "awaiting_skip")];
-        let partition = PartitionSummary {
+        PartitionSummary {
             id: PartitionId(0),
             leader: None,
             is_trading: false,
@@ -299,7 +312,26 @@ mod tests {
             commit_index: 1,
             is_settled: false,
             replicas: states.map(create_replica).into(),
-        };
+        }
+    }
+
+    #[test]
+    fn fails_a_move_only_towards_a_diverged_replica() {
+        for (node, expected) in [(1, Some(true)), (2, None)] {
+            let mut partition = create_summary([(0, "leader"), (1, "standby"), (2, "diverged")]);
+            assert!(partition.check_divergence(NodeId(node)).is_ok());
+            partition.replicas[usize::from(node)].is_retiring = true;
+
+            let error = partition.check_divergence(NodeId(node)).err();
+
+            assert_eq!(error.map(|it| it.to_string().starts_with("node 2 cannot join")), expected);
+        }
+    }
+
+    #[test]
+    fn names_the_node_without_which_no_command_is_skipped() {
+        let partition =
+            create_summary([(0, "awaiting_skip"), (1, "unreachable"), (2, "awaiting_skip")]);
 
         let text = partition.describe_wait();
 

@@ -47,7 +47,7 @@ use self::transfer::Transfers;
 use crate::chunk::Chunk;
 use crate::log::Log;
 use crate::message::Message;
-use crate::{GroupStatus, HistoryStatus, Readiness, ReplicaOptions};
+use crate::{GroupStatus, HistoryStatus, Readiness, ReplicaOptions, TermStart};
 
 pub(super) use self::output::{Effect, Output, Write};
 pub(super) use self::peer::PeerView;
@@ -110,6 +110,7 @@ impl Consensus {
         self.core.peers.zones = old.core.peers.zones;
         self.transfers.await_updates(&mut self.core, &old.transfers);
         self.transfers.backfill = old.transfers.backfill.restart();
+        self.transfers.term_starts = old.transfers.term_starts;
         self.is_eligible = old.is_eligible;
         self.is_stopping = old.is_stopping;
         self.core.applied_index = old.core.applied_index;
@@ -146,7 +147,7 @@ impl Consensus {
         self.core.env.now = now;
         match self.core.peers.iter_mut().find(|peer| peer.node == from) {
             Some(peer) if !self.recovery.loss.has_diverged() => peer.idle_ticks = 0,
-            None if matches!(message, Message::Committed(_)) => {}
+            None if matches!(message, Message::Committed(_) | Message::TermStarts(_)) => {}
             _ => return,
         }
         match message {
@@ -172,7 +173,8 @@ impl Consensus {
             Message::LossProven { term } => {
                 self.recovery.loss.handle_loss_proven(&mut self.core, from, term)
             }
-            Message::EvidenceEnd | Message::TermStarts(_) => {}
+            Message::EvidenceEnd => {}
+            Message::TermStarts(starts) => self.set_term_starts(starts),
             Message::RestartToken(token) => {
                 restart_token::handle_restart_token(&mut self.core, &self.issued_token, from, token)
             }
@@ -214,7 +216,7 @@ impl Consensus {
                 self.transfers.handle_archive_piece(nonce, payload)
             }
             Message::ArchiveChunk(header) => {
-                self.transfers.handle_archive_chunk(&mut self.core, header)
+                self.transfers.handle_archive_chunk(&mut self.core, &mut self.recovery.loss, header)
             }
         }
         self.run_required_steps();
@@ -514,6 +516,11 @@ impl Consensus {
     /// Reports the result of [`StopRecord::verify_disk`], before any other input.
     pub fn set_stored_token(&mut self, token: Option<StopRecord>) {
         self.core.env.stored_token = token;
+    }
+
+    /// Reports the group's term starts that the node knows of, in ascending order.
+    pub fn set_term_starts(&mut self, starts: Vec<TermStart>) {
+        self.transfers.term_starts = starts;
     }
 
     /// Returns the highest first index of a peer, if this replica's disk is full and it has not

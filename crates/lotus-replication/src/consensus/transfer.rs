@@ -6,6 +6,7 @@
 //! outstanding, and tries its peers in turn.
 
 mod catch_up;
+mod commit_check;
 mod gap_fill;
 
 use std::collections::VecDeque;
@@ -19,10 +20,11 @@ use lotus_types::NodeId;
 use super::Effect;
 use super::backfill::Backfill;
 use super::core::Core;
-use crate::Readiness;
+use super::loss::Loss;
 use crate::chunk::{ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries};
 use crate::message::{ChunkHeader, Message};
 use crate::options::TICKS_PER_TIMEOUT;
+use crate::{Readiness, TermStart};
 
 use self::catch_up::CatchUp;
 use self::gap_fill::GapFill;
@@ -85,6 +87,8 @@ pub(super) struct Transfers {
     pub backfill: Backfill,
     /// The highest first index that a peer has reported while the local disk was full.
     pub peer_first_index: u64,
+    /// The term starts that the node knows of, in ascending order.
+    pub term_starts: Vec<TermStart>,
     transfer: Option<Transfer>,
     /// The `UpdateArchive` effects that have not ended. Each that can extend the archive has the
     /// term in which its entries were received.
@@ -176,7 +180,9 @@ impl Transfers {
         {
             return;
         }
+        let check_query = self.create_commit_query(core);
         let query = match (transfer.snapshot, &transfer.purpose) {
+            _ if check_query.is_some() => check_query,
             (Some((index, offset)), _) => Some(ArchiveQuery::Snapshot { index, offset }),
             (None, Purpose::CatchUp(_)) => self.create_catch_up_query(core),
             (None, &Purpose::Backfill(GapFill { last_index, .. })) => {
@@ -194,6 +200,10 @@ impl Transfers {
         let (Some(query), Some(transfer)) = (query, &mut self.transfer) else {
             return self.complete_transfer(core);
         };
+        if check_query.is_some() {
+            transfer.source = core.raft.get_leader().or(transfer.leader).unwrap_or(transfer.source);
+            transfer.snapshot = None;
+        }
         let (nonce, source) = (core.env.create_nonce(), transfer.source);
         transfer.request =
             Some(Request { nonce, query, pieces: Vec::new(), silent_ticks: 0, read_ticks: 0 });
@@ -211,6 +221,10 @@ impl Transfers {
     fn leave_source(&mut self, core: &mut Core) {
         if self.has_reached_catch_up_target(core) {
             return self.complete_transfer(core);
+        }
+        // No other source can complete the check. The leader starts the next catch-up.
+        if self.create_commit_query(core).is_some() {
+            return self.cancel();
         }
         let Some(mut transfer) = self.transfer.take() else { return };
         transfer.failed_sources = transfer.failed_sources | transfer.source.into();
@@ -342,13 +356,20 @@ impl Transfers {
         }
     }
 
-    pub fn handle_archive_chunk(&mut self, core: &mut Core, header: ChunkHeader) {
+    pub fn handle_archive_chunk(&mut self, core: &mut Core, loss: &mut Loss, header: ChunkHeader) {
         let Some(transfer) = &mut self.transfer else { return };
         let Some(Request { query, pieces, .. }) =
             transfer.request.take_if(|request| request.nonce == header.nonce)
         else {
             return;
         };
+        // Every other query of a catch-up is unbounded.
+        if let (Purpose::CatchUp(_), ArchiveQuery::Entries { first_index, last_index, .. }) =
+            (&transfer.purpose, query)
+            && first_index == last_index
+        {
+            return self.handle_commit_answer(core, loss, first_index, &header, pieces);
+        }
         let is_expired = matches!(query, ArchiveQuery::Entries { first_index, .. } if first_index < header.first_index);
         let (source, retained_index) = (transfer.source, is_expired.then_some(header.first_index));
         if let Purpose::CatchUp(catch_up) = &mut transfer.purpose {

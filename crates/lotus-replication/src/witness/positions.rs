@@ -86,7 +86,7 @@ impl CommittedPositions {
         self.has_unwritten_change.set(true);
     }
 
-    /// Remembers those of `positions` that are among the group's latest.
+    /// Remembers those of `positions` that are among the group's latest, or start a fork.
     pub fn record_term_starts(
         &self,
         group: GroupId,
@@ -95,13 +95,18 @@ impl CommittedPositions {
         let mut groups = self.term_starts.borrow_mut();
         let starts = groups.entry(group).or_default();
         for position in positions {
-            if starts.insert(position)
-                && (starts.len() <= self.max_term_start_count
-                    || starts.pop_first() != Some(position))
-            {
-                self.has_unwritten_change.set(true);
+            if self.max_term_start_count > 0 && starts.insert(position) {
+                let other_starts = starts.iter().copied().filter(|start| !start.is_fork_start());
+                let evicted = other_starts.rev().nth(self.max_term_start_count);
+                starts.retain(|&start| Some(start) != evicted);
+                self.has_unwritten_change.update(|flag| flag || evicted != Some(position));
             }
         }
+    }
+
+    /// Returns the term starts of `group`, in ascending order.
+    pub fn get_term_starts(&self, group: GroupId) -> Vec<TermStart> {
+        self.term_starts.borrow().get(&group).into_iter().flatten().copied().collect()
     }
 
     /// Returns the term starts of each group that has any.

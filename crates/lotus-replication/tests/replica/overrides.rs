@@ -1,6 +1,7 @@
 //! Overrides on replicas whose archives have a gap or are still growing.
 
-use lotus_journal::FileSystem;
+use lotus_journal::{FileSystem, GroupId};
+use lotus_replication::RecoveryPhase;
 use lotus_runtime::{ExitReason, JobQueue};
 
 use crate::fixture::{Fixture, SECOND};
@@ -122,4 +123,65 @@ fn remembers_a_lost_gap_through_a_power_loss_and_a_forced_recovery() {
         let history = fixture.get_group(node).get_status().history;
         assert_eq!((history.missing_entry_count, history.lost_entry_count), (0, expected));
     }
+}
+
+/// Forces two recoveries from node 0, of which the first discards entries that node 1 has
+/// committed. The others' histories then start at `first_index`, and node 1 restarts with its old disk.
+fn return_after_overrides(first_index: u64) -> Fixture {
+    let mut fixture = Fixture::start(3);
+    fixture.commit_entries(200);
+    fixture.lose_power(0);
+    fixture.harness.advance(2 * SECOND);
+    for node in [1, 2] {
+        (0..10).for_each(|_| _ = fixture.get_group(node).propose(b"discarded"));
+    }
+    fixture.harness.advance(SECOND);
+    fixture.get_group(1).request_archiving();
+    fixture.harness.advance(SECOND);
+    fixture.lose_power(1);
+    for _ in 0..2 {
+        fixture.wipe_disk(2);
+        fixture.lose_power(0);
+        fixture.restart_node(0);
+        fixture.harness.advance(2 * SECOND);
+        assert!(fixture.get_group(0).force_sole_voter());
+        fixture.restart_node(2);
+        fixture.harness.advance(5 * SECOND);
+        fixture.commit_entries(500);
+    }
+    for archive in [0, 2].map(|node| fixture.get_group(node).get_archive()) {
+        if first_index > 1 {
+            archive.write_snapshot(first_index, b"state").unwrap();
+            archive.set_first_index(first_index).unwrap();
+        }
+    }
+    fixture.harness.advance(2 * SECOND);
+    fixture.restart_node(1);
+    fixture
+}
+
+#[test]
+fn excludes_a_returning_replica_whose_entries_the_earlier_of_two_overrides_discarded() {
+    for first_index in [1, 900] {
+        let mut fixture = return_after_overrides(first_index);
+        let expected = (Some(RecoveryPhase::Diverged), fixture.get_group(1).get_last_index());
+
+        fixture.harness.advance(5 * SECOND);
+
+        let status = fixture.get_group(1).get_status();
+        assert_eq!((status.recovery, status.last_index), expected, "first_index {first_index}");
+    }
+}
+
+#[test]
+fn reports_and_keeps_a_tombstone_whose_entries_an_override_discarded() {
+    let mut fixture = return_after_overrides(1);
+    let process = fixture.harness.get_system(1).find_process("replica-0").unwrap();
+    assert!(fixture.harness.get_supervisor(1).stop_child(&process));
+
+    fixture.nodes[1].replicas.stop_group(GroupId(0));
+    fixture.harness.advance(5 * SECOND);
+
+    assert_eq!(fixture.get_group(1).get_archive().get_coverage().gaps, []);
+    assert_eq!(fixture.nodes[1].replicas.list_diverged_tombstones(), [GroupId(0)]);
 }

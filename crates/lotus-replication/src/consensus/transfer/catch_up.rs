@@ -49,6 +49,8 @@ pub(super) struct CatchUp {
     is_tail_expired: bool,
     /// Whether the uncommitted entries of the log may be discarded.
     is_tail_abandoned: bool,
+    /// The fork count of the term in which the [commit check](super::commit_check) has passed.
+    pub checked_fork_count: u64,
 }
 
 impl CatchUp {
@@ -110,6 +112,7 @@ impl Transfers {
                 complete_voters: NodeSet::default(),
                 is_tail_expired: false,
                 is_tail_abandoned: false,
+                checked_fork_count: 0,
             };
             let next_index = core.raft.get_log().archived_index + 1;
             // The transfer continues after the archive's end, so it skips the entries archived here.

@@ -278,7 +278,7 @@ fn drain_node(cluster: &mut NodeAdministration, arguments: &NodeArguments) -> Re
     let node = NodeId(arguments.node);
     start_drain(cluster, node)?;
     let is_replaceable = cluster.status.layout.placement.is_replaceable(node);
-    wait_until(cluster, arguments.timeout_seconds, |status| {
+    wait_for_moves(cluster, arguments, |status| {
         check_backfills(status, node).and_then(|()| status.check_drained(node))
     })?;
     let remark = match is_replaceable {
@@ -298,12 +298,25 @@ fn remove_node(cluster: &mut NodeAdministration, removal: &RemovalArguments) -> 
     );
     if removal.accepts_data_loss {
         start_drain(cluster, node)?;
-        wait_until(cluster, arguments.timeout_seconds, |status| check_votes_moved(status, node))?;
+        wait_for_moves(cluster, arguments, |status| check_votes_moved(status, node))?;
         cluster.discard_retiring_replicas(node.0)?;
     }
     drain_node(cluster, arguments)?;
     cluster.set_node_state(node.0, NodeState::Removed)?;
     print_state(node.0, "removed", ", and stops if it is running.")
+}
+
+/// Polls until `check` succeeds. Fails at once if a diverged replica blocks a move from the node.
+fn wait_for_moves(
+    cluster: &mut NodeAdministration,
+    arguments: &NodeArguments,
+    check: impl Fn(&ClusterStatus) -> Result<()>,
+) -> Result<()> {
+    let node = NodeId(arguments.node);
+    wait_until(cluster, arguments.timeout_seconds, |status| {
+        status.check_divergence(node).map_or(Ok(()), |()| check(status))
+    })?;
+    check(&cluster.status).or_else(|_| cluster.status.check_divergence(node))
 }
 
 /// Fails while `node` is a target voter of a group, or a member in the view of its leader.

@@ -2,7 +2,7 @@
 
 use lotus_admin::ClusterStatus;
 use lotus_node::NodeStatus;
-use lotus_replication::{GroupStatus, RecoveryPhase};
+use lotus_replication::GroupStatus;
 use lotus_transport::{CONTROL_GROUP, GroupId};
 use lotus_types::NodeId;
 use std::collections::BTreeMap;
@@ -47,7 +47,7 @@ pub(super) fn find_survivors(mut replicas: Vec<Replica>) -> Vec<Survivor> {
 fn has_majority(best: &Survivor, replicas: &[Replica]) -> bool {
     let mut holders = (replicas.iter())
         .filter(|(group, _, status)| *group == best.group && status.last_index > 0)
-        .filter(|(.., status)| status.recovery != Some(RecoveryPhase::Diverged));
+        .filter(|(.., status)| !status.has_diverged());
     best.status.is_quorum(holders.clone().map(|(_, node, _)| NodeId(*node)))
         || holders.any(|(.., status)| status.is_serving)
 }
