@@ -5,6 +5,7 @@
 use crate::Partition;
 use crate::history::{HistoryError, LogView, apply_log, load_snapshot};
 use crate::status::PartitionPhase;
+use lotus_journal::Coverage;
 use lotus_types::PartitionId;
 use std::fmt;
 use std::path::Path;
@@ -12,11 +13,15 @@ use std::time::Duration;
 
 /// Starts the name of a directory that has only a piece of a day.
 pub const INCOMPLETE_PREFIX: &str = "incomplete-";
+/// Starts the name of a directory whose entries follow a gap, and have no snapshot to start from.
+pub const UNREPLAYABLE_PREFIX: &str = "unreplayable-";
 
 /// The pause between two steps of 512 KiB that limits a node's copying to about 50 MB/s.
 pub const COPY_STEP_INTERVAL: Duration = Duration::from_millis(10);
 /// The entries that one step of a backup captures on the scheduler thread.
 const CAPTURE_STEP_LENGTH: u64 = 8192;
+/// The pauses for which a backup awaits the repair of damage that it has found, which is 20 s.
+const MAX_REPAIR_PAUSE_COUNT: u32 = 2000;
 
 /// The name of a copy's directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,17 +118,36 @@ impl Backup {
     /// Writes the copy into a subdirectory of `directory`. It blocks, and calls `pause` between steps.
     pub fn write(self, directory: &Path, mut pause: impl FnMut()) -> Result<(), HistoryError> {
         let indexes = self.log.archive.find_replayable_start()..=self.log.get_last_index();
-        let snapshot = self.compute_missing_snapshot(*indexes.start())?;
+        let first_index = *indexes.start();
+        let snapshot = self.compute_missing_snapshot(first_index)?;
         let (LogView { archive, tail, .. }, path) =
             (self.log, directory.join(self.name.to_string()));
         let mut copy = archive.start_copy(&path, indexes, tail)?;
         if let Some(snapshot) = snapshot {
             copy.write_snapshot(&snapshot)?;
         }
-        while copy.copy_part()? {
-            pause();
+        let is_repaired = || {
+            let Coverage { gaps, has_damage, .. } = archive.get_coverage();
+            !has_damage && gaps.iter().all(|gap| *gap.end() < first_index)
+        };
+        let mut remaining_pauses = 0..MAX_REPAIR_PAUSE_COUNT;
+        loop {
+            match copy.copy_part() {
+                Ok(false) => return Ok(copy.finish()?),
+                Ok(true) => pause(),
+                // The failed read makes the replica fetch that file from a peer.
+                Err(error)
+                    if error.is_damage() && archive.get_coverage().first_index <= first_index =>
+                {
+                    let poll_repair = |_| {
+                        pause();
+                        is_repaired()
+                    };
+                    remaining_pauses.any(poll_repair).then_some(()).ok_or(error)?;
+                }
+                Err(error) => return Err(error.into()),
+            }
         }
-        Ok(copy.finish()?)
     }
 }
 
@@ -134,6 +158,47 @@ mod tests {
     use lotus_journal::{ClusterId, GroupId, Identity, read_store};
     use lotus_types::Side;
     use std::sync::Arc;
+
+    fn write_backup(
+        replica: &TestLog,
+        pause: impl FnMut(),
+    ) -> Result<lotus_journal::Archive, HistoryError> {
+        let name = CopyName { partition: PartitionId(0), partition_count: 1, node: 0 };
+        let view = replica.get_history().log;
+        let commit_index = view.get_last_index();
+        let backup =
+            Backup { name, log: view, commit_index, phase: PartitionPhase::Standby, hash_seed: 1 };
+        backup.write("/backup".as_ref(), pause)?;
+        let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: 0 };
+        let path = Path::new("/backup").join(name.to_string());
+        let store = read_store(Arc::new(replica.disk.clone()), &path, identity).unwrap();
+        Ok(store.get_archive(GroupId(0)))
+    }
+
+    #[test]
+    fn waits_until_a_peer_has_repaired_the_damaged_snapshot_of_a_backup() {
+        for is_repaired in [true, false] {
+            let log = TestLog::new();
+            let index = log.get_history().get_last_index();
+            log.archive.write_snapshot(index, b"state").unwrap();
+            log.archive.set_first_index(index).unwrap();
+            let mut files = log.disk.list_files().into_iter();
+            let (path, length) =
+                files.find(|(path, _)| path.to_str().unwrap().contains("snapshot")).unwrap();
+            log.disk.corrupt_byte(&path, length - 1).unwrap();
+            let mut pause_count = 0;
+
+            let result = write_backup(&log, || {
+                pause_count += 1;
+                if is_repaired && pause_count == 100 {
+                    log.archive.write_snapshot(index, b"state").unwrap();
+                }
+            });
+
+            let snapshot = result.ok().map(|copy| copy.read_snapshot(index).unwrap());
+            assert_eq!(snapshot, is_repaired.then(|| b"state".to_vec()));
+        }
+    }
 
     #[test]
     fn starts_a_backup_after_a_lost_gap_that_ends_at_the_newest_snapshot() {
@@ -152,18 +217,10 @@ mod tests {
         replica.archive.write_snapshot(index - 1, &compute_snapshot(index - 1)).unwrap();
         replica.archive.append(&log.archive.read(index, usize::MAX).unwrap()).unwrap();
         replica.archive.set_lost_gaps(vec![gap_start..=index - 1]);
-        let name = CopyName { partition: PartitionId(0), partition_count: 1, node: 0 };
-        let view = replica.get_history().log;
-        let commit_index = view.get_last_index();
-        let backup =
-            Backup { name, log: view, commit_index, phase: PartitionPhase::Standby, hash_seed: 1 };
+        let commit_index = replica.get_history().get_last_index();
 
-        backup.write("/backup".as_ref(), || {}).unwrap();
+        let copy = write_backup(&replica, || {}).unwrap();
 
-        let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: 0 };
-        let path = Path::new("/backup").join(name.to_string());
-        let store = read_store(Arc::new(log.disk.clone()), &path, identity).unwrap();
-        let copy = store.get_archive(GroupId(0));
         assert_eq!(copy.list_held_ranges(&(1..=commit_index)), [index..=commit_index]);
         assert_eq!(copy.read_snapshot(index).unwrap(), compute_snapshot(index));
     }
