@@ -3,7 +3,9 @@
 //! The intact partitions are in `day-N`, and each piece is in a directory `incomplete-day-N*`. The
 //! first of those includes `day-N`, so that reading all of them yields each record once.
 
-use lotus_partition::journal_copy::INCOMPLETE_PREFIX;
+use crate::day_parts::open_partition;
+use lotus_partition::journal_copy::{INCOMPLETE_PREFIX, UNREPLAYABLE_PREFIX};
+use lotus_types::PartitionId;
 use std::path::{Path, PathBuf};
 
 pub(crate) struct IncompleteDay {
@@ -15,16 +17,42 @@ pub(crate) struct IncompleteDay {
 
 /// Returns the name of the intact directory, if `path` is a directory of pieces.
 fn parse_intact_name(path: &Path) -> Option<&str> {
-    let name = path.file_name()?.to_str()?.strip_prefix(INCOMPLETE_PREFIX)?;
+    parse_period_name(path, INCOMPLETE_PREFIX)
+}
+
+/// Returns the name of `path` without `prefix` and without its range of entries.
+fn parse_period_name<'a>(path: &'a Path, prefix: &str) -> Option<&'a str> {
+    let name = path.file_name()?.to_str()?.strip_prefix(prefix)?;
     let end = ["-from-", "-to-"].iter().filter_map(|suffix| name.find(suffix)).min();
     Some(&name[..end.unwrap_or(name.len())])
+}
+
+/// Returns whether `partition` has a copy without a snapshot for the day or part in the canonical
+/// `directory`. A copy of an uncut day counts for each of its parts.
+pub(crate) fn has_unreplayable_copy(directory: &Path, partition: PartitionId) -> bool {
+    let Some(name) = parse_period_name(directory, "") else { return false };
+    let names = [Some(name), name.split("-part-").next()];
+    iterate_siblings(directory).any(|path| {
+        names.contains(&parse_period_name(&path, UNREPLAYABLE_PREFIX))
+            && matches!(open_partition(&path, partition), Ok(Some(_)))
+    })
+}
+
+fn iterate_siblings(directory: &Path) -> impl Iterator<Item = PathBuf> {
+    directory
+        .parent()
+        .into_iter()
+        .flat_map(Path::read_dir)
+        .flatten()
+        .flatten()
+        .map(|entry| entry.path())
 }
 
 impl IncompleteDay {
     /// Returns `None` unless the canonical `directory` holds pieces, or has them beside it.
     pub fn find(directory: &Path) -> Option<Self> {
         let name = parse_intact_name(directory).or(directory.file_name()?.to_str())?;
-        let paths = directory.parent()?.read_dir().ok()?.flatten().map(|entry| entry.path());
+        let paths = iterate_siblings(directory);
         let first_directory = paths.filter(|path| parse_intact_name(path) == Some(name)).min()?;
         Some(Self { intact_directory: directory.with_file_name(name), first_directory })
     }
@@ -49,11 +77,10 @@ pub(crate) fn list_later_directories(directory: &Path, is_part: bool) -> Vec<Pat
     let Some((day, position)) = parse_position(directory).filter(|_| is_partial_day) else {
         return Vec::new();
     };
-    let entries = directory.parent().into_iter().flat_map(Path::read_dir).flatten().flatten();
     let is_later = |path: &PathBuf| {
         path != directory && parse_position(path).is_some_and(|it| it.0 == day && it.1 >= position)
     };
-    let mut paths = Vec::from_iter(entries.map(|entry| entry.path()).filter(is_later));
+    let mut paths = Vec::from_iter(iterate_siblings(directory).filter(is_later));
     paths.sort_by_key(|path| parse_position(path).map(|(_, position)| position));
     paths
 }

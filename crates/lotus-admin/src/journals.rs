@@ -4,7 +4,7 @@ use crate::DayParts;
 use crate::backup::check_backup;
 use crate::copies::{Copies, JournalCopy, check_partitions};
 use crate::day_parts::has_skipped_day;
-use crate::incomplete_days::IncompleteDay;
+use crate::incomplete_days::{IncompleteDay, has_unreplayable_copy};
 use anyhow::{Result, anyhow, bail, ensure};
 use lotus_config::{ClusterConfig, NodeConfig, Role};
 use lotus_journal::{
@@ -230,6 +230,14 @@ pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
                 format!("this piece of a day has no entries of partitions {ended_partitions:?}")
             });
         }
+    }
+    if !missing.is_empty()
+        && missing.iter().all(|&id| has_unreplayable_copy(&path, PartitionId(id)))
+    {
+        piece_defect = Some(format!(
+            "partitions {missing:?} are omitted: their entries follow a lost gap, and cannot be replayed"
+        ));
+        ended_partitions.append(&mut missing);
     }
     check_partitions(directory, &missing)?;
 

@@ -6,16 +6,13 @@
 use super::day_copy::{CopyStage, DayCopy, format_day_name};
 use super::{History, HistoryError, LogView, write_due_snapshots};
 use crate::journal_copy::CopyName;
-use crate::journal_copy::INCOMPLETE_PREFIX;
+use crate::journal_copy::{INCOMPLETE_PREFIX, UNREPLAYABLE_PREFIX};
 use lotus_journal::{Archive, Coverage};
 use lotus_ledger::TradingDay;
 use lotus_options::VenueOptions;
 use lotus_runtime::JobQueue;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-
-/// Starts the name of a directory whose entries follow a gap, and have no snapshot to start from.
-const UNREPLAYABLE_PREFIX: &str = "unreplayable-";
 
 /// What happens to the journal of closed trading days. The default keeps it in the data directory.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -310,6 +310,16 @@ fn reads_the_intact_partitions_of_a_day_once_beside_the_pieces_of_another() {
     );
     let error = run_lotus("journal export --kind trades", &day, 1);
     assert!(error.contains("incomplete-day-000001, which includes"), "{error}");
+
+    // The partition now has no replayable entry of the day.
+    let unreplayable_directory = day.with_file_name("unreplayable-day-000001-from-90");
+    fs::remove_dir_all(&pieces[0]).unwrap();
+    fs::rename(&pieces[1], &unreplayable_directory).unwrap();
+    let output = run_lotus("journal export --kind trades", &day, 0);
+    assert!(output.contains("cannot be replayed") && output.contains("AAPL"), "{output}");
+    run_lotus("journal verify", &day, 1);
+    fs::remove_dir_all(unreplayable_directory).unwrap();
+    run_lotus("journal export --kind trades", &day, 1);
 }
 
 /// Moves the copies of the partition of `SYMBOL` from `source_day` to `target_day`, and deletes
