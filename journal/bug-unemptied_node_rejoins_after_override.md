@@ -12,4 +12,4 @@
   - The replica is not emptied automatically, because it may hold the only record of the lost trades.
   - The cost is one round trip in such a catch-up, and one gossip message. A divergence stays unnoticed only if the leader lacks that entry and no node has the fork's start, as for one under an earlier release, and a later forced recovery has followed.
 - **Tests.** `excludes_a_returning_replica_whose_entries_the_earlier_of_two_overrides_discarded` and `reports_and_keeps_a_tombstone_whose_entries_an_override_discarded` in `lotus-replication`,
-  and `fails_a_move_only_towards_a_diverged_replica` in `lotus-admin`.
+  and `fails_a_move_only_beside_a_diverged_replica` in `lotus-admin`.

@@ -236,8 +236,11 @@ impl ClusterStatus {
         Ok(())
     }
 
-    /// Fails if a replica of `node` is moving to a node that cannot take it without an operator.
+    /// Fails if a replica of `node` must move, and a diverged replica prevents that.
     pub fn check_divergence(&self, node: NodeId) -> Result<()> {
+        if !self.layout.placement.is_replaceable(node) {
+            return Ok(());
+        }
         self.iterate_groups().try_for_each(|group| group.check_divergence(node))
     }
 

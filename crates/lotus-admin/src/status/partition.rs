@@ -82,10 +82,12 @@ impl PartitionSummary {
         self.leader.is_none() && self.replicas.iter().any(is_waiting)
     }
 
-    /// Fails if the replica of `node` is retiring, and a target voter has diverged.
+    /// Fails if `node` has a replica, which cannot move because another target voter has diverged.
     pub(super) fn check_divergence(&self, NodeId(node): NodeId) -> anyhow::Result<()> {
-        let is_moving = self.replicas.iter().any(|it| it.node == node && it.is_retiring);
-        for target in self.replicas.iter().filter(|replica| is_moving && !replica.is_retiring) {
+        let is_host = self.replicas.iter().any(|replica| replica.node == node);
+        for target in
+            self.replicas.iter().filter(|it| is_host && it.node != node && !it.is_retiring)
+        {
             anyhow::ensure!(
                 target.state != format_variant(RecoveryPhase::Diverged),
                 "node {} cannot join {}: {DIVERGENCE_WARNING}",
@@ -316,11 +318,9 @@ mod tests {
     }
 
     #[test]
-    fn fails_a_move_only_towards_a_diverged_replica() {
-        for (node, expected) in [(1, Some(true)), (2, None)] {
-            let mut partition = create_summary([(0, "leader"), (1, "standby"), (2, "diverged")]);
-            assert!(partition.check_divergence(NodeId(node)).is_ok());
-            partition.replicas[usize::from(node)].is_retiring = true;
+    fn fails_a_move_only_beside_a_diverged_replica() {
+        for (node, expected) in [(1, Some(true)), (2, None), (3, None)] {
+            let partition = create_summary([(0, "leader"), (1, "standby"), (2, "diverged")]);
 
             let error = partition.check_divergence(NodeId(node)).err();
 
