@@ -162,8 +162,15 @@ impl Node {
         );
         let dispatcher =
             Rc::new(Dispatcher { partitions, gateway, presence, reference: reference.clone() });
-        let follower =
-            Follower::start(root, reference.clone(), dispatcher.clone(), outages, days, importer);
+        let follower = Follower::start(
+            root,
+            reference.clone(),
+            dispatcher.clone(),
+            outages,
+            days,
+            importer,
+            store,
+        );
         peers.register(Service::Application, dispatcher.clone());
         let node = Self {
             root: root.clone(),

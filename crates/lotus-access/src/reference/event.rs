@@ -16,7 +16,7 @@ const SCHEDULE_CHANGES_KEY: &str = "schedule-changes";
 /// The bytes that one page and the settings may take together. Overflow starts the next page.
 const MAX_SCHEDULE_CHANGES_LENGTH: usize = 56 << 10;
 /// The secrets that are remembered for one login.
-const RETIRED_SECRET_COUNT: usize = 512;
+pub(super) const RETIRED_SECRET_COUNT: usize = 512;
 /// The most bytes that the change of one login adds to a commit.
 pub(super) const MAX_EVENT_LENGTH: usize = 8 * RETIRED_SECRET_COUNT + 512;
 

@@ -7,12 +7,14 @@
 mod change;
 mod event;
 mod importer;
+mod logged_secrets;
 mod record;
 mod request;
 
 pub use change::{PreparedChange, ReferenceChange, ReferenceError};
 pub use event::{ReferenceEvent, get_fingerprint, merge_retired_secrets};
 pub use importer::Importer;
+pub use logged_secrets::LoggedSecrets;
 pub use record::{
     FirmLimits, FirmRecord, ListingRecord, RecordKey, ReferenceRecord, StoredRecords,
 };
