@@ -4,11 +4,12 @@
 //! A leader confirms a number from its applied state. It refuses one only through its log, because it
 //! may be deposed. A partition that does not answer in time is left to the check in its attach.
 //! The login waits for a slow leader as long as its node is heard from. If the session has a
-//! connection here, it waits for every leader whose stream stays open.
+//! connection here, it waits for every leader whose stream stays open. A stream that is about to
+//! open gets its claim when it does.
 
 use crate::Gateway;
 use crate::attachment::explain_refusal;
-use crate::route::Stream;
+use crate::route::{Route, Stream};
 use crate::session::Session;
 use lotus_access::Logout;
 use lotus_frames::Upstream;
@@ -33,23 +34,44 @@ pub(super) struct ClaimCheck {
     token: u64,
     session: SessionId,
     unanswered: BTreeMap<PartitionId, Stream>,
+    /// Those of `unanswered` whose streams have yet to open.
+    unsent: Vec<(PartitionPosition, Stream)>,
     /// Whether a leader has found a claim invalid, and has yet to commit that.
     expects_refusal: bool,
     deadline: Time,
 }
 
+/// Returns the stream if it is open, or opening without an earlier timeout of a fence.
+fn find_claim_stream(route: Route) -> Option<Stream> {
+    route.get_current_stream().filter(|_| route.timeout_count == 0)
+}
+
 impl ClaimCheck {
+    fn send_to_open_streams(&mut self) {
+        let &mut Self { ref gateway, session, token, ref mut unsent, .. } = self;
+        unsent.retain(|&(position, stream)| {
+            let route = gateway.routes[usize::from(position.partition.0)].get();
+            let is_open = route.get_stream() == Some(stream);
+            if is_open {
+                let claim = ReportClaim { session, token, number: position.last_report_number };
+                gateway.send_upstream(position.partition, stream, &Upstream::CheckClaim(claim));
+            }
+            !is_open
+        });
+    }
+
     /// Returns `None` if there is nothing more to wait for.
     fn find_poll_time(&self, now: Time) -> Option<Time> {
         if self.unanswered.is_empty() || now >= self.deadline + MAX_EXTENDED_WAIT {
             return None;
         } else if now < self.deadline {
-            return Some(self.deadline);
+            let send_time = if self.unsent.is_empty() { Time::MAX } else { now + POLL_INTERVAL };
+            return Some(self.deadline.min(send_time));
         }
         let is_extended = self.expects_refusal || self.gateway.find_session(self.session).is_some();
         let find_end_time = |(partition, &stream): (&PartitionId, &Stream)| {
             let route = self.gateway.routes[usize::from(partition.0)].get();
-            (route.get_stream() == Some(stream)).then(|| match is_extended {
+            (find_claim_stream(route) == Some(stream)).then(|| match is_extended {
                 true => Time::MAX,
                 false => self.gateway.peers.estimate_overdue_time(stream.leader),
             })
@@ -93,7 +115,7 @@ impl Gateway {
 }
 
 impl Session {
-    /// Sends each of `positions` that claims a report to its leader. Returns `None` if none is sent.
+    /// Sends each of `positions` that claims a report to its leader. Returns `None` if none can be sent.
     pub fn send_claims(
         &self,
         session: SessionId,
@@ -102,7 +124,8 @@ impl Session {
     ) -> Result<Option<ClaimCheck>, Logout> {
         let gateway = self.gateway.clone();
         let find_stream = |position: &PartitionPosition| {
-            let stream = gateway.routes[usize::from(position.partition.0)].get().get_stream()?;
+            let stream =
+                find_claim_stream(gateway.routes[usize::from(position.partition.0)].get())?;
             (position.last_report_number > 0).then_some((*position, stream))
         };
         let claims: Vec<_> =
@@ -115,29 +138,29 @@ impl Session {
         self.connection.socket.set_authenticated(session.0);
         charge_reductions(claims.len());
         let token = gateway.system.generate_random();
-        for &(position, stream) in &claims {
-            let claim = ReportClaim { session, token, number: position.last_report_number };
-            gateway.send_upstream(position.partition, stream, &Upstream::CheckClaim(claim));
-        }
         gateway.pending_logons.borrow_mut().insert((session, token), context.get_address().clone());
         // Requests that directly follow the login keep the rest of their deadline.
         let deadline = context.get_time() + (gateway.options.order_deadline / 2).min(MAX_WAIT);
-        context.set_timer(deadline);
         let unanswered =
             claims.iter().map(|&(position, stream)| (position.partition, stream)).collect();
-        Ok(Some(ClaimCheck {
+        let mut check = ClaimCheck {
             gateway,
             token,
             session,
             unanswered,
+            unsent: claims,
             expects_refusal: false,
             deadline,
-        }))
+        };
+        check.send_to_open_streams();
+        context.set_timer(check.find_poll_time(context.get_time()).unwrap_or(deadline));
+        Ok(Some(check))
     }
 
     /// Completes the pending login, if there is one and it has nothing more to wait for.
     pub fn poll_claims(&mut self, context: &mut Context<Self>) -> Result<(), Logout> {
-        let Some(pending) = self.pending_login.take() else { return Ok(()) };
+        let Some(mut pending) = self.pending_login.take() else { return Ok(()) };
+        pending.0.send_to_open_streams();
         if let Some(time) = pending.0.find_poll_time(context.get_time()) {
             self.pending_login = Some(pending);
             context.set_timer(time);

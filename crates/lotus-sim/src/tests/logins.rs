@@ -193,7 +193,11 @@ pub(super) fn run_script_with_plan(
 }
 
 pub(super) fn run_login_scenario(script: impl Fn(&mut Simulation) -> Verdict) {
-    for seed in 0..4 {
+    run_login_seeds(4, script);
+}
+
+fn run_login_seeds(seed_count: u64, script: impl Fn(&mut Simulation) -> Verdict) {
+    for seed in 0..seed_count {
         assert_eq!(
             run_script_with_options(seed, |_| {}, &script),
             Vec::<String>::new(),
@@ -682,8 +686,9 @@ fn accepts_a_login_within_three_heartbeat_intervals_although_the_leader_of_a_cla
 }
 
 /// Asserts that a connection at `GATEWAYS[0]` outlives a refused login at `gateway`.
+/// In about one seed of ten, the delays have closed the stream, and it is still opening at that login.
 fn refuse_claim_slowly(gateway: HostIndex) {
-    run_login_scenario(|simulation| {
+    run_login_seeds(24, |simulation| {
         let mut live = Connection::log_in(simulation, GATEWAYS[0], 1);
         for delay in [20, 40, 60].map(|delay_ms| delay_ms * MILLISECOND) {
             let links = list_links(&GATEWAYS, &Vec::from_iter(0..GATEWAYS[0]));
