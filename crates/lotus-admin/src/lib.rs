@@ -4,6 +4,7 @@
 mod admin;
 mod backup;
 mod broadcast;
+mod command_order;
 mod copies;
 mod cpus;
 mod create;
@@ -31,6 +32,7 @@ mod watchdog;
 
 pub use admin::{AdminClient, ForceRecoveryRequest, ForceRecoveryResponse};
 pub use backup::{BackupRequest, back_up_cluster, read_json, restore_cluster};
+pub use command_order::{CommandOrder, CommandStart, SUPERSEDED_MESSAGE};
 pub use cpus::{CpuReservation, avoid_pinned_cpus, pin_thread, reserve_cpus, run_on_unpinned_cpus};
 pub use create::{LocalClusterOptions, compute_placement, convert_node, create_cluster};
 pub use day_parts::DayParts;

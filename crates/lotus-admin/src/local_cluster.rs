@@ -6,6 +6,7 @@ use crate::{AdminClient, ClusterStatus, LocalClusterOptions, create_cluster, por
 use anyhow::{Context, Result, ensure};
 use lotus_config::{CLUSTER_FILE_NAME, ClusterConfig, Transaction};
 use lotus_config::{get_node_directory, get_node_file};
+use lotus_transport::NodeState;
 use rustix::process::Signal;
 use std::ffi::OsStr;
 use std::net::UdpSocket;
@@ -204,7 +205,7 @@ impl LocalCluster {
         self.lock_process(node).spawn(command).with_context(|| format!("cannot start node {node}"))
     }
 
-    /// Waits until every node answers and every partition trades. Fails as soon as a node exits,
+    /// Waits until every node answers and every partition trades. Fails as soon as a node fails,
     /// with its cause, or `check_interrupt` fails.
     pub fn wait_until_trading(
         &self,
@@ -216,7 +217,15 @@ impl LocalCluster {
         loop {
             check_interrupt()?;
             let status = ClusterStatus::fetch(&self.config, STATUS_TIMEOUT);
-            self.iterate_member_ids().try_for_each(|node| self.check_running(node))?;
+            for node in self.iterate_member_ids() {
+                let Err(error) = self.check_running(node) else { continue };
+                // A removed node can exit, with status 0, before another one shows its removal.
+                let may_be_removed =
+                    self.lock_process(node).has_succeeded() && start.elapsed() <= timeout;
+                if !may_be_removed && status.nodes[usize::from(node)].state != NodeState::Removed {
+                    return Err(error);
+                }
+            }
             match status.check_trading() {
                 Ok(()) => {
                     let trading_time =

@@ -1,7 +1,7 @@
 //! Reads and changes the trading day of a whole cluster through the admin API.
 
 use crate::broadcast::{call_all_nodes, list_responsive_nodes};
-use crate::{AdminClient, ClusterStatus};
+use crate::{AdminClient, ClusterStatus, CommandStart};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
 use lotus_partition::{MarketRequest, MarketStatus};
@@ -32,11 +32,13 @@ pub struct MarketSubmission {
     pub request: MarketRequest,
     /// The partitions that have confirmed the command, and do not get it again.
     pub confirmed_partitions: Vec<PartitionId>,
+    /// When the command started.
+    pub start: CommandStart,
 }
 
 /// Returns the status of each partition that has a leader, in partition order.
 pub fn fetch_market_status(config: &ClusterConfig) -> Result<Vec<MarketStatus>> {
-    merge_responses(call_nodes(config, None)?)
+    merge_responses(call_nodes(config, |client| client.get_json("/market"))?)
 }
 
 /// Like [`fetch_market_status`], but waits up to `timeout` until some partition has a leader.
@@ -99,12 +101,20 @@ pub fn execute_market_request(
         None => (0..config.partition_count).collect(),
     };
     let (start, mut completed) = (Instant::now(), Vec::new());
+    let get_start = CommandStart::start_timer();
     let mut submission = MarketSubmission {
         command_id: getrandom::u64()?,
         request,
         confirmed_partitions: Vec::new(),
+        start: get_start(),
     };
-    let mut responses = call_nodes(config, Some(&submission))?;
+    let submit = |submission: &MarketSubmission| {
+        call_nodes(config, |client| {
+            let submission = MarketSubmission { start: get_start(), ..submission.clone() };
+            client.post_json("/market-commands", &submission)
+        })
+    };
+    let mut responses = submit(&submission)?;
     loop {
         let statuses = merge_responses(responses)?;
         let confirmed = statuses.iter().filter(|status| {
@@ -137,19 +147,15 @@ pub fn execute_market_request(
         }
         std::thread::sleep(POLL_INTERVAL);
         // The request may be partly applied, so a restart of all nodes must not abort it.
-        responses = call_nodes(config, Some(&submission)).unwrap_or_default();
+        responses = submit(&submission).unwrap_or_default();
     }
 }
 
 /// Calls all nodes concurrently. Fails only if none answers.
 fn call_nodes(
     config: &ClusterConfig,
-    submission: Option<&MarketSubmission>,
+    call_node: impl Fn(&AdminClient) -> Result<MarketResponse> + Sync,
 ) -> Result<Vec<MarketResponse>> {
-    let call_node = |client: &AdminClient| match submission {
-        Some(submission) => client.post_json("/market-commands", submission),
-        None => client.get_json("/market"),
-    };
     Ok(call_all_nodes(config, NODE_TIMEOUT, call_node)?.into_values().collect())
 }
 

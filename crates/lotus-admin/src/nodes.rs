@@ -4,7 +4,7 @@
 //! tools ask a node for the layout and [`merge_nodes`] the two.
 
 use crate::broadcast::{fetch_newest_layout, probe_nodes};
-use crate::{AdminClient, ClusterStatus, map_concurrently};
+use crate::{AdminClient, ClusterStatus, ReferenceFiles, map_concurrently};
 use anyhow::{Context, Result, ensure};
 use lotus_config::{ClusterConfig, ClusterFiles, NodeAddresses, NodeConfig, Role};
 use lotus_placement::Layout;
@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns the nodes of `config`, followed by those that only `layout` has.
 pub fn merge_nodes(config: &ClusterConfig, layout: &Layout) -> Vec<NodeConfig> {
@@ -140,7 +141,8 @@ impl NodeAdministration {
 
     /// Registers a node, by default in the zone with the fewest matching nodes, and writes its
     /// files. If a joined node has the same peer address, it completes that registration instead.
-    /// That node may be running only if it is the replacement of `replaced_node`.
+    /// That node may be running only if it is the replacement of `replaced_node`. The caller must
+    /// have locked the directory.
     pub fn add_node(
         &mut self,
         addresses: NodeAddresses,
@@ -199,11 +201,30 @@ impl NodeAdministration {
     /// Drains, undrains or removes `node`, without waiting for replicas to move.
     pub fn set_node_state(&mut self, node: u16, state: NodeState) -> Result<()> {
         let path = format!("/nodes/{node}/state");
+        let lock = (state == NodeState::Removed).then(|| self.lock_directory()).transpose()?;
         self.status.layout = self.select_client()?.post_json(&path, &state)?;
-        if state == NodeState::Removed {
+        if let Some(_lock) = lock {
             self.config = self.config.store_nodes(&self.list_nodes())?;
         }
         Ok(())
+    }
+
+    /// Stores the removals that the cluster file lacks, because their command was interrupted or had
+    /// another directory. Returns their nodes.
+    pub fn store_missing_removals(&mut self) -> Result<Vec<u16>> {
+        let nodes = self.list_nodes();
+        let members = self.config.iterate_members().map(|node| node.id);
+        let removed_ids = Vec::from_iter(members.filter(|&id| nodes[usize::from(id)].removed));
+        if !removed_ids.is_empty() {
+            let _lock = self.lock_directory()?;
+            self.config = self.config.store_nodes(&nodes)?;
+        }
+        Ok(removed_ids)
+    }
+
+    /// See [`ReferenceFiles::lock_directory`].
+    pub fn lock_directory(&self) -> Result<std::fs::File> {
+        ReferenceFiles::lock_directory(&self.config, LOCK_TIMEOUT)
     }
 }
 

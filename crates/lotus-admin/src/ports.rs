@@ -6,7 +6,8 @@
 
 use anyhow::{Result, anyhow, bail};
 use lotus_config::{NODE_PORT_COUNT, NodeAddresses};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use socket2::{Domain, Socket, Type};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
 
 const BLOCK_LENGTH: u16 = NODE_PORT_COUNT;
 const FIRST_PORT: u16 = 10_000;
@@ -14,7 +15,8 @@ const FIRST_PORT: u16 = 10_000;
 const DEFAULT_PORT_LIMIT: u16 = 32_768;
 const MAX_ATTEMPT_COUNT: usize = 1000;
 
-/// Finds a free block. It stays reserved while the returned socket is open.
+/// Finds a free block. It stays reserved while the returned socket is open, and for about a minute
+/// in any case, since the command that creates a cluster may exit before its nodes start.
 pub fn reserve_addresses() -> Result<(NodeAddresses, UdpSocket)> {
     let block_count = u32::from((get_port_limit() - FIRST_PORT) / BLOCK_LENGTH);
     for _ in 0..MAX_ATTEMPT_COUNT {
@@ -25,11 +27,21 @@ pub fn reserve_addresses() -> Result<(NodeAddresses, UdpSocket)> {
         });
         if let Ok(reservation) = UdpSocket::bind(addresses[1])
             && addresses.iter().all(|address| TcpListener::bind(address).is_ok())
+            && lease_port(addresses[1]).is_ok()
         {
             return Ok((addresses, reservation));
         }
     }
     bail!("found no {BLOCK_LENGTH} free loopback ports in {MAX_ATTEMPT_COUNT} attempts")
+}
+
+/// Leaves a connection of `address` in the state `TIME_WAIT`, and fails if there is one already.
+/// That state excludes only sockets without `SO_REUSEADDR`, which a node's listeners have.
+fn lease_port(address: SocketAddr) -> std::io::Result<()> {
+    Socket::new(Domain::IPV4, Type::STREAM, None)?.bind(&address.into())?;
+    let listener = TcpListener::bind(address)?;
+    let _client = TcpStream::connect(address)?;
+    listener.accept().map(drop)
 }
 
 /// Returns the start of the ephemeral range, unless that leaves too few ports below it.
@@ -49,6 +61,13 @@ mod tests {
         let ([peer_address, ..], _reservation) = reserve_addresses().unwrap();
 
         assert!(UdpSocket::bind(peer_address).is_ok());
+    }
+
+    #[test]
+    fn does_not_return_a_recently_released_block() {
+        let addresses = BTreeSet::from_iter((0..200).map(|_| reserve_addresses().unwrap().0));
+
+        assert_eq!(addresses.len(), 200);
     }
 
     #[test]

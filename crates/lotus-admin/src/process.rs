@@ -113,9 +113,18 @@ impl NodeProcess {
         }
     }
 
+    /// Returns whether the process that this instance spawned has exited with status 0.
+    pub fn has_succeeded(&mut self) -> bool {
+        self.find_exit_status().is_some_and(|status| status.success())
+    }
+
+    fn find_exit_status(&mut self) -> Option<std::process::ExitStatus> {
+        self.child.as_mut()?.try_wait().ok()?
+    }
+
     /// Describes the exit of a node that is not running, with the end of its log.
     pub fn describe_exit(&mut self) -> String {
-        let status = self.child.as_mut().and_then(|child| child.try_wait().ok()?);
+        let status = self.find_exit_status();
         let status =
             status.map_or("is not running".to_owned(), |status| format!("exited ({status})"));
         let path = self.log_file.display();

@@ -1,7 +1,7 @@
 //! The operator's kill switch and mass cancel, across a whole cluster.
 
-use crate::AdminClient;
 use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
+use crate::{AdminClient, CommandStart, SUPERSEDED_MESSAGE};
 use anyhow::{Context, Result, ensure};
 use lotus_config::ClusterConfig;
 use lotus_ledger::FirmRisk;
@@ -20,27 +20,31 @@ pub struct OperatorRequest {
     pub command: OperatorCommand,
     /// Those that have not confirmed it. The others may have forgotten its id.
     pub partitions: Vec<u16>,
+    /// When the command started.
+    pub start: CommandStart,
 }
 
 /// Merges the answers of all nodes until each of `partitions` has given one. `call` gets those
-/// that have not.
-fn collect_partitions<T: Send>(
+/// that have not, and returns `None` if a later command has superseded this one.
+pub(crate) fn collect_partitions<T: Send>(
     config: &ClusterConfig,
     partitions: Range<u16>,
     timeout: Duration,
-    call: impl Fn(&AdminClient, &[u16]) -> Result<BTreeMap<PartitionId, T>> + Sync,
+    call: impl Fn(&AdminClient, &[u16]) -> Result<Option<BTreeMap<PartitionId, T>>> + Sync,
 ) -> Result<BTreeMap<PartitionId, T>> {
     let (mut answers, mut missing) = (BTreeMap::new(), Vec::from_iter(partitions));
     retry_until(timeout, || {
-        answers.extend(
-            call_all_nodes(config, NODE_TIMEOUT, |client| call(client, &missing))?
-                .into_values()
-                .flatten(),
-        );
+        let responses = call_all_nodes(config, NODE_TIMEOUT, |client| call(client, &missing))?;
+        let is_superseded = responses.values().any(Option::is_none);
+        answers.extend(responses.into_values().flatten().flatten());
         missing.retain(|&partition| !answers.contains_key(&PartitionId(partition)));
-        ensure!(missing.is_empty(), "all partitions but {missing:?} confirmed within {timeout:?}");
+        ensure!(
+            missing.is_empty() || is_superseded,
+            "all partitions but {missing:?} confirmed within {timeout:?}"
+        );
         Ok(())
     })?;
+    ensure!(missing.is_empty(), SUPERSEDED_MESSAGE);
     Ok(answers)
 }
 
@@ -51,7 +55,8 @@ pub fn execute_operator_action(
     timeout: Duration,
 ) -> Result<u64> {
     let command_id = getrandom::u64().map_err(anyhow::Error::msg)?;
-    let command = OperatorCommand { command_id, action };
+    let (command, get_start) =
+        (OperatorCommand { command_id, action }, CommandStart::start_timer());
     let partitions = match action {
         OperatorAction::CancelOrder { symbol, .. }
         | OperatorAction::CancelListedOrder { symbol, .. }
@@ -65,7 +70,7 @@ pub fn execute_operator_action(
     let counts = collect_partitions::<u64>(config, partitions, timeout, |client, missing| {
         client.post_json(
             "/operator-commands",
-            &OperatorRequest { command, partitions: missing.to_vec() },
+            &OperatorRequest { command, partitions: missing.to_vec(), start: get_start() },
         )
     })
     .context("the command is not confirmed, and may still take effect")?;

@@ -59,15 +59,19 @@ pub fn is_new_firm(
     Ok(!is_listed && retry_until(timeout, || Directory::fetch(config))?.find_firm(firm).is_err())
 }
 
-/// Fails if a reachable partition has sessions of the new `firm`, whose drop copy would then include
-/// their reports. That needs a control group which has lost the former firm.
+/// Fails unless every partition confirms that it has no session of the new `firm`, whose drop copy
+/// would include their reports. There are such sessions if the control group has lost a former firm.
 pub fn check_firm_unused(config: &ClusterConfig, firm: FirmId, timeout: Duration) -> Result<()> {
     let path = format!("/reference/has-sessions/{firm}");
-    let answers = retry_until(timeout, || {
-        call_all_nodes(config, 5 * NODE_TIMEOUT, |client| client.get_json::<bool>(&path))
-    })?;
+    let counts = crate::protection::collect_partitions::<u64>(
+        config,
+        0..config.partition_count,
+        timeout,
+        |client, _| client.get_json(&path),
+    )
+    .with_context(|| format!("nothing was changed; cannot check that the id {firm} is unused"))?;
     ensure!(
-        !answers.into_values().any(|has_sessions| has_sessions),
+        counts.into_values().all(|count| count == 0),
         "the id {firm} belongs to a firm whose record is lost, and gives access to its reports; use \
          a new id, or list the former firm in the firms file to add it again"
     );

@@ -26,6 +26,7 @@ use lotus_types::{FirmId, PartitionId, SessionId};
 use partitions::PartitionUpdater;
 use sessions::SessionUpdater;
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -193,12 +194,13 @@ impl Node {
         })
     }
 
-    /// Returns whether a session of `firm` has attached to a partition that this node leads.
-    pub fn has_firm_sessions(&self, firm: FirmId) -> bool {
-        self.list_partitions().into_iter().any(|partition| {
-            partition.read_serving_ledger(|ledger| ledger.count_firm_sessions(firm) > 0)
-                == Some(true)
-        })
+    /// Returns the number of sessions of `firm` in each partition that this node leads.
+    pub fn count_firm_sessions(&self, firm: FirmId) -> BTreeMap<PartitionId, u64> {
+        BTreeMap::from_iter(self.list_partitions().into_iter().filter_map(|partition| {
+            partition.read_serving_ledger(|ledger| {
+                (partition.id, ledger.count_firm_sessions(firm) as u64)
+            })
+        }))
     }
 
     /// Returns whether some connections do not yet reflect the applied reference data.

@@ -5,7 +5,7 @@ use crate::arguments::{CreationArguments, START_TIMEOUT};
 use crate::output::{open_text_output, print_json, run_with_progress};
 use anyhow::{Result, ensure};
 use lotus_access::{ListingRecord, ReferenceRecord};
-use lotus_admin::{Interrupt, LocalCluster};
+use lotus_admin::{Interrupt, LocalCluster, NodeAdministration, ReferenceFiles};
 use lotus_config::{ClusterConfig, MAX_NODE_COUNT, SettingOverride};
 use serde_json::json;
 use std::io::{self, Write};
@@ -42,10 +42,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         LocalCluster::create(&arguments.directory, &options)?
     };
     cluster.start()?;
-    run_with_progress("Starting the cluster", || {
+    let status = run_with_progress("Starting the cluster", || {
         cluster.wait_until_trading(START_TIMEOUT, || interrupt.check())
     })?;
     if is_restart {
+        NodeAdministration { config: cluster.get_config().clone(), status }
+            .store_missing_removals()?;
         change_venue_settings(cluster.get_config(), &arguments.creation)?;
     }
     // The file has any setting that was just changed.
@@ -55,9 +57,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     if arguments.detach {
         cluster.detach()?;
-        return print_usage(&cluster, &arguments);
+        return print_usage(&config, &arguments);
     }
-    print_usage(&cluster, &arguments)?;
+    print_usage(&config, &arguments)?;
     monitor_nodes(&cluster, &interrupt)?;
     // Nodes may have been added meanwhile.
     LocalCluster::open(&arguments.directory).as_ref().unwrap_or(&cluster).stop()?;
@@ -107,16 +109,19 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
 /// Nodes take the venue settings from the control group, so they change once the cluster runs.
 fn change_venue_settings(config: &ClusterConfig, creation: &CreationArguments) -> Result<()> {
     if creation.settings.iter().any(SettingOverride::is_venue_setting) {
+        let lock = ReferenceFiles::lock_directory(config, START_TIMEOUT)?;
+        let config = &ClusterConfig::load(&config.path)?;
         let (change, _) = lotus_admin::prepare_settings_change(config, &creation.settings)?;
         let (version, _) = lotus_admin::commit_reference_changes(config, &[change], START_TIMEOUT)?;
         lotus_config::update_settings(config, &creation.apply_settings(config.settings.clone())?)?;
+        drop(lock);
         lotus_admin::wait_for_reference_version(config, version, START_TIMEOUT)?;
     }
     Ok(())
 }
 
-fn print_usage(cluster: &LocalCluster, arguments: &Arguments) -> Result<()> {
-    let (config, directory) = (cluster.get_config(), arguments.directory.display());
+fn print_usage(config: &ClusterConfig, arguments: &Arguments) -> Result<()> {
+    let directory = arguments.directory.display();
     let venue = lotus_admin::Directory::fetch(config)?;
     let instruments = Vec::from_iter(venue.iterate_records().filter_map(|record| match record {
         ReferenceRecord::Listing(ListingRecord { instrument, is_delisted: false, .. }) => {

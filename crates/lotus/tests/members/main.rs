@@ -4,6 +4,7 @@ mod client_example;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;
+mod concurrent_commands;
 mod console;
 mod console_api;
 mod deployment;

@@ -37,7 +37,7 @@ impl Drop for AddedNodes<'_> {
 }
 
 /// Forwards requests to `target`, unless `intercept` returns a body for their first line.
-fn start_proxy(
+pub(crate) fn start_proxy(
     target: SocketAddr,
     intercept: impl Fn(&str) -> Option<String> + Clone + Send + 'static,
 ) -> SocketAddr {
@@ -504,6 +504,7 @@ fn sends_an_operator_command_only_to_the_partitions_that_have_to_confirm_it() {
     let request = OperatorRequest {
         command: OperatorCommand { command_id: 1, action },
         partitions: vec![other_partition],
+        start: lotus_admin::CommandStart::start_timer()(),
     };
     let send_request = |node| {
         let client = venue.cluster.get_admin_client(node);
@@ -640,4 +641,40 @@ fn restarts_no_node_beside_an_idle_hung_disk_whose_probed_partition_it_lacks() {
     wait_until(|| venue.run_operator_command(&command, 1).contains("node 2 stalled"));
 
     venue.cluster.kill_nodes(&[2]).unwrap();
+}
+
+#[test]
+fn repeats_a_removal_and_starts_a_cluster_whose_file_lacks_it() {
+    let venue = start_venue(|_| {});
+    let (_added_nodes, path) = (AddedNodes(&venue), &venue.cluster.get_config().path);
+    let is_marked = || lotus_config::ClusterConfig::load(path).unwrap().nodes[3].removed;
+    venue.run_operator_command("admin add-node --role gateway", 0);
+    let original_text = std::fs::read_to_string(path).unwrap();
+    venue.run_operator_command("admin remove 3", 0);
+
+    for command in ["admin remove 3", "admin replace 3", "up --detach"] {
+        if command.starts_with("up") {
+            venue.run_operator_command("down", 0);
+        }
+        std::fs::write(path, &original_text).unwrap();
+
+        venue.run_operator_command(command, 0);
+
+        assert!(is_marked(), "{command}");
+    }
+}
+
+#[test]
+fn adds_no_firm_whose_id_a_partition_has_not_checked() {
+    let venue = start_venue(|_| {});
+    for node in 0..3 {
+        intercept_commands(&venue, node, |line| {
+            line.contains("/has-sessions/").then(|| r#"{"0": 0}"#.to_owned())
+        });
+    }
+
+    let output = venue.run_operator_command("admin add-firm 9 Nine --timeout 3", 1);
+
+    assert!(output.contains("nothing was changed") && output.contains("but [1"), "{output}");
+    assert!(!venue.run_command("admin export-reference", 0).contains("Nine"));
 }

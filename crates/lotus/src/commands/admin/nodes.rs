@@ -99,15 +99,22 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::AddNode { directory, node } => {
             let mut cluster = open_cluster(&directory)?;
-            let registration = register_node(&mut cluster, &node)?;
+            let registration = lock_and_register_node(&mut cluster, &node)?;
             start_added_node(&mut cluster, &directory, &node, registration).map(drop)
         }
-        Command::Drain(arguments) => drain_node(&mut open_node(&arguments)?.0, &arguments),
+        Command::Drain(arguments) => drain_node(&mut open_node(&arguments)?, &arguments),
         Command::Undrain(arguments) => {
-            open_node(&arguments)?.0.set_node_state(arguments.node, NodeState::Active)?;
+            open_node(&arguments)?.set_node_state(arguments.node, NodeState::Active)?;
             print_state(arguments.node, "active", ".")
         }
-        Command::Remove(arguments) => remove_node(&mut open_node(&arguments.target)?.0, &arguments),
+        Command::Remove(arguments) => {
+            let mut cluster = open_cluster(&arguments.target.directory)?;
+            if complete_removal(&mut cluster, arguments.target.node)? {
+                return Ok(());
+            }
+            find_member(&cluster, arguments.target.node)?;
+            remove_node(&mut cluster, &arguments)
+        }
         Command::Replace { old, machine } => replace_node(&old, machine),
     }
 }
@@ -116,9 +123,9 @@ pub fn open_cluster(directory: &Path) -> Result<NodeAdministration> {
     Ok(NodeAdministration::new(load_cluster_config(directory)?))
 }
 
-fn open_node(arguments: &NodeArguments) -> Result<(NodeAdministration, NodeConfig)> {
+fn open_node(arguments: &NodeArguments) -> Result<NodeAdministration> {
     let cluster = open_cluster(&arguments.directory)?;
-    find_member(&cluster, arguments.node).map(|node| (cluster, node))
+    find_member(&cluster, arguments.node).map(|_| cluster)
 }
 
 pub(super) fn find_member(cluster: &NodeAdministration, id: u16) -> Result<NodeConfig> {
@@ -138,6 +145,27 @@ pub fn register_node(
         None => lotus_admin::reserve_addresses().map(|(ports, socket)| (ports, Some(socket)))?,
     };
     Ok((cluster.add_node(addresses, *zone, roles, *replaced_node)?, reservation))
+}
+
+fn lock_and_register_node(
+    cluster: &mut NodeAdministration,
+    arguments: &NewNodeArguments,
+) -> Result<Registration> {
+    let _lock = cluster.lock_directory()?;
+    // The previous holder may have added a node.
+    *cluster = NodeAdministration::new(cluster.config.clone());
+    register_node(cluster, arguments)
+}
+
+/// Completes the removal of a node that the cluster has removed, but the cluster file has not.
+/// Returns false for any other node.
+fn complete_removal(cluster: &mut NodeAdministration, node: u16) -> Result<bool> {
+    let is_removed =
+        find_member(cluster, node).is_err() && cluster.store_missing_removals()?.contains(&node);
+    if is_removed {
+        print_state(node, "removed", ".")?;
+    }
+    Ok(is_removed)
 }
 
 /// Starts a local node, or prints the command that starts a remote one. Returns its id.
@@ -227,9 +255,13 @@ fn check_destinations(
 
 fn replace_node(old: &RemovalArguments, machine: MachineArguments) -> Result<()> {
     let NodeArguments { ref directory, node, timeout_seconds } = old.target;
-    let (mut cluster, NodeConfig { zone, roles, .. }) = open_node(&old.target)?;
+    let mut cluster = open_cluster(directory)?;
     // A local node gets new ports each time, so its address cannot identify a repetition.
     let command = UnconfirmedCommand::new(&cluster.config, &format!("replace-{node}"));
+    if complete_removal(&mut cluster, node)? {
+        return command.confirm_command();
+    }
+    let NodeConfig { zone, roles, .. } = find_member(&cluster, node)?;
     let host = machine.host.as_deref().map(resolve_host).transpose()?;
     let has_address = |added: NodeConfig| {
         host.is_none_or(|ip| added.peer_address == (ip, machine.base_port).into())
@@ -242,7 +274,7 @@ fn replace_node(old: &RemovalArguments, machine: MachineArguments) -> Result<()>
         _ => {
             let registration = match added_node {
                 Some(id) if host.is_none() => (find_member(&cluster, id)?, None),
-                _ => register_node(&mut cluster, &new)?,
+                _ => lock_and_register_node(&mut cluster, &new)?,
             };
             // A node that this command registered but did not record has never run.
             let id = registration.0.id;

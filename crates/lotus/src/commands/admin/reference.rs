@@ -230,14 +230,14 @@ pub fn run(command: Command) -> Result<()> {
 }
 
 fn add_firm(target: &Target, firm: FirmId, name: String) -> Result<()> {
-    let config = target.load_config()?;
+    let (lock, config) = (target.lock_directory()?, target.load_config()?);
     let is_new = is_new_firm(&config, firm, &name, target.timeout)?;
-    let check_id =
-        || if is_new { check_firm_unused(&config, firm, target.timeout) } else { Ok(()) };
-    check_id()?;
-    apply_changes(target, None, &[ReferenceChange::AddFirm(firm, name)], None, None)?;
-    // A partition can have had no leader during the check before the commit.
-    check_id().context("the firm is added, but must get no login")
+    // The check can wait for a partition, which must not delay other commands.
+    drop(lock);
+    if is_new {
+        check_firm_unused(&config, firm, target.timeout)?;
+    }
+    apply_changes(target, None, &[ReferenceChange::AddFirm(firm, name)], None, None)
 }
 
 /// Returns whether the listed reference price is no multiple of the tick size of `new`.
@@ -279,6 +279,7 @@ fn describe_relisting(directory: &Directory, new: Instrument) -> Option<String> 
 /// secret that is to be replaced. The repetition keeps that run's base version, so it fails if
 /// another command has changed the login since.
 fn replace_secret(target: &Target, session: SessionId, secret_file: &Path) -> Result<()> {
+    let start_version = fetch_start_version(target)?;
     let (lock, config) = (target.lock_directory()?, target.load_config()?);
     let command = UnconfirmedCommand::new(&config, &format!("replace-secret-{session}"));
     let is_resumed = secret_file.exists();
@@ -290,8 +291,7 @@ fn replace_secret(target: &Target, session: SessionId, secret_file: &Path) -> Re
             _ => bail!("--secret-file {} exists", secret_file.display()),
         }
     } else {
-        let (version, secret) =
-            (fetch_reference_version(&config, target.timeout)?, generate_secret());
+        let (version, secret) = (start_version, generate_secret());
         warn_of_unrecorded_command(
             command.write_parameters(&(version, SecretHashes::compute(&secret))),
         );
@@ -306,6 +306,11 @@ fn replace_secret(target: &Target, session: SessionId, secret_file: &Path) -> Re
     let notice = "This completed an earlier, unconfirmed command; --secret-file keeps that secret.";
     report_change(target, &config, (version, &[]), is_resumed.then(|| notice.to_owned()))?;
     command.confirm_command()
+}
+
+/// Call this before locking the directory, because a revocation can complete during that wait.
+fn fetch_start_version(target: &Target) -> Result<u64> {
+    fetch_reference_version(&target.load_config()?, target.timeout)
 }
 
 /// A full or read-only directory must not prevent an urgent command.
@@ -329,10 +334,9 @@ fn apply_changes(
         changes,
         [DelistInstrument(_) | SetFirmLimits(..) | SetFirmRevoked(_, true) | SetSecret(_, None)]
     );
+    let base_version = base_version.map_or_else(|| fetch_start_version(target), Ok)?;
     let lock = (!keeps_files).then(|| target.lock_directory()).transpose()?;
     let config = target.load_config()?;
-    let base_version =
-        base_version.map_or_else(|| fetch_reference_version(&config, target.timeout), Ok)?;
     let (version, records) = commit_changes_since(&config, base_version, changes, target.timeout)?;
     if let Some(_lock) = lock {
         warn_of_stale_files(ReferenceFiles::store_records(&config, &records, new_secret));

@@ -59,6 +59,7 @@ struct RunningNode {
     log_device: LogDevice,
     file_system: Arc<SlowFileSystem>,
     is_restart_requested: bool,
+    command_order: lotus_admin::CommandOrder,
 }
 
 impl RunningNode {
@@ -198,5 +199,13 @@ fn start_node(
     let (node, feed_link) = Node::start(root, node_options, &mut store, feed_driver.get_waker());
     let feed = FeedThread::spawn(feed_driver, feed_link).context("cannot start the feed thread")?;
     tracing::info!(pid = std::process::id(), "started {identity}");
-    Ok(RunningNode { driver, node, feed, log_device, file_system, is_restart_requested: false })
+    Ok(RunningNode {
+        driver,
+        node,
+        feed,
+        log_device,
+        file_system,
+        is_restart_requested: false,
+        command_order: Default::default(),
+    })
 }

@@ -650,13 +650,10 @@ fn adds_no_new_firm_with_an_id_that_only_a_partition_knows() {
     let output = venue.run_operator_command("admin add-firm 1 Other", 1);
 
     assert!(output.contains("belongs to a firm whose record is lost"), "{output}");
-    // During an election, only the check after the commit reaches the partition.
-    if !output.contains("is added") {
-        original_files.store_files(&config).unwrap();
-        let mut command = crate::common::create_command("admin add-firm 1");
-        command.arg(former_firm.name).arg("--dir").arg(venue.directory.path());
-        crate::common::capture_output(&mut command, 0);
-    }
+    original_files.store_files(&config).unwrap();
+    let mut command = crate::common::create_command("admin add-firm 1");
+    command.arg(former_firm.name).arg("--dir").arg(venue.directory.path());
+    crate::common::capture_output(&mut command, 0);
 }
 
 #[test]

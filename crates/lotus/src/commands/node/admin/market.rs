@@ -4,7 +4,7 @@ use super::{Answer, Api, ApiError};
 use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use lotus_admin::{MarketResponse, MarketSubmission};
+use lotus_admin::{CommandStart, MarketResponse, MarketSubmission, SUPERSEDED_MESSAGE};
 use lotus_node::MarketPass;
 use lotus_partition::MarketRequest;
 
@@ -23,31 +23,41 @@ async fn submit_request(
     Json(request): Json<MarketRequest>,
 ) -> Answer<MarketResponse> {
     tracing::info!(?request, "an operator sent a market request");
-    run_market_pass(&api, Some(request), MarketPass::default()).await.map(Json)
+    let start = CommandStart::start_timer()();
+    run_market_pass(&api, Some((request, start)), MarketPass::default()).await.map(Json)
 }
 
 async fn submit_command(
     State(api): State<Api>,
     Json(submission): Json<MarketSubmission>,
 ) -> Answer<MarketResponse> {
-    let MarketSubmission { command_id, request, confirmed_partitions } = submission;
+    let MarketSubmission { command_id, request, confirmed_partitions, start } = submission;
     tracing::info!(?request, command_id, "an operator sent a market request");
     let mut pass = MarketPass::new(Some(command_id));
     pass.confirmed_partitions = confirmed_partitions;
-    run_market_pass(&api, Some(request), pass).await.map(Json)
+    run_market_pass(&api, Some((request, start)), pass).await.map(Json)
 }
 
 /// Submits `request`, if any, and returns the trading day of each partition that the node leads.
 pub(super) async fn run_market_pass(
     api: &Api,
-    request: Option<MarketRequest>,
+    request: Option<(MarketRequest, CommandStart)>,
     mut pass: MarketPass,
 ) -> Result<MarketResponse, ApiError> {
     let mut is_complete = false;
     while !is_complete {
-        let step = api
-            .execute(move |running| (running.node.continue_market_pass(&mut pass, request), pass));
-        (is_complete, pass) = step.await?;
+        let step = api.execute(move |running| {
+            let order = &mut running.command_order;
+            let is_admitted =
+                request.is_none_or(|(request, start)| order.admit_request(request, start));
+            let request = request.map(|(request, _)| request);
+            is_admitted.then(|| (running.node.continue_market_pass(&mut pass, request), pass))
+        });
+        let Some(result) = step.await? else {
+            let rejection = Some(SUPERSEDED_MESSAGE.to_owned());
+            return Ok(MarketResponse { partitions: Vec::new(), rejection });
+        };
+        (is_complete, pass) = result;
     }
     let rejection = pass.rejection.map(|error| error.to_string());
     Ok(MarketResponse { partitions: pass.statuses, rejection })

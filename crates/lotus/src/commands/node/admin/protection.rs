@@ -18,11 +18,13 @@ pub(super) fn create_routes() -> Router<Api> {
 
 async fn poll_command(
     State(api): State<Api>,
-    Json(OperatorRequest { command, partitions }): Json<OperatorRequest>,
-) -> Answer<BTreeMap<PartitionId, u64>> {
+    Json(OperatorRequest { command, partitions, start }): Json<OperatorRequest>,
+) -> Answer<Option<BTreeMap<PartitionId, u64>>> {
     tracing::info!(?command, "an operator sent a command");
     api.execute(move |running| {
-        running.node.poll_operator_command(command, |id| partitions.contains(&id.0))
+        let is_admitted = running.command_order.admit_action(command.action, start);
+        is_admitted
+            .then(|| running.node.poll_operator_command(command, |id| partitions.contains(&id.0)))
     })
     .await
     .map(Json)

@@ -8,7 +8,8 @@ use axum::{Json, Router};
 use lotus_access::ChangeRequest;
 use lotus_admin::{ChangeResponse, MAX_CHANGE_COUNT, RecordPage, ReferenceVersions};
 use lotus_placement::Change;
-use lotus_types::{FirmId, SessionId};
+use lotus_types::{FirmId, PartitionId, SessionId};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ pub(super) fn create_routes() -> Router<Api> {
     Router::new()
         .route("/reference/changes", changes)
         .route("/reference/other-firm", post(find_other_firm))
-        .route("/reference/has-sessions/{firm}", get(has_firm_sessions))
+        .route("/reference/has-sessions/{firm}", get(count_firm_sessions))
         .route("/reference/versions", get(get_versions))
         .route("/reference/records/{after_version}", get(list_records::<false>))
         .route("/reference/records-and-logins/{after_version}", get(list_records::<true>))
@@ -65,8 +66,11 @@ async fn find_other_firm(
     Ok(Json(None))
 }
 
-async fn has_firm_sessions(State(api): State<Api>, Path(firm): Path<u32>) -> Answer<bool> {
-    api.execute(move |running| running.node.has_firm_sessions(FirmId(firm))).await.map(Json)
+async fn count_firm_sessions(
+    State(api): State<Api>,
+    Path(firm): Path<u32>,
+) -> Answer<BTreeMap<PartitionId, u64>> {
+    api.execute(move |running| running.node.count_firm_sessions(FirmId(firm))).await.map(Json)
 }
 
 async fn get_versions(State(api): State<Api>) -> Answer<ReferenceVersions> {

@@ -1,0 +1,118 @@
+//! An operator's command that waits while a later one completes.
+
+use crate::common::{create_command, format_output};
+use crate::node_commands::{AddedNodes, start_proxy};
+use crate::venue::*;
+use lotus_admin::{ReferenceFiles, execute_market_request, execute_operator_action};
+use lotus_config::ClusterConfig;
+use lotus_partition::MarketRequest;
+use lotus_testing::wait_until;
+use lotus_types::{FirmId, OperatorAction};
+use std::fs;
+use std::process::{Child, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+/// Withholds the requests of `execute` to `path` until `later_command` has succeeded, and expects
+/// `execute` to fail.
+fn assert_superseded(
+    venue: &Venue,
+    (path, empty_response): (&'static str, &'static str),
+    execute: impl FnOnce(&ClusterConfig) -> anyhow::Result<()> + Send,
+    later_command: &str,
+) {
+    let [has_started, is_forwarding] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+    let mut config = venue.cluster.get_config().clone();
+    for node in &mut config.nodes {
+        let (has_started, is_forwarding) = (has_started.clone(), is_forwarding.clone());
+        node.admin_address = start_proxy(node.admin_address, move |line| {
+            has_started.fetch_or(line.contains(path), SeqCst);
+            (line.contains(path) && !is_forwarding.load(SeqCst)).then(|| empty_response.to_owned())
+        });
+    }
+    let result = std::thread::scope(|scope| {
+        let earlier_command = scope.spawn(|| execute(&config));
+        wait_until(|| has_started.load(SeqCst));
+        venue.run_command(later_command, 0);
+        is_forwarding.store(true, SeqCst);
+        earlier_command.join().unwrap()
+    });
+    let error = format!("{:#}", result.unwrap_err());
+    assert!(error.contains("a later command has reversed"), "{error}");
+}
+
+#[test]
+fn keeps_a_kill_switch_that_is_engaged_while_a_release_waits() {
+    let venue = Venue::start();
+    let release = OperatorAction::KillSwitch { firm: FirmId(1), is_engaged: false };
+
+    assert_superseded(
+        &venue,
+        ("/operator-commands", "{}"),
+        |config| execute_operator_action(config, release, TIMEOUT).map(drop),
+        "admin kill-switch engage 1",
+    );
+
+    venue.assert_output("order new buy AAPL 1 99 --session 1", 3, "kill switch");
+}
+
+#[test]
+fn keeps_a_halt_that_is_made_while_a_resume_waits() {
+    let venue = Venue::start();
+    let resume = MarketRequest::Resume { symbol: SYMBOL, auction_ms: Some(0) };
+
+    assert_superseded(
+        &venue,
+        ("/market-commands", r#"{"partitions": []}"#),
+        |config| execute_market_request(config, resume, TIMEOUT).map(drop),
+        "admin halt AAPL",
+    );
+
+    venue.assert_output("order new buy AAPL 1 99", 3, "halt");
+}
+
+/// Starts a command, and waits until it has opened the directory to lock it, or has exited.
+fn start_queued_command(venue: &Venue, arguments: &str) -> Child {
+    let directory = venue.directory.path().canonicalize().unwrap();
+    let mut command = create_command(arguments);
+    command.current_dir(&directory).args(["--dir", "."]);
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until(|| {
+        let files = fs::read_dir(format!("/proc/{}/fd", child.id())).into_iter().flatten();
+        let mut paths = files.flatten().flat_map(|file| file.path().read_link());
+        paths.any(|path| path == directory) || child.try_wait().unwrap().is_some()
+    });
+    child
+}
+
+#[test]
+fn keeps_a_revocation_that_is_made_while_a_command_waits_for_the_directory() {
+    let venue = Venue::start();
+    let lock = ReferenceFiles::lock_directory(venue.cluster.get_config(), TIMEOUT).unwrap();
+    let children = ["admin replace-secret 1 --secret-file new-secret", "admin restore-firm 2"]
+        .map(|arguments| start_queued_command(&venue, arguments));
+
+    venue.run_command("admin revoke-login 1", 0);
+    venue.run_command("admin revoke-firm 2", 0);
+    drop(lock);
+
+    for output in children.map(|child| child.wait_with_output().unwrap()) {
+        let text = format_output(&output);
+        assert!(!output.status.success() && text.contains("another command"), "{text}");
+    }
+}
+
+#[test]
+fn adds_a_node_only_after_another_command_has_released_the_directory() {
+    let venue = Venue::start();
+    let (_added_nodes, config) = (AddedNodes(&venue), venue.cluster.get_config());
+    let count_nodes = || ClusterConfig::load(&config.path).unwrap().nodes.len();
+    let lock = ReferenceFiles::lock_directory(config, TIMEOUT).unwrap();
+
+    let child = start_queued_command(&venue, "admin add-node");
+
+    assert_eq!(count_nodes(), 3);
+    drop(lock);
+    let output = child.wait_with_output().unwrap();
+    assert_eq!(count_nodes(), 4, "{}", format_output(&output));
+}
