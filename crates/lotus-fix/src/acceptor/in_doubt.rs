@@ -46,6 +46,16 @@ pub(super) struct ResentRequest {
     pub recorded: Option<Request>,
 }
 
+/// A replayed report that takes an id from an order, or gives it to one.
+#[derive(Debug)]
+struct IdChange {
+    is_loss: bool,
+    /// The message number of its request.
+    message_number: Option<u32>,
+    /// The highest of `InDoubt::numbers` whose request has this report or an earlier one.
+    highest_number: u32,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct InDoubt {
     /// From the confirmed position to the `Logon`.
@@ -53,9 +63,10 @@ pub(super) struct InDoubt {
     /// Whether each request with a report has succeeded, and the number of that report, or
     /// 0 for a summary.
     journaled: BTreeMap<RequestKey, (bool, u64)>,
-    /// By order id and report number: whether a replayed report takes that id from an order or gives
-    /// it to one, and the message number of its request.
-    id_changes: BTreeMap<(Symbol, OrderId, u64), (bool, Option<u32>)>,
+    /// By order id and report number.
+    id_changes: BTreeMap<(Symbol, OrderId, u64), IdChange>,
+    /// The highest of `numbers` whose request has had a report in each partition's replay so far.
+    highest_numbers: BTreeMap<PartitionId, u32>,
     /// The partitions whose replay has omitted reports.
     pub incomplete_partitions: BTreeSet<PartitionId>,
     /// When input is read again, while `waiting` is full.
@@ -85,9 +96,19 @@ impl InDoubt {
     }
 
     /// Records the ids that a replayed report changes. `label` is that of its request.
-    pub fn record_id_changes(&mut self, report: &Report, label: Option<&RequestLabel>) {
+    pub fn record_id_changes(
+        &mut self,
+        partition: PartitionId,
+        report: &Report,
+        label: Option<&RequestLabel>,
+    ) {
         if self.numbers.is_empty() || self.id_changes.len() >= MAX_JOURNALED_COUNT {
             return;
+        }
+        let message_number = label.map(|label| label.message_number);
+        let highest_number = self.highest_numbers.entry(partition).or_default();
+        if let Some(number) = message_number.filter(|number| self.numbers.contains(number)) {
+            *highest_number = number.max(*highest_number);
         }
         let (lost_id, created_id) = match report.kind {
             ReportKind::Accepted { order_id, .. } => (None, Some(order_id)),
@@ -103,17 +124,18 @@ impl InDoubt {
             }
             _ => return,
         };
-        let message_number = label.map(|label| label.message_number);
         for (order_id, is_loss) in [(lost_id, true), (created_id, false)] {
             let key = order_id.map(|order_id| (report.symbol, order_id, report.number));
-            self.id_changes.extend(key.map(|key| (key, (is_loss, message_number))));
+            let change = IdChange { is_loss, message_number, highest_number: *highest_number };
+            self.id_changes.extend(key.map(|key| (key, change)));
         }
     }
 
     /// Returns whether an order may have lost the id that `request` creates, before any got it again.
     /// A request without a report counts as directly behind the earlier ones that changed the id.
-    pub fn is_duplicate(&self, label: &RequestLabel, request: &Request) -> bool {
-        let Some(order_id) = request.action.get_created_order_id() else { return false };
+    /// Returns `None` if the loss can have been before or after such a request.
+    pub fn is_duplicate(&self, label: &RequestLabel, request: &Request) -> Option<bool> {
+        let Some(order_id) = request.action.get_created_order_id() else { return Some(false) };
         let get_key = |number| (request.symbol, order_id, number);
         let journaled_number =
             self.journaled.get(&get_request_key(label)).map(|&(_, number)| number);
@@ -121,10 +143,16 @@ impl InDoubt {
             let is_earlier = |number| (self.numbers.start..label.message_number).contains(&number);
             let mut changes = (self.id_changes.range(get_key(0)..=get_key(u64::MAX)).rev())
                 .inspect(|_| lotus_types::charge_reductions(1));
-            changes.find(|(_, change)| change.1.is_some_and(is_earlier)).map_or(0, |(key, _)| key.2)
+            changes
+                .find(|(_, change)| change.message_number.is_some_and(is_earlier))
+                .map_or(0, |(key, _)| key.2)
         });
         let next_change = self.id_changes.range(get_key(number + 1)..=get_key(u64::MAX)).next();
-        next_change.map_or(self.id_changes.len() >= MAX_JOURNALED_COUNT, |(_, change)| change.0)
+        let Some((_, change)) = next_change else {
+            return Some(self.id_changes.len() >= MAX_JOURNALED_COUNT);
+        };
+        let is_later = journaled_number.is_some() || change.highest_number > label.message_number;
+        (is_later || !change.is_loss).then_some(change.is_loss)
     }
 
     /// Returns whether an outcome in `partition`, or in any partition, may be unrecorded.

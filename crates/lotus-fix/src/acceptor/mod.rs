@@ -84,8 +84,8 @@ pub enum Effect {
         request: Request,
         /// Whether it is known to have succeeded.
         has_succeeded: bool,
-        /// Whether the id that it creates then named an order which has since lost it.
-        is_duplicate: bool,
+        /// Whether the id that it creates then named an order which has since lost it, if known.
+        is_duplicate: Option<bool>,
     },
     /// Replay this partition at once, because a response depends on it.
     Attach(PartitionId),

@@ -199,7 +199,7 @@ impl Application {
         if !is_resend {
             return;
         } else if !is_rewound {
-            self.in_doubt.record_id_changes(report, labels.request.as_ref());
+            self.in_doubt.record_id_changes(partition, report, labels.request.as_ref());
         }
         if let Some(request) = labels.request.as_ref().filter(|label| !is_summarized(label)) {
             let has_succeeded = !matches!(report.kind, ReportKind::Rejected { .. });

@@ -288,14 +288,17 @@ impl Response<'_> {
             }
             (RequestKind::ListInstrument | RequestKind::ListAll, _) => {
                 let code = if reason == RejectReason::UnknownSymbol { 2 } else { 0 };
-                return write_business_reject(
+                return self.write_business_rejection(
                     writer,
                     request,
                     code,
                     format_args!("{reason:?}: {reason}"),
                 );
             }
-            (_, None) => return self.write_rejection_without_status(writer, request, reason),
+            (_, None) => {
+                let text = format_args!("{reason:?}: {reason}; see the order's last report");
+                return self.write_business_rejection(writer, request, 1, text);
+            }
             (RequestKind::Status, Some(status)) => match self.get_finished_order() {
                 Some(order) => return self.write_final_status(writer, request, status, order),
                 None => self.write_order_rejection(writer, request, reason),
@@ -307,19 +310,20 @@ impl Response<'_> {
         writer.put_explanation(format_args!("{reason:?}: {reason}"));
     }
 
-    fn write_rejection_without_status(
+    /// Message j has no field for the id and time of a report, so they follow `text`.
+    fn write_business_rejection(
         &self,
         writer: &mut Writer,
         request: &RequestLabel,
-        reason: RejectReason,
+        code: u32,
+        text: std::fmt::Arguments,
     ) {
         let (mut id, mut time) = (ValueBuffer::new(), ValueBuffer::new());
         self.id.format_value(&mut id);
         self.time.format_value(&mut time);
         let (id, time) = (id.escape_ascii(), time.escape_ascii());
-        let text =
-            format_args!("{reason:?}: {reason}; see the order's last report; id={id}; time={time}");
-        write_business_reject(writer, request, 1, text);
+        let text = format_args!("{text}; id={id}; time={time}");
+        write_business_reject(writer, request, code, text);
     }
 
     fn write_final_status(

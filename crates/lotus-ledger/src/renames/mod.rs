@@ -66,7 +66,8 @@ struct Link {
     is_previous_absent: bool,
     /// Whether a cancel's report has shown that it leads to no live order. It never will again.
     is_exhausted: bool,
-    /// Whether the chain lacks an evicted link between this one and its parent.
+    /// Whether the chain lacks an evicted link between this one and its parent, or ends here because
+    /// this replace may have been a duplicate.
     is_incomplete: bool,
     /// Whether `2 * FAILED_CAPACITY` later replaces have failed, so that it stays only for dependents.
     is_removable: bool,
@@ -165,15 +166,26 @@ impl Renames {
     }
 
     /// Records what the replay has shown about the original of a resent request. `is_duplicate` tells
-    /// whether the id that it creates then named an order which has since lost it.
-    pub fn resolve_resend(&mut self, request: &Request, has_succeeded: bool, is_duplicate: bool) {
+    /// whether the id that it creates then named an order which has since lost it. If that is `None`,
+    /// a cancel of that id is refused.
+    pub fn resolve_resend(
+        &mut self,
+        request: &Request,
+        has_succeeded: bool,
+        is_duplicate: Option<bool>,
+    ) {
         let Some(key) = get_created_key(request) else { return };
         if has_succeeded {
             let is_replace = matches!(request.action, Action::Replace { .. });
             return self.record_creation(key, is_replace.then(|| request.action.get_order_id()));
         }
         if let Some(link) = self.links.get_mut(&key).filter(|link| link.state.is_valid()) {
-            link.state = if is_duplicate { NewIdState::Ended } else { NewIdState::Unused };
+            link.state =
+                if is_duplicate == Some(false) { NewIdState::Unused } else { NewIdState::Ended };
+            if is_duplicate.is_none() {
+                link.is_incomplete = true;
+                self.set_previous(key, None);
+            }
         }
         self.handle_outcome(request);
     }

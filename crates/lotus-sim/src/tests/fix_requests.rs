@@ -275,7 +275,7 @@ fn cancels_the_order_of_a_resent_replace_whose_ids_earlier_orders_have_had() {
 }
 
 /// The order `b` is filled before the failed replace reuses its id.
-fn cancel_after_resend_onto_filled_id(is_lost: bool) {
+fn cancel_after_resend_onto_filled_id(is_lost: bool, expected: &str) {
     let requests = [
         ("D", "11=a|54=2|44=0.005"),
         ("D", "11=b|54=2|44=0.004"),
@@ -283,18 +283,23 @@ fn cancel_after_resend_onto_filled_id(is_lost: bool) {
         ("G", "11=b|41=a|54=1|44=0.006"),
         ("0", ""),
     ];
-    cancel_after_resend(&requests, is_lost, "150=4|11=c|41=a");
+    cancel_after_resend(&requests, is_lost, expected);
 }
 
 #[test]
 fn cancels_the_order_of_a_rejected_and_resent_replace_onto_the_id_of_a_filled_order() {
-    cancel_after_resend_onto_filled_id(false);
+    cancel_after_resend_onto_filled_id(false, "150=4|11=c|41=a");
+}
+
+#[test]
+fn refuses_a_cancel_if_a_fill_of_its_id_may_precede_a_lost_replace() {
+    cancel_after_resend_onto_filled_id(true, "379=c|380=4");
 }
 
 #[test]
 #[should_panic(expected = "150=4|11=c|41=a")]
 fn known_issue_lost_replace_onto_filled_id_misses_cancel() {
-    cancel_after_resend_onto_filled_id(true);
+    cancel_after_resend_onto_filled_id(true, "150=4|11=c|41=a");
 }
 
 #[test]
@@ -542,10 +547,10 @@ fn repeats_the_rejection_of_an_unlisted_symbol_under_its_id_although_it_is_liste
     let requests = [
         ("D", "11=a|38=1", "150=8|11=a|103=1", "17="),
         ("F", "11=b|41=a", "35=9|11=b|39=8", "198="),
-        ("G", "11=b|41=a|38=1", "35=j|379=b|380=1", "379="),
+        ("G", "11=b|41=a|38=1", "35=j|379=b|380=1", "58="),
         ("H", "11=a", "150=I|11=a|39=8", "198="),
         ("q", "11=b|530=1", "35=r|531=0|532=1", "37="),
-        ("AF", "584=b|585=1", "35=j|379=b|380=2", "379="),
+        ("AF", "584=b|585=1", "35=j|379=b|380=2", "58="),
     ];
     for (message_type, fields, rejection, id_prefix) in requests {
         run_scenario(|simulation| {
@@ -554,6 +559,7 @@ fn repeats_the_rejection_of_an_unlisted_symbol_under_its_id_although_it_is_liste
             first.send_message(simulation, message_type, 2, &request);
             first.expect_message(simulation, rejection)?;
             let id = first.input.split('|').find(|field| field.starts_with(id_prefix)).unwrap();
+            assert!(id.contains(&format!("={TARGET}-1-0")), "{id} lacks the report number");
             simulation.network.close(first.endpoint, simulation.now);
             list_added_instrument(simulation);
             simulation.run_for(3 * ROUND_TRIP)?;
