@@ -190,6 +190,9 @@ impl Application {
                 } else if text == LOGON_PROBE_ID {
                     self.clock.record_round_trip(self.logon_reply_time, now);
                 }
+                if !text.is_empty() && self.clock.try_repeat_probe(now, sender.output.wall_time) {
+                    self.send_clock_probe(sender);
+                }
                 let id = message.get_field::<u32>(tag::TEST_REQ_ID).ok().filter(|&id| id > 0);
                 let candidate = &mut self.confirmation.candidate;
                 if let Some(position) = candidate.take_if(|next| Some(next.outbound_number) == id) {

@@ -21,6 +21,8 @@ const PROBE_TIMEOUT: u64 = SECOND;
 const MIN_CLOCK_STEP: u64 = 50 * MILLISECOND;
 /// The part of a constant delay that does not count, so that a distant member can trade.
 const MAX_LINK_DELAY: u64 = 100 * MILLISECOND;
+/// The probes of a connection that directly follow a slow reply, which may be due to a pause.
+const MAX_REPEATED_PROBE_COUNT: u8 = 8;
 
 #[derive(Debug)]
 pub(super) struct MemberClock {
@@ -33,6 +35,7 @@ pub(super) struct MemberClock {
     probe_time: Option<u64>,
     /// The shortest time to a probe's reply, which bounds the delay of the fastest message.
     round_trip: Option<u64>,
+    repeated_probe_count: u8,
 }
 
 impl MemberClock {
@@ -43,6 +46,7 @@ impl MemberClock {
             has_fractions: !sending_time.0.is_multiple_of(SECOND),
             probe_time: None,
             round_trip: None,
+            repeated_probe_count: 0,
         }
     }
 
@@ -87,6 +91,15 @@ impl MemberClock {
     /// Records that a `TestRequest` from `request_time` was answered at `now`.
     pub fn record_round_trip(&mut self, request_time: u64, now: u64) {
         self.round_trip = self.round_trip.into_iter().chain(now.checked_sub(request_time)).min();
+    }
+
+    /// Returns whether to measure again after a reply, because the round trip adds to every age.
+    pub fn try_repeat_probe(&mut self, now: u64, wall_time: Timestamp) -> bool {
+        let is_due = self.repeated_probe_count < MAX_REPEATED_PROBE_COUNT
+            && self.probe_time.is_none()
+            && self.get_constant_delay(now, wall_time) > 0;
+        self.repeated_probe_count += u8::from(is_due);
+        is_due
     }
 
     /// Returns whether to send a probe, whose id is `now`.

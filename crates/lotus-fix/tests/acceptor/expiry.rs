@@ -177,6 +177,33 @@ fn repeats_the_probe_after_each_gap_fill_until_a_reply() {
 }
 
 #[test]
+fn measures_a_slow_round_trip_again_before_the_first_order() {
+    let mut member = Member::log_on(60_000, true);
+    member.advance_time(500);
+    member.send_delayed("35=0|112=Logon", 0);
+    member.advance_time(500);
+    member.answer_probe(0);
+
+    member.answer_probe(0);
+
+    member.gateway.expect_messages(&[]);
+    assert_eq!(member.measure_age(0), 0);
+}
+
+#[test]
+fn limits_the_repeated_probes_of_a_link_that_stays_slow() {
+    let mut member = Member::log_on(400, true);
+    member.skew_ms = 0;
+    member.advance_time(400);
+    member.send_delayed("35=0|112=Logon", 400);
+
+    (0..8).for_each(|_| member.answer_probe(400));
+
+    member.gateway.expect_messages(&[]);
+    assert_eq!(member.measure_age(400), 300);
+}
+
+#[test]
 fn forgets_a_slow_reply_of_a_member_with_a_slow_clock() {
     let mut member = Member::log_on(60_000, true);
     member.advance_time(500);
