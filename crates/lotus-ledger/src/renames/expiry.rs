@@ -5,7 +5,7 @@
 //! and its dependents become incomplete: the ledger refuses their cancels unless it finds the order.
 //! A link without dependents stays until `2 * capacity` later failures, since a replace may yet name it.
 
-use super::{Key, Link, NewIdState, Renames, get_later_keys};
+use super::{IdChange, Key, Link, NewIdState, Renames, get_later_keys};
 use lotus_types::{OrderId, RequestId, Symbol, charge_reductions};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -92,7 +92,39 @@ impl Renames {
         {
             let parent = self.find_parent(symbol, self.links[&key]);
             self.failed.unchecked_keys.extend(parent.map(|(key, _)| key));
-            self.remove_link(key);
+            self.forget_link(key);
+        }
+    }
+
+    /// Removes the link at `key`, and records its new id unless that stands for no order.
+    fn forget_link(&mut self, key @ (symbol, order_id, _): Key) {
+        let link = self.links[&key];
+        let is_order_absent = link.is_previous_absent
+            && !link.may_lack_ids()
+            && self.find_parent(symbol, link).is_none();
+        if !link.is_exhausted && !is_order_absent {
+            self.forgotten.get_or_insert_default().insert_id((symbol, order_id));
+        }
+        self.remove_link(key);
+    }
+
+    pub(super) fn may_be_forgotten(&self, id: (Symbol, OrderId)) -> bool {
+        self.forgotten.as_ref().is_some_and(|forgotten| forgotten.may_contain_id(id))
+    }
+
+    /// Records that the ids in `change` have named an order, and not a forgotten replace.
+    pub(super) fn record_used_ids(&mut self, symbol: Symbol, change: IdChange) {
+        let Some(forgotten) = &mut self.forgotten else { return };
+        if let IdChange::Created(_, order_id, _) = change {
+            forgotten.record_use((symbol, order_id));
+        }
+        let Some(order_id) = change.get_lost_id() else { return };
+        forgotten.record_use((symbol, order_id));
+        // The order's creation has detached the dependents that preceded it.
+        let keys = get_later_keys((symbol, order_id, RequestId(0)));
+        for key in Vec::from_iter(self.iterate_dependents(keys)) {
+            charge_reductions(1);
+            self.links.entry(key).and_modify(|link| link.may_lack_parent = false);
         }
     }
 
@@ -116,7 +148,7 @@ impl Renames {
             charge_reductions(1);
             *max_length = 0;
         }
-        self.remove_link(key);
+        self.forget_link(key);
     }
 
     /// Returns the keys of the requests that name the id of `key` before another replace creates it.

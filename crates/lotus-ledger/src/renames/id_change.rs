@@ -21,6 +21,17 @@ pub(super) enum IdChange {
 }
 
 impl IdChange {
+    /// Returns the id that it takes from an order.
+    pub fn get_lost_id(self) -> Option<OrderId> {
+        match self {
+            Self::Created(.., source_id) => source_id,
+            Self::Removed(_, order_id) | Self::Ended(order_id) | Self::MassCanceled(order_id) => {
+                Some(order_id)
+            }
+            Self::None | Self::MassCancelFinished(_) | Self::Rejected(..) => None,
+        }
+    }
+
     /// Returns whether it can change a replace among the sorted `order_ids`.
     pub fn affects_ids(self, order_ids: &[OrderId]) -> bool {
         let contains_id = |order_id| order_ids.binary_search(&order_id).is_ok();

@@ -7,10 +7,12 @@
 //! the result does not depend on which reports the gateway had.
 
 mod expiry;
+mod forgotten;
 mod history;
 mod id_change;
 
 use expiry::{FAILED_CAPACITY, FailedLinks};
+use forgotten::ForgottenIds;
 pub(crate) use history::IdHistory;
 use id_change::IdChange;
 use lotus_types::{
@@ -69,11 +71,17 @@ struct Link {
     /// Whether the chain lacks an evicted link between this one and its parent, or ends here because
     /// this replace may have been a duplicate.
     is_incomplete: bool,
+    /// Whether a link that was removed before this replace may have been its parent.
+    may_lack_parent: bool,
     /// Whether `2 * FAILED_CAPACITY` later replaces have failed, so that it stays only for dependents.
     is_removable: bool,
 }
 
 impl Link {
+    fn may_lack_ids(self) -> bool {
+        self.is_incomplete || self.may_lack_parent
+    }
+
     fn get_valid_previous(self) -> Option<(OrderId, RequestId)> {
         self.previous.filter(|_| self.state.is_valid())
     }
@@ -124,6 +132,8 @@ pub struct Renames {
     /// The new ids of the same replaces, by `previous` and their own request id.
     by_previous_id: BTreeMap<(Key, RequestId), OrderId>,
     failed: FailedLinks,
+    /// `None` until a link that may lead to an order is removed for its age.
+    forgotten: Option<Box<ForgottenIds>>,
     /// The cancels without an outcome that name a link, and how many links each may carry.
     pending_cancels: BTreeMap<Key, usize>,
     /// The links that may be in [`NewIdState::MassCanceled`].
@@ -134,7 +144,7 @@ impl Renames {
     /// Returns whether no report can change it.
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
-        self.links.is_empty() && self.pending_cancels.is_empty()
+        self.links.is_empty() && self.pending_cancels.is_empty() && self.forgotten.is_none()
     }
 
     /// Records a request that has arrived from the client. Request ids must increase.
@@ -143,6 +153,10 @@ impl Renames {
         self.insert_replace(request, NewIdState::Unused);
         if !self.is_empty() && matches!(request.action, Action::Cancel { .. }) {
             self.insert_cancel(get_named_key(request));
+        } else if let (Some(forgotten), Action::New { order_id, .. }) =
+            (&mut self.forgotten, request.action)
+        {
+            forgotten.record_use((request.symbol, order_id));
         }
     }
 
@@ -202,7 +216,9 @@ impl Renames {
     #[inline(never)]
     fn insert_link(&mut self, key: Key, previous_id: OrderId, state: NewIdState) {
         self.remove_link(key);
-        self.links.insert(key, Link { state, ..Link::default() });
+        let may_lack_parent = self.may_be_forgotten((key.0, previous_id))
+            && self.find_link((key.0, previous_id, key.2)).is_none();
+        self.links.insert(key, Link { state, may_lack_parent, ..Link::default() });
         self.set_previous(key, Some((previous_id, key.2)));
     }
 
@@ -221,6 +237,7 @@ impl Renames {
         change: IdChange,
         is_in_partition: impl Fn(Symbol) -> bool,
     ) {
+        self.record_used_ids(symbol, change);
         match change {
             IdChange::None => {}
             IdChange::Created(request_id, order_id, source_id) => {
@@ -431,7 +448,7 @@ impl Renames {
             if is_cancel && link.is_exhausted && !std::mem::replace(&mut is_exhausted, true) {
                 max_length = chain.links.len() + lookup_length;
             }
-            chain.is_incomplete |= link.is_incomplete && !is_exhausted;
+            chain.is_incomplete |= link.may_lack_ids() && !is_exhausted;
             let Some((previous_id, _)) = link.previous else { break };
             if chain.links.len() == max_length {
                 (chain.is_incomplete, chain.native_id) =
@@ -477,7 +494,7 @@ impl Renames {
             let parent = parent.unwrap_or_default();
             (link.native_id, link.is_previous_absent) =
                 (parent.native_id, parent.is_previous_absent);
-            link.is_incomplete |= parent.is_incomplete && !parent.is_exhausted;
+            link.is_incomplete |= parent.may_lack_ids() && !parent.is_exhausted;
             link.is_exhausted |= parent.is_exhausted && !link.is_incomplete;
         }
     }

@@ -95,16 +95,24 @@ impl Connection {
 
     /// Passes `action` to the gateway alone.
     fn record_request(&mut self, action: Action) -> Request {
-        self.last_request_id += 1;
-        let (request_id, symbol) = (RequestId(self.last_request_id), "S0".parse().unwrap());
-        let request = Request { request_id, symbol, action };
+        let request = self.create_request(action);
         self.renames.handle_request(&request);
         request
     }
 
+    fn create_request(&mut self, action: Action) -> Request {
+        self.last_request_id += 1;
+        let (request_id, symbol) = (RequestId(self.last_request_id), "S0".parse().unwrap());
+        Request { request_id, symbol, action }
+    }
+
     /// Returns the reports of `SESSION` that `action` of `session` causes.
     fn apply_action(&mut self, session: SessionId, action: Action) -> Vec<ReportKind> {
-        let request = self.record_request(action);
+        let request = if session == SESSION {
+            self.record_request(action)
+        } else {
+            self.create_request(action)
+        };
         let (order_ids, state) = self.renames.find_chain(&request, false, self.observed_number);
         let (index, mut data) = create_entry(&self.replay, []);
         Command::Request(RequestCommand {
@@ -158,7 +166,9 @@ struct Alias {
     ids: Vec<u64>,
     /// The connection's `failure_count` before this replace, and before the first of its chain.
     failure_counts: (usize, usize),
-    /// Whether a replace in its chain has named an alias that had expired.
+    /// Whether a later new order with this id has failed.
+    is_reused: bool,
+    /// Whether a replace in its chain has named an alias that had expired and was reused.
     follows_expired_alias: bool,
 }
 
@@ -200,8 +210,11 @@ impl SequentialModel {
                     .chain([order_id])
                     .collect(),
                 failure_counts: (count, parent.map_or(count, |parent| parent.failure_counts.1)),
-                follows_expired_alias: parent
-                    .is_some_and(|parent| parent.has_expired(count, capacity)),
+                is_reused: false,
+                follows_expired_alias: parent.is_some_and(|parent| {
+                    parent.follows_expired_alias
+                        || (parent.is_reused && parent.has_expired(count, capacity))
+                }),
             };
             self.aliases.insert(new_id, alias);
             self.order_numbers.insert(new_id, *self.order_numbers.get(&order_id).unwrap_or(&0));
@@ -266,6 +279,9 @@ fn check_random_cancels(seed: u64, capacity: usize, counts: &mut CancelCounts) {
         let create_taker =
             |side| create_new(id, (side, 1, 1), TimeInForce::ImmediateOrCancel, OrderOptions::NONE);
         let failure_count = connection.failure_count;
+        if choice < 21 {
+            model.aliases.entry(id).and_modify(|alias| alias.is_reused = true);
+        }
         let reports = match choice {
             0..18 => connection.apply_action(SESSION, create_quote(id, Side::Buy, price)),
             18..21 => connection.apply_action(SESSION, create_taker(Side::Buy)),
@@ -454,9 +470,34 @@ fn rejects_the_cancel_of_a_finished_order_after_failed_replaces_were_removed() {
 }
 
 #[test]
-#[should_panic(expected = "UnknownOrder")]
-fn known_issue_replace_of_forgotten_id_misses_cancel() {
-    let reports = refuse_interleaved_replaces(8192).cancel_order(3);
-    let is_refused = reports.is_empty();
-    assert!(is_refused || find_canceled_id(&reports) == Some(1), "the cancel got {reports:?}");
+fn refuses_a_cancel_whose_replace_names_a_forgotten_id() {
+    for other_count in [8192, 30_000] {
+        let mut connection = refuse_interleaved_replaces(other_count);
+
+        assert_eq!(connection.cancel_order(3), []);
+        assert_eq!(find_canceled_id(&connection.cancel_order(1)), Some(1));
+    }
+}
+
+#[test]
+fn answers_ordinary_cancels_although_every_id_may_be_forgotten() {
+    let mut connection = Connection::new();
+    (1..=8200).for_each(|id| connection.refuse_replace(100_000, id));
+    for id in [1, 2, 3] {
+        connection.apply_action(SESSION, create_quote(id, Side::Buy, 1));
+    }
+    let taker =
+        create_new(9, (Side::Sell, 1, 1), TimeInForce::ImmediateOrCancel, OrderOptions::NONE);
+    connection.apply_action(TAKER, taker);
+    connection.apply_action(SESSION, create_replace(2, 4, 1));
+    connection.cancel_order(4);
+    connection.observe_reports(usize::MAX);
+    let refused_order = connection.record_request(create_quote(5, Side::Buy, 1));
+    connection.renames.handle_outcome(&refused_order);
+
+    for id in 1..=5 {
+        connection.refuse_replace(id, 10_000 + id);
+        let reports = connection.cancel_order(10_000 + id);
+        assert_eq!((reports.len(), find_canceled_id(&reports)), (1, (id == 3).then_some(3)));
+    }
 }
