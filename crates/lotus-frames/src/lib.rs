@@ -59,7 +59,38 @@ pub enum FrameHeader {
     SkipVote(PartitionId, CommandPosition),
     /// One [`PresenceMessage`] follows.
     Presence,
+    /// One [`PeerReplay`] follows.
+    PeerReplay(PartitionId),
 }
+
+/// Between a leader that no longer retains a session's next report and another replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerReplay {
+    /// The generation of the sender's history. A replica in another one ignores the message.
+    pub generation: u64,
+    /// The session whose reports are missing.
+    pub session: SessionId,
+    /// The number of the last report that it has.
+    pub after_number: u64,
+    /// The query or its answer.
+    pub body: PeerReplayBody,
+}
+
+/// The part of a [`PeerReplay`] that depends on its direction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerReplayBody {
+    /// Asks for the next reports. The leader repeats it until it has an answer.
+    Query {
+        /// The first log index that the leader can replay.
+        start_index: u64,
+    },
+    /// Consecutive reports, at most [`REPLAY_CHUNK_LENGTH`].
+    Reports(Vec<LabeledReport>),
+    /// The replica adds no report up to this number to those of the leader.
+    Expired(u64),
+}
+
+impl Item for PeerReplay {}
 
 /// How far a partition's output for one gateway has advanced. A gateway learns only committed
 /// positions, so one that is beyond the log proves that the log has lost entries.

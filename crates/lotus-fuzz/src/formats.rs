@@ -55,6 +55,10 @@ fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
         FrameHeader::Presence => {
             postcard::to_stdvec(&postcard::from_bytes::<(FrameHeader, PresenceMessage)>(frame)?)
         }
+        FrameHeader::PeerReplay(_) => postcard::to_stdvec(&postcard::from_bytes::<(
+            FrameHeader,
+            lotus_frames::PeerReplay,
+        )>(frame)?),
         header @ FrameHeader::SkipVote(..) => postcard::to_stdvec(&header),
     }
 }

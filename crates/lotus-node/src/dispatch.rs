@@ -65,6 +65,12 @@ impl Dispatcher {
                 presence.queue_frame(from, body, context);
                 Ok(())
             }),
+            FrameHeader::PeerReplay(partition) => {
+                (self.partitions.find_partition(partition)?.applier).call(|applier, _| {
+                    postcard::from_bytes(body)
+                        .map(|message| applier.handle_peer_replay(from, message))
+                })
+            }
             FrameHeader::SkipVote(partition, position) => {
                 (self.partitions.find_partition(partition)?.applier)
                     .call(|applier, _| applier.handle_skip_vote(from, position))

@@ -143,7 +143,12 @@ impl Applier {
                 }
             }
             (Upstream::Replay { session, after_number }, Some(_)) => {
-                self.queue_replay(ReplayQuery { gateway, nonce, session, after_number });
+                self.queue_replay(ReplayQuery {
+                    gateway,
+                    nonce: Some(nonce),
+                    session,
+                    after_number,
+                });
             }
         }
     }

@@ -172,6 +172,14 @@ impl Applier {
         self.skip_votes.handle_vote(voter, position, &self.partition);
     }
 
+    /// Handles a leader's query for reports that it has removed, or a replica's answer.
+    pub fn handle_peer_replay(&mut self, node: NodeId, message: lotus_frames::PeerReplay) {
+        let ledger =
+            if let Phase::Running(state) = &self.phase { Some(&state.ledger) } else { None };
+        self.replays.handle_peer_message(node, message, ledger, &self.partition);
+        self.partition.applier.wake();
+    }
+
     fn queue_replay(&mut self, query: ReplayQuery) {
         let Phase::Running(state) = &self.phase else { return };
         match query.find_loss(&state.ledger) {

@@ -1,10 +1,11 @@
-//! Sends the reports that a session has missed: from memory, or else from a background scan.
+//! Sends the reports that a session has missed: from memory, a background scan or another replica.
 //!
 //! Short gaps and long replays have separate lanes, each with its own rate and job queue, so that a
 //! missed fill never waits behind a day's history. Within a lane the firms take turns.
 
 mod buffers;
 mod fair_queue;
+mod peer_search;
 mod ring_search;
 mod scan_jobs;
 
@@ -18,9 +19,10 @@ use lotus_frames::{Downstream, REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT};
 use lotus_ledger::{Ledger, NumberedStream};
 use lotus_runtime::{ExitReason, JobQueue, Time, Waker};
 use lotus_types::{FirmId, Fork, LabeledReport, NodeId, SessionId, charge_reductions};
+use peer_search::PeerSearch;
 use ring_search::{RingResult, RingSearch};
 use scan_jobs::ScanJobs;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// A gap of more reports than this is a long replay.
@@ -33,10 +35,11 @@ const QUERY_REDUCTIONS: usize = 4;
 const JOB_QUEUES: [JobQueue; 2] = [JobQueue::Query, JobQueue::Scan];
 
 /// A gateway's request for the next reports of a session.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ReplayQuery {
     pub gateway: NodeId,
-    pub nonce: u64,
+    /// `None` if `gateway` is the leader, which asks on behalf of a gateway.
+    pub nonce: Option<u64>,
     pub session: SessionId,
     pub(crate) after_number: u64,
 }
@@ -75,8 +78,9 @@ type QueryKey = (SessionId, NodeId);
 
 struct OpenQuery {
     query: ReplayQuery,
-    /// Whether it is in a lane's queue. Otherwise it waits for a scan.
+    /// Whether it is in a lane's queue. Otherwise it waits for a scan or another replica.
     is_queued: bool,
+    search: PeerSearch,
 }
 
 #[derive(Default)]
@@ -89,6 +93,7 @@ struct ReplayLane {
 enum Answer {
     Ready(Downstream),
     Searching,
+    /// A scan is running, here or at another replica.
     Scanning,
 }
 
@@ -104,6 +109,8 @@ pub(super) struct Replays {
     expired_numbers: BTreeMap<SessionId, u64>,
     /// The report number up to which each session's replay stays in the long lane.
     long_replay_ends: BTreeMap<SessionId, u64>,
+    /// When the queries that wait for other replicas are queued again, in order of time.
+    peer_retries: VecDeque<(Time, SessionId)>,
     is_active: bool,
 }
 
@@ -118,8 +125,12 @@ impl Replays {
         charge_reductions(QUERY_REDUCTIONS);
         self.is_active = true;
         let key = (query.session, query.gateway);
-        let previous = self.queries.insert(key, OpenQuery { query, is_queued: true });
-        if previous.is_none_or(|previous| !previous.is_queued) {
+        let previous = self.queries.remove(&key);
+        let was_queued = previous.as_ref().is_some_and(|open| open.is_queued);
+        let previous = previous.filter(|open| open.query == query);
+        let search = previous.map(|open| open.search).unwrap_or_default();
+        self.queries.insert(key, OpenQuery { query, is_queued: true, search });
+        if !was_queued {
             let (lane_index, firm) = match query.create_request(ledger) {
                 Some(request) => (self.select_lane(request), request.firm),
                 None => (0, FirmId(0)),
@@ -159,6 +170,12 @@ impl Replays {
     ) -> Result<Option<Time>, ExitReason> {
         let (system, mut deadlines) = (&partition.system, [None; 4]);
         let now = system.get_time();
+        while let Some((_, session)) = self.peer_retries.pop_front_if(|(time, _)| *time <= now) {
+            self.queue_queries(session, &state.ledger);
+            if system.should_yield() {
+                break;
+            }
+        }
         for lane_index in 0..self.lanes.len() {
             while self.take_result(lane_index, &state.ledger, partition, now)?
                 && !system.should_yield()
@@ -176,7 +193,8 @@ impl Replays {
             deadlines[index + 2] =
                 (!lane.queue.is_empty()).then(|| now.max(lane.next_send_time - SEND_BURST));
         }
-        let deadline = deadlines.into_iter().flatten().min();
+        let retry_time = self.peer_retries.front().map(|&(time, _)| time);
+        let deadline = deadlines.into_iter().flatten().chain(retry_time).min();
         self.is_active = deadline.is_some();
         Ok(deadline)
     }
@@ -212,12 +230,16 @@ impl Replays {
                 self.long_replay_ends.extend(is_long.then_some((session, last_number)));
             }
         }
+        self.queue_queries(session, ledger);
+        Ok(true)
+    }
+
+    fn queue_queries(&mut self, session: SessionId, ledger: &Ledger) {
         charge_reductions(QUERY_REDUCTIONS);
-        let queries = self.queries.range((session, NodeId(0))..=(session, NodeId(u16::MAX)));
+        let queries = self.queries.range(get_query_keys(session));
         for query in queries.map(|(_, open)| open.query).collect::<Vec<_>>() {
             self.insert_query(query, ledger);
         }
-        Ok(true)
     }
 
     /// Handles the lane's next query. Returns false if there is none, or the rate allows none.
@@ -233,24 +255,33 @@ impl Replays {
         let key = (lane.next_send_time <= now + SEND_BURST).then(|| lane.queue.pop());
         let Some(Some(key)) = key else { return false };
         charge_reductions(QUERY_REDUCTIONS);
-        let OpenQuery { query, .. } = self.queries.remove(&key).expect("a queued query is open");
-        if streams.get_gateway_epoch(query.gateway, query.nonce).is_none() {
+        let OpenQuery { query, mut search, .. } =
+            self.queries.remove(&key).expect("a queued query is open");
+        if query
+            .nonce
+            .is_some_and(|nonce| streams.get_gateway_epoch(query.gateway, nonce).is_none())
+        {
             return true;
         }
         let mut report_count = 0;
-        match self.find_answer(query, state, partition) {
+        match self.find_answer(query, &mut search, state, partition) {
             Answer::Ready(answer) => {
                 if let Downstream::Replayed { reports, .. } = &answer {
                     report_count = reports.len();
                     charge_reductions(report_count);
                 }
-                streams.send(query.gateway, &answer);
+                match query.nonce {
+                    Some(_) => streams.send(query.gateway, &answer),
+                    None => query.answer_leader(answer, &state.ledger, partition),
+                }
             }
             Answer::Searching => {
                 report_count = REPLAY_CHUNK_LENGTH / 2;
                 self.insert_query(query, &state.ledger);
             }
-            Answer::Scanning => _ = self.queries.insert(key, OpenQuery { query, is_queued: false }),
+            Answer::Scanning => {
+                _ = self.queries.insert(key, OpenQuery { query, is_queued: false, search })
+            }
         }
         let send_time = &mut self.lanes[lane_index].next_send_time;
         *send_time = now.max(*send_time) + REPLAY_TIME_PER_REPORT * report_count as u32;
@@ -260,6 +291,7 @@ impl Replays {
     fn find_answer(
         &mut self,
         query: ReplayQuery,
+        search: &mut PeerSearch,
         PartitionState { ledger, reports: ring, .. }: &PartitionState,
         partition: &Partition,
     ) -> Answer {
@@ -268,18 +300,22 @@ impl Replays {
         if let Some(fork) = fork.filter(|fork| after_number >= fork.last_number) {
             return Answer::Ready(Downstream::Forked { session, fork });
         }
-        if let Some(&last_report_number) = self.expired_numbers.get(&session)
-            && after_number < last_report_number
-        {
-            // The session must reach the fork, which voids reports that it may have.
-            let last_report_number =
-                fork.map_or(last_report_number, |fork| fork.last_number.min(last_report_number));
-            return Answer::Ready(Downstream::ReportsExpired { session, last_report_number });
-        }
         let create_answer = |reports| Answer::Ready(Downstream::Replayed { session, reports });
         let Some(request) = query.create_request(ledger) else { return create_answer(Vec::new()) };
         if let Some(chunk) = self.buffers.take_chunk(session, after_number) {
             return create_answer(chunk);
+        }
+        if let Some(&expired_number) = self.expired_numbers.get(&session)
+            && after_number < expired_number
+        {
+            let Some(peer_number) = self.poll_peers(query, search, ledger, partition) else {
+                return Answer::Scanning;
+            };
+            let last_report_number = expired_number.min(peer_number);
+            // The session must reach the fork, which voids reports that it may have.
+            let last_report_number =
+                fork.map_or(last_report_number, |fork| fork.last_number.min(last_report_number));
+            return Answer::Ready(Downstream::ReportsExpired { session, last_report_number });
         }
         if request.count_reports() <= partition.options.ring_capacity.next_power_of_two() as u64
             && let Some(record) = ledger.sessions.get(session)
@@ -295,6 +331,10 @@ impl Replays {
         self.lanes[lane_index].scans.requests.push(request);
         Answer::Scanning
     }
+}
+
+fn get_query_keys(session: SessionId) -> std::ops::RangeInclusive<QueryKey> {
+    (session, NodeId(0))..=(session, NodeId(u16::MAX))
 }
 
 fn drop_in_background(partition: &Partition, value: impl Send + 'static) {

@@ -177,48 +177,87 @@ fn reads_offline_the_days_that_only_one_replica_has_removed() {
     assert_eq!(violations, Vec::<String>::new());
 }
 
-/// Asserts that a session gets a replay of the day that only the node of `select_node` has removed.
-fn replay_after_removal(select_node: fn(Roles) -> usize) {
+/// Asserts whether a session gets a replay of the day that the nodes of `select_nodes` have removed.
+/// The third replica pauses at the login for `pause_duration`.
+fn replay_after_removal(
+    select_nodes: fn(Roles) -> Vec<usize>,
+    pause_duration: u64,
+    is_replay_expected: bool,
+) {
     let adjust_plan = |plan: &mut Plan| {
         set_small_files(plan);
         plan.replica.leader_return_delay = std::time::Duration::from_millis(100);
+        plan.venue.session_heartbeat_interval = std::time::Duration::from_secs(10);
     };
     let violations = run_script(0, adjust_plan, |simulation, roles| {
         simulation.plan.retention.retained_day_count = Some(0);
-        run_fault(simulation, &create_kill(&[select_node(roles)]), ROUND_TRIP)?;
-        simulation.wait_until_healthy()?;
+        for node in select_nodes(roles) {
+            run_fault(simulation, &create_kill(&[node]), ROUND_TRIP)?;
+            simulation.wait_until_healthy()?;
+        }
         simulation.run_for(2 * SECOND)?;
         trade_day(simulation, 1)?;
-        wait_for_removal(simulation, &[select_node(roles)])?;
+        wait_for_removal(simulation, &select_nodes(roles))?;
+        send_traffic(simulation, 100)?;
         assert_eq!(simulation.find_leader(PARTITION), Some(roles.leader));
         simulation.access_member(0, |member, context| member.disconnect(context));
         simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
 
         let position =
             PartitionPosition { partition: PARTITION, last_report_number: 1, is_urgent: true };
-        let messages = Connection::log_in_with_positions(simulation, GATEWAY, 1, vec![position])
-            .receive_messages(simulation, SECOND)?;
+        let mut connection =
+            Connection::log_in_with_positions(simulation, GATEWAY, 1, vec![position]);
+        if pause_duration > 0 {
+            run_fault(simulation, &Fault::Pause { nodes: vec![roles.third] }, pause_duration)?;
+        }
+        let mut messages = Vec::new();
+        for _ in 0..50 {
+            messages.extend(connection.receive_messages(simulation, ROUND_TRIP)?);
+        }
 
-        let first = messages.iter().find(|message| {
-            matches!(message, ServerMessage::Report(_) | ServerMessage::ReportsExpired { .. })
-        });
-        let is_replayed =
-            matches!(first, Some(ServerMessage::Report(report)) if report.number == 2);
-        assert!(is_replayed, "the replay starts with {first:?}");
-        Ok(())
+        let (mut last_number, mut is_replayed) = (1, true);
+        for message in &messages {
+            match *message {
+                ServerMessage::Report(report) => {
+                    last_number += 1;
+                    assert_eq!(report.number, last_number);
+                }
+                ServerMessage::ReportsExpired { last_report_number, .. } => {
+                    (last_number, is_replayed) = (last_report_number, false)
+                }
+                ServerMessage::ReplayComplete { last_report_number, .. } => {
+                    assert_eq!(
+                        (last_number, is_replayed),
+                        (last_report_number, is_replay_expected)
+                    );
+                    return Ok(());
+                }
+                _ => {}
+            }
+        }
+        Err(vec![format!(
+            "the replay is incomplete after a pause of {pause_duration} ns: {messages:?}"
+        )])
     });
     assert_eq!(violations, Vec::<String>::new());
 }
 
 #[test]
 fn replays_the_reports_that_only_a_standby_has_removed() {
-    replay_after_removal(|roles| roles.third);
+    replay_after_removal(|roles| vec![roles.third], 0, true);
 }
 
 #[test]
-#[should_panic(expected = "the replay starts with Some(ReportsExpired")]
-fn known_issue_replay_expires_at_leader_only() {
-    replay_after_removal(|roles| roles.leader);
+fn replays_the_reports_that_only_the_leader_has_removed() {
+    replay_after_removal(|roles| vec![roles.leader], 0, true);
+}
+
+#[test]
+fn replays_the_reports_that_only_a_paused_replica_retains_unless_it_stays_silent() {
+    for (seconds, is_replay_expected) in [(0, true), (3, true), (5, false)] {
+        let select_nodes = |roles: Roles| vec![roles.leader, roles.successor];
+        replay_after_removal(select_nodes, seconds * SECOND, is_replay_expected);
+    }
 }
 
 #[test]

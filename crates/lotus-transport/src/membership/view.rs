@@ -64,7 +64,12 @@ impl Peers {
     /// Returns whether `node` seems to have failed or to be cut off, in either direction. A peer is
     /// suspected until its first link. The local node never is.
     pub fn is_suspected(&self, node: NodeId) -> bool {
-        self.get_peer(node).borrow().suspected_since.is_some()
+        self.get_suspicion_time(node).is_some()
+    }
+
+    /// Returns since when `node` is suspected, if it is.
+    pub fn get_suspicion_time(&self, node: NodeId) -> Option<Time> {
+        self.get_peer(node).borrow().suspected_since
     }
 
     /// Returns whether this node is on the minority side of a cut: it reaches neither a majority of

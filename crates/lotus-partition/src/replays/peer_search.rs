@@ -1,0 +1,160 @@
+//! Fetches from the other replicas the reports that the leader no longer retains
+//! (`journal/bug-replay_expires_at_leader_only.md`).
+//!
+//! A replica answers from its committed log, so every replica of a generation has the same report
+//! under a number. The leader repeats its query, and either side may therefore drop any message.
+
+use super::{QUERY_REDUCTIONS, ReplayQuery, Replays, get_query_keys};
+use crate::Partition;
+use lotus_frames::{Downstream, FrameHeader, PeerReplay, PeerReplayBody, send_frame};
+use lotus_ledger::Ledger;
+use lotus_ledger::encoding::Item;
+use lotus_runtime::Time;
+use lotus_types::{NodeId, charge_reductions};
+use std::time::Duration;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A replica that has been suspected for this long is skipped, because the session's orders wait too.
+const SUSPICION_TIMEOUT: Duration = Duration::from_secs(4);
+/// The longest wait for a replica that is reachable, but rebuilds, backfills or scans.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The leader's search for the reports of one query.
+#[derive(Default)]
+pub(super) struct PeerSearch {
+    deadline: Option<Time>,
+    next_retry_time: Time,
+    /// The replicas that were asked since the last retry.
+    asked_nodes: Vec<NodeId>,
+    /// The replicas that lack the next report, each with the last number that it lacks.
+    expiries: Vec<(NodeId, u64)>,
+}
+
+impl ReplayQuery {
+    fn send_to_peer(
+        &self,
+        node: NodeId,
+        body: PeerReplayBody,
+        generation: u64,
+        partition: &Partition,
+    ) {
+        let Self { session, after_number, .. } = *self;
+        let message = PeerReplay { generation, session, after_number, body };
+        let header = FrameHeader::PeerReplay(partition.id);
+        send_frame(&partition.peers, node, header, |output| message.append_to(output));
+    }
+
+    pub(super) fn answer_leader(&self, answer: Downstream, ledger: &Ledger, partition: &Partition) {
+        let body = match answer {
+            Downstream::Replayed { reports, .. } => PeerReplayBody::Reports(reports),
+            Downstream::ReportsExpired { last_report_number, .. } => {
+                PeerReplayBody::Expired(last_report_number)
+            }
+            _ => PeerReplayBody::Expired(u64::MAX),
+        };
+        self.send_to_peer(self.gateway, body, ledger.generations.get_current_number(), partition);
+    }
+}
+
+impl Replays {
+    /// Asks the other replicas for the reports of `query`. Once none remains to wait for, returns the
+    /// last report number that all of them lack.
+    pub(super) fn poll_peers(
+        &mut self,
+        query: ReplayQuery,
+        search: &mut PeerSearch,
+        ledger: &Ledger,
+        partition: &Partition,
+    ) -> Option<u64> {
+        let (Partition { group, peers, .. }, now) = (partition, partition.system.get_time());
+        let mut nodes = group.get_voters();
+        nodes.retain(|&node| {
+            node != peers.get_local_node()
+                && search.expiries.iter().all(|&(other, _)| other != node)
+                && peers.get_suspicion_time(node).is_none_or(|time| now < time + SUSPICION_TIMEOUT)
+        });
+        let deadline = *search.deadline.get_or_insert(now + ANSWER_TIMEOUT);
+        if query.nonce.is_none() || nodes.is_empty() || now >= deadline {
+            return Some(
+                search.expiries.iter().map(|&(_, number)| number).min().unwrap_or(u64::MAX),
+            );
+        }
+        // Until the first retry, only one replica scans its log.
+        if now + ANSWER_TIMEOUT < deadline + RETRY_INTERVAL {
+            nodes.sort_by_key(|&node| peers.is_suspected(node));
+            nodes.truncate(1);
+        }
+        if now >= search.next_retry_time {
+            search.next_retry_time = now + RETRY_INTERVAL;
+            search.asked_nodes.clear();
+            self.peer_retries.push_back((search.next_retry_time, query.session));
+        }
+        nodes.retain(|node| !search.asked_nodes.contains(node));
+        for node in nodes {
+            let start_index = group.get_archive().find_replayable_start();
+            query.send_to_peer(
+                node,
+                PeerReplayBody::Query { start_index },
+                ledger.generations.get_current_number(),
+                partition,
+            );
+            search.asked_nodes.push(node);
+        }
+        None
+    }
+
+    /// `ledger` is `None` while this replica rebuilds.
+    pub fn handle_peer_message(
+        &mut self,
+        node: NodeId,
+        PeerReplay { generation, session, after_number, body }: PeerReplay,
+        ledger: Option<&Ledger>,
+        partition: &Partition,
+    ) {
+        charge_reductions(QUERY_REDUCTIONS);
+        let (query, group) =
+            (ReplayQuery { gateway: node, nonce: None, session, after_number }, &partition.group);
+        if let PeerReplayBody::Query { start_index } = body
+            && (group.is_disk_hung() || group.get_archive().find_replayable_start() >= start_index)
+        {
+            return query.send_to_peer(
+                node,
+                PeerReplayBody::Expired(u64::MAX),
+                generation,
+                partition,
+            );
+        }
+        let Some(ledger) =
+            ledger.filter(|ledger| ledger.generations.get_current_number() == generation)
+        else {
+            return;
+        };
+        match body {
+            PeerReplayBody::Query { .. } => {
+                let is_open =
+                    self.queries.get(&(session, node)).is_some_and(|open| open.query == query);
+                if !is_open && group.get_leader() == Some(node) {
+                    self.insert_query(query, ledger);
+                }
+            }
+            answer => {
+                let queries = self.queries.range_mut(get_query_keys(session)).map(|(_, open)| open);
+                let mut queries = queries.filter(|open| open.query.after_number == after_number);
+                match answer {
+                    PeerReplayBody::Expired(number) => {
+                        queries.for_each(|open| open.search.expiries.push((node, number)))
+                    }
+                    // A replica that lags has no reports yet, and is asked again.
+                    PeerReplayBody::Reports(reports)
+                        if !reports.is_empty() && queries.next().is_some() =>
+                    {
+                        charge_reductions(reports.len());
+                        self.buffers.replace_reports(session, [reports].into());
+                    }
+                    _ => return,
+                }
+                self.queue_queries(session, ledger);
+            }
+        }
+    }
+}
