@@ -97,13 +97,13 @@ impl Renames {
     }
 
     /// Removes the link at `key`, and records its new id unless that stands for no order.
-    fn forget_link(&mut self, key @ (symbol, order_id, _): Key) {
+    fn forget_link(&mut self, key @ (symbol, order_id, request_id): Key) {
         let link = self.links[&key];
         let is_order_absent = link.is_previous_absent
             && !link.may_lack_ids()
             && self.find_parent(symbol, link).is_none();
         if !link.is_exhausted && !is_order_absent {
-            self.forgotten.get_or_insert_default().insert_id((symbol, order_id));
+            self.forgotten.get_or_insert_default().insert_id((symbol, order_id), request_id);
         }
         self.remove_link(key);
     }
@@ -115,6 +115,17 @@ impl Renames {
     /// Records that the ids in `change` have named an order, and not a forgotten replace.
     pub(super) fn record_used_ids(&mut self, symbol: Symbol, change: IdChange) {
         let Some(forgotten) = &mut self.forgotten else { return };
+        let request_id = match change {
+            IdChange::Created(request_id, ..) | IdChange::Removed(request_id, _) => {
+                Some(request_id)
+            }
+            IdChange::MassCanceled(_) => self.pending_mass_cancels.first().copied(),
+            _ => None,
+        };
+        // A forgotten replace may have reused the id since that request.
+        if request_id.is_some_and(|id| id < forgotten.last_request_id) {
+            return;
+        }
         if let IdChange::Created(_, order_id, _) = change {
             forgotten.record_use((symbol, order_id));
         }

@@ -4,7 +4,7 @@
 //! A Bloom filter has the removed ids. It can fill up, so the ids that orders have recently had are
 //! kept exactly, and override it. An error of either only causes a refusal.
 
-use lotus_types::{OrderId, Symbol, charge_reductions};
+use lotus_types::{OrderId, RequestId, Symbol, charge_reductions};
 use std::collections::BTreeSet;
 
 const BIT_INDEX_WIDTH: u32 = 20;
@@ -15,6 +15,8 @@ const MULTIPLIERS: [u64; 3] = [0x9e37_79b9_7f4a_7c15, 0xbf58_476d_1ce4_e5b9, 0x9
 const USED_CAPACITY: usize = 8192;
 
 pub(super) struct ForgottenIds {
+    /// The highest request id of a removed link.
+    pub last_request_id: RequestId,
     filter: Box<[u64]>,
     /// The ids that an order has had since their last link was removed, the newer set first.
     used_ids: [BTreeSet<(Symbol, OrderId)>; 2],
@@ -22,12 +24,17 @@ pub(super) struct ForgottenIds {
 
 impl Default for ForgottenIds {
     fn default() -> Self {
-        Self { filter: vec![0; WORD_COUNT].into(), used_ids: Default::default() }
+        Self {
+            last_request_id: RequestId(0),
+            filter: vec![0; WORD_COUNT].into(),
+            used_ids: Default::default(),
+        }
     }
 }
 
 impl ForgottenIds {
-    pub fn insert_id(&mut self, id: (Symbol, OrderId)) {
+    pub fn insert_id(&mut self, id: (Symbol, OrderId), request_id: RequestId) {
+        self.last_request_id = request_id.max(self.last_request_id);
         compute_bits(id).into_iter().for_each(|(index, mask)| self.filter[index] |= mask);
         self.used_ids.iter_mut().for_each(|ids| _ = ids.remove(&id));
     }

@@ -20,7 +20,7 @@ use lotus_types::{
     charge_reductions,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 /// A cancel carries its whole chain, because any id in it may be the live one. A chain is longer than
@@ -136,6 +136,8 @@ pub struct Renames {
     forgotten: Option<Box<ForgottenIds>>,
     /// The cancels without an outcome that name a link, and how many links each may carry.
     pending_cancels: BTreeMap<Key, usize>,
+    /// The mass cancels and kill switch requests without an outcome.
+    pending_mass_cancels: BTreeSet<RequestId>,
     /// The links that may be in [`NewIdState::MassCanceled`].
     mass_canceled_keys: Vec<Key>,
 }
@@ -151,7 +153,9 @@ impl Renames {
     #[inline]
     pub fn handle_request(&mut self, request: &Request) {
         self.insert_replace(request, NewIdState::Unused);
-        if !self.is_empty() && matches!(request.action, Action::Cancel { .. }) {
+        if is_mass_cancel(&request.action) {
+            self.pending_mass_cancels.insert(request.request_id);
+        } else if !self.is_empty() && matches!(request.action, Action::Cancel { .. }) {
             self.insert_cancel(get_named_key(request));
         } else if let (Some(forgotten), Action::New { order_id, .. }) =
             (&mut self.forgotten, request.action)
@@ -316,7 +320,9 @@ impl Renames {
     /// Ends a request. A replace counts as failed, unless its report has removed it.
     #[inline]
     pub fn handle_outcome(&mut self, request: &Request) {
-        if self.is_empty() {
+        if is_mass_cancel(&request.action) {
+            self.pending_mass_cancels.remove(&request.request_id);
+        } else if self.is_empty() {
         } else if let Action::Cancel { .. } = request.action {
             self.pending_cancels.remove(&get_named_key(request));
         } else if let Some(key) =
@@ -533,6 +539,11 @@ fn get_earlier_keys(key @ (symbol, order_id, _): Key) -> std::ops::Range<Key> {
 
 fn get_later_keys(key @ (symbol, order_id, _): Key) -> RangeInclusive<Key> {
     key..=(symbol, order_id, RequestId(u64::MAX))
+}
+
+fn is_mass_cancel(action: &Action) -> bool {
+    use lotus_types::ProtectionAction::{KillSwitch, MassCancel};
+    matches!(action, Action::Protection(MassCancel { .. } | KillSwitch { .. }))
 }
 
 fn get_named_key(request: &Request) -> Key {
