@@ -11,6 +11,8 @@ import pytest
 from lotus_exchange import (
     ConnectionOptions,
     Credentials,
+    DropCopySubscriber,
+    ExpiredError,
     InDoubtError,
     OrderBook,
     ProtocolError,
@@ -18,6 +20,7 @@ from lotus_exchange import (
     Side,
     TimeInForce,
     Voided,
+    channels,
     format_price,
     get_partition,
     messages,
@@ -161,6 +164,23 @@ async def test_voids_only_earlier_requests_that_their_partition_did_not_replay()
     assert all(
         isinstance(future.exception(), InDoubtError) for future in (other_partition, current)
     )
+
+
+async def test_waits_for_a_silent_replica_before_it_reports_an_expiry(monkeypatch):
+    options = ConnectionOptions(["127.0.0.1:1"], CREDENTIALS)
+    subscriber, channel = DropCopySubscriber(options), channels.Channel(0, 1, channels.Backoff())
+    subscriber._replicas = [["expired", "silent"]]
+    monkeypatch.setattr(subscriber, "_move_channel", lambda _: None)
+
+    def handle_expiry(now):
+        with monkeypatch.context() as patch:
+            patch.setattr("time.monotonic", lambda: now)
+            subscriber._handle_expiry(channel, "expired")
+
+    handle_expiry(100)
+    handle_expiry(103.9)
+    with pytest.raises(ExpiredError):
+        handle_expiry(104)
 
 
 async def test_does_not_void_a_request_whose_report_may_have_expired():

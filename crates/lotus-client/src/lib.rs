@@ -46,6 +46,7 @@
 mod attempts;
 mod blocking;
 mod book;
+mod expiry_search;
 mod fix;
 mod gateways;
 mod machine;

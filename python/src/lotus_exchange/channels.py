@@ -6,6 +6,7 @@ moves continues at its next number, and anything left over from an earlier subsc
 
 import asyncio
 import itertools
+import time
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager, closing
 from dataclasses import dataclass, field
@@ -34,6 +35,8 @@ UNKNOWN_NUMBER = 0
 """The next number of a channel until its snapshot is complete or its live stream starts."""
 DAY_START_NUMBER = 2**64 - 1
 """Asks for the first message of the current trading day. `Subscribed` then has its number."""
+_EXPIRY_TIMEOUT = 4
+"""The seconds for which the search for an expired message waits for replicas that do not answer."""
 
 
 @dataclass
@@ -47,6 +50,8 @@ class Channel:
     """The replica in use, or `None` between two."""
     expiries: set[tuple[str, int]] = field(default_factory=set)
     """The replicas that no longer retain the next message, each with its number."""
+    expiry_deadline: float = 0
+    """When the search for that message stops waiting for the other replicas."""
 
 
 class ChannelSubscriber(Client[Event]):
@@ -167,7 +172,10 @@ class ChannelSubscriber(Client[Event]):
         """Moves the channel until all replicas are tried, since each has its own retention."""
         number = channel.next_number
         addresses = {expiry[0] for expiry in channel.expiries if expiry[1] == number}
-        if address in addresses or {address, *addresses} >= set(self._replicas[channel.partition]):
+        if not addresses:
+            channel.expiry_deadline = time.monotonic() + _EXPIRY_TIMEOUT
+        has_timed_out = address in addresses and time.monotonic() >= channel.expiry_deadline
+        if has_timed_out or {address, *addresses} >= set(self._replicas[channel.partition]):
             raise ExpiredError(f"the next message of channel {channel.partition} has expired")
         channel.expiries = {(expired, number) for expired in (address, *addresses)}
         self._move_channel(channel)

@@ -1,6 +1,7 @@
 //! Reads one channel over SoupBinTCP, from whichever node can serve it.
 
 use super::{StreamEvent, StreamPosition};
+use crate::expiry_search::ExpirySearch;
 use crate::machine::{CommandQueue, MILLISECOND, convert_to_ns};
 use crate::retry::{Backoff, Timeout};
 use crate::{Command, ConnectionId, Credentials, StateMachine, TlsOptions};
@@ -85,8 +86,7 @@ pub struct SoupReceiver {
     options: SoupOptions,
     next_position: StreamPosition,
     has_started: bool,
-    /// The nodes at which `next_position` has expired, and that position.
-    expiries: Vec<(SocketAddr, StreamPosition)>,
+    expiry_search: Option<ExpirySearch<SocketAddr, StreamPosition>>,
     phase: Phase,
     address_index: usize,
     backoff: Backoff,
@@ -105,7 +105,7 @@ impl SoupReceiver {
             options,
             next_position: start,
             has_started: false,
-            expiries: Vec::new(),
+            expiry_search: None,
             phase: Phase::WaitingUntil(0),
             backoff: Backoff::default(),
             random: SeedableRng::seed_from_u64(seed),
@@ -182,7 +182,7 @@ impl SoupReceiver {
             phase: Phase::Connected(link),
             next_position,
             has_started,
-            expiries,
+            expiry_search,
             options,
             address_index,
             ..
@@ -200,13 +200,16 @@ impl SoupReceiver {
                     return Err(LinkEnd::Refused);
                 }
                 (_, ServerPacket::Debug(text)) if text == EXPIRED_TEXT.as_bytes() => {
-                    // Another replica may retain more. By a node's second answer, all were tried.
-                    expiries.retain(|(_, position)| position == next_position);
-                    if expiries.contains(&(address, *next_position)) {
+                    if ExpirySearch::record_expiry(
+                        expiry_search,
+                        *next_position,
+                        address,
+                        &options.addresses,
+                        now,
+                    ) {
                         events.push(StreamEvent::Expired(*next_position));
                         return Err(LinkEnd::Refused);
                     }
-                    expiries.push((address, *next_position));
                     return Err(LinkEnd::Failed);
                 }
                 (_, ServerPacket::Debug(text)) => match parse_addresses(text) {
@@ -225,6 +228,10 @@ impl SoupReceiver {
                 (false, ServerPacket::LoginRejected(RejectReason::NotAuthorized)) => {
                     events.push(StreamEvent::NotAuthorized);
                     return Err(LinkEnd::Refused);
+                }
+                (false, ServerPacket::LoginRejected(_)) => {
+                    expiry_search.as_mut().map(|search| search.record_answer(address));
+                    return Err(LinkEnd::Failed);
                 }
                 (true, ServerPacket::Sequenced(bytes)) if is_snapshot => {
                     if let Ok(SnapshotEnd { next_sequence }) = SnapshotEnd::decode(bytes) {

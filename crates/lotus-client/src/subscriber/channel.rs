@@ -6,6 +6,7 @@
 
 use super::link::CopyHeader;
 use super::{FeedAnomaly, Snapshot, Start, SubscriberEvent, Subscription};
+use crate::expiry_search::ExpirySearch;
 use crate::{InstrumentSnapshot, RestingOrder};
 use lotus_protocol::{ClientMessage, DAY_START_NUMBER, ServerMessage};
 use lotus_types::{DropCopy, PartitionId};
@@ -42,8 +43,7 @@ pub(super) struct Channel {
     pub link_indexes: Vec<usize>,
     /// Replicas that have failed the channel since it last made progress.
     pub failed_link_indexes: Vec<usize>,
-    /// Replicas that no longer retain the message at this start.
-    expiries: Vec<(usize, Option<Start>)>,
+    expiry_search: Option<ExpirySearch<usize, Option<Start>>>,
     /// What remains to be delivered. Its start is `Start::Number` once the stream has begun.
     pub subscription: Option<Subscription>,
     pub assignment: Option<Assignment>,
@@ -55,7 +55,7 @@ impl Channel {
             partition,
             link_indexes: Vec::new(),
             failed_link_indexes: Vec::new(),
-            expiries: Vec::new(),
+            expiry_search: None,
             subscription: None,
             assignment: None,
         }
@@ -65,15 +65,16 @@ impl Channel {
         self.assignment = Some(Assignment { link_index, ..Assignment::default() });
     }
 
-    /// Records that the next message has expired at `link_index`. Returns whether every replica has
-    /// been tried: all have said so, or the search has come back to this one.
-    pub fn record_expiry(&mut self, link_index: usize) -> bool {
+    /// Records that the next message has expired at `link_index`. Returns whether the search is over.
+    pub fn record_expiry(&mut self, link_index: usize, now: u64) -> bool {
         let start = self.subscription.map(|subscription| subscription.start);
-        self.expiries.retain(|expiry| expiry.1 == start);
-        let is_repeated = self.expiries.contains(&(link_index, start));
-        self.expiries.push((link_index, start));
-        is_repeated
-            || self.link_indexes.iter().all(|&index| self.expiries.contains(&(index, start)))
+        ExpirySearch::record_expiry(
+            &mut self.expiry_search,
+            start,
+            link_index,
+            &self.link_indexes,
+            now,
+        )
     }
 
     pub fn get_link_index(&self) -> Option<usize> {

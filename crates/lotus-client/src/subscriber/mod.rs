@@ -262,7 +262,7 @@ impl SubscriberState {
             if let ServerMessage::SubscribeRejected { reason, .. } = message {
                 match reason {
                     // Each node applies its own retention.
-                    SubscribeRejectReason::Expired if channel.record_expiry(link_index) => {
+                    SubscribeRejectReason::Expired if channel.record_expiry(link_index, now) => {
                         return Err(DisconnectReason::Expired(partition));
                     }
                     SubscribeRejectReason::HistoryLost => {

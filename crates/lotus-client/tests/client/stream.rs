@@ -2,7 +2,7 @@
 
 use lotus_client::*;
 use lotus_itch::mold::{Header, PacketWriter};
-use lotus_itch::soup::{ClientPacket, ServerPacket};
+use lotus_itch::soup::{ClientPacket, RejectReason, ServerPacket};
 use lotus_itch::{Content, SessionName, SnapshotEnd};
 use lotus_types::{PartitionId, Secret, SessionId};
 use std::io::Write;
@@ -57,6 +57,40 @@ fn requests_only_what_both_lines_lost_and_changes_node_after_a_timeout() {
             Ok(Header { session, sequence: 11, count: 3 })
         );
         assert_eq!(server, get_address(port));
+    }
+}
+
+#[test]
+fn waits_for_a_silent_node_before_it_reports_an_expiry() {
+    for (is_silent, expected_times) in [(false, 0..SECOND), (true, 4 * SECOND..10 * SECOND)] {
+        let credentials = Credentials { session: SessionId(0), secret: Secret([1; 32]) };
+        let options = SoupOptions::new(vec![get_address(1), get_address(2)], credentials).unwrap();
+        let position = StreamPosition { session: get_session(Content::Itch, 1), sequence: 1 };
+        let mut receiver = SoupReceiver::new(options, position);
+        let (mut now, mut events) = (0, Vec::new());
+
+        while events.is_empty() && now < expected_times.end {
+            now = receiver.get_next_deadline().unwrap();
+            receiver.handle_timer(now, &mut events);
+            let (mut connection, mut response) = (None, Vec::new());
+            receiver.drain_commands(|command| {
+                if let Command::Connect(id, address) = command {
+                    connection = Some((id, address.port()));
+                }
+            });
+            let Some((id, port)) = connection.filter(|&(_, port)| port == 1 || !is_silent) else {
+                continue;
+            };
+            let packet = match port {
+                1 => ServerPacket::Debug(lotus_itch::EXPIRED_TEXT.as_bytes()),
+                _ => ServerPacket::LoginRejected(RejectReason::SessionUnavailable),
+            };
+            packet.encode(&mut response);
+            receiver.handle_input(now, id, &response, &mut events);
+        }
+
+        assert!(matches!(events[..], [StreamEvent::Expired(_)]), "{events:?}");
+        assert!(expected_times.contains(&now), "it stopped at {now} ns");
     }
 }
 

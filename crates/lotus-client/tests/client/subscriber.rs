@@ -141,7 +141,9 @@ fn leaves_replicas_that_are_stale_rejecting_or_unresponsive() {
 fn stops_only_if_the_next_message_has_expired_at_every_replica_that_answers() {
     let reason = SubscribeRejectReason::Expired;
     let expired = ServerMessage::SubscribeRejected { partition: CHANNEL, reason };
-    for is_third_replica_down in [false, true] {
+    for (is_third_replica_down, duration_ms, is_stop_expected) in
+        [(false, 100, true), (true, 3500, false), (true, 4500, true)]
+    {
         let mut harness = Harness::start_subscription(Start::Number(1), None);
         harness.serve_node(1);
         harness.deliver(1, expired.clone());
@@ -149,7 +151,7 @@ fn stops_only_if_the_next_message_has_expired_at_every_replica_that_answers() {
         harness.deliver_stream(2, 1..3);
         harness.deliver(2, expired.clone());
 
-        for _ in 0..10 {
+        for _ in 0..duration_ms / 10 {
             for node in REPLICAS {
                 if harness.serve_node(node).contains(&create_subscribe(3, 0)) {
                     match node == 3 && is_third_replica_down {
@@ -163,7 +165,7 @@ fn stops_only_if_the_next_message_has_expired_at_every_replica_that_answers() {
 
         assert_eq!(harness.list_numbers(), [1, 2]);
         let stop = SubscriberEvent::Stopped(DisconnectReason::Expired(CHANNEL));
-        assert_eq!(harness.events.last(), Some(&stop));
+        assert_eq!(harness.events.last() == Some(&stop), is_stop_expected, "{duration_ms} ms");
     }
 }
 
