@@ -6,7 +6,14 @@ Status: open
 - **Symptom.** A request gets the report of an earlier process's request, instead of `Voided`. The client's clock must have gone back so that the new process
   starts among the ids that the old one used after its last save, a window of one microsecond per request. The request must also be sent, and its
   connection lost, before the partition's first `ReplayComplete`.
-- **Cause.** Only the clock separates the ids of two processes until then, and a replayed report is matched by its id alone.
-- **No fix was built.** Holding requests until `ReplayComplete` would make cancels wait for the replay, which the manual rules out. Comparing the order id voids
-  a cancel wrongly after a failed replace. An exact match needs the login epoch in each report, which changes the protocol.
-- **Test.** `known_issue_clock_step_repeats_request_id` in `crates/lotus-client/tests/client/outcomes.rs`.
+- **Cause.** Only the clock separates the ids of two processes until then, and a replayed report was matched by its id alone.
+- **Partial fix.** Until a partition's first `ReplayComplete`, both libraries also compare the report's type, symbol and order id with the request. Once the process has sent
+  a replace, they ignore the order id for cancels and status requests, which can be answered under an earlier one. They ignore the symbol for mass requests.
+- **What remains.** The predecessor's request with the same id was also alike in those fields. If it was identical, no client can do better: it sends and receives the same
+  bytes whether its own request or the predecessor's has caused the report. These designs were rejected unbuilt:
+  - Holding requests until `ReplayComplete` makes cancels wait for the replay, which the manual rules out.
+  - Skipping a fixed number of ids after the saved one puts the ids ahead of the clock, so the first requests of a later client without a position are `Invalid`.
+  - A report's timestamp is on the leader's clock, so comparing it can void an executed request.
+  - The ledger knows where the reports of the last connection begin, but not those of earlier ones. An exact match needs the login epoch in each report, which changes the protocol.
+- **Tests.** `takes_no_report_of_another_order_as_an_outcome_after_a_clock_step` and `known_issue_clock_step_repeats_request_id` in
+  `crates/lotus-client/tests/client/outcomes.rs`, and `test_takes_no_report_of_another_order_as_an_outcome_in_the_first_replay`.

@@ -135,6 +135,12 @@ def create_report(number, request_id):
     )
 
 
+def create_cancel(request_id, symbol, order_id=1):
+    return messages.Cancel(
+        request_id=request_id, symbol=symbol, expiry=0, order_id=order_id, side=Side.BUY
+    )
+
+
 def create_replay_complete(last_report_number):
     return messages.ReplayComplete(
         partition=0, last_report_number=last_report_number, highest_request_id=0
@@ -145,11 +151,11 @@ async def test_voids_only_earlier_requests_that_their_partition_did_not_replay()
     ledger = Ledger(SessionPosition())
     ledger.accept_login(2)
     replayed, lost, other_partition, current = (asyncio.Future() for _ in range(4))
-    ledger.add_request(1, "*0", replayed)
-    ledger.add_request(2, "*0", lost)
-    ledger.add_request(3, "*1", other_partition)
+    ledger.add_request(create_cancel(1, "*0"), replayed)
+    ledger.add_request(create_cancel(2, "*0"), lost)
+    ledger.add_request(create_cancel(3, "*1"), other_partition)
     assert [entry.is_urgent for entry in ledger.begin_login()] == [True, True]
-    ledger.add_request(4, "*0", current)
+    ledger.add_request(create_cancel(4, "*0"), current)
 
     ledger.handle_message(create_report(1, request_id=1))
     for message in (create_report(1, 2), create_report(3, 2), create_replay_complete(2)):
@@ -183,10 +189,22 @@ async def test_waits_for_a_silent_replica_before_it_reports_an_expiry(monkeypatc
         handle_expiry(104)
 
 
+async def test_takes_no_report_of_another_order_as_an_outcome_in_the_first_replay():
+    ledger, outcome = Ledger(SessionPosition()), asyncio.Future()
+    ledger.accept_login(1)
+    ledger.add_request(create_cancel(1, "*0", order_id=2), outcome)
+    ledger.begin_login()
+
+    ledger.handle_message(create_report(1, request_id=1))
+    ledger.handle_message(create_replay_complete(1))
+
+    assert outcome.result() == Voided(1)
+
+
 async def test_does_not_void_a_request_whose_report_may_have_expired():
     ledger, outcome = Ledger(SessionPosition()), asyncio.Future()
     ledger.accept_login(1)
-    ledger.add_request(1, "*0", outcome)
+    ledger.add_request(create_cancel(1, "*0"), outcome)
     ledger.begin_login()
 
     ledger.handle_message(messages.ReportsExpired(partition=0, last_report_number=5))

@@ -128,7 +128,7 @@ class FailoverSession(Client[SessionEvent]):
     def _send_request(self, request: Request, outcome: asyncio.Future[Outcome]) -> None:
         assert self._connection is not None and self._monitor is not None
         self._connection.send_message(request)
-        self._ledger.add_request(request.request_id, request.symbol, outcome)
+        self._ledger.add_request(request, outcome)
         self._monitor.watch_requests()
 
     def _hold_batch(self, batch: RequestBatch) -> None:

@@ -11,13 +11,26 @@ from dataclasses import dataclass
 from .codec import Message
 from .errors import InDoubtError, ProtocolError
 from .events import Outcome, SessionEvent, SessionPosition, Voided
+from .held import Request
 from .messages import (
+    Accepted,
+    Cancel,
+    Canceled,
     GenerationStarted,
     Invalid,
+    KillSwitch,
     LoginEntry,
+    MassCancel,
+    MassCanceled,
+    MassStatusRequest,
+    NewOrder,
     OrderStatus,
+    OrderStatusRequest,
     Pending,
     Refused,
+    Rejected,
+    Replace,
+    Replaced,
     ReplayComplete,
     Report,
     ReportsExpired,
@@ -27,6 +40,7 @@ from .values import get_partition
 
 @dataclass
 class _Request:
+    message: Request
     partition: int
     outcome: Future[Outcome]
     is_pending: bool = False
@@ -35,6 +49,31 @@ class _Request:
 
     def is_unanswered(self) -> bool:
         return not (self.is_pending or self.is_in_doubt)
+
+
+def _may_have_outcome(request: Request, report: Report, has_sent_replace: bool) -> bool:
+    """Returns False if the content of `report` shows that it answers another request.
+
+    After `has_sent_replace`, a cancel or status request can be answered under an earlier order id.
+    """
+    order_id, named_id = getattr(report, "order_id", 0), getattr(request, "order_id", 0)
+    match request, report:
+        case (MassCancel() | KillSwitch(), MassCanceled()) | (MassStatusRequest(), OrderStatus()):
+            return True
+        case MassCancel() | KillSwitch() | MassStatusRequest(), Rejected():
+            return order_id == named_id
+        case (Cancel(), Canceled() | Rejected()) | (
+            OrderStatusRequest(),
+            OrderStatus() | Rejected(),
+        ):
+            is_match = order_id == named_id or has_sent_replace
+        case Replace(new_order_id=new_order_id), Replaced() | Canceled():
+            is_match = order_id in (named_id, new_order_id)
+        case (NewOrder(), Accepted()) | (_, Rejected()):
+            is_match = order_id == named_id
+        case _:
+            is_match = False
+    return is_match and report.symbol == request.symbol
 
 
 def _skip_unsaved_request_ids(position: SessionPosition) -> int:
@@ -58,6 +97,9 @@ class Ledger:
         self.last_report_numbers = list(position.last_report_numbers)
         self.has_attached = False
         self._replayed_partitions: set[int] = set()
+        # Until a partition is in it, its replay can have the reports of an earlier client.
+        self._ever_replayed_partitions: set[int] = set()
+        self._has_sent_replace = False
         self._requests: dict[int, _Request] = {}
         self._partial_listings: dict[int, list[OrderStatus]] = {}
         self.listings: dict[int, list[OrderStatus]] = {}
@@ -90,9 +132,11 @@ class Ledger:
                 f"the position has {expected_count} partitions, but the venue {partition_count}"
             )
 
-    def add_request(self, request_id: int, symbol: str, outcome: Future[Outcome]) -> None:
+    def add_request(self, request: Request, outcome: Future[Outcome]) -> None:
         """Records a request that was sent on the current connection."""
-        self._requests[request_id] = _Request(self.get_partition(symbol), outcome)
+        self._has_sent_replace |= isinstance(request, Replace)
+        partition = self.get_partition(request.symbol)
+        self._requests[request.request_id] = _Request(request, partition, outcome)
 
     def has_requests(self) -> bool:
         """Returns whether a request has no outcome."""
@@ -154,6 +198,10 @@ class Ledger:
             request is not None
             and request.partition == partition
             and (request.is_in_doubt or partition in self._replayed_partitions)
+            and (
+                partition in self._ever_replayed_partitions
+                or _may_have_outcome(request.message, report, self._has_sent_replace)
+            )
         ):
             if listing and not request.outcome.cancelled():
                 self.listings[request_id] = listing
@@ -184,6 +232,7 @@ class Ledger:
         if partition >= len(numbers) or message.last_report_number > numbers[partition]:
             raise ProtocolError(f"reports are missing before {message}")
         self._replayed_partitions.add(partition)
+        self._ever_replayed_partitions.add(partition)
         self.has_attached = True
         self.last_request_id = max(self.last_request_id, message.highest_request_id)
         for request_id, request in list(self._requests.items()):

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::DisconnectReason;
 use lotus_protocol::{MAX_PARTITION_COUNT, PartitionPosition, ServerMessage};
-use lotus_types::{PartitionId, Report, RequestId, Symbol};
+use lotus_types::{Action, PartitionId, Report, Request, RequestId, Symbol};
 use std::time::Duration;
 
 #[derive(Debug)]
@@ -21,6 +21,9 @@ pub(super) struct Ledger {
     pub has_attached: bool,
     /// Whether the current login has had its `ReplayComplete`, for each of the venue's partitions.
     is_replayed: Vec<bool>,
+    /// The same for any login. Until then, a replay can have the reports of an earlier client.
+    was_replayed: Vec<bool>,
+    has_sent_replace: bool,
     /// Reports of lower request ids belong to earlier clients of the session.
     first_request_id: Option<RequestId>,
 }
@@ -37,6 +40,8 @@ impl Ledger {
             outstanding: OutstandingRequests::default(),
             has_attached: false,
             is_replayed: Vec::new(),
+            was_replayed: Vec::new(),
+            has_sent_replace: false,
             first_request_id: None,
         }
     }
@@ -65,6 +70,7 @@ impl Ledger {
             && (numbers.is_empty() || numbers.len() == usize::from(partition_count));
         if is_valid {
             numbers.resize(partition_count.into(), 0);
+            self.was_replayed.resize(partition_count.into(), false);
             self.is_replayed = vec![false; partition_count.into()];
         }
         is_valid
@@ -85,6 +91,12 @@ impl Ledger {
         self.position.last_request_id = request_id;
         self.first_request_id.get_or_insert(request_id);
         Some((request_id, partition))
+    }
+
+    /// Records a request that is sent on the current connection.
+    pub fn add_request(&mut self, request: Request, partition: PartitionId) {
+        self.has_sent_replace |= matches!(request.action, Action::Replace { .. });
+        self.outstanding.push(request, partition);
     }
 
     /// Handles a report, a `ReplayComplete` or an unnumbered response.
@@ -173,8 +185,11 @@ impl Ledger {
             // A report that precedes `ReplayComplete` is older than this connection. If it has the
             // id of a request of this connection, an earlier client used that id too.
             let is_replayed = self.is_replayed[usize::from(partition.0)];
+            let was_replayed = self.was_replayed[usize::from(partition.0)];
             let is_match = |entry: &Entry| {
-                entry.partition == partition && (is_replayed || entry.status == Status::InDoubt)
+                entry.partition == partition
+                    && (is_replayed || entry.status == Status::InDoubt)
+                    && (was_replayed || entry.may_have_outcome(&report, self.has_sent_replace))
             };
             is_outcome = self.outstanding.update(request_id, Status::Resolved, is_match).is_some();
             let is_own_id = self.first_request_id.is_some_and(|first| request_id >= first);
@@ -198,6 +213,7 @@ impl Ledger {
             return Err(report_gap(partition, last_number, last_report_number, events));
         }
         self.is_replayed[usize::from(partition.0)] = true;
+        self.was_replayed[usize::from(partition.0)] = true;
         self.has_attached = true;
         self.outstanding.void(partition, |request_id| {
             events.push(SessionEvent::Voided { partition, request_id });

@@ -189,7 +189,11 @@ impl Harness<SessionState> {
     }
 
     pub fn send_order(&mut self, partition: u16) -> SentRequest {
-        let sent = self.machine.send(self.now, get_symbol(partition), ORDER).unwrap();
+        self.send_action(partition, ORDER)
+    }
+
+    pub fn send_action(&mut self, partition: u16, action: Action) -> SentRequest {
+        let sent = self.machine.send(self.now, get_symbol(partition), action).unwrap();
         self.execute_commands();
         sent
     }

@@ -169,18 +169,46 @@ fn continues_from_a_saved_position() {
 
 #[test]
 fn takes_no_report_from_after_a_saved_position_as_an_outcome() {
-    restart_from_saved_position(Timestamp(WALL_TIME.0 + MILLISECOND));
+    restart_from_saved_position(Timestamp(WALL_TIME.0 + MILLISECOND), ORDER);
 }
 
-/// The clock has gone back to the time at which the first process started.
+#[test]
+fn takes_no_report_of_another_order_as_an_outcome_after_a_clock_step() {
+    let mass_cancel = ProtectionAction::MassCancel { scope: CancelScope::Session, side: None };
+    restart_from_saved_position(WALL_TIME, Action::Protection(mass_cancel));
+    restart_from_saved_position(
+        WALL_TIME,
+        Action::Cancel { order_id: OrderId(2), side: Side::Buy },
+    );
+}
+
+#[test]
+fn takes_a_report_under_an_earlier_id_as_the_outcome_of_a_cancel_behind_a_replace() {
+    let mut harness = Harness::start_session(create_session_options(), None);
+    harness.deliver(create_login_accepted(0));
+    let (new_order_id, side, price, quantity) = (OrderId(2), Side::Buy, Price(1), Quantity(1));
+    let replace = Action::Replace { order_id: OrderId(1), new_order_id, side, price, quantity };
+    let [_, cancel] = [replace, Action::Cancel { order_id: new_order_id, side }]
+        .map(|action| harness.send_action(0, action));
+    harness.close();
+    harness.wait_for_login();
+    harness.deliver(create_login_accepted(0));
+    harness.take_events();
+
+    harness.deliver(ServerMessage::Report(create_report(0, 1, cancel.request_id)));
+
+    assert_eq!(harness.take_events()[0].get_resolved_request_id(), Some(cancel.request_id));
+}
+
+/// The clock has gone back to the time at which the first process started, and both send `ORDER`.
 #[test]
 #[should_panic(expected = "the request was not voided")]
 fn known_issue_clock_step_repeats_request_id() {
-    restart_from_saved_position(WALL_TIME);
+    restart_from_saved_position(WALL_TIME, ORDER);
 }
 
-/// Starts a second process at `wall_time`, whose first request is lost.
-fn restart_from_saved_position(wall_time: Timestamp) {
+/// Starts a second process at `wall_time`, whose first request has `action` and is lost.
+fn restart_from_saved_position(wall_time: Timestamp, action: Action) {
     for highest_id in [0, WALL_TIME.0] {
         let mut first = Harness::start_session(create_session_options(), None);
         first.deliver(create_login_accepted(0));
@@ -191,7 +219,7 @@ fn restart_from_saved_position(wall_time: Timestamp) {
         session.connect(0);
         let mut second = Harness::new(session);
         second.deliver(create_login_accepted(0));
-        let SentRequest { partition, request_id, .. } = second.send_order(0);
+        let SentRequest { partition, request_id, .. } = second.send_action(0, action);
 
         second.close();
         second.wait_for_login();
