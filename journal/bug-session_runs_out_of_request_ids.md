@@ -7,7 +7,7 @@ Status: open
 - **Cause.** [The fix of a double execution](bug-high_request_id_executes_twice.md) removed the restart of the ids, and reserved all higher ones for cancels.
 - **No safe fix is known.** Ids are finite, so a venue that accepts every higher id must either reuse some or run out. These designs were rejected unbuilt:
   - Any restart makes a resent order's id valid again, unless the member requests it, which the protocol cannot express.
-  - Letting orders use the reserved ids only moves the last id.
+  - Letting orders use the reserved ids only moves the last id, and so does refusing that id: the one below it then leaves none.
   - A ceiling that rises with the clock, or a limit on the step between high ids, always leaves ids. But it must apply to cancels too, and so refuses
     orders and cancels of programs that follow the manual, in a far wider range than the one that fails now.
 

@@ -311,6 +311,8 @@ impl Renames {
             // The retry of a failed replace gives the id to the order that it stood for.
             if parent.zip(source_id).is_none_or(|(link, order_id)| !link.replaces_id(order_id)) {
                 self.inherit_previous(dependent, parent);
+            } else {
+                self.links.entry(dependent).and_modify(|link| link.is_previous_absent = false);
             }
         }
         self.remove_link(key);
