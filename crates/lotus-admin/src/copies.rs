@@ -103,7 +103,7 @@ impl Copies {
 
     /// Like [`into_journals`](Self::into_journals). A restore can split the archiving of a day, so
     /// the partitions may have different owners. It fails unless there is one cluster that, for
-    /// every partition, owns the copy or logged its start.
+    /// every partition whose history names any cluster, owns the copy or is among those named.
     pub fn into_related_journals(self, directory: &Path) -> Result<ClusterJournals> {
         if self.has_single_owner() {
             return Ok(self.into_journals());
@@ -112,10 +112,14 @@ impl Copies {
         let (owners, journals) = (BTreeMap::from_iter(owners), self.into_journals());
         let mut cluster_ids = Vec::new();
         for (partition, owner) in owners {
-            cluster_ids.push([owner, journals.find_first_cluster_id(partition)?.unwrap_or(owner)]);
+            let logged_ids = journals.list_cluster_ids(partition)?;
+            if !logged_ids.is_empty() {
+                cluster_ids.push([vec![owner], logged_ids].concat());
+            }
         }
         let is_common = |cluster_id| cluster_ids.iter().all(|ids| ids.contains(cluster_id));
-        ensure!(cluster_ids[0].iter().any(is_common), describe_mixed_clusters(directory));
+        let is_related = cluster_ids.first().is_none_or(|ids| ids.iter().any(is_common));
+        ensure!(is_related, describe_mixed_clusters(directory));
         Ok(journals)
     }
 }
@@ -143,3 +147,6 @@ pub(crate) fn read_complete_copies(directory: &Path) -> Result<Vec<JournalCopy>>
     check_partitions(directory, &copies.list_missing_partitions(directory)?)?;
     Ok(copies.finished)
 }
+
+#[cfg(test)]
+mod tests;

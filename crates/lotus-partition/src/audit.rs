@@ -189,17 +189,16 @@ impl ClusterJournals {
         Ok(self.load_start(partition)?.ledger.sessions.list_firms().into_iter().collect())
     }
 
-    /// Returns the first cluster that the partition's retained history names. After a restore, it
-    /// can differ from the owner of the files.
-    pub fn find_first_cluster_id(
-        &self,
-        partition: PartitionId,
-    ) -> Result<Option<ClusterId>, AuditError> {
-        let replicas = self.get_replicas(partition)?;
-        let get_cluster_id = |replay: &Replay| replay.ledger.protection.get_reference_cluster_id();
-        let is_unknown = |replay: &Replay| get_cluster_id(replay).is_none();
-        let replay = replay_replica(partition, &replicas[0], replicas, &mut (), is_unknown)?;
-        Ok(get_cluster_id(&replay).map(ClusterId))
+    /// Returns the clusters that the partition's retained history names. After a restore, they can
+    /// differ from the owner of the files. A history of release 0.1.0 names none.
+    pub fn list_cluster_ids(&self, partition: PartitionId) -> Result<Vec<ClusterId>, AuditError> {
+        let (replicas, mut cluster_ids) = (self.get_replicas(partition)?, Vec::new());
+        replay_replica(partition, &replicas[0], replicas, &mut (), |replay| {
+            let cluster_id = replay.ledger.protection.get_reference_cluster_id().map(ClusterId);
+            cluster_ids.extend(cluster_id.filter(|id| cluster_ids.last() != Some(id)));
+            true
+        })?;
+        Ok(cluster_ids)
     }
 
     /// Returns whether the partition's retained history skips the day `day_number`.
