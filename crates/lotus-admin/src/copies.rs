@@ -50,6 +50,8 @@ pub(crate) struct Copies {
     pub finished: Vec<JournalCopy>,
     /// The copies that have no manifest.
     pub unfinished_paths: Vec<PathBuf>,
+    /// Why some copies cannot be opened. Their partitions have other finished copies.
+    pub errors: Vec<anyhow::Error>,
 }
 
 impl Copies {
@@ -59,17 +61,23 @@ impl Copies {
         directory: &Path,
         is_selected: impl Fn(PartitionId) -> bool,
     ) -> Result<()> {
+        let mut failures = Vec::new();
         for entry in std::fs::read_dir(directory).with_context(|| describe_absence(directory))? {
             let entry = entry?;
             let name = entry.file_name().to_str().and_then(CopyName::parse);
             let Some(name) = name.filter(|name| is_selected(name.partition)) else { continue };
-            let (file_system, path) = (Arc::new(OsFileSystem), entry.path());
-            let Some(identity) = read_identity(file_system.clone(), &path)? else {
-                self.unfinished_paths.push(path);
-                continue;
+            let path = entry.path();
+            let (store, cluster_id) = match read_copy(&path) {
+                Ok(Some(copy)) => copy,
+                Ok(None) => {
+                    self.unfinished_paths.push(path);
+                    continue;
+                }
+                Err(error) => {
+                    failures.push((name.partition, error));
+                    continue;
+                }
             };
-            let (store, cluster_id) =
-                (read_store(file_system, &path, identity)?, identity.cluster_id);
             ensure!(
                 store.list_groups() == [GroupId(name.partition.0)],
                 "{} holds another partition than its name states",
@@ -81,6 +89,12 @@ impl Copies {
             };
             ensure!(self.finished.iter().all(is_compatible), describe_mixed_clusters(directory));
             self.finished.push(JournalCopy { name, path, cluster_id, store });
+        }
+        for (partition, error) in failures {
+            if !self.finished.iter().any(|copy| copy.name.partition == partition) {
+                return Err(error);
+            }
+            self.errors.push(error);
         }
         self.finished.sort_by_key(|copy| (copy.name.partition, copy.name.node));
         Ok(())
@@ -124,6 +138,13 @@ impl Copies {
     }
 }
 
+/// Returns the contents and the owner of the copy in `path`, unless it is unfinished.
+pub(crate) fn read_copy(path: &Path) -> Result<Option<(StoreContents, ClusterId)>> {
+    let file_system = Arc::new(OsFileSystem);
+    let Some(identity) = read_identity(file_system.clone(), path)? else { return Ok(None) };
+    Ok(Some((read_store(file_system, path, identity)?, identity.cluster_id)))
+}
+
 fn describe_mixed_clusters(directory: &Path) -> String {
     format!("{} holds journals of more than one cluster", directory.display())
 }
@@ -143,6 +164,7 @@ pub(crate) fn check_partitions(directory: &Path, missing: &[u16]) -> Result<()> 
 pub(crate) fn read_complete_copies(directory: &Path) -> Result<Vec<JournalCopy>> {
     let mut copies = Copies::default();
     copies.read_directory(directory, |_| true)?;
+    copies.errors.pop().map_or(Ok(()), Err)?;
     ensure!(copies.has_single_owner(), describe_mixed_clusters(directory));
     check_partitions(directory, &copies.list_missing_partitions(directory)?)?;
     Ok(copies.finished)

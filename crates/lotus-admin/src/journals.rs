@@ -246,6 +246,7 @@ pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
     };
     let results = copies.finished.iter().map(JournalCopy::check_coverage);
     let errors = results.chain([check_backup(directory)]).filter_map(Result::err);
+    let errors = errors.chain(copies.errors.drain(..));
     let defects = errors.map(|error| format!("{error:#}")).chain(piece_defect);
     let defects =
         BTreeSet::from_iter(defects.chain(copies.unfinished_paths.iter().map(describe_copy)));

@@ -5,7 +5,7 @@
 //! the one that Recovery commits when the cluster restarts. What a replica has not backfilled yet
 //! is read from the archives of the others.
 
-use crate::history::{HistoryError, LogView, apply_log, load_snapshot};
+use crate::history::{HistoryError, LogView, SharedPrefix, apply_log, load_snapshot};
 use crate::trace::{OrderTrace, TraceFilter, Tracer};
 use lotus_book::Book;
 use lotus_journal::{ClusterId, GroupId, LogPosition, StateFile, StoreContents};
@@ -68,6 +68,7 @@ pub struct VerifySummary {
     pub order_count: usize,
 }
 
+#[derive(Clone)]
 struct ReplicaLog {
     node: u16,
     last_position: LogPosition,
@@ -114,7 +115,11 @@ impl ClusterJournals {
             replicas.sort_by_key(|replica| std::cmp::Reverse(replica.last_position));
             let archives: Vec<_> =
                 replicas.iter().map(|replica| replica.log.archive.clone()).collect();
-            replicas.iter_mut().for_each(|replica| replica.log.other_archives = archives.clone());
+            for (position, ReplicaLog { log, .. }) in replicas.iter_mut().enumerate() {
+                let others = archives[..position].iter().chain(&archives[position + 1..]);
+                log.other_archives =
+                    others.map(|it| SharedPrefix::find(&log.archive, it)).collect();
+            }
         }
         Self { partitions }
     }
@@ -232,7 +237,9 @@ impl ClusterJournals {
     /// Replays every replica's retained history. Each one's books, sessions and counters must
     /// equal those of the most up-to-date log at its commit index, and so must its snapshots.
     pub fn verify_partition(&self, partition: PartitionId) -> Result<VerifySummary, AuditError> {
-        let replicas = self.get_replicas(partition)?;
+        let mut replicas = self.get_replicas(partition)?.to_vec();
+        replicas.iter_mut().for_each(|replica| replica.log.tolerates_damage = false);
+        let replicas = &replicas[..];
         let (reference, start_index) = (&replicas[0], find_start_index(replicas));
         let describe = |replica: &ReplicaLog, source: lotus_journal::Error| AuditError::Replay {
             partition,

@@ -54,3 +54,32 @@ fn opens_a_day_that_its_partitions_started_in_different_clusters() {
     assert!(can_open_day([(3, &[1, 2, 3]), (2, &[2])]));
     assert!(!can_open_day([(3, &[1, 3]), (2, &[2])]));
 }
+
+#[test]
+fn reads_a_day_beside_a_damaged_copy_and_fails_its_verification() {
+    let (directory, partition) = (tempfile::tempdir().unwrap(), PartitionId(0));
+    let names = [0, 1].map(|node| format!("partition-0-of-1-node-{node}"));
+    for name in &names {
+        let fences =
+            (1..2000).map(|nonce| Command::Fence { gateway: lotus_types::NodeId(0), nonce });
+        let commands = [Command::StartFormat2].into_iter().chain(fences);
+        write_copy(directory.path(), name, 1, commands.chain([Command::StartFormat3]).collect());
+    }
+    for path in lotus_testing::list_files(&directory.path().join(&names[0])) {
+        let contents = std::fs::read(&path).unwrap();
+        let mut damaged = contents.clone();
+        let Some(byte) = damaged.get_mut(contents.len() / 2) else { continue };
+        *byte ^= 1;
+        std::fs::write(&path, damaged).unwrap();
+
+        let (opened, mut is_complete) = (open_journal_copies(directory.path()).unwrap(), false);
+        let visit =
+            |record| is_complete |= matches!(record, lotus_types::JournalRecord::Format3Started);
+        opened.journals.replay_partition(partition, visit).unwrap();
+
+        assert!(is_complete, "{path:?}");
+        let is_verified = opened.journals.verify_partition(partition).is_ok();
+        assert!(!is_verified || !opened.missing_data.is_empty(), "{path:?}");
+        std::fs::write(&path, contents).unwrap();
+    }
+}

@@ -1,7 +1,7 @@
 //! Replays that start in the archived parts of a day whose end is still retained.
 
 use super::day_copy::{format_copy_prefix, format_day_name};
-use super::{History, LogView, load_snapshot};
+use super::{History, LogView, SharedPrefix, load_snapshot};
 use lotus_journal::Archive;
 use lotus_ledger::Replay;
 use lotus_types::PartitionId;
@@ -10,7 +10,7 @@ use std::path::Path;
 /// A replay from before the retained history, and the copies that continue it.
 pub struct ArchivedReplay {
     pub(super) replay: Replay,
-    pub(super) parts: Vec<Archive>,
+    pub(super) parts: Vec<SharedPrefix>,
 }
 
 impl History {
@@ -28,25 +28,33 @@ impl History {
 
     /// Selects those of `copies` that lead to the retained history, and starts at the first.
     pub fn start_archived_replay(&self, copies: &[Archive]) -> Option<ArchivedReplay> {
-        let (mut earliest, mut parts) = (&self.log.archive, Vec::new());
-        // A part ends with the first entry of the next. A copy from a lost history has another.
-        while let index @ 2.. = earliest.find_replayable_start()
-            && let Some(copy) = copies.iter().find(|copy| {
-                copy.get_coverage().first_index < index
-                    && matches!(earliest.shares_entry(copy, index), Ok(true))
-            })
-        {
-            parts.push(copy.clone());
-            earliest = copy;
+        let (mut earliest, mut parts) = (vec![&self.log.archive], Vec::new());
+        let mut index = self.log.archive.find_replayable_start();
+        loop {
+            // A part ends with the first entry of the next. A copy from a lost history has another.
+            let preceding = Vec::from_iter(copies.iter().filter(|copy| {
+                let first_index = copy.get_coverage().first_index;
+                first_index < index
+                    && copy.contains_entry(first_index)
+                    && copy.contains_entry(index)
+                    && earliest.iter().any(|it| matches!(it.shares_entry(copy, index), Ok(true)))
+            }));
+            let first_indexes = preceding.iter().map(|copy| copy.get_coverage().first_index);
+            let Some(first_index) = first_indexes.min() else { break };
+            let limit_copy =
+                |&copy| SharedPrefix { archive: Archive::clone(copy), last_index: index };
+            parts.extend(preceding.iter().map(limit_copy));
+            (earliest, index) = (preceding, first_index);
         }
-        let replay = match parts.last()?.get_coverage().first_index {
+        let replay = match index {
+            _ if parts.is_empty() => return None,
             ..=1 => Replay::new(self.hash_seed),
-            index => load_snapshot(earliest, index, self.hash_seed)?,
+            _ => earliest.iter().find_map(|copy| load_snapshot(copy, index, self.hash_seed))?,
         };
         Some(ArchivedReplay { replay, parts })
     }
 
-    pub(super) fn extend_log(&self, parts: &[Archive]) -> LogView {
+    pub(super) fn extend_log(&self, parts: &[SharedPrefix]) -> LogView {
         LogView { other_archives: parts.to_vec(), ..self.log.clone() }
     }
 }

@@ -100,6 +100,84 @@ fn replaces_the_copy_of_another_history_with_the_same_last_position() {
     }
 }
 
+/// Replays the archived parts of day 1, and then the entries of `log` from its first index on.
+fn replay_archived_day(log: &TestLog) -> Vec<u8> {
+    let mut history = log.get_history();
+    let copies = history.open_archived_parts(ARCHIVE_DIRECTORY.as_ref(), PartitionId(0), 1);
+    let first_index = log.archive.get_coverage().first_index;
+    history.log.archive = log.copy_from_snapshot(first_index).archive;
+    history.log.archive.append(&log.archive.read(first_index + 1, usize::MAX).unwrap()).unwrap();
+    history.log.archive.set_first_index(first_index).unwrap();
+    let ArchivedReplay { mut replay, parts } = history.start_archived_replay(&copies).unwrap();
+    replay.ledger.set_amendments(&history.amendments).unwrap();
+    apply_log(&mut replay, &history.extend_log(&parts), &mut (), |_, _| Ok(true)).unwrap();
+    replay.encode_snapshot()
+}
+
+#[test]
+fn reads_the_archived_part_of_a_discarded_history_only_up_to_the_retained_history() {
+    let mut discarded = TestLog::new();
+    append_order(&mut discarded, 1);
+    let start = discarded.apply_entries(&mut ());
+    let mut log = fork_log(&discarded, "/fork");
+    append_order(&mut discarded, 66);
+    discarded.append_commands([Command::Market(MarketCommand::CutJournal(0))]);
+    run_retention(&discarded, 1, &discarded).unwrap();
+    (2..=4).for_each(|quantity| append_order(&mut log, quantity));
+    let expected = log.apply_entries(&mut ()).encode_snapshot();
+    log.archive.write_snapshot(start.ledger.applied_index, &start.encode_snapshot()).unwrap();
+    log.archive.set_first_index(start.ledger.applied_index).unwrap();
+
+    assert!(replay_archived_day(&log) == expected);
+}
+
+#[test]
+fn fills_a_gap_from_a_diverged_replica_only_before_the_fork() {
+    let mut discarded = TestLog::new();
+    let replicas = ["/early-gap", "/late-gap"].map(|path| discarded.copy_to_directory(path));
+    (1..=3).for_each(|quantity| append_order(&mut discarded, quantity));
+    let fork_index = discarded.get_history().get_last_index();
+    let mut log = fork_log(&discarded, "/fork");
+    (66..=69).for_each(|quantity| append_order(&mut discarded, quantity));
+    (4..=9).for_each(|quantity| append_order(&mut log, quantity));
+
+    for (replica, index) in replicas.iter().zip([fork_index, fork_index + 2]) {
+        replica.archive.write_snapshot(index, b"state").unwrap();
+        replica.archive.append(&log.archive.read(index, usize::MAX).unwrap()).unwrap();
+        let (mut view, mut entries) = (replica.get_history().log, Vec::new());
+        view.other_archives = vec![SharedPrefix::find(&replica.archive, &discarded.archive)];
+
+        let result = view.visit_entries(1, |entry| {
+            entries.push(entry.clone());
+            Ok(std::ops::ControlFlow::Continue(()))
+        });
+
+        let expected = (index == fork_index).then(|| log.archive.read(1, usize::MAX).unwrap());
+        assert_eq!(result.ok().map(|()| entries), expected);
+    }
+}
+
+#[test]
+fn reads_archived_parts_beside_a_copy_with_any_damaged_file() {
+    let mut log = TestLog::new();
+    for cut_count in 0..2 {
+        (1..=1000).for_each(|id| append_order(&mut log, u64::from(cut_count) * 1000 + id));
+        log.append_commands([Command::Market(MarketCommand::CutJournal(cut_count))]);
+    }
+    let expected = log.apply_entries(&mut ()).encode_snapshot();
+    run_retention(&log.copy_to_directory("/replica"), 1, &log).unwrap();
+    run_retention(&log, 0, &log).unwrap();
+
+    for (path, length) in log.disk.list_files() {
+        if path.starts_with(ARCHIVE_DIRECTORY) && length > 0 {
+            log.disk.corrupt_byte(&path, length / 2).unwrap();
+            assert!(replay_archived_day(&log) == expected, "{path:?}");
+            // The second inversion restores the byte.
+            log.disk.corrupt_byte(&path, length / 2).unwrap();
+        }
+    }
+}
+
 #[test]
 fn supersedes_the_copy_of_another_node_with_the_same_fork_count() {
     let original = TestLog::new();

@@ -6,7 +6,7 @@ mod tests;
 
 use super::order_queries::STEP_LOG_BYTES;
 use super::queries::precedes_trades;
-use super::{ArchivedReplay, History, HistoryError, apply_log_slices};
+use super::{ArchivedReplay, History, HistoryError, SharedPrefix, apply_log_slices};
 use follower::TradeFollower;
 use lotus_journal::Archive;
 use lotus_ledger::Replay;
@@ -36,7 +36,7 @@ pub struct BreakSearch {
     /// The day whose archived parts the next step opens.
     archived_day_number: Option<u32>,
     /// The archived parts that precede the retained history, once the search needs them.
-    parts: Vec<Archive>,
+    parts: Vec<SharedPrefix>,
 }
 
 impl BreakSearch {

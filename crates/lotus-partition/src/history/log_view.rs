@@ -13,12 +13,38 @@ use std::ops::{ControlFlow, Range};
 const MAX_TAIL_LENGTH: u64 = 1 << 14;
 const ENTRIES_PER_REDUCTION: u64 = 8;
 
+/// Another archive. Its entries after `last_index` may be those of a discarded history.
+#[derive(Clone)]
+pub(crate) struct SharedPrefix {
+    pub archive: Archive,
+    pub last_index: u64,
+}
+
+impl SharedPrefix {
+    /// Limits `other` to the entries that it provably shares with `archive`, if they have diverged.
+    pub fn find(archive: &Archive, other: &Archive) -> Self {
+        let (end, other_end) = (archive.get_last_position(), other.get_last_position());
+        let (common_index, mut last_index) = (end.index.min(other_end.index), u64::MAX);
+        if get_fork_count(end.term) != get_fork_count(other_end.term)
+            && common_index > 0
+            && matches!(archive.shares_entry(other, common_index), Ok(false))
+        {
+            let ranges = archive.list_held_ranges(&(1..=common_index));
+            let is_shared = |&index: &u64| matches!(archive.shares_entry(other, index), Ok(true));
+            last_index = ranges.iter().map(|range| *range.start()).rfind(is_shared).unwrap_or(0);
+        }
+        Self { archive: other.clone(), last_index }
+    }
+}
+
 /// The entries up to `last_index`: those in the archive, which can have gaps, then `tail`.
 #[derive(Clone)]
 pub(crate) struct LogView {
     pub archive: Archive,
-    /// Offline, the archives of the other replicas, which supply what `archive` lacks.
-    pub other_archives: Vec<Archive>,
+    /// The archived parts, or offline the other replicas, which supply what `archive` lacks.
+    pub other_archives: Vec<SharedPrefix>,
+    /// Whether they also supply what cannot be read.
+    pub tolerates_damage: bool,
     pub archived_index: u64,
     pub tail: Vec<Entry>,
 }
@@ -26,7 +52,7 @@ pub(crate) struct LogView {
 impl LogView {
     /// `tail` continues from `archived_index`.
     pub fn new(archive: Archive, archived_index: u64, tail: Vec<Entry>) -> Self {
-        Self { archive, other_archives: Vec::new(), archived_index, tail }
+        Self { archive, other_archives: Vec::new(), tolerates_damage: true, archived_index, tail }
     }
 
     /// Starts a capture of the committed entries of `group` up to `last_index`, with the archived ones.
@@ -69,23 +95,8 @@ impl LogView {
         mut visit: impl FnMut(&Entry) -> Result<ControlFlow<()>, HistoryError>,
     ) -> Result<(), HistoryError> {
         while next_index <= self.archived_index {
-            let first_index = next_index;
-            let mut archives = std::iter::once(&self.archive).chain(&self.other_archives);
-            let archive = (archives.find(|archive| archive.contains_entry(first_index)))
-                .ok_or(HistoryError::MissingEntry(first_index))?;
-            let mut outcome = Ok(ControlFlow::Continue(()));
-            let result = archive.visit_entries(first_index, |entry| {
-                (outcome, next_index) = (visit(&entry), next_index + 1);
-                match outcome {
-                    Ok(flow) if next_index <= self.archived_index => flow,
-                    _ => ControlFlow::Break(()),
-                }
-            });
-            if outcome?.is_break() {
+            if self.visit_archived_entries(&mut next_index, &mut visit)?.is_break() {
                 return Ok(());
-            }
-            if !matches!(result, Err(lotus_journal::Error::Missing { .. })) {
-                result?;
             }
         }
         for entry in self.tail.iter().skip_while(|entry| entry.index < next_index) {
@@ -94,6 +105,39 @@ impl LogView {
             }
         }
         Ok(())
+    }
+
+    /// Advances `next_index` through the first archive that can supply that entry.
+    fn visit_archived_entries(
+        &self,
+        next_index: &mut u64,
+        visit: &mut impl FnMut(&Entry) -> Result<ControlFlow<()>, HistoryError>,
+    ) -> Result<ControlFlow<()>, HistoryError> {
+        let (first_index, mut first_error) = (*next_index, None);
+        let others = self.other_archives.iter().map(|other| (&other.archive, other.last_index));
+        for (archive, last_index) in std::iter::once((&self.archive, u64::MAX)).chain(others) {
+            let last_index = last_index.min(self.archived_index);
+            if first_index > last_index || !archive.contains_entry(first_index) {
+                continue;
+            }
+            let mut outcome = Ok(ControlFlow::Continue(()));
+            let result = archive.visit_entries(first_index, |entry| {
+                (outcome, *next_index) = (visit(&entry), *next_index + 1);
+                match outcome {
+                    Ok(flow) if *next_index <= last_index => flow,
+                    _ => ControlFlow::Break(()),
+                }
+            });
+            match result {
+                Ok(()) | Err(lotus_journal::Error::Missing { .. }) => return outcome,
+                Err(error) if !self.tolerates_damage || self.other_archives.is_empty() => {
+                    return Err(error.into());
+                }
+                Err(_) if *next_index > first_index => return outcome,
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        Err(first_error.map_or(HistoryError::MissingEntry(first_index), Into::into))
     }
 
     /// Looks ahead for what the entries from `next_index` on say about earlier ones.

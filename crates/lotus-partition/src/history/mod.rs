@@ -27,7 +27,7 @@ pub use break_search::{BreakSearch, TradeState};
 pub use closed_days::RetentionOptions;
 pub(crate) use closed_days::{ClosedDays, PeriodEnd, list_period_ends};
 pub use firm_queries::{TradePage, TradeQuery, TradeSide};
-pub(crate) use log_view::{LogView, get_skipped_position};
+pub(crate) use log_view::{LogView, SharedPrefix, get_skipped_position};
 pub use order_queries::{OpenOrder, OrderQuery, TraceQuery, TraceSearch};
 pub use queries::History;
 pub(crate) use rebuild::{
