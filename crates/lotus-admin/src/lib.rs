@@ -24,6 +24,7 @@ mod process;
 mod protection;
 mod reference;
 mod replicas;
+mod restart_lease;
 mod status;
 mod threads;
 mod trades;
@@ -62,6 +63,7 @@ pub use reference::{
     commit_reference_changes, delist_instrument, fetch_reference_version, is_new_firm,
     load_initial_records, prepare_settings_change, wait_for_reference_version,
 };
+pub use restart_lease::{LeaseRequest, RestartLease, run_with_restart_lease};
 pub use status::{
     ClusterStatus, FileReport, NodeReport, PartitionSummary, ReplicaSummary, StatusResponse,
     has_working_disks,

@@ -33,7 +33,10 @@ impl ReferenceChange {
     fn can_overwrite(&self) -> bool {
         !matches!(
             self,
-            Self::DelistInstrument(_) | Self::SetFirmRevoked(_, true) | Self::SetSecret(_, None)
+            Self::DelistInstrument(_)
+                | Self::SetFirmRevoked(_, true)
+                | Self::SetSecret(_, None)
+                | Self::Import(super::ReferenceRecord::RetiredSecrets(..))
         )
     }
 }

@@ -10,7 +10,7 @@ use lotus_config::{
     ClusterConfig, Credential, Firm, LoginRow, ReferenceData, ReferencePrices, WriteMode,
     format_login_rows, read_firms, read_instruments, write_file,
 };
-use lotus_types::{Instrument, Secret, SessionId};
+use lotus_types::{FirmId, Instrument, Secret, SessionId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -103,9 +103,7 @@ impl ReferenceFiles {
     /// Adds a row for each firm that only a login names, as after release 0.1.0 deleted the firm.
     /// Returns those firms as revoked.
     pub fn add_missing_firms(&mut self) -> Vec<ReferenceRecord> {
-        let mut ids = BTreeSet::from_iter(self.logins.iter().flatten().map(|row| row.firm));
-        self.firms.iter().flatten().for_each(|firm| _ = ids.remove(&firm.id));
-        let records = Vec::from_iter(ids.into_iter().map(|id| {
+        let records = Vec::from_iter(self.list_missing_firms().into_iter().map(|id| {
             let name = format!("Deleted firm {id}");
             ReferenceRecord::Firm(
                 id,
@@ -114,6 +112,13 @@ impl ReferenceFiles {
         }));
         self.update_rows(records.iter());
         records
+    }
+
+    /// Returns the firms that have logins but no row.
+    fn list_missing_firms(&self) -> BTreeSet<FirmId> {
+        let mut ids = BTreeSet::from_iter(self.logins.iter().flatten().map(|row| row.firm));
+        self.firms.iter().flatten().for_each(|firm| _ = ids.remove(&firm.id));
+        ids
     }
 
     /// Returns the rows, without the logins that have only a hash.
@@ -343,6 +348,12 @@ impl ReferenceFiles {
         }
         let mut files = original.clone();
         files.update_rows(records.iter());
+        let missing_firms = files.list_missing_firms();
+        if files.firms.is_some() && !missing_firms.is_empty() {
+            let directory = Directory::fetch(config)?;
+            let keys = missing_firms.into_iter().map(RecordKey::Firm);
+            files.update_rows(keys.filter_map(|key| directory.find_record(key)));
+        }
         if original.has_secrets() {
             let logins = original.logins.iter().flatten().filter_map(LoginRow::get_login);
             files.insert_secrets(logins.map(|login| (login.session, login.secret)));

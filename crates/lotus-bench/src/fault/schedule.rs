@@ -153,7 +153,12 @@ impl<'a> FaultSchedule<'a> {
 
     /// Returns the status once the partitions that `specs` name have leaders, or on a timeout.
     fn wait_for_leaders(&self, specs: &[ScheduledFault]) -> ClusterStatus {
-        let is_running = |node| self.nodes[usize::from(node)].process == ProcessState::Running;
+        // The layout can have nodes that the cluster file lacks.
+        let is_running = |node: u16| {
+            self.nodes
+                .get(usize::from(node))
+                .is_none_or(|state| state.process == ProcessState::Running)
+        };
         let deadline = Instant::now() + LEADER_TIMEOUT;
         loop {
             let status = fetch_status(self.cluster, is_running);

@@ -52,8 +52,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 .track_files(&Vec::from_iter(files.keys().map(|name| directory.join(name))))?;
             write_cluster_files(&directory, &files)?;
         }
-        let config = transaction.load_cluster_config()?;
+        let mut config = transaction.load_cluster_config()?;
         ensure!(config.admin_secret == secret, "{} holds another cluster", directory.display());
+        // The seed may be the only way to the running nodes, if they joined after that file was written.
+        if let Ok(layout) = AdminClient::for_cluster(&config, address).get_json("/layout") {
+            config.nodes = lotus_admin::merge_nodes(&config, &layout);
+        }
         let mut cluster = NodeAdministration::new(config);
         register_node(&mut cluster, &node).map(|registration| (cluster, registration))
     })?;

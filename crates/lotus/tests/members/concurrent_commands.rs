@@ -1,6 +1,6 @@
 //! An operator's command that waits while a later one completes.
 
-use crate::common::{create_command, format_output};
+use crate::common::{LOTUS, capture_output, create_command, format_output};
 use crate::node_commands::{AddedNodes, start_proxy};
 use crate::venue::*;
 use lotus_admin::{ReferenceFiles, execute_market_request, execute_operator_action};
@@ -115,4 +115,21 @@ fn adds_a_node_only_after_another_command_has_released_the_directory() {
     drop(lock);
     let output = child.wait_with_output().unwrap();
     assert_eq!(count_nodes(), 4, "{}", format_output(&output));
+}
+
+#[test]
+fn restarts_no_node_while_another_command_restarts_one() {
+    let venue = Venue::start();
+    venue.wait_until_replicated();
+    let inner_command = format!(
+        "{LOTUS} admin rolling-restart --dir . --node 1 --timeout 1 --command false; false"
+    );
+    let mut command = create_command("admin rolling-restart --dir . --node 0 --command");
+    command.arg(inner_command).current_dir(venue.directory.path());
+
+    let [_, error] = capture_output(&mut command, 1);
+
+    assert!(error.contains("another rolling restart"), "{error}");
+    let output = venue.run_operator_command("admin rolling-restart --node 1 --command false", 1);
+    assert!(output.contains("--command failed for node 1"), "{output}");
 }

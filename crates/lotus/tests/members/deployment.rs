@@ -344,3 +344,27 @@ fn starts_no_node_that_joined_from_another_directory() {
     assert_eq!(cluster.get_config().nodes.len(), 4);
     assert_eq!(Vec::from_iter(cluster.iterate_member_ids()), [0, 1, 2]);
 }
+
+#[test]
+fn injects_a_fault_and_joins_with_a_cluster_file_that_lacks_the_seed() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
+    let (_added_nodes, config) =
+        (crate::node_commands::AddedNodes(&venue), venue.cluster.get_config());
+    let mut text = std::fs::read_to_string(&config.path).unwrap();
+    let workspace = Workspace::new();
+    let secret_file = venue.directory.path().join("admin.secret");
+    let join = format!("join --role gateway --secret-file {} --seed", secret_file.display());
+    workspace.run_command(&format!("{join} {} --dir cluster", config.nodes[0].admin_address));
+    let seed = workspace.open_cluster().get_config().nodes[3].admin_address;
+    venue.wait_for_status(|status| status.nodes.len() == 4 && status.is_trading);
+
+    venue.run_operator_command("fault delay=1:node=0:0.1", 0);
+
+    let (unused_addresses, _reservation) = lotus_admin::reserve_addresses().unwrap();
+    for (node, address) in config.nodes.iter().zip(unused_addresses) {
+        text = text.replace(&node.admin_address.to_string(), &address.to_string());
+    }
+    std::fs::write(&config.path, text).unwrap();
+    let output = venue.run_operator_command(&format!("{join} {seed}"), 0);
+    assert!(output.contains("Node 4 is running"), "{output}");
+}

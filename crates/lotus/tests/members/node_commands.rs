@@ -678,3 +678,22 @@ fn adds_no_firm_whose_id_a_partition_has_not_checked() {
     assert!(output.contains("nothing was changed") && output.contains("but [1"), "{output}");
     assert!(!venue.run_command("admin export-reference", 0).contains("Nine"));
 }
+
+#[test]
+fn refuses_to_drain_the_last_gateway_that_is_not_cut_off() {
+    let venue = start_venue(|_| {});
+    venue.run_operator_command("admin drain 1", 0);
+    venue.run_operator_command("fault cut:node=2", 0);
+    venue.wait_for_status(|status| {
+        let view = status.nodes[0].parsed_status.as_ref();
+        view.is_some_and(|view| {
+            view.membership.links.iter().any(|link| link.node == NodeId(2) && link.is_suspected)
+        })
+    });
+
+    wait_until(|| {
+        let client = venue.cluster.get_admin_client(0);
+        let result = client.post_json::<serde_json::Value>("/nodes/0/state", &NodeState::Draining);
+        format!("{:#}", result.unwrap_err()).contains("the last active gateway")
+    });
+}

@@ -168,3 +168,33 @@ fn names_a_logins_file_that_is_a_link_without_a_target() {
         assert!(output.contains("../moved/logins.csv is missing"), "{output}");
     }
 }
+
+#[test]
+fn adds_the_missing_row_of_a_new_logins_firm() {
+    let venue = Venue::start();
+    venue.run_command("admin add-firm 7 Seven", 0);
+    edit_file(&venue, "firms.csv", |text| remove_row(text, "7,"));
+
+    venue.add_login(70, 7);
+
+    venue.assert_output("admin apply-files", 0, "The files agree");
+}
+
+#[test]
+fn imports_retired_secrets_that_an_earlier_commit_of_the_import_has_changed() {
+    use lotus_access::{ReferenceChange, ReferenceRecord, SecretHashes};
+    let (venue, session) = (Venue::start(), lotus_types::SessionId(1));
+    let hashes = SecretHashes::compute(&lotus_config::generate_secret());
+    // Each kind of record has its own commit.
+    let changes = [
+        ReferenceChange::SetSecret(session, Some(hashes)),
+        ReferenceChange::AddFirm(lotus_types::FirmId(7), "Seven".to_owned()),
+        ReferenceChange::Import(ReferenceRecord::RetiredSecrets(session, vec![[7; 8]])),
+    ];
+
+    let (_, records) =
+        lotus_admin::commit_reference_changes(venue.cluster.get_config(), &changes, TIMEOUT)
+            .unwrap();
+
+    assert!(matches!(&records[2], ReferenceRecord::RetiredSecrets(_, list) if list.len() == 2));
+}

@@ -12,7 +12,7 @@ use lotus_types::NodeId;
 use serde_json::json;
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// Restart the nodes one at a time, which also starts a newly installed binary
 ///
@@ -53,24 +53,36 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
         check_redundancy(&cluster.status, node.id)?;
     }
     nodes.iter().try_for_each(|node| check_start(&cluster.config, node))?;
-    for node in &nodes {
+    let (config, timeout) = (cluster.config.clone(), Duration::from_secs(timeout_seconds));
+    lotus_admin::run_with_restart_lease(&config, timeout, || {
+        restart_nodes(&mut cluster, &nodes, command.as_deref(), timeout_seconds)
+    })
+}
+
+fn restart_nodes(
+    cluster: &mut NodeAdministration,
+    nodes: &[NodeConfig],
+    command: Option<&str>,
+    timeout_seconds: u64,
+) -> Result<()> {
+    for node in nodes {
         let id = node.id;
         check_redundancy(&cluster.status, id)?;
-        wait_until_stoppable(&mut cluster, id, timeout_seconds)?;
+        wait_until_stoppable(cluster, id, timeout_seconds)?;
         let get_incarnation = |status: &ClusterStatus| {
             Some(status.nodes.get(usize::from(id))?.parsed_status.as_ref()?.membership.incarnation)
         };
         let incarnation = get_incarnation(&cluster.status);
         check_start(&cluster.config, node)?;
-        restart_node(&cluster.config, node, command.as_deref())?;
-        wait_until(&mut cluster, timeout_seconds, |status| {
+        restart_node(&cluster.config, node, command)?;
+        wait_until(cluster, timeout_seconds, |status| {
             let is_new = get_incarnation(status).is_some_and(|actual| Some(actual) != incarnation);
             ensure!(is_new, "node {id} has not restarted");
             check_readiness(status, id, Stage::AfterStart)
         })?;
         // Otherwise leaderships accumulate on a few nodes. Going on without them is safe.
         let return_seconds = 2 * cluster.config.settings.leader_return_delay.as_secs() + 1;
-        let _ = wait_until(&mut cluster, return_seconds.min(timeout_seconds), |status| {
+        let _ = wait_until(cluster, return_seconds.min(timeout_seconds), |status| {
             let is_displaced = |it: &PartitionSummary| {
                 let can_lead = !status.is_disk_full(id) && !status.depends_on_full_disks(it);
                 it.replicas[0].node == id && it.leader != Some(id) && can_lead

@@ -60,6 +60,7 @@ struct RunningNode {
     file_system: Arc<SlowFileSystem>,
     is_restart_requested: bool,
     command_order: lotus_admin::CommandOrder,
+    restart_lease: lotus_admin::RestartLease,
 }
 
 impl RunningNode {
@@ -207,5 +208,6 @@ fn start_node(
         file_system,
         is_restart_requested: false,
         command_order: Default::default(),
+        restart_lease: Default::default(),
     })
 }

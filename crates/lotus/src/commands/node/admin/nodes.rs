@@ -1,19 +1,21 @@
 //! The node directory: `GET /layout`, `GET /cluster-files`, `POST /nodes`,
 //! `GET /nodes/{node}/has-certificate`, `POST /nodes/{node}/state`,
-//! `POST /nodes/{node}/discard-replicas`, `POST /release-reserve`, `POST /disk-probe` and `/restart`.
+//! `POST /nodes/{node}/discard-replicas`, `POST /release-reserve`, `POST /disk-probe`, `/restart`
+//! and `POST /restart-lease`.
 
 use super::{Answer, Api, ApiError};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use lotus_admin::{convert_node, merge_nodes};
+use lotus_admin::{LeaseRequest, convert_node, merge_nodes};
 use lotus_config::{ClusterConfig, ClusterFiles, NodeConfig, Role};
 use lotus_journal::{FileSystem, OpenMode};
 use lotus_placement::{Change, JoinedNode, Layout, LayoutChange};
 use lotus_transport::NodeState;
 use lotus_types::NodeId;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 type Config = Extension<Arc<ClusterConfig>>;
 
@@ -27,6 +29,7 @@ pub(super) fn create_routes(config: &ClusterConfig) -> Router<Api> {
         .route("/release-reserve", post(release_reserve))
         .route("/disk-probe", post(probe_disk))
         .route("/restart", get(check_restart).post(restart_node))
+        .route("/restart-lease", post(update_restart_lease))
         .route("/nodes/{node}/has-certificate", get(has_certificate))
         .layer(Extension(Arc::new(config.clone())))
 }
@@ -78,6 +81,22 @@ async fn add_node(
     Ok(Json(config.collect_certificate(&node).unwrap_or_default()))
 }
 
+/// Returns the suspected nodes. One that still has a link, as after a cut, must stay so for 1 s.
+async fn list_down_nodes(api: &Api) -> Result<Vec<NodeId>, ApiError> {
+    let fetch_links = || api.execute(|running| running.node.get_status().membership.links);
+    let (mut suspected_links, start) = (fetch_links().await?, Instant::now());
+    suspected_links.retain(|link| link.is_suspected);
+    while suspected_links.iter().any(|link| link.is_connected)
+        && start.elapsed() < Duration::from_secs(1)
+    {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        for link in fetch_links().await?.iter().filter(|link| !link.is_suspected) {
+            suspected_links.retain(|other| other.node != link.node);
+        }
+    }
+    Ok(suspected_links.iter().map(|link| link.node).collect())
+}
+
 async fn set_node_state(
     State(api): State<Api>,
     Extension(config): Config,
@@ -85,9 +104,8 @@ async fn set_node_state(
     Json(state): Json<NodeState>,
 ) -> Answer<Layout> {
     let Json(layout) = get_layout(State(api.clone())).await?;
-    let links = api.execute(|running| running.node.get_status().membership.links).await?;
-    let is_down =
-        |id| links.iter().any(|link| link.node == id && link.is_suspected && !link.is_connected);
+    let down_nodes = list_down_nodes(&api).await?;
+    let is_down = |id| down_nodes.contains(&id);
     let nodes =
         merge_nodes(&config, &layout).into_iter().filter(|node| node.has_role(Role::Gateway));
     let (node, mut gateways) = (NodeId(id), Vec::from_iter(nodes.map(|node| NodeId(node.id))));
@@ -143,4 +161,13 @@ async fn check_restart() -> Answer<()> {
 
 async fn restart_node(State(api): State<Api>) -> Answer<()> {
     api.execute(|running| running.is_restart_requested = true).await.map(Json)
+}
+
+async fn update_restart_lease(
+    State(api): State<Api>,
+    Json(request): Json<LeaseRequest>,
+) -> Answer<bool> {
+    api.execute(move |running| running.restart_lease.apply_request(request, Instant::now()))
+        .await
+        .map(Json)
 }
