@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use lotus_journal::{
-    Archive, ClusterId, GroupId, OsFileSystem, StoreContents, read_identity, read_store,
+    Archive, ClusterId, Coverage, GroupId, OsFileSystem, StoreContents, read_identity, read_store,
 };
 use lotus_partition::audit::ClusterJournals;
 use lotus_partition::journal_copy::CopyName;
@@ -31,7 +31,12 @@ impl JournalCopy {
     /// Fails unless the copy can be read without any other.
     pub fn check_coverage(&self) -> Result<()> {
         let (archive, path) = (self.get_archive(), self.path.display());
-        if let Some(gap) = archive.get_coverage().gaps.first() {
+        let Coverage { first_index, mut gaps, .. } = archive.get_coverage();
+        // A piece after a gap can start with a snapshot whose own entry is lost.
+        gaps.retain(|gap| {
+            *gap.end() > first_index || !archive.list_snapshots().contains(&first_index)
+        });
+        if let Some(gap) = gaps.first() {
             bail!("{path} is damaged: it lacks the entries or snapshots at indexes {gap:?}");
         }
         let stored = self.store.get_group(self.get_group());

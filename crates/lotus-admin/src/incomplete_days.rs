@@ -4,7 +4,7 @@
 //! first of those includes `day-N`, so that reading all of them yields each record once.
 
 use crate::day_parts::open_partition;
-use lotus_partition::journal_copy::{INCOMPLETE_PREFIX, UNREPLAYABLE_PREFIX};
+use lotus_partition::journal_copy::{INCOMPLETE_PREFIX, UNREPLAYABLE_PREFIX, format_loss_marker};
 use lotus_types::PartitionId;
 use std::path::{Path, PathBuf};
 
@@ -16,7 +16,7 @@ pub(crate) struct IncompleteDay {
 }
 
 /// Returns the name of the intact directory, if `path` is a directory of pieces.
-fn parse_intact_name(path: &Path) -> Option<&str> {
+pub(crate) fn parse_intact_name(path: &Path) -> Option<&str> {
     parse_period_name(path, INCOMPLETE_PREFIX)
 }
 
@@ -27,15 +27,21 @@ fn parse_period_name<'a>(path: &'a Path, prefix: &str) -> Option<&'a str> {
     Some(&name[..end.unwrap_or(name.len())])
 }
 
-/// Returns whether `partition` has a copy without a snapshot for the day or part in the canonical
-/// `directory`. A copy of an uncut day counts for each of its parts.
+/// Returns whether `partition` has a copy without a snapshot, or a loss marker, for the day or part
+/// in the canonical `directory`. That of an uncut day counts for each of its parts.
 pub(crate) fn has_unreplayable_copy(directory: &Path, partition: PartitionId) -> bool {
     let Some(name) = parse_period_name(directory, "") else { return false };
     let names = [Some(name), name.split("-part-").next()];
     iterate_siblings(directory).any(|path| {
         names.contains(&parse_period_name(&path, UNREPLAYABLE_PREFIX))
-            && matches!(open_partition(&path, partition), Ok(Some(_)))
+            && (path.join(format_loss_marker(partition)).is_dir()
+                || matches!(open_partition(&path, partition), Ok(Some(_))))
     })
+}
+
+/// Returns whether the copies in `directory` have no snapshot to start from.
+pub(crate) fn is_unreplayable(directory: &Path) -> bool {
+    parse_period_name(directory, UNREPLAYABLE_PREFIX).is_some()
 }
 
 fn iterate_siblings(directory: &Path) -> impl Iterator<Item = PathBuf> {
@@ -61,7 +67,8 @@ impl IncompleteDay {
 /// Returns the name of the day of a directory, and a key in the order of that day's entries.
 fn parse_position(path: &Path) -> Option<(&str, (u64, u64))> {
     let name = path.file_name()?.to_str()?;
-    let intact_name = parse_intact_name(path).unwrap_or(name);
+    let intact_name =
+        parse_intact_name(path).or(parse_period_name(path, UNREPLAYABLE_PREFIX)).unwrap_or(name);
     let parse_number = |prefix| {
         let (_, suffix) = name.split_once(prefix)?;
         suffix.split('-').next()?.parse().ok()
@@ -78,9 +85,34 @@ pub(crate) fn list_later_directories(directory: &Path, is_part: bool) -> Vec<Pat
         return Vec::new();
     };
     let is_later = |path: &PathBuf| {
-        path != directory && parse_position(path).is_some_and(|it| it.0 == day && it.1 >= position)
+        // The name of a full node's piece does not state its part.
+        let has_any_part =
+            path.file_name().is_some_and(|name| name.to_string_lossy().contains("-to-"));
+        path != directory
+            && parse_position(path)
+                .is_some_and(|it| it.0 == day && (has_any_part || it.1 >= position))
     };
     let mut paths = Vec::from_iter(iterate_siblings(directory).filter(is_later));
     paths.sort_by_key(|path| parse_position(path).map(|(_, position)| position));
     paths
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_the_piece_of_a_full_node_as_later_than_any_part_of_its_day() {
+        let root = tempfile::tempdir().unwrap();
+        let names = [
+            "incomplete-day-000001-part-000002",
+            "incomplete-day-000001-to-90",
+            "day-000001-part-000001",
+            "incomplete-day-000002-to-99",
+        ];
+        let paths = names.map(|name| root.path().join(name));
+        paths.iter().for_each(|path| std::fs::create_dir(path).unwrap());
+
+        assert_eq!(list_later_directories(&paths[0], false), paths[1..2]);
+    }
 }

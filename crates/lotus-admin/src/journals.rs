@@ -4,7 +4,9 @@ use crate::DayParts;
 use crate::backup::check_backup;
 use crate::copies::{Copies, JournalCopy, check_partitions};
 use crate::day_parts::has_skipped_day;
-use crate::incomplete_days::{IncompleteDay, has_unreplayable_copy};
+use crate::incomplete_days::{
+    IncompleteDay, has_unreplayable_copy, is_unreplayable, parse_intact_name,
+};
 use anyhow::{Result, anyhow, bail, ensure};
 use lotus_config::{ClusterConfig, NodeConfig, Role};
 use lotus_journal::{
@@ -30,6 +32,8 @@ pub struct OpenedJournals {
     ended_partitions: Vec<u16>,
     /// The other parts, if this is a part of an archived day.
     pub day_parts: Option<DayParts>,
+    /// Whether this is a directory of pieces of a day.
+    pub is_piece: bool,
     /// The rest of the day, if this is a part or piece of one.
     later_directories: Vec<PathBuf>,
     /// Why each unreadable data directory could not be read.
@@ -49,23 +53,52 @@ impl OpenedJournals {
     }
 
     /// If this is a part or piece of a day, passes the records of `partition` in the later pieces and
-    /// parts of that day to `visit`, in any order. It returns an error only after it has tried them all.
+    /// parts of that day to `visit`, in any order. It tries them all, and then fails if any entries between
+    /// or in them were not replayed.
     pub fn replay_later_directories(
         &self,
         partition: PartitionId,
         mut visit: impl FnMut(JournalRecord),
     ) -> Result<()> {
-        let mut replay_directory = |directory| -> Result<()> {
-            if let Some(journals) = crate::day_parts::open_partition(directory, partition)? {
-                journals.replay_partition(partition, &mut visit)?;
+        let (mut end_index, mut defects) = (self.journals.get_last_index(partition), Vec::new());
+        let mut copies = Vec::new();
+        for directory in &self.later_directories {
+            match crate::day_parts::open_partition(directory, partition) {
+                Ok(journals) => copies.extend(journals.map(|journals| (directory, journals))),
+                Err(error) => defects.push(format!("{error:#}")),
             }
+        }
+        copies.retain(|(_, journals)| journals.get_last_index(partition) > end_index);
+        copies.sort_by_key(|(_, journals)| journals.get_start_index(partition));
+        let mut replay_copy = |directory, journals: ClusterJournals| -> Result<()> {
+            if is_unreplayable(directory) {
+                let trades = journals.list_break_requests(partition)?.into_iter();
+                let names = Vec::from_iter(
+                    trades.map(|(symbol, sequence)| format!("trade {symbol}#{sequence}")),
+                );
+                ensure!(
+                    names.is_empty(),
+                    "entries that cannot be replayed request the break of {}",
+                    names.join(", ")
+                );
+                return Ok(());
+            }
+            let (start_index, previous_end) = (journals.get_start_index(partition), end_index);
+            end_index = end_index.max(journals.get_last_index(partition));
+            journals.replay_partition(partition, &mut visit)?;
+            ensure!(
+                start_index <= previous_end,
+                "entries {} to {start_index} cannot be replayed",
+                previous_end + 1
+            );
             Ok(())
         };
-        let mut result = Ok(());
-        for directory in &self.later_directories {
-            result = result.and(replay_directory(directory));
+        for (directory, journals) in copies {
+            defects
+                .extend(replay_copy(directory, journals).err().map(|error| format!("{error:#}")));
         }
-        result
+        ensure!(defects.is_empty(), defects.join("; "));
+        Ok(())
     }
 }
 
@@ -139,6 +172,7 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
         partition_count,
         ended_partitions: Vec::new(),
         day_parts: None,
+        is_piece: false,
         later_directories: Vec::new(),
         errors,
         empty_nodes,
@@ -235,7 +269,7 @@ pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
         && missing.iter().all(|&id| has_unreplayable_copy(&path, PartitionId(id)))
     {
         piece_defect = Some(format!(
-            "partitions {missing:?} are omitted: their entries follow a lost gap, and cannot be replayed"
+            "partitions {missing:?} are omitted: their entries are lost or cannot be replayed"
         ));
         ended_partitions.append(&mut missing);
     }
@@ -259,6 +293,7 @@ pub fn open_journal_copies(directory: &Path) -> Result<OpenedJournals> {
             day_parts.is_some(),
         ),
         day_parts,
+        is_piece: parse_intact_name(&path).is_some(),
         errors: Vec::new(),
         empty_nodes: Vec::new(),
         missing_data: defects.into_iter().collect(),

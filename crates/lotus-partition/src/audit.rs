@@ -9,12 +9,17 @@ use crate::history::{HistoryError, LogView, SharedPrefix, apply_log, load_snapsh
 use crate::trace::{OrderTrace, TraceFilter, Tracer};
 use lotus_book::Book;
 use lotus_journal::{ClusterId, GroupId, LogPosition, StateFile, StoreContents};
-use lotus_ledger::{Amendments, ApplyError, OutputSink, Replay, RoutedReport};
+use lotus_ledger::encoding::decode_sequence;
+use lotus_ledger::{
+    Amendments, ApplyError, Command, EntryHeader, OutputSink, ProtectionCommand, Replay,
+    RoutedReport,
+};
 use lotus_types::{
     AppliedRequest, BookControl, DayBoundary, FeedMessage, FirmId, Instrument, JournalRecord,
-    PartitionId, ProtectionEvent, SessionId, Symbol, Timestamp, TradingPhase,
+    PartitionId, ProtectionEvent, Sequence, SessionId, Symbol, Timestamp, TradingPhase,
 };
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::ControlFlow;
 
 /// Offline replays are not exposed to members' choice of order ids for long enough to matter.
 const HASH_SEED: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -173,6 +178,40 @@ impl ClusterJournals {
     /// Returns the index of the snapshot with which the partition's retained history starts, or 0.
     pub fn get_start_index(&self, partition: PartitionId) -> u64 {
         self.get_replicas(partition).map_or(0, find_start_index)
+    }
+
+    /// Returns the last index of the partition's history, or 0.
+    pub fn get_last_index(&self, partition: PartitionId) -> u64 {
+        self.get_replicas(partition).map_or(0, |replicas| replicas[0].last_position.index)
+    }
+
+    /// Returns the trades that the partition's entries try to break. It needs no snapshot, and so
+    /// cannot tell which attempts have succeeded.
+    pub fn list_break_requests(
+        &self,
+        partition: PartitionId,
+    ) -> Result<BTreeSet<(Symbol, Sequence)>, AuditError> {
+        let (ReplicaLog { node, log, .. }, mut trades) =
+            (&self.get_replicas(partition)?[0], BTreeSet::new());
+        let mut visit = |command| {
+            let command = match command {
+                Command::Protection(ProtectionCommand::BreakTrade(command)) => *command,
+                Command::Protection(ProtectionCommand::AttemptBreak(attempt)) => attempt.command,
+                _ => return,
+            };
+            trades.insert((command.symbol, command.change.trade_sequence));
+        };
+        let result = log.visit_entries(log.archive.get_coverage().first_index, |entry| {
+            if let Ok((_, commands)) = decode_sequence::<EntryHeader, Command>(&entry.data) {
+                commands.visit_all(&mut visit).or(Err(ApplyError::Malformed(entry.index)))?;
+            }
+            Ok(ControlFlow::Continue(()))
+        });
+        result.map(|()| trades).map_err(|source| AuditError::Replay {
+            partition,
+            node: *node,
+            source,
+        })
     }
 
     /// Returns the book of `symbol` at the start of the retained history, if it was listed by then.

@@ -23,6 +23,12 @@ const CAPTURE_STEP_LENGTH: u64 = 8192;
 /// The pauses for which a backup awaits the repair of damage that it has found, which is 20 s.
 const MAX_REPAIR_PAUSE_COUNT: u32 = 2000;
 
+/// Returns the name of the empty directory which states that `partition` has lost every entry of a
+/// day or part. Its parent has the [`UNREPLAYABLE_PREFIX`].
+pub fn format_loss_marker(partition: PartitionId) -> String {
+    format!("lost-partition-{partition}")
+}
+
 /// The name of a copy's directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CopyName {

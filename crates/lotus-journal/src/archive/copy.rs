@@ -23,6 +23,8 @@ pub struct ArchiveCopy {
     root: Directory,
     target: Archive,
     indexes: RangeInclusive<u64>,
+    /// The first entry that is copied.
+    first_entry_index: u64,
     /// The next offset in the snapshot at the first index, while it is incomplete.
     snapshot_offset: Option<u64>,
     /// Replaces the configuration of every entry, when the copy founds a group on other nodes.
@@ -68,6 +70,7 @@ impl ArchiveCopy {
             tail,
             root,
             target,
+            first_entry_index: *indexes.start(),
             indexes,
             snapshot_offset,
             configuration: None,
@@ -81,6 +84,11 @@ impl ArchiveCopy {
             let index = *self.indexes.start();
             self.target.change_coverage(|contents| contents.damaged_snapshots.insert(index));
         }
+    }
+
+    /// Leaves out the entry at the first index, whose effect the snapshot there has.
+    pub fn omit_first_entry(&mut self) {
+        self.first_entry_index = self.indexes.start() + 1;
     }
 
     /// Stores `bytes` as the snapshot at the first index, in place of the source's.
@@ -105,7 +113,7 @@ impl ArchiveCopy {
                 Some(offset + STEP_BYTES as u64).filter(|offset| *offset < part.body.length);
             return Ok(true);
         }
-        let index = first_index.max(self.target.get_last_position().index + 1);
+        let index = self.first_entry_index.max(self.target.get_last_position().index + 1);
         if index > last_index {
             self.target.set_first_index(first_index)?;
             return Ok(false);

@@ -32,6 +32,11 @@ pub struct CopyCheck {
 }
 
 impl CopyCheck {
+    /// Starts after the first index, for a copy that [omits](super::ArchiveCopy::omit_first_entry) that entry.
+    pub fn skip_first_entry(self) -> Self {
+        Self { indexes: self.indexes.start() + 1..=*self.indexes.end(), ..self }
+    }
+
     /// Reads the next part, and returns the state of the copy once that is known. The error for a
     /// defect of the copy [is unavailable](Error::is_unavailable).
     pub fn check_part(&mut self) -> Result<Option<CopyState>> {
@@ -215,6 +220,11 @@ impl Archive {
         }
         let parent = path.parent().unwrap_or(path);
         Ok(parent.with_file_name(format!("unfinished-{}-{}", get_name(parent), get_name(path))))
+    }
+
+    /// Durably creates the empty directory `path`, which stands in for a copy without entries.
+    pub fn create_copy_marker(&self, path: &Path) -> Result<()> {
+        self.0.directory.with_path(path).create()
     }
 
     /// Durably moves the copy in `staging_path` to `path`.

@@ -234,6 +234,23 @@ fn supersedes_only_the_discarded_pieces_of_an_incomplete_day() {
 }
 
 #[test]
+fn supersedes_an_unreplayable_copy_of_a_discarded_history() {
+    let mut discarded = TestLog::new();
+    let mut log = fork_log(&discarded, "/fork");
+    let indexes = 2..=end_day(&mut discarded, 1);
+    let path = "/archive/unreplayable-day-000001/partition-0-of-1-node-1";
+    let mut copy = discarded.archive.start_copy(path.as_ref(), indexes, Vec::new()).unwrap();
+    copy.omit_snapshot();
+    while copy.copy_part().unwrap() {}
+    copy.finish().unwrap();
+
+    end_day(&mut log, 1);
+    run_retention(&log, 0, &log).unwrap();
+
+    assert_eq!(list_archived_days(&log), ["day-000001", "superseded-1-unreplayable-day-000001"]);
+}
+
+#[test]
 fn supersedes_the_copy_of_a_day_that_the_new_history_skips() {
     let mut discarded = TestLog::new();
     end_day(&mut discarded, 1);
@@ -364,6 +381,52 @@ fn copies_the_entries_between_a_lost_gap_and_the_next_snapshot() {
             copies.unwrap().into_iter().flat_map(|(_, copy)| copy.list_held_ranges(&(1..=12)));
         assert_eq!(Vec::from_iter(ranges), expected_ranges);
         assert_eq!(replica.archive.get_coverage().first_index, snapshot_index.map_or(1, |_| 12));
+    }
+}
+
+#[test]
+fn copies_the_snapshot_at_the_end_of_a_lost_gap_with_the_entries_after_it() {
+    // The days end at 6, 9 and 12.
+    for (snapshot_index, name) in
+        [(9, "incomplete-day-000003"), (10, "incomplete-day-000003-from-10")]
+    {
+        let mut log = TestLog::new();
+        let replica = log.copy_to_directory("/replica");
+        append_order(&mut log, 9);
+        for day_number in 1..=3 {
+            append_order(&mut log, day_number.into());
+            end_day(&mut log, day_number);
+        }
+        let mut history = log.get_history();
+        history.log.archived_index = snapshot_index;
+        let snapshot = history.advance_state(None).unwrap().encode_snapshot();
+        replica.archive.write_snapshot(snapshot_index, &snapshot).unwrap();
+        replica.archive.append(&log.archive.read(snapshot_index + 1, usize::MAX).unwrap()).unwrap();
+        let create_days = || {
+            let mut days = create_closed_days(&replica, 0, &log);
+            days.lost_gaps = vec![3..=snapshot_index];
+            days
+        };
+
+        for step_count in 1..40 {
+            let mut days = create_days();
+            (0..step_count).for_each(|_| days.run_step().unwrap());
+        }
+        finish_days(create_days()).unwrap();
+
+        assert_eq!(replica.archive.get_coverage().first_index, 12);
+        assert_eq!(
+            list_archived_days(&log),
+            ["incomplete-day-000001", name, "unreplayable-day-000002"]
+        );
+        let markers = log.disk.list_directory("/archive/unreplayable-day-000002".as_ref());
+        assert_eq!(markers.unwrap(), ["lost-partition-0"]);
+        let copies =
+            day_copy::open_copies(&log.archive, ARCHIVE_DIRECTORY.as_ref(), name, PartitionId(0));
+        let (_, copy) = copies.unwrap().remove(0);
+        assert_eq!(copy.get_coverage().first_index, snapshot_index);
+        assert_eq!(copy.read_snapshot(snapshot_index).unwrap(), snapshot);
+        assert_eq!(copy.list_held_ranges(&(1..=12)), [snapshot_index + 1..=12]);
     }
 }
 

@@ -6,7 +6,7 @@
 use super::day_copy::{CopyStage, DayCopy, format_day_name};
 use super::{History, HistoryError, LogView, write_due_snapshots};
 use crate::journal_copy::CopyName;
-use crate::journal_copy::{INCOMPLETE_PREFIX, UNREPLAYABLE_PREFIX};
+use crate::journal_copy::{INCOMPLETE_PREFIX, UNREPLAYABLE_PREFIX, format_loss_marker};
 use lotus_journal::{Archive, Coverage};
 use lotus_ledger::TradingDay;
 use lotus_options::VenueOptions;
@@ -79,6 +79,8 @@ struct CopyRange {
     indexes: RangeInclusive<u64>,
     /// False between a gap and the next snapshot.
     is_replayable: bool,
+    /// Whether a gap ends at the first index, which has only its snapshot.
+    lacks_first_entry: bool,
 }
 
 /// Returns whether `archive` has the entry at `index`, and can compute the state after it.
@@ -94,18 +96,25 @@ fn split_at_gaps(archive: &Archive, indexes: &RangeInclusive<u64>) -> Vec<CopyRa
     let (snapshots, mut ranges) = (archive.list_snapshots(), Vec::new());
     for held_range in archive.list_held_ranges(indexes) {
         let (first_index, last_index) = (*held_range.start(), *held_range.end());
+        // The snapshot at the last index of a gap needs no entry.
+        let snapshot_indexes = (first_index - 1).max(*indexes.start())..=last_index;
         // A missing snapshot is computed only at the boundary of a period.
         let replay_start =
             match first_index == *indexes.start() && can_compute_state(archive, first_index) {
                 true => Some(first_index),
-                false => snapshots.iter().copied().find(|index| held_range.contains(index)),
+                false => snapshots.iter().copied().find(|index| snapshot_indexes.contains(index)),
             };
-        if replay_start != Some(first_index) {
+        if replay_start.is_none_or(|index| index > first_index) {
             let indexes = first_index..=replay_start.unwrap_or(last_index);
-            ranges.push(CopyRange { indexes, is_replayable: false });
+            ranges.push(CopyRange { indexes, is_replayable: false, lacks_first_entry: false });
         }
         let replayable_indexes = replay_start.map(|index| index..=last_index);
-        ranges.extend(replayable_indexes.map(|indexes| CopyRange { indexes, is_replayable: true }));
+        let lacks_first_entry = replay_start == Some(first_index - 1);
+        ranges.extend(replayable_indexes.map(|indexes| CopyRange {
+            indexes,
+            is_replayable: true,
+            lacks_first_entry,
+        }));
     }
     ranges
 }
@@ -223,8 +232,16 @@ impl ClosedDays {
         let name_prefix = if is_incomplete && !day.is_open { INCOMPLETE_PREFIX } else { "" };
         let mut held_ranges = match has_lost_gap || has_expired_gap {
             true => split_at_gaps(&archive, &indexes),
-            false => vec![CopyRange { indexes, is_replayable: true }],
+            false => vec![CopyRange { indexes, is_replayable: true, lacks_first_entry: false }],
         };
+        // Readers must tell a lost period from one that is not archived yet.
+        if let Some(directory) = &self.options.archive_directory
+            && has_lost_gap
+            && held_ranges.is_empty()
+        {
+            let path = directory.join(format!("{UNREPLAYABLE_PREFIX}{}", day.format_name()));
+            archive.create_copy_marker(&path.join(format_loss_marker(self.name.partition)))?;
+        }
         // The peers have archived such a period, and a single entry is shared with its neighbor.
         if has_expired_gap && !has_lost_gap {
             held_ranges.retain(|range| range.indexes.start() < range.indexes.end());
@@ -249,6 +266,7 @@ impl ClosedDays {
                 path,
                 indexes: indexes.clone(),
                 needs_snapshot: is_replayable && *indexes.start() > 1,
+                lacks_first_entry: range.lacks_first_entry,
                 needs_check: is_expired,
             };
             let stage = self.copy.take().filter(|(copied_indexes, _)| *copied_indexes == indexes);

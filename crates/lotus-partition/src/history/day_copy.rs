@@ -1,7 +1,7 @@
 //! Makes sure that the archive directory has this replica's copy of one closed day or part.
 
 use super::{History, HistoryError};
-use crate::journal_copy::INCOMPLETE_PREFIX;
+use crate::journal_copy::{INCOMPLETE_PREFIX, UNREPLAYABLE_PREFIX};
 use lotus_journal::format::encode_value;
 use lotus_journal::{Archive, ArchiveCopy, CopyCheck, CopyState};
 use lotus_types::PartitionId;
@@ -54,6 +54,8 @@ pub(super) struct DayCopy<'a> {
     pub indexes: RangeInclusive<u64>,
     /// Whether the copy includes the snapshot at its first index.
     pub needs_snapshot: bool,
+    /// Whether the entry at its first index is in a gap, so that the copy has only the snapshot there.
+    pub lacks_first_entry: bool,
     /// Whether the copy is about to replace the replica's entries, and so must be read back.
     pub needs_check: bool,
 }
@@ -80,7 +82,10 @@ impl DayCopy<'_> {
             state => state == CopyState::Finished,
         };
         if is_finished && self.needs_check {
-            let check = archive.start_copy_check(path, indexes.clone(), self.needs_snapshot);
+            let mut check = archive.start_copy_check(path, indexes.clone(), self.needs_snapshot);
+            if self.lacks_first_entry {
+                check = check.map(CopyCheck::skip_first_entry);
+            }
             return self.continue_check(check);
         } else if is_finished {
             return self.write_amendments(path).map(|()| CopyStage::Complete);
@@ -91,7 +96,8 @@ impl DayCopy<'_> {
             return archive.publish_copy(staging_path, path).map(|()| CopyStage::Inspecting);
         }
         // A gap may never be filled, and nothing would remove the unfinished copy.
-        archive.require_entries(indexes)?;
+        let first_entry_index = indexes.start() + u64::from(self.lacks_first_entry);
+        archive.require_entries(&(first_entry_index..=*indexes.end()))?;
         if self.needs_snapshot && archive.verify_snapshot(*indexes.start()).is_err() {
             return Ok(CopyStage::LacksSnapshot);
         }
@@ -100,6 +106,8 @@ impl DayCopy<'_> {
         let mut copy = archive.start_copy(staging_path, indexes.clone(), Vec::new())?;
         if !self.needs_snapshot {
             copy.omit_snapshot();
+        } else if self.lacks_first_entry {
+            copy.omit_first_entry();
         }
         Ok(CopyStage::Copying(copy.into()))
     }
@@ -120,7 +128,9 @@ impl DayCopy<'_> {
             return Ok(());
         }
         let day_names = self.day_numbers.clone().map(format_day_name);
-        let mut prefixes = day_names.flat_map(|name| [format!("{INCOMPLETE_PREFIX}{name}"), name]);
+        let mut prefixes = day_names.flat_map(|name| {
+            [INCOMPLETE_PREFIX, UNREPLAYABLE_PREFIX, ""].map(|prefix| format!("{prefix}{name}"))
+        });
         prefixes.try_for_each(|day_name| {
             open_copies(archive, self.archive_directory, &day_name, self.partition)?
                 .into_iter()

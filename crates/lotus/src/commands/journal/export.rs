@@ -88,8 +88,9 @@ fn find_broken_trades(
     opened @ OpenedJournals { journals, day_parts, .. }: &OpenedJournals,
     partition: PartitionId,
 ) -> Result<HashSet<(Symbol, Sequence)>> {
-    let mut trades = HashSet::new();
+    let (mut trades, mut has_day_end_record) = (HashSet::new(), false);
     let mut visit = |record| {
+        has_day_end_record |= matches!(record, JournalRecord::DayEnded(_));
         if let JournalRecord::Feed(message) = record
             && let FeedEvent::TradeBroken { trade_sequence } = message.event
         {
@@ -99,12 +100,6 @@ fn find_broken_trades(
     let mut has_day_ended = false;
     if let Some(parts) = day_parts {
         has_day_ended = parts.replay_to_day_end(journals, partition, &mut visit)?;
-        if !has_day_ended {
-            eprintln!(
-                "warning: the rest of this day is not archived here for partition {partition}, and \
-                 may break some of these trades"
-            );
-        }
     } else {
         journals.replay_partition(partition, &mut visit)?;
     }
@@ -112,6 +107,12 @@ fn find_broken_trades(
         eprintln!(
             "warning: the rest of this day cannot be read for partition {partition}, and may \
              break some of these trades: {error:#}"
+        );
+    }
+    if (day_parts.is_some() && !has_day_ended) || (opened.is_piece && !has_day_end_record) {
+        eprintln!(
+            "warning: the rest of this day is not archived here for partition {partition}, and may \
+             break some of these trades"
         );
     }
     // The trade can be in an earlier part of a day whose journal was cut.

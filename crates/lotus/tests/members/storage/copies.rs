@@ -275,10 +275,21 @@ fn exports_no_trade_that_a_later_part_of_the_day_breaks() {
     let last_piece = last_part.with_file_name("incomplete-day-000001-part-000002");
     fs::rename(&last_part, &last_piece).unwrap();
     assert_eq!(list_trade_quantities(&first_part), [4]);
-    fs::rename(last_piece, last_part).unwrap();
+    fs::rename(last_piece, &last_part).unwrap();
     let piece = first_part.with_file_name("incomplete-day-000001-part-000001");
     fs::rename(first_part, &piece).unwrap();
     assert_eq!(list_trade_quantities(&piece), [4]);
+    let export_piece = || run_lotus("journal export --kind trades", &piece, 0);
+    assert!(!export_piece().contains("may break"));
+    for (name, expected) in [
+        ("unreplayable-day-000001-part-000002-from-80", "request the break of trade AAPL#3"),
+        ("moved", "may break some of these trades"),
+    ] {
+        fs::rename(&last_part, piece.with_file_name(name)).unwrap();
+        let output = export_piece();
+        assert!(output.contains(expected), "{output}");
+        fs::rename(piece.with_file_name(name), &last_part).unwrap();
+    }
     // A file cannot be read as a directory.
     fs::write(piece.with_file_name("incomplete-day-000001-part-000001-from-90"), "").unwrap();
     let output = run_lotus("journal export --kind trades", &piece, 0);
@@ -320,6 +331,11 @@ fn reads_the_intact_partitions_of_a_day_once_beside_the_pieces_of_another() {
     run_lotus("journal verify", &day, 1);
     fs::remove_dir_all(unreplayable_directory).unwrap();
     run_lotus("journal export --kind trades", &day, 1);
+
+    // The partition has lost the whole day.
+    let marker = format!("unreplayable-day-000001/lost-partition-{partition}");
+    fs::create_dir_all(day.with_file_name(marker)).unwrap();
+    assert_eq!(run_lotus("journal export --kind trades", &day, 0), output);
 }
 
 /// Moves the copies of the partition of `SYMBOL` from `source_day` to `target_day`, and deletes
