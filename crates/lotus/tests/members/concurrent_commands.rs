@@ -133,3 +133,34 @@ fn restarts_no_node_while_another_command_restarts_one() {
     let output = venue.run_operator_command("admin rolling-restart --node 1 --command false", 1);
     assert!(output.contains("--command failed for node 1"), "{output}");
 }
+
+#[test]
+fn stops_waiting_to_remove_a_node_that_another_command_undrains() {
+    let venue = Venue::start();
+    let _added_nodes = AddedNodes(&venue);
+    venue.run_operator_command("admin add-node --role gateway", 0);
+    // The removal waits while the node reports that it is active.
+    let status = venue.wait_for_status(|status| {
+        status.nodes.get(3).is_some_and(|node| node.status["membership"]["is_isolated"] == false)
+    });
+    let body = status.nodes[3].status.to_string();
+    let config = ClusterConfig::load(&venue.cluster.get_config().path).unwrap();
+    let (address, text) =
+        (config.nodes[3].admin_address, fs::read_to_string(&config.path).unwrap());
+    let proxy = start_proxy(address, move |line| line.contains("/status").then(|| body.clone()));
+    fs::write(&config.path, text.replace(&address.to_string(), &proxy.to_string())).unwrap();
+
+    let output = std::thread::scope(|scope| {
+        let removal = scope.spawn(|| venue.run_command("admin remove 3", 1));
+        venue.wait_for_status(|status| {
+            status
+                .nodes
+                .get(3)
+                .is_some_and(|node| node.state == lotus_transport::NodeState::Draining)
+        });
+        venue.run_command("admin undrain 3", 0);
+        removal.join().unwrap()
+    });
+
+    assert!(output.contains("another command has undrained node 3"), "{output}");
+}

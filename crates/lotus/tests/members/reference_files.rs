@@ -198,3 +198,13 @@ fn imports_retired_secrets_that_an_earlier_commit_of_the_import_has_changed() {
 
     assert!(matches!(&records[2], ReferenceRecord::RetiredSecrets(_, list) if list.len() == 2));
 }
+
+#[test]
+fn trims_the_name_of_a_new_firm_as_the_firms_file_does() {
+    let venue = Venue::start();
+    let mut command = create_command("admin add-firm 7");
+
+    capture_output(command.args([" Seven ", "--dir"]).arg(venue.directory.path()), 0);
+
+    venue.assert_output("admin apply-files", 0, "The files agree");
+}

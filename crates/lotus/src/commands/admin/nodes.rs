@@ -338,17 +338,23 @@ fn remove_node(cluster: &mut NodeAdministration, removal: &RemovalArguments) -> 
     print_state(node.0, "removed", ", and stops if it is running.")
 }
 
-/// Polls until `check` succeeds. Fails at once if a diverged replica blocks a move from the node.
+/// Polls until `check` succeeds. Fails at once if a diverged replica blocks a move from the node,
+/// or if its drain is canceled.
 fn wait_for_moves(
     cluster: &mut NodeAdministration,
     arguments: &NodeArguments,
     check: impl Fn(&ClusterStatus) -> Result<()>,
 ) -> Result<()> {
     let node = NodeId(arguments.node);
+    let check_obstacles = |status: &ClusterStatus| {
+        let is_active = status.layout.placement.get_node_state(node) == NodeState::Active;
+        ensure!(!is_active, "another command has undrained node {node}");
+        status.check_divergence(node)
+    };
     wait_until(cluster, arguments.timeout_seconds, |status| {
-        status.check_divergence(node).map_or(Ok(()), |()| check(status))
+        check_obstacles(status).map_or(Ok(()), |()| check(status))
     })?;
-    check(&cluster.status).or_else(|_| cluster.status.check_divergence(node))
+    check(&cluster.status).or_else(|_| check_obstacles(&cluster.status))
 }
 
 /// Fails while `node` is a target voter of a group, or a member in the view of its leader.

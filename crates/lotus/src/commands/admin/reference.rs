@@ -186,7 +186,7 @@ pub fn run(command: Command) -> Result<()> {
             (target, ReferenceChange::DelistInstrument(symbol))
         }
         Command::AddFirm { firm: FirmArguments { firm, target }, name } => {
-            return add_firm(&target, FirmId(firm), name);
+            return add_firm(&target, FirmId(firm), name.trim().to_owned());
         }
         Command::RevokeFirm(FirmArguments { firm, target }) => {
             (target, ReferenceChange::SetFirmRevoked(FirmId(firm), true))
