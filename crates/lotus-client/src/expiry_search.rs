@@ -29,15 +29,9 @@ impl<Node: PartialEq, Position: PartialEq> ExpirySearch<Node, Position> {
             deadline: now + TIMEOUT_NS,
             answered_nodes: Vec::new(),
         });
-        let is_repeated = !search.record_answer(node);
+        let is_repeated = search.answered_nodes.contains(&node);
+        search.answered_nodes.extend((!is_repeated).then_some(node));
         (is_repeated && now >= search.deadline)
             || nodes.iter().all(|node| search.answered_nodes.contains(node))
-    }
-
-    /// Records that `node` lacks the message, and returns whether that is its first answer.
-    pub fn record_answer(&mut self, node: Node) -> bool {
-        let is_first = !self.answered_nodes.contains(&node);
-        self.answered_nodes.extend(is_first.then_some(node));
-        is_first
     }
 }

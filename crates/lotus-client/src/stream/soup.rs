@@ -229,10 +229,6 @@ impl SoupReceiver {
                     events.push(StreamEvent::NotAuthorized);
                     return Err(LinkEnd::Refused);
                 }
-                (false, ServerPacket::LoginRejected(_)) => {
-                    expiry_search.as_mut().map(|search| search.record_answer(address));
-                    return Err(LinkEnd::Failed);
-                }
                 (true, ServerPacket::Sequenced(bytes)) if is_snapshot => {
                     if let Ok(SnapshotEnd { next_sequence }) = SnapshotEnd::decode(bytes) {
                         next_position.session.content = Content::Itch;

@@ -61,8 +61,9 @@ fn requests_only_what_both_lines_lost_and_changes_node_after_a_timeout() {
 }
 
 #[test]
-fn waits_for_a_silent_node_before_it_reports_an_expiry() {
-    for (is_silent, expected_times) in [(false, 0..SECOND), (true, 4 * SECOND..10 * SECOND)] {
+fn waits_for_a_silent_or_rejecting_node_before_it_reports_an_expiry() {
+    let expected_times = 4 * SECOND..10 * SECOND;
+    for is_silent in [false, true] {
         let credentials = Credentials { session: SessionId(0), secret: Secret([1; 32]) };
         let options = SoupOptions::new(vec![get_address(1), get_address(2)], credentials).unwrap();
         let position = StreamPosition { session: get_session(Content::Itch, 1), sequence: 1 };
