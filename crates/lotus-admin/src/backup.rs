@@ -3,6 +3,7 @@
 //! A backup holds each partition's retained history up to its leader's commit index, the reference
 //! data and the settings. Its description is written last, so a directory without one is incomplete.
 
+mod archive_links;
 mod contents;
 mod restore;
 
@@ -102,17 +103,11 @@ fn write_backup(
         partition_count: config.partition_count,
         settings,
         logins_file: Some(config.logins_file.clone()),
-        archive_path: resolve_relative_archive(config),
+        archive_path: archive_links::resolve_relative_archive(config),
         fingerprints: compute_fingerprints(directory, &copies)?,
     };
     write_file(&directory.join(DESCRIPTION_FILE), &description.format_file()?, WriteMode::Create)?;
     check_backup(directory)
-}
-
-/// Returns the absolute path of `archive_directory`, if the setting is a relative path.
-fn resolve_relative_archive(config: &ClusterConfig) -> Option<PathBuf> {
-    let path = config.settings.archive_directory.as_ref().filter(|path| path.is_relative())?;
-    std::path::absolute(config.path.with_file_name(path)).ok()
 }
 
 /// Creates the directory of a copy for a node that runs as another user, such as a service user.

@@ -144,7 +144,7 @@ impl Copies {
 }
 
 /// Returns the contents and the owner of the copy in `path`, unless it is unfinished.
-pub(crate) fn read_copy(path: &Path) -> Result<Option<(StoreContents, ClusterId)>> {
+fn read_copy(path: &Path) -> Result<Option<(StoreContents, ClusterId)>> {
     let file_system = Arc::new(OsFileSystem);
     let Some(identity) = read_identity(file_system.clone(), path)? else { return Ok(None) };
     Ok(Some((read_store(file_system, path, identity)?, identity.cluster_id)))

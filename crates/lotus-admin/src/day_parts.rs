@@ -20,7 +20,8 @@ pub struct DayParts {
     directories: BTreeMap<u32, PathBuf>,
 }
 
-fn parse_name(path: &Path) -> Option<(u32, u32)> {
+/// Returns the day number and the part number, which is 0 for a whole day.
+pub(crate) fn parse_name(path: &Path) -> Option<(u32, u32)> {
     let numbers = path.file_name()?.to_str()?.strip_prefix("day-")?;
     let (day_number, part_number) = numbers.split_once("-part-").unwrap_or((numbers, "0"));
     Some((day_number.parse().ok()?, part_number.parse().ok()?))

@@ -233,6 +233,11 @@ impl ClusterJournals {
         Ok(self.load_start(partition)?.ledger.sessions.list_firms().into_iter().collect())
     }
 
+    /// Returns the number of the day that is current at the start of the retained history.
+    pub fn load_initial_day_number(&self, partition: PartitionId) -> Result<u32, AuditError> {
+        Ok(self.load_start(partition)?.ledger.trading_day.get_day_number())
+    }
+
     /// Returns the clusters that the partition's retained history names. After a restore, they can
     /// differ from the owner of the files. A history of release 0.1.0 names none.
     pub fn list_cluster_ids(&self, partition: PartitionId) -> Result<Vec<ClusterId>, AuditError> {

@@ -1,7 +1,8 @@
 //! Restores a backup into a new cluster.
 
+use super::archive_links::link_old_archive;
 use super::contents::Backup;
-use super::{resolve_relative_archive, run_in_parallel};
+use super::run_in_parallel;
 use crate::copies::JournalCopy;
 use crate::{LocalCluster, LocalClusterOptions};
 use anyhow::{Context, Result, ensure};
@@ -40,13 +41,14 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
     };
     // A transaction first undoes a killed restore, which may have written the cluster file.
     if Transaction::run(directory, |_| anyhow::Ok(LocalCluster::exists(directory)))? {
-        return Transaction::run(directory, |transaction| {
+        let (config, notices) = Transaction::run(directory, |transaction| {
             let config = transaction.load_cluster_config()?;
             restore(&config, transaction)?;
             transaction.track_files(&[&config.path])?;
             config.mark_restored()?;
-            restore_venue_settings(&config, &settings)
-        });
+            restore_venue_settings(&config, &settings).map(|notices| (config, notices))
+        })?;
+        return Ok([notices, link_old_archive(&config, description.archive_path, copies)].concat());
     }
     let destinations = settings.remove_unreachable_destinations(Ipv4Addr::LOCALHOST.into());
     let options = LocalClusterOptions {
@@ -57,40 +59,13 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
     };
     let cluster = LocalCluster::create_with(directory, &options, restore)?;
     cluster.get_config().mark_restored()?;
-    let archive_paths =
-        description.archive_path.zip(resolve_relative_archive(cluster.get_config()));
-    let archive_notice = archive_paths.and_then(|(source, target)| link_archives(&source, &target));
+    let archive_notices = link_old_archive(cluster.get_config(), description.archive_path, copies);
     let describe = |address| {
         format!(
             "the MoldUDP64 destination {address} is removed, because a local cluster cannot reach it"
         )
     };
-    Ok(destinations.into_iter().map(describe).chain(archive_notice).collect())
-}
-
-/// Links each cluster's directory in the old archive `source` into the new one, `target`, where the
-/// nodes read the earlier parts of a cut day. Returns a notice, unless no link is needed.
-fn link_archives(source: &Path, target: &Path) -> Option<String> {
-    let create_links = || {
-        let mut names = Vec::new();
-        for entry in fs::read_dir(source)? {
-            names.push(entry?.file_name());
-        }
-        names.retain(|name| !target.join(name).exists());
-        for name in &names {
-            fs::create_dir_all(target)?;
-            std::os::unix::fs::symlink(source.join(name), target.join(name))?;
-        }
-        std::io::Result::Ok(names.len())
-    };
-    let (source, target) = (source.display(), target.display());
-    match create_links() {
-        Ok(0) => None,
-        Ok(_) => Some(format!("{target} links to the archived days in {source}; keep them")),
-        Err(error) => Some(format!(
-            "cannot link the archived days in {source}: {error}; if there are any, copy them to {target}"
-        )),
-    }
+    Ok(destinations.into_iter().map(describe).chain(archive_notices).collect())
 }
 
 fn restore_venue_settings(

@@ -82,6 +82,15 @@ impl Archive {
         Ok(is_same_entry(&self.read_entry(index)?, &other.read_entry(index)?))
     }
 
+    /// Returns whether this copy has the history before `index` of one of `archives`.
+    pub fn precedes_any(&self, archives: &[Self], index: u64) -> bool {
+        let first_index = self.get_coverage().first_index;
+        first_index < index
+            && self.contains_entry(first_index + 1)
+            && self.contains_entry(index)
+            && archives.iter().any(|archive| matches!(archive.shares_entry(self, index), Ok(true)))
+    }
+
     /// Fails with [`Error::Missing`] if one of `indexes` is in a gap.
     pub fn require_entries(&self, indexes: &RangeInclusive<u64>) -> Result<()> {
         let index = match self.list_held_ranges(indexes).first() {

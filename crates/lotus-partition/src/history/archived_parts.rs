@@ -28,21 +28,17 @@ impl History {
 
     /// Selects those of `copies` that lead to the retained history, and starts at the first.
     pub fn start_archived_replay(&self, copies: &[Archive]) -> Option<ArchivedReplay> {
-        let (mut earliest, mut parts) = (vec![&self.log.archive], Vec::new());
+        let (mut earliest, mut parts) = (vec![self.log.archive.clone()], Vec::new());
         let mut index = self.log.archive.find_replayable_start();
         loop {
             // A part ends with the first entry of the next. A copy from a lost history has another.
-            let preceding = Vec::from_iter(copies.iter().filter(|copy| {
-                let first_index = copy.get_coverage().first_index;
-                first_index < index
-                    && copy.contains_entry(first_index)
-                    && copy.contains_entry(index)
-                    && earliest.iter().any(|it| matches!(it.shares_entry(copy, index), Ok(true)))
-            }));
+            let preceding = Vec::from_iter(
+                copies.iter().filter(|copy| copy.precedes_any(&earliest, index)).cloned(),
+            );
             let first_indexes = preceding.iter().map(|copy| copy.get_coverage().first_index);
             let Some(first_index) = first_indexes.min() else { break };
             let limit_copy =
-                |&copy| SharedPrefix { archive: Archive::clone(copy), last_index: index };
+                |copy: &Archive| SharedPrefix { archive: copy.clone(), last_index: index };
             parts.extend(preceding.iter().map(limit_copy));
             (earliest, index) = (preceding, first_index);
         }

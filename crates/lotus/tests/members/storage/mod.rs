@@ -126,6 +126,54 @@ fn check_archived_part_after_restore(archive_directory: &Path) {
 }
 
 #[test]
+fn links_a_relative_archive_without_a_path_through_the_old_directory() {
+    let (archive, restored) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let setting = Path::new("..").join(archive.path().file_name().unwrap());
+    let venue = start_venue_with_removed_part(|settings| {
+        settings.archive_directory = Some(setting.clone())
+    });
+    let cluster_id = hex::encode(venue.cluster.get_config().cluster_id);
+    let backup = restored.path().join("backup");
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    drop(venue);
+    let [local, initialized] =
+        ["local/cluster", "initialized/cluster"].map(|it| restored.path().join(it));
+    let options = format!("--partitions 3 --set archive_directory={}", setting.display());
+    run_lotus(&format!("init --host 127.0.0.1,127.0.0.1,127.0.0.1 {options}"), &initialized, 0);
+
+    for directory in [local, initialized] {
+        run_lotus(&format!("restore --from {}", backup.display()), &directory, 0);
+
+        let part = directory.join(&setting).join(&cluster_id).join("day-000001-part-000001");
+        assert_eq!(list_trade_quantities(&part), [3]);
+    }
+}
+
+#[test]
+fn exports_a_trade_whose_break_a_restore_has_discarded() {
+    let (archive, restored) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let venue = start_venue_with_removed_part(|settings| {
+        settings.archive_directory = Some(archive.path().to_owned())
+    });
+    venue.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);
+    let backup = venue.directory.path().join("backup");
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    venue.run_operator_command("admin break-trade AAPL 3", 0);
+    venue.run_operator_command("admin cut-journal", 0);
+    venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 2);
+    venue.cluster.stop().unwrap();
+
+    run_lotus(&format!("restore --from {}", backup.display()), restored.path(), 0);
+
+    let quantities = [venue.directory.path(), restored.path()].map(|directory| {
+        let cluster = lotus_admin::LocalCluster::open(directory).unwrap();
+        let days = archive.path().join(hex::encode(cluster.get_config().cluster_id));
+        list_trade_quantities(&days.join("day-000001-part-000001"))
+    });
+    assert_eq!(quantities, [vec![], vec![3]]);
+}
+
+#[test]
 fn waits_for_a_leader_until_the_timeout_of_a_trade_file() {
     let venue = Venue::start();
     venue.run_command(&format!("order new sell AAPL 100 99 {RETRIES}"), 0);
