@@ -87,14 +87,28 @@ impl Directory {
         Self::fetch_pages(config, "records")
     }
 
+    /// Like [`fetch`](Self::fetch), but repeats a failed attempt until `timeout`.
+    pub fn fetch_with_timeout(config: &ClusterConfig, timeout: Duration) -> Result<Self> {
+        retry_until(timeout, || Self::fetch(config))
+    }
+
     /// Fetches everything that is in effect.
     pub fn fetch_with_logins(config: &ClusterConfig) -> Result<Self> {
         Self::fetch_pages(config, "records-and-logins")
     }
 
     fn fetch_pages(config: &ClusterConfig, resource: &str) -> Result<Self> {
-        let (_, client) = list_reference_nodes(config)?.swap_remove(0);
-        Self::collect_pages(|version| client.get_json(&format!("/reference/{resource}/{version}")))
+        let fetch_from = |client: &AdminClient| {
+            Self::collect_pages(|version| {
+                client.get_json(&format!("/reference/{resource}/{version}"))
+            })
+        };
+        let nodes = list_reference_nodes(config)?;
+        let mut result = fetch_from(&nodes[0].1);
+        for (_, client) in &nodes[1..] {
+            result = result.or_else(|_| fetch_from(client));
+        }
+        result
     }
 
     /// Collects the pages that `read_page` returns for each version after which one starts.
@@ -156,4 +170,51 @@ pub fn delist_instrument(config: &ClusterConfig, symbol: Symbol, timeout: Durati
     let change = ReferenceChange::DelistInstrument(symbol);
     let (version, _) = commit_reference_changes(config, &[change], timeout)?;
     wait_for_reference_version(config, version, timeout).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LocalCluster, LocalClusterOptions};
+    use serde_json::json;
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    /// Answers like a node at `version`. Unless it `serves_records`, it closes those connections.
+    fn serve_reference(listener: TcpListener, version: u64, serves_records: bool) {
+        for mut stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let request = String::from_iter(lines.take_while(|line| !line.is_empty()));
+            let body = if request.contains("/reference/versions") {
+                json!({ "node_version": version, "is_imported": true, "is_isolated": false,
+                        "is_updating_sessions": false, "partition_versions": [] })
+            } else if serves_records && request.contains("/reference/records") {
+                json!({ "records": [], "version": version })
+            } else {
+                continue;
+            };
+            let length = body.to_string().len();
+            _ = write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {length}\r\n\r\n{body}");
+        }
+    }
+
+    #[test]
+    fn reads_the_records_from_the_next_newest_node_if_one_fails() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = LocalClusterOptions {
+            node_count: 3,
+            partition_count: Some(1),
+            settings: Settings::default(),
+            reference_data: Default::default(),
+        };
+        let mut config =
+            LocalCluster::create(directory.path(), &options).unwrap().get_config().clone();
+        for (node, version) in config.nodes.iter_mut().zip(1..) {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            node.admin_address = listener.local_addr().unwrap();
+            std::thread::spawn(move || serve_reference(listener, version, version < 3));
+        }
+
+        assert_eq!(Directory::fetch(&config).unwrap().version, 2);
+    }
 }

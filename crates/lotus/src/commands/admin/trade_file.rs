@@ -36,7 +36,7 @@ pub struct Arguments {
 
 pub fn run(Arguments { path, firm, day_number, target }: Arguments) -> Result<()> {
     let (config, firm) = (target.load_config()?, firm.map(FirmId));
-    let directory = Directory::fetch(&config)?;
+    let directory = Directory::fetch_with_timeout(&config, target.timeout)?;
     firm.map(|firm| directory.find_firm(firm)).transpose()?;
     let statuses = wait_for_any_market_status(&config, target.timeout)?;
     let ended_day = statuses.iter().map(|status| status.ended_day_number).fold(1, u32::max);

@@ -174,6 +174,18 @@ fn exports_a_trade_whose_break_a_restore_has_discarded() {
 }
 
 #[test]
+fn waits_for_a_node_until_the_timeout_of_a_trade_file() {
+    let venue = Venue::start();
+    venue.cluster.stop().unwrap();
+    let (path, start) = (venue.directory.path().join("trades.csv"), std::time::Instant::now());
+
+    let command = format!("admin trade-file {} --timeout 1", path.display());
+    run_lotus(&command, venue.directory.path(), 1);
+
+    assert!(start.elapsed() >= Duration::from_secs(1));
+}
+
+#[test]
 fn waits_for_a_leader_until_the_timeout_of_a_trade_file() {
     let venue = Venue::start();
     venue.run_command(&format!("order new sell AAPL 100 99 {RETRIES}"), 0);
