@@ -10,5 +10,5 @@
 One that always starts at one number is logged out once per break and node, and then stays. Programs that share a login share
 that notice. Cost: those reconnections, again after a node's restart.
 
-**Test.** `logs_out_version_1_once_for_each_break_while_it_was_disconnected` in
+**Test.** `names_each_break_of_a_replay_to_version_1_once_with_few_logouts` in
 `crates/lotus/tests/members/quickfix/broken_trades.rs`.

@@ -1,32 +1,105 @@
 //! Version 1 has no message for a broken trade, so its clients and the operator are told in text.
 
 use crate::{Connection, Logout};
-use lotus_protocol::{BrokenTrade, LogoutReason};
+use lotus_protocol::{BrokenTrade, LogoutReason, MAX_TEXT_LENGTH};
+use lotus_runtime::Time;
 use lotus_types::{FirmId, SessionId};
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// For this long after a logout in a replay, the next one is delayed by [`NOTICE_DELAY`].
+const REPETITION_INTERVAL: Duration = Duration::from_secs(10);
+/// Lets a replay progress and collect further breaks. It also resets the backoff of release 0.1.0.
+const NOTICE_DELAY: Duration = Duration::from_millis(1100);
+/// The most that one trade adds to the text of a logout.
+const MAX_TRADE_TEXT_LENGTH: usize = " SYMBOL78#18446744073709551615".len();
 
 /// What this node has told about breaks. Only an operator's break adds to it, however often that is replayed.
 #[derive(Default)]
 pub struct BreakLog {
     warnings: RefCell<BTreeSet<(BrokenTrade, FirmId, Option<SessionId>)>>,
-    /// The flag distinguishes the drop copy of a login.
-    logouts: RefCell<BTreeSet<(BrokenTrade, SessionId, bool)>>,
+    logouts: RefCell<BTreeMap<Recipient, ReplayLogouts>>,
+}
+
+/// A login. The flag distinguishes its drop copy.
+type Recipient = (SessionId, bool);
+
+#[derive(Default)]
+struct ReplayLogouts {
+    named_trades: BTreeSet<BrokenTrade>,
+    last_time: Time,
+}
+
+/// The replayed breaks of which a connection has received only the placeholders.
+pub(crate) struct BreakNotice {
+    recipient: Recipient,
+    trades: Vec<BrokenTrade>,
+    deadline: Time,
+}
+
+impl Connection {
+    /// Returns when [`BreakLog::check_notice`] fails, or `Time::MAX`.
+    pub fn get_notice_deadline(&self) -> Time {
+        self.break_notice.borrow().as_ref().map_or(Time::MAX, |notice| notice.deadline)
+    }
 }
 
 impl BreakLog {
-    /// Returns whether a connection of `session` must be logged out after the placeholder of `trade`.
-    /// Only the first replay does that, so that a client which always starts at one number can stay.
+    /// Records that `connection` has received the placeholder of `trade`. Fails if its logout cannot wait.
+    /// Only the first replay causes one, so that a client which always starts at one number can stay.
     /// A live logout does not count, because a failed connection can lose it.
     #[cold]
-    pub fn claim_logout(
+    pub fn record_placeholder(
         &self,
+        connection: &Connection,
         trade: BrokenTrade,
-        session: SessionId,
-        is_drop_copy: bool,
+        (session, is_drop_copy): Recipient,
         is_live: bool,
-    ) -> bool {
-        is_live || self.logouts.borrow_mut().insert((trade, session, is_drop_copy))
+        now: Time,
+    ) -> Result<(), Logout> {
+        if is_live {
+            return Err(self.create_logout(connection, Some(trade), now));
+        }
+        let recipient = (session, is_drop_copy);
+        let deadline = match self.logouts.borrow().get(&recipient) {
+            Some(logouts) if logouts.named_trades.contains(&trade) => return Ok(()),
+            Some(logouts) if now < logouts.last_time + REPETITION_INTERVAL => now + NOTICE_DELAY,
+            _ => now,
+        };
+        let create_notice = || Box::new(BreakNotice { recipient, trades: Vec::new(), deadline });
+        let mut notice = connection.break_notice.take().unwrap_or_else(create_notice);
+        notice.trades.push(trade);
+        let is_full = is_text_full(&notice.trades);
+        connection.break_notice.replace(Some(notice));
+        if is_full { Err(self.create_logout(connection, None, now)) } else { Ok(()) }
+    }
+
+    /// Fails if the logout that names the replayed breaks of `connection` is due at `now`.
+    pub fn check_notice(&self, connection: &Connection, now: Time) -> Result<(), Logout> {
+        match now >= connection.get_notice_deadline() {
+            true => Err(self.create_logout(connection, None, now)),
+            false => Ok(()),
+        }
+    }
+
+    /// After `Move` a client logs in again, and no cancel on disconnect starts.
+    #[cold]
+    fn create_logout(
+        &self,
+        connection: &Connection,
+        live_trade: Option<BrokenTrade>,
+        now: Time,
+    ) -> Logout {
+        let mut trades = Vec::new();
+        if let Some(notice) = connection.break_notice.take() {
+            let mut logouts = self.logouts.borrow_mut();
+            let logouts = logouts.entry(notice.recipient).or_default();
+            logouts.named_trades.extend(&notice.trades);
+            (logouts.last_time, trades) = (now, notice.trades);
+        }
+        trades.extend(live_trade);
+        Logout::with_text(LogoutReason::Move, format_notice(&trades))
     }
 
     /// Warns the operator, once, that `session` gets a placeholder instead of the break of `trade`.
@@ -52,9 +125,34 @@ impl BreakLog {
     }
 }
 
-/// After `Move` a client logs in again, and no cancel on disconnect starts.
-impl From<BrokenTrade> for Logout {
-    fn from(trade: BrokenTrade) -> Self {
-        Self::with_text(LogoutReason::Move, trade.format_notice())
+fn format_notice(trades: &[BrokenTrade]) -> String {
+    if let [trade] = trades {
+        return trade.format_notice();
+    }
+    let names = Vec::from_iter(trades.iter().map(BrokenTrade::to_string)).join(" ");
+    format!("trades {names} were broken, which protocol version 1 cannot report")
+}
+
+/// Returns whether a logout might truncate the name of one more trade.
+fn is_text_full(trades: &[BrokenTrade]) -> bool {
+    format_notice(trades).len() + MAX_TRADE_TEXT_LENGTH > MAX_TEXT_LENGTH
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_protocol::ServerMessage;
+    use lotus_types::{FeedEvent, FeedMessage, Sequence, Timestamp};
+
+    #[test]
+    fn keeps_the_longest_trade_names_within_the_text_of_a_logout() {
+        let (symbol, sequence) = ("ABCDEFGH".parse().unwrap(), Sequence(u64::MAX));
+        let event = FeedEvent::TradeBroken { trade_sequence: sequence };
+        let message = FeedMessage { number: 1, timestamp: Timestamp(0), symbol, sequence, event };
+        let mut trades = Vec::new();
+        while !is_text_full(&trades) {
+            trades.push(ServerMessage::Feed(message).get_broken_trade().unwrap());
+        }
+        assert!(format_notice(&trades).len() <= MAX_TEXT_LENGTH);
     }
 }

@@ -1,5 +1,6 @@
 //! What the order port and the feed port share: accepting, framing, logins and logouts.
 
+use crate::broken_trades::BreakNotice;
 use crate::{IdleTimer, LoginTable, Logins};
 use lotus_protocol::{
     ClientMessage, IDLE_INTERVAL_COUNT, LogoutReason, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION,
@@ -142,6 +143,7 @@ pub struct Connection {
     pub socket: Socket,
     idle_timer: IdleTimer,
     idle_timeout: std::cell::Cell<Duration>,
+    pub(crate) break_notice: std::cell::RefCell<Option<Box<BreakNotice>>>,
 }
 
 impl Connection {
@@ -149,7 +151,12 @@ impl Connection {
     pub fn new(socket: Socket, now: Time, heartbeat_interval: Duration) -> Self {
         socket.set_output_limit(MAX_OUTPUT_BYTES);
         let idle_timeout = (heartbeat_interval * IDLE_INTERVAL_COUNT).into();
-        Self { socket, idle_timer: IdleTimer::new(now + LOGIN_TIMEOUT), idle_timeout }
+        Self {
+            break_notice: None.into(),
+            socket,
+            idle_timer: IdleTimer::new(now + LOGIN_TIMEOUT),
+            idle_timeout,
+        }
     }
 
     /// Changes the idle timeout, from the message that is being read on.

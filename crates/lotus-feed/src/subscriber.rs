@@ -220,7 +220,7 @@ impl Subscriber {
     }
 
     /// Sends the messages that are ready, and returns whether more are.
-    fn send_messages(&mut self) -> Result<bool, Logout> {
+    fn send_messages(&mut self, now: Time) -> Result<bool, Logout> {
         let mut has_more = false;
         let mut is_awaiting_task =
             self.subscriptions.values().any(|subscription| subscription.cursor.is_awaiting_task());
@@ -230,6 +230,7 @@ impl Subscriber {
                 self.session,
                 self.firm,
                 &self.server.break_log,
+                now,
             )?;
             has_more |= wait == Wait::Nothing;
             if wait == Wait::History && !std::mem::replace(&mut is_awaiting_task, true) {
@@ -286,7 +287,9 @@ impl Subscriber {
             return Err(LogoutReason::SlowConsumer.into());
         }
         self.connection.check_limits()?;
-        Ok(self.connection.check_idle(now)?.min(slow_deadline))
+        self.server.break_log.check_notice(&self.connection, now)?;
+        let deadline = slow_deadline.min(self.connection.get_notice_deadline());
+        Ok(self.connection.check_idle(now)?.min(deadline))
     }
 }
 
@@ -311,7 +314,7 @@ impl Process for Subscriber {
             return Err(ExitReason::Normal);
         }
         if self.backpressure.poll_capacity(&connection.socket, now) {
-            has_more |= self.send_messages().map_err(|logout| connection.log_out(logout))?;
+            has_more |= self.send_messages(now).map_err(|logout| connection.log_out(logout))?;
             has_more |= self
                 .send_snapshot(context.get_waker())
                 .map_err(|logout| connection.log_out(logout))?;

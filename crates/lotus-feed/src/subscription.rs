@@ -3,6 +3,7 @@
 use super::cursor::{Cursor, Encoding, Wait};
 use lotus_access::{BreakLog, Connection, Logout};
 use lotus_protocol::{ServerMessage, SubscribeRejectReason};
+use lotus_runtime::Time;
 use lotus_types::{FirmId, SessionId};
 
 pub(super) struct Subscription {
@@ -25,6 +26,7 @@ impl Subscription {
         session: SessionId,
         firm: FirmId,
         break_log: &BreakLog,
+        now: Time,
     ) -> Result<Wait, Logout> {
         let mut broken_trade = None;
         let wait = self.cursor.read_messages(self.end_number, |message| {
@@ -44,9 +46,14 @@ impl Subscription {
                 break_log.log_unreported_break(connection, trade, firm, None);
             }
             let is_live = self.cursor.position > self.first_live_number;
-            if break_log.claim_logout(trade, session, is_drop_copy, is_live) {
-                return Err(trade.into());
-            }
+            break_log.record_placeholder(
+                connection,
+                trade,
+                (session, is_drop_copy),
+                is_live,
+                now,
+            )?;
+            break_log.check_notice(connection, now)?;
         }
         let partition = self.cursor.channel.id;
         let reason = match wait {

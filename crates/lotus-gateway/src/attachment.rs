@@ -432,11 +432,18 @@ impl Member {
             attachment.known = attachment.known.max(report.number);
             if has_capacity && report.number == attachment.delivered + 1 {
                 attachment.delivered = report.number;
-                if let Some(trade) = self.send_report(report, labels)
-                    && let is_live = report.number > initial_number
-                    && self.gateway.break_log.claim_logout(trade, self.session, false, is_live)
-                {
-                    return Err(trade.into());
+                if let Some(trade) = self.send_report(report, labels) {
+                    self.gateway.break_log.record_placeholder(
+                        &self.connection,
+                        trade,
+                        (self.session, false),
+                        report.number > initial_number,
+                        self.get_time(),
+                    )?;
+                }
+                if report.number == initial_number {
+                    // The client may stop reading at `ReplayComplete`.
+                    self.check_break_notice()?;
                 }
                 match report.number > initial_number {
                     true => self.complete_request(
@@ -451,6 +458,7 @@ impl Member {
                 self.release_permit(partition, report.kind.get_request_id());
             }
         }
+        self.check_break_notice()?;
         let attachment = self.get_attachment(partition);
         if is_replay {
             attachment.replay_nonce = None;

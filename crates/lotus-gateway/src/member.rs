@@ -135,6 +135,16 @@ impl Member {
         is_current.then_some(()).ok_or_else(|| LogoutReason::Revoked.into())
     }
 
+    /// Fails if a client of version 1 must now be told of the breaks in its replay.
+    #[inline]
+    pub fn check_break_notice(&mut self) -> Result<(), Logout> {
+        if self.knows_generations {
+            return Ok(());
+        }
+        self.request_timer(self.connection.get_notice_deadline());
+        self.gateway.break_log.check_notice(&self.connection, self.get_time())
+    }
+
     /// Takes the session from the gateway's other connection, unless that has happened.
     pub fn register_connection(&mut self) -> Result<(), Logout> {
         let Some(address) = self.unregistered_address.take() else { return Ok(()) };
@@ -274,6 +284,9 @@ impl Member {
     /// Does what is due, and requests every timer that is still needed.
     fn check_partitions(&mut self) {
         self.flush_deferred();
+        if !self.knows_generations {
+            self.request_timer(self.connection.get_notice_deadline());
+        }
         for index in (0..self.active_partitions.len()).rev() {
             if self.gateway.system.should_yield() {
                 // The next activation starts with the partitions that this one has not reached.

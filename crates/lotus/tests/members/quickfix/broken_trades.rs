@@ -221,31 +221,49 @@ fn completes_a_break_whose_leader_is_killed_or_paused_before_it_answers() {
 }
 
 #[test]
-fn logs_out_version_1_once_for_each_break_while_it_was_disconnected() {
+fn names_each_break_of_a_replay_to_version_1_once_with_few_logouts() {
+    const BREAK_COUNT: u64 = 6;
+    /// The reports between two breaks, which put them into different chunks of a replay.
+    const GAP_LENGTH: u64 = 130;
     let venue = Venue::start_with(&[SYMBOL], |settings| {
         settings.session_heartbeat_interval = std::time::Duration::from_secs(60)
     });
-    for (session, side) in [(0, Side::Buy), (1, Side::Sell)] {
+    let [_, mut seller] = [(0, Side::Buy), (1, Side::Sell)].map(|(session, side)| {
         let mut client = venue.connect_client(session, 0);
-        for order_id in [1, 2] {
+        for order_id in 1..=BREAK_COUNT {
             submit_action(&mut client, create_order(order_id, side, 2, "100"));
         }
-    }
-    for sequence in [4, 6] {
+        client
+    });
+    let sequences = (1..=BREAK_COUNT).map(|order_id| BREAK_COUNT + 2 * order_id);
+    for sequence in sequences.clone() {
+        for _ in 0..GAP_LENGTH {
+            submit_action(&mut seller, Action::Cancel { order_id: OrderId(99), side: Side::Sell });
+        }
         venue.run_operator_command(&format!("admin break-trade AAPL {sequence}"), 0);
     }
+    drop(seller);
     venue.wait_until_replicated();
 
-    for trade in ["AAPL#4", "AAPL#6"] {
-        for stream in &open_streams(&venue, 1) {
-            exchange_until(
-                stream,
-                &[],
-                |message| matches!(message, ServerMessage::Logout { text, .. } if text.contains(trade)),
-            );
+    let expected = Vec::from_iter(sequences.map(|sequence| format!("AAPL#{sequence}")));
+    let mut names = [const { Vec::new() }; 3];
+    let mut login_count = 0;
+    while names.iter().any(|names| names.len() < expected.len()) {
+        login_count += 1;
+        for (stream, names) in open_streams(&venue, 1).iter().zip(&mut names) {
+            let is_logout = |message: &_| matches!(message, &ServerMessage::Logout { .. });
+            if names.len() < expected.len()
+                && let ServerMessage::Logout { text, .. } = exchange_until(stream, &[], is_logout)
+            {
+                names.extend(text.split(' ').filter(|word| word.contains('#')).map(str::to_owned));
+            }
         }
     }
-    for (stream, last_number) in open_streams(&venue, 1).iter().zip([8, 6, 6]) {
+
+    assert!(names.iter().all(|names| *names == expected), "{names:?}");
+    assert!(login_count < BREAK_COUNT, "{login_count} logouts for {BREAK_COUNT} breaks");
+    let last_numbers = [4, 3 + GAP_LENGTH, 3 + GAP_LENGTH].map(|count| count * BREAK_COUNT);
+    for (stream, last_number) in open_streams(&venue, 1).iter().zip(last_numbers) {
         read_message_name(stream, &[], last_number);
         exchange_until(stream, &[ClientMessage::Heartbeat { client_time: 7 }], |message| {
             matches!(message, ServerMessage::Heartbeat { client_time: 7, .. })
