@@ -18,6 +18,8 @@ use std::time::Duration;
 const FIX_RECONNECT_ALLOWANCE: Duration = Duration::from_secs(60);
 /// A close is repeated until this long after its lease has expired.
 const CLOSE_RETENTION_MS: Milliseconds = 5000;
+/// A close that is read this soon after a stall is taken to have arrived during it.
+const BACKLOG_READ_MS: Milliseconds = 100;
 
 /// Converts a time of the node's clock.
 pub fn convert_to_milliseconds(time: Time) -> Milliseconds {
@@ -71,12 +73,26 @@ pub struct Announcements {
     changes: RefCell<VecDeque<(SessionId, Lease)>>,
     /// See [`set_responsive_interval`](Self::set_responsive_interval).
     responsive_interval: Cell<(Milliseconds, Milliseconds)>,
+    /// The end of the last responsive interval that ran out, and when the node resumed after it.
+    last_stall: Cell<(Milliseconds, Milliseconds)>,
 }
 
 impl Announcements {
     /// A close outside `start..end` is attributed to a stall of this node, and not to the member.
-    pub fn set_responsive_interval(&self, start: Milliseconds, end: Milliseconds) {
+    pub fn set_responsive_interval(
+        &self,
+        now: Milliseconds,
+        start: Milliseconds,
+        end: Milliseconds,
+    ) {
+        self.last_stall.set(self.get_last_stall(now));
         self.responsive_interval.set((start, end));
+    }
+
+    /// Includes a stall that has ended at `now`, before the presence process has run.
+    fn get_last_stall(&self, now: Milliseconds) -> (Milliseconds, Milliseconds) {
+        let (_, end) = self.responsive_interval.get();
+        if now >= end { (end, now) } else { self.last_stall.get() }
     }
 
     /// Returns the oldest `max_count` logins and closes that have not been taken yet.
@@ -130,13 +146,17 @@ pub(super) struct LeaseGuard {
     grace_period_ms: u32,
     /// Has the failover timeout, unless [`Member::record_end`] finds another cause than the venue.
     final_lease: Lease,
+    login_time: Milliseconds,
+    /// When the final lease starts, if a stall has started it before the connection's end.
+    stall_time: Option<Milliseconds>,
     /// Whether a partition has attached the login. Until then it may be refused, and does not count.
     is_announced: bool,
 }
 
 impl LeaseGuard {
     fn create_close(&self) -> Lease {
-        Lease { start_time: convert_to_milliseconds(self.system.get_time()), ..self.final_lease }
+        let now = convert_to_milliseconds(self.system.get_time());
+        Lease { start_time: self.stall_time.unwrap_or(now), ..self.final_lease }
     }
 
     /// Returns the lease to announce if the login attaches only after its connection has ended.
@@ -186,6 +206,8 @@ impl Member {
             session: self.session,
             grace_period_ms: timeouts.grace_period_ms,
             final_lease,
+            login_time: convert_to_milliseconds(self.get_time()),
+            stall_time: None,
             is_announced: false,
         }));
     }
@@ -208,13 +230,25 @@ impl Member {
         };
         let Some(guard) = &mut self.lease_guard else { return };
         let (start, end) = guard.announcements.responsive_interval.get();
+        let (stall_time, resume_time) = guard.announcements.get_last_stall(now);
+        let stall_time = stall_time.max(guard.login_time);
+        let is_responsive = (start..end).contains(&now);
+        // A gateway that resumes can move a session before it has handled that session's close.
+        let is_moved = reason == Some(LogoutReason::Move)
+            && (is_responsive || !self.connection.socket.is_closed());
         if self.is_refused {
             guard.final_lease.state = LeaseState::Refused;
-        } else if reason != Some(LogoutReason::Move)
-            && self.move_phase == MovePhase::Staying
-            && (start..end).contains(&now)
-        {
-            guard.final_lease.duration_ms = guard.grace_period_ms;
+        } else if !is_moved && self.move_phase == MovePhase::Staying {
+            if is_responsive {
+                guard.final_lease.duration_ms = guard.grace_period_ms;
+            } else if now <= resume_time + BACKLOG_READ_MS {
+                guard.stall_time = Some(stall_time);
+            } else {
+                // The connection has outlasted the stall, so a whole grace period must remain.
+                let allowance_ms =
+                    guard.final_lease.duration_ms.saturating_sub(guard.grace_period_ms);
+                guard.stall_time = Some(stall_time.max(now - Milliseconds::from(allowance_ms)));
+            }
         }
     }
 }

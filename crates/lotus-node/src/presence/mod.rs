@@ -217,7 +217,7 @@ impl Presence {
         }
         if let Some(gateway) = &self.options.gateway {
             let start = self.availability.responsive_since;
-            gateway.announcements.set_responsive_interval(start, now + LONG_OUTAGE_MS);
+            gateway.announcements.set_responsive_interval(now, start, now + LONG_OUTAGE_MS);
         }
         is_available
     }

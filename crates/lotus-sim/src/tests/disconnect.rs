@@ -167,6 +167,36 @@ fn limits_the_failover_allowance_to_a_chosen_grace_period() {
 }
 
 #[test]
+fn counts_the_timeout_of_a_close_around_a_pause_from_the_right_event() {
+    // The paused nodes, and the times of the close and the cancel. The pause ends at 5000 ms.
+    let cases: [(&[usize], u64, Range<u64>); 3] = [
+        (&[GATEWAY], 100, 6000..7200),
+        (&[GATEWAY], 5700, 8700..8900),
+        (&[0, 1, 2, 3], 100, 11_000..13_000),
+    ];
+    run_seeds(0..6, |simulation, seed| {
+        let (nodes, close_ms, expected_ms) = cases[seed as usize / 2].clone();
+        start_client(simulation, SERVICES[seed as usize % 2], 1, |options| {
+            options.disconnect_grace_period = Some(Duration::from_secs(3));
+        })?;
+        let (pause, pause_time) = (Fault::Pause { nodes: nodes.to_vec() }, simulation.now);
+        simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
+        simulation.start_fault(&pause);
+        for elapsed_ms in (100..6000).step_by(100) {
+            simulation.run_for(100 * MILLISECOND)?;
+            if elapsed_ms == 5000 {
+                simulation.end_fault(&pause);
+            } else if elapsed_ms == close_ms {
+                simulation
+                    .access_member(0, |member, context| member.pause_until(context.now, context));
+                stop_client(simulation);
+            }
+        }
+        assert_canceled(simulation, &[1], pause_time, expected_ms)
+    });
+}
+
+#[test]
 fn notices_a_silent_client_sooner_if_it_has_chosen_a_short_grace_period() {
     run_seeds(0..1, |simulation, _| {
         start_client(simulation, Service::Order, 1, |it| it.disconnect_grace_period = ONE_SECOND)?;
