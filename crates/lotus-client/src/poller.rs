@@ -166,6 +166,10 @@ impl<M: StateMachine> Poller<M> {
         &self.slots[index].machine
     }
 
+    pub(crate) fn iterate_machines(&self) -> impl Iterator<Item = &M> {
+        self.slots.iter().map(|slot| &slot.machine)
+    }
+
     /// Returns the machine at `index`. The next [`flush`](Self::flush) or [`poll`](Self::poll)
     /// executes its commands.
     pub fn get_mut(&mut self, index: usize) -> &mut M {

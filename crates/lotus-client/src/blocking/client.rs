@@ -1,7 +1,8 @@
 //! The blocking order session.
 
+use super::pause::{FAILOVER_TIMEOUT, compute_reconnect_timeout};
 use super::{ClientError, driver::Driver};
-use crate::machine::{MILLISECOND, convert_to_ns};
+use crate::machine::convert_to_ns;
 use crate::session::RETRY_INTERVAL;
 use crate::{SentRequest, SessionEvent, SessionOptions, SessionPosition, SessionState};
 use lotus_types::{
@@ -9,12 +10,6 @@ use lotus_types::{
     RequestId, Symbol, Timestamp,
 };
 use std::{collections::BTreeMap, time::Duration};
-
-/// A failover takes about ten polls. With longer pauses between them it could outlast the shortest
-/// grace period of cancel on disconnect, so the call after such a pause completes it.
-const MAX_POLL_INTERVAL_NS: u64 = 50 * MILLISECOND;
-/// How long that call waits for a heartbeat's reply and a failover.
-const FAILOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The one outcome of a request. Only a report means that the request was journaled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -196,8 +191,7 @@ impl Client {
     pub fn receive(&mut self, timeout: Duration) -> Result<Option<SessionEvent>, ClientError> {
         let start_time = self.driver.poller.get_time();
         self.maintain_connection(start_time - self.last_receive_time)?;
-        let elapsed = Duration::from_nanos(self.driver.poller.get_time() - start_time);
-        let timeout = timeout.saturating_sub(elapsed);
+        let timeout = timeout.saturating_sub(self.driver.get_elapsed_time(start_time));
         let result = self.driver.wait_until(timeout, |_, events| events.pop_front());
         self.last_receive_time = self.driver.poller.get_time();
         result
@@ -223,19 +217,15 @@ impl Client {
 
     /// Runs the timers that are due, or would be during another pause of `pause_ns`.
     fn maintain_connection(&mut self, pause_ns: u64) -> Result<(), ClientError> {
-        if pause_ns <= MAX_POLL_INTERVAL_NS {
+        let Some(reconnect_timeout) = compute_reconnect_timeout(pause_ns) else {
             return Ok(self.driver.run_due_timers()?);
-        }
+        };
         self.driver.update(|session, now| session.advance_heartbeat(now, now + pause_ns));
         self.driver.poll(Duration::ZERO)?;
-        let result = self.driver.wait_until(FAILOVER_TIMEOUT, |session, _| {
-            (!session.is_awaiting_gateway()).then_some(())
-        });
-        match result {
-            // A stop is reported after the queued events.
-            Ok(_) | Err(ClientError::Stopped(_)) => Ok(()),
-            Err(error) => Err(error),
-        }
+        let start_time = self.driver.poller.get_time();
+        self.driver.poll_while(FAILOVER_TIMEOUT, |session, _| session.is_awaiting_gateway())?;
+        let timeout = reconnect_timeout.saturating_sub(self.driver.get_elapsed_time(start_time));
+        self.driver.poll_while(timeout, |session, _| !session.is_logged_in())
     }
 
     /// Waits for a login, and for the replay of `partition` if there is one.

@@ -104,6 +104,24 @@ impl<M: StateMachine<Event: Event>> Driver<M> {
         }
     }
 
+    /// Polls while `is_waiting`, for at most `timeout`. A stop is left for after the queued events.
+    pub fn poll_while(
+        &mut self,
+        timeout: Duration,
+        is_waiting: impl Fn(&M, &VecDeque<M::Event>) -> bool,
+    ) -> Result<(), ClientError> {
+        match self
+            .wait_until(timeout, |machine, events| (!is_waiting(machine, events)).then_some(()))
+        {
+            Ok(_) | Err(ClientError::Stopped(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn get_elapsed_time(&self, start_time: u64) -> Duration {
+        Duration::from_nanos(self.poller.get_time() - start_time)
+    }
+
     /// Removes the first event from now on that satisfies `is_match`, leaving the others queued.
     pub fn wait_for_event(
         &mut self,

@@ -5,9 +5,11 @@
 
 mod client;
 mod driver;
+mod pause;
 mod subscriber;
 
 pub use client::{Client, Outcome};
+pub(crate) use pause::compute_reconnect_timeout;
 pub use subscriber::Subscriber;
 
 use crate::{DisconnectReason, SendError, SubscribeError};

@@ -1,6 +1,6 @@
 //! The blocking market-data subscriber.
 
-use super::{ClientError, driver::Driver};
+use super::{ClientError, compute_reconnect_timeout, driver::Driver};
 use crate::{Snapshot, Start, SubscriberEvent, SubscriberOptions, SubscriberState, Subscription};
 use lotus_types::{PartitionId, Symbol};
 use std::time::Duration;
@@ -12,6 +12,8 @@ const MAX_QUEUED_EVENT_COUNT: usize = 1 << 16;
 pub struct Subscriber {
     driver: Driver<SubscriberState>,
     partition_count: u16,
+    /// When [`receive`](Self::receive) last returned.
+    last_receive_time: u64,
 }
 
 impl Subscriber {
@@ -22,7 +24,7 @@ impl Subscriber {
         let partition_count = (driver
             .wait_until(timeout, |state, _| state.get_partition_count())?)
         .ok_or_else(|| driver.create_timeout_error("feed login", timeout))?;
-        Ok(Self { driver, partition_count })
+        Ok(Self { last_receive_time: driver.poller.get_time(), driver, partition_count })
     }
 
     /// Returns the number of channels, the argument of [`Symbol::get_partition`].
@@ -30,13 +32,15 @@ impl Subscriber {
         self.partition_count
     }
 
-    /// Starts a channel's stream, replacing its earlier subscription.
+    /// Starts a channel's stream, replacing its earlier subscription and that one's queued events.
     pub fn subscribe(
         &mut self,
         partition: PartitionId,
         subscription: impl Into<Subscription>,
     ) -> Result<(), ClientError> {
-        Ok(self.driver.update(|state, now| state.subscribe(now, partition, subscription))?)
+        self.driver.update(|state, now| state.subscribe(now, partition, subscription))?;
+        self.discard_events(partition);
+        Ok(())
     }
 
     /// Returns a snapshot of `symbol`, with no instrument if it is not listed. This ends any
@@ -53,22 +57,50 @@ impl Subscriber {
             SubscriberEvent::Snapshot(snapshot) => snapshot.partition == partition,
             _ => false,
         };
-        match self.driver.wait_for_event(timeout, is_snapshot)? {
+        let result = self.driver.wait_for_event(timeout, is_snapshot);
+        self.driver.update(|state, now| state.abandon_snapshot(now, partition));
+        self.discard_events(partition);
+        match result? {
             Some(SubscriberEvent::Snapshot(snapshot)) => Ok(snapshot),
             _ => Err(self.driver.create_timeout_error("snapshot", timeout)),
         }
     }
 
     /// Returns the next event, or `None` after `timeout`. A stop is an error, after all events.
+    ///
+    /// A call that comes over 50 ms after the previous one also waits for any channel that has no
+    /// replica. It can then exceed `timeout` by the length of that pause, and by at most 2 s.
     pub fn receive(&mut self, timeout: Duration) -> Result<Option<SubscriberEvent>, ClientError> {
+        let start_time = self.driver.poller.get_time();
         if self.driver.events.len() < MAX_QUEUED_EVENT_COUNT {
             self.driver.run_due_timers()?;
         }
-        self.driver.wait_until(timeout, |_, events| events.pop_front())
+        if let Some(timeout) = compute_reconnect_timeout(start_time - self.last_receive_time) {
+            self.driver.poll_while(timeout, |state, events| {
+                state.is_awaiting_replica() && events.len() < MAX_QUEUED_EVENT_COUNT
+            })?;
+        }
+        let timeout = timeout.saturating_sub(self.driver.get_elapsed_time(start_time));
+        let result = self.driver.wait_until(timeout, |_, events| events.pop_front());
+        self.last_receive_time = self.driver.poller.get_time();
+        result
     }
 
     /// See [`SubscriberState::is_streaming`]. The result includes the events that are still queued.
     pub fn is_streaming(&self, partition: PartitionId) -> bool {
         self.driver.poller.get(0).is_streaming(partition)
+    }
+
+    fn discard_events(&mut self, channel: PartitionId) {
+        use SubscriberEvent::*;
+        self.driver.events.retain(|event| match event {
+            Subscribed { partition, .. }
+            | Message { partition, .. }
+            | DropCopy { partition, .. }
+            | GenerationStarted { partition, .. }
+            | Completed(partition) => *partition != channel,
+            Snapshot(snapshot) => snapshot.partition != channel,
+            Ready { .. } | Disconnected { .. } | Stopped(_) | Anomaly(_) => true,
+        });
     }
 }

@@ -120,6 +120,15 @@ impl SoupReceiver {
         }
     }
 
+    /// Returns whether the receiver needs a login, or its node has been silent since a poll.
+    pub(super) fn is_awaiting_node(&self) -> bool {
+        match &self.phase {
+            Phase::WaitingUntil(_) => true,
+            Phase::Connected(link) => !link.is_accepted || link.silence_timeout.has_advanced(),
+            Phase::Stopped => false,
+        }
+    }
+
     fn start_silence_timeout(&self, now: u64) -> Timeout {
         Timeout::start(now, self.backoff.scale_timeout(convert_to_ns(self.options.silence_timeout)))
     }

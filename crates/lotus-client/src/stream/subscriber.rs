@@ -3,6 +3,7 @@
 use super::mold_poller::MoldPoller;
 use super::{MoldOptions, SoupOptions, SoupReceiver, StreamEvent, StreamPosition};
 use crate::Poller;
+use crate::blocking::compute_reconnect_timeout;
 use crate::poller::Clock;
 use lotus_itch::Content;
 use std::io;
@@ -29,6 +30,8 @@ pub struct StreamSubscriber {
     mold: Option<MoldPoller>,
     missing_snapshot_count: usize,
     clock: Clock,
+    /// When [`poll`](Self::poll) last returned.
+    last_poll_time: u64,
 }
 
 impl StreamSubscriber {
@@ -54,7 +57,8 @@ impl StreamSubscriber {
             poller.add(SoupReceiver::new(options.clone(), start));
             missing_snapshot_count += usize::from(is_snapshot);
         }
-        Ok(Self { soup, mold, missing_snapshot_count, clock: Clock::start()? })
+        let clock = Clock::start()?;
+        Ok(Self { soup, mold, missing_snapshot_count, clock, last_poll_time: clock.get_time() })
     }
 
     /// Returns the time, as [`Poller::get_time`] does.
@@ -79,7 +83,33 @@ impl StreamSubscriber {
 
     /// Runs one iteration, as [`Poller::poll`] does, and passes each event to `handle_event` with
     /// the Unix time in nanoseconds.
+    ///
+    /// A call that comes over 50 ms after the previous one also completes any SoupBinTCP login. It
+    /// can then exceed `timeout` by the length of that pause, and by at most 2 s.
     pub fn poll(
+        &mut self,
+        timeout: Duration,
+        mut handle_event: impl FnMut(u64, StreamEvent),
+    ) -> io::Result<()> {
+        let start_time = self.get_time();
+        let reconnect_timeout = compute_reconnect_timeout(start_time - self.last_poll_time);
+        self.poll_once(timeout, &mut handle_event)?;
+        while let Some(timeout) = reconnect_timeout
+            && let Some(timeout) =
+                timeout.checked_sub(Duration::from_nanos(self.get_time() - start_time))
+            && self
+                .soup
+                .iter()
+                .flat_map(Poller::iterate_machines)
+                .any(SoupReceiver::is_awaiting_node)
+        {
+            self.poll_once(timeout, &mut handle_event)?;
+        }
+        self.last_poll_time = self.get_time();
+        Ok(())
+    }
+
+    fn poll_once(
         &mut self,
         timeout: Duration,
         mut handle_event: impl FnMut(u64, StreamEvent),

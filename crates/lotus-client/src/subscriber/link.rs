@@ -14,6 +14,8 @@ use std::{collections::BTreeMap, net::SocketAddr};
 /// A connection without channels stays open this long, since channels visit several replicas
 /// during an election.
 const UNUSED_TIMEOUT_NS: u64 = 1000 * MILLISECOND;
+/// The second tick after an input is the first after a whole tick of silence.
+const FIRST_SILENT_TICK: u64 = 2;
 
 #[derive(Debug)]
 struct Connection {
@@ -52,6 +54,13 @@ impl Link {
 
     pub fn is_logged_in(&self) -> bool {
         self.connection.as_ref().is_some_and(|connection| connection.login.is_some())
+    }
+
+    /// Returns whether the node has sent nothing for a whole tick.
+    pub fn is_silent(&self) -> bool {
+        self.connection
+            .as_ref()
+            .is_some_and(|connection| connection.silent_tick_count >= FIRST_SILENT_TICK)
     }
 
     /// Returns whether the link is connected or may connect.
@@ -145,9 +154,8 @@ impl Link {
             self.close(commands);
             return Ok(());
         }
-        // The second tick is the first after a whole tick of silence.
         let is_due = now + tick_ns >= connection.last_heartbeat_time + heartbeat_interval_ns;
-        if connection.silent_tick_count == 2 || is_due {
+        if connection.silent_tick_count == FIRST_SILENT_TICK || is_due {
             connection.last_heartbeat_time = now;
             commands.send(connection.id, &ClientMessage::Heartbeat { client_time: now });
         }

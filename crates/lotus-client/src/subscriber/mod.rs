@@ -114,6 +114,32 @@ impl SubscriberState {
         Ok(())
     }
 
+    /// Ends the subscription of `partition` if its snapshot is incomplete. A connection that has the
+    /// request is replaced, because its reply would be taken for that of the next one.
+    pub(crate) fn abandon_snapshot(&mut self, now: u64, partition: PartitionId) {
+        let channel = &mut self.channels[usize::from(partition.0)];
+        if !channel.is_awaiting_snapshot() || self.next_tick_time.is_none() {
+            return;
+        }
+        let link_index = channel.get_link_index().filter(|&index| self.links[index].is_logged_in());
+        (channel.subscription, channel.assignment) = (None, None);
+        if let Some(link_index) = link_index {
+            self.links[link_index].close(&mut self.commands);
+            for channel in &mut self.channels {
+                channel.assignment.take_if(|assignment| assignment.link_index == link_index);
+            }
+            self.assign_channels(now);
+        }
+    }
+
+    /// Returns whether a subscription has no stream, or its replica owes a heartbeat's reply.
+    pub(crate) fn is_awaiting_replica(&self) -> bool {
+        self.channels.iter().filter(|channel| channel.subscription.is_some()).any(|channel| {
+            !channel.is_streaming()
+                || channel.get_link_index().is_some_and(|index| self.links[index].is_silent())
+        })
+    }
+
     fn get_tick_ns(&self) -> u64 {
         convert_to_ns(self.options.silence_timeout).div_ceil(STEP_COUNT).max(1)
     }

@@ -1,5 +1,6 @@
 //! Tests of the state machines in virtual time, and of the drivers on loopback sockets.
 
+mod blocking;
 mod book;
 mod expiry;
 mod failover;

@@ -12,11 +12,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Serves `connection_count` connections. `respond` gives the replies to each message after the
 /// login; a connection closes after a `Logout` reply.
-fn start_gateway(
+pub fn start_gateway(
     connection_count: usize,
     respond: impl FnMut(ClientMessage) -> Vec<ServerMessage> + Clone + Send + 'static,
 ) -> SocketAddr {
@@ -31,7 +31,7 @@ fn start_gateway(
     address
 }
 
-fn serve_connection(
+pub fn serve_connection(
     mut stream: TcpStream,
     mut respond: impl FnMut(ClientMessage) -> Vec<ServerMessage>,
 ) -> std::io::Result<()> {
@@ -65,7 +65,7 @@ fn get_request_id(message: &ClientMessage) -> RequestId {
     request.request_id
 }
 
-fn create_options(gateways: &[SocketAddr]) -> SessionOptions {
+pub fn create_options(gateways: &[SocketAddr]) -> SessionOptions {
     let options = SessionOptions::new(gateways, CREDENTIALS);
     SessionOptions { login_timeout: TIMEOUT, response_timeout: TIMEOUT, ..options }
 }
