@@ -27,6 +27,7 @@ from lotus_exchange import (
     parse_price,
 )
 from lotus_exchange.codec import encode_message, take_message
+from lotus_exchange.connection import Connection
 from lotus_exchange.ledger import Ledger
 
 CREDENTIALS = Credentials(1, "ab" * 32)
@@ -110,6 +111,18 @@ def test_keeps_the_secret_out_of_text_and_off_unencrypted_networks():
         ConnectionOptions(["192.0.2.1:7001"], CREDENTIALS)
 
 
+def test_rejects_an_empty_ca_file():
+    with pytest.raises(ValueError, match="ca_file is empty"):
+        ConnectionOptions(["127.0.0.1:1"], CREDENTIALS, ca_file="")
+
+
+async def test_treats_a_listed_address_that_needs_encryption_as_unreachable(monkeypatch):
+    monkeypatch.setattr("lotus_exchange.connection.Stream", None)
+    options = ConnectionOptions(["127.0.0.1:1"], CREDENTIALS)
+    with pytest.raises(ConnectionError, match="is remote"):
+        await Connection.open(options, "192.0.2.1:7002")
+
+
 def test_book_rejects_a_gap_and_an_unknown_order():
     book = OrderBook("A")
     header = {"number": 1, "timestamp": 0, "symbol": "A"}
@@ -145,6 +158,22 @@ def create_replay_complete(last_report_number):
     return messages.ReplayComplete(
         partition=0, last_report_number=last_report_number, highest_request_id=0
     )
+
+
+@pytest.mark.parametrize(
+    "message",
+    [
+        create_report(1, request_id=1),
+        messages.ReportsExpired(partition=0, last_report_number=5),
+        messages.GenerationStarted(partition=0, last_number=0, generation=1 << 50),
+        create_replay_complete(0),
+    ],
+)
+def test_takes_any_part_of_a_replay_as_proof_of_the_attach(message):
+    ledger = Ledger(SessionPosition())
+    ledger.accept_login(1)
+    ledger.handle_message(message)
+    assert ledger.has_attached
 
 
 async def test_voids_only_earlier_requests_that_their_partition_did_not_replay():

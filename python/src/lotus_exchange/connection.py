@@ -86,6 +86,9 @@ class ConnectionOptions:
     def __post_init__(self) -> None:
         if isinstance(self.addresses, str) or not self.addresses:
             raise ValueError("addresses must be a non-empty list of HOST:PORT strings")
+        if self.ca_file is not None and not os.fspath(self.ca_file):
+            # `ssl` would trust the system's authorities instead.
+            raise ValueError("ca_file is empty, expected the path of a PEM file or None")
         for address in self.addresses:
             self.parse_address(address)
 
@@ -161,7 +164,11 @@ class Connection:
     @classmethod
     async def open(cls, options: ConnectionOptions, address: str) -> Self:
         """Connects to `address` and completes any TLS handshake."""
-        host, port = options.parse_address(address)
+        try:
+            host, port = options.parse_address(address)
+        except ValueError as error:
+            # The configured addresses are valid, so the venue has listed this one.
+            raise ConnectionError(str(error)) from error
         return cls(await Stream.open(host, port, options.ssl_context))
 
     def close(self) -> None:

@@ -152,6 +152,9 @@ class Ledger:
 
     def handle_message(self, message: Message) -> SessionEvent | None:
         """Applies `message`, and returns it if it is an event for the application."""
+        self.has_attached = self.has_attached or isinstance(
+            message, Report | ReplayComplete | ReportsExpired | GenerationStarted
+        )
         if isinstance(message, Report):
             self._handle_report(message)
             return message
@@ -233,7 +236,6 @@ class Ledger:
             raise ProtocolError(f"reports are missing before {message}")
         self._replayed_partitions.add(partition)
         self._ever_replayed_partitions.add(partition)
-        self.has_attached = True
         self.last_request_id = max(self.last_request_id, message.highest_request_id)
         for request_id, request in list(self._requests.items()):
             if request.is_in_doubt and request.partition == partition:

@@ -105,6 +105,13 @@ impl Ledger {
         message: &ServerMessage,
         events: &mut Vec<SessionEvent>,
     ) -> Result<(), DisconnectReason> {
+        self.has_attached |= matches!(
+            message,
+            ServerMessage::Report(_)
+                | ServerMessage::ReplayComplete { .. }
+                | ServerMessage::ReportsExpired { .. }
+                | ServerMessage::GenerationStarted { .. }
+        );
         let mut update = |request_id, status| {
             let is_current = |entry: &Entry| entry.status != Status::InDoubt;
             let anomaly =
@@ -214,7 +221,6 @@ impl Ledger {
         }
         self.is_replayed[usize::from(partition.0)] = true;
         self.was_replayed[usize::from(partition.0)] = true;
-        self.has_attached = true;
         self.outstanding.void(partition, |request_id| {
             events.push(SessionEvent::Voided { partition, request_id });
         });

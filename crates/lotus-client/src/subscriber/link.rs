@@ -41,11 +41,19 @@ pub(super) struct Link {
     connection: Option<Connection>,
     backoff: Backoff,
     retry_time: u64,
+    /// Whether the last connection failed before its login, and none has logged in since.
+    has_failed_login: bool,
 }
 
 impl Link {
     pub fn new(address: SocketAddr) -> Self {
-        Self { address, connection: None, backoff: Backoff::default(), retry_time: 0 }
+        Self {
+            address,
+            connection: None,
+            backoff: Backoff::default(),
+            retry_time: 0,
+            has_failed_login: false,
+        }
     }
 
     pub fn get_connection(&self) -> Option<ConnectionId> {
@@ -66,6 +74,11 @@ impl Link {
     /// Returns whether the link is connected or may connect.
     pub fn is_available(&self, now: u64) -> bool {
         now >= self.retry_time
+    }
+
+    /// Returns whether the link is available, and its last login attempt has not failed.
+    pub fn is_reachable(&self, now: u64) -> bool {
+        self.is_available(now) && !self.has_failed_login
     }
 
     /// Connects and sends the login, unless the link is connected.
@@ -94,6 +107,7 @@ impl Link {
     }
 
     pub fn record_login(&mut self, now: u64, heartbeat_interval_ms: u32) {
+        self.has_failed_login = false;
         if let Some(connection) = &mut self.connection {
             connection.login = Some((now, u64::from(heartbeat_interval_ms) * MILLISECOND));
         }
@@ -171,6 +185,7 @@ impl Link {
         commands: &mut CommandQueue,
     ) {
         let login = self.connection.as_ref().and_then(|connection| connection.login);
+        self.has_failed_login = login.is_none();
         let uptime_ns = login.map_or(0, |(login_time, _)| now.saturating_sub(login_time));
         let max_backoff_ns = convert_to_ns(options.max_backoff);
         self.retry_time = now + self.backoff.record_failure(uptime_ns, max_backoff_ns, random);

@@ -170,8 +170,9 @@ impl SubscriberState {
             return;
         }
         // If no replica is reachable they may all have moved, and any other node can say where.
+        // The configured addresses may also reach them through a proxy or address translation.
         let is_reachable =
-            channel.link_indexes.iter().any(|&index| self.links[index].is_available(now));
+            channel.link_indexes.iter().any(|&index| self.links[index].is_reachable(now));
         let other_indexes = 0..if is_reachable { 0 } else { self.links.len() };
         let candidate =
             channel.link_indexes.iter().copied().chain(other_indexes).find(|link_index| {

@@ -3,6 +3,7 @@
 use crate::harness::*;
 use lotus_client::*;
 use lotus_protocol::{ClientMessage, LogoutReason, ServerMessage};
+use lotus_types::{Fork, PartitionId, RequestId};
 use std::collections::BTreeSet;
 
 fn assert_moves(harness: &mut Harness<SessionState>, expected: &DisconnectReason) {
@@ -135,6 +136,22 @@ fn stops_when_a_live_session_is_superseded_or_the_credentials_are_wrong() {
         harness.deliver(create_logout(reason, u64::MAX));
         assert!(matches!(harness.take_events()[..], [SessionEvent::Stopped(_)]));
         assert!(harness.connections.is_empty() && harness.machine.get_next_deadline().is_none());
+    }
+}
+
+#[test]
+fn stops_when_it_is_superseded_during_its_first_replay() {
+    let (partition, fork) = (PartitionId(0), Fork { last_number: 0, generation: 1 << 50 });
+    for message in [
+        ServerMessage::Report(create_report(0, 1, RequestId(1))),
+        ServerMessage::ReportsExpired { partition, last_report_number: 5 },
+        ServerMessage::GenerationStarted { partition, fork },
+    ] {
+        let mut harness = Harness::start_session(create_session_options(), None);
+        harness.deliver(create_login_accepted(0));
+        harness.deliver(message);
+        harness.deliver(create_logout(LogoutReason::Superseded, WALL_TIME.0 / 1000 + 1));
+        assert!(harness.machine.is_stopped());
     }
 }
 

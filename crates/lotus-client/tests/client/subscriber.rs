@@ -90,6 +90,17 @@ fn starts_at_the_leader_and_resumes_elsewhere_when_it_closes() {
 }
 
 #[test]
+fn uses_a_configured_address_if_every_listed_one_drops_its_packets() {
+    let mut harness = Harness::start_subscription(Start::Number(1), None);
+    let mut requests = Vec::new();
+    for _ in 0..50 {
+        harness.advance_time(10 * MILLISECOND);
+        requests.extend(harness.serve_node(0));
+    }
+    assert_eq!(requests, [create_subscribe(1, 0)]);
+}
+
+#[test]
 fn resumes_elsewhere_within_100_ms_of_silence() {
     let mut harness = Harness::start_subscription(Start::Number(1), None);
     harness.serve_node(1);
