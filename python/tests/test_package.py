@@ -1,6 +1,7 @@
 """The parts of the client that need no cluster."""
 
 import asyncio
+import json
 import shutil
 import subprocess
 import sys
@@ -121,6 +122,12 @@ async def test_treats_a_listed_address_that_needs_encryption_as_unreachable(monk
     options = ConnectionOptions(["127.0.0.1:1"], CREDENTIALS)
     with pytest.raises(ConnectionError, match="is remote"):
         await Connection.open(options, "192.0.2.1:7002")
+
+
+async def test_resumes_a_drop_copy_from_a_position_that_was_saved_as_json():
+    options = ConnectionOptions(["127.0.0.1:1"], CREDENTIALS)
+    subscriber = DropCopySubscriber(options, json.loads(json.dumps({0: 7})))
+    assert subscriber._list_first_numbers(1) == {0: 8}
 
 
 def test_book_rejects_a_gap_and_an_unknown_order():

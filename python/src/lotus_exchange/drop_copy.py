@@ -42,7 +42,8 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
         is_live: bool = False,
     ) -> None:
         super().__init__(options, DropCopyLogin)
-        self._last_numbers = dict(last_numbers or {})
+        # JSON turns the keys into strings.
+        self._last_numbers = {int(key): number for key, number in dict(last_numbers or {}).items()}
         self._start_number = UNKNOWN_NUMBER if is_live else DAY_START_NUMBER
 
     def get_last_numbers(self) -> dict[int, int]:
