@@ -90,7 +90,7 @@ pub struct Gateway {
     active_sessions: RefCell<ActiveSessions>,
     firm_windows: RefCell<FxHashMap<FirmId, FirmWindows>>,
     firm_locks: RefCell<FxHashMap<FirmId, Rc<read_lock::FirmLock>>>,
-    firm_buckets: RefCell<FxHashMap<FirmId, Rc<throttle::Bucket>>>,
+    firm_buckets: RefCell<FxHashMap<FirmId, Rc<throttle::FirmBucket>>>,
     session_buckets: RefCell<BTreeMap<SessionId, Rc<throttle::SessionBuckets>>>,
     login_throttle: throttle::LoginThrottle,
     /// The leases of the connections, for cancel on disconnect.

@@ -24,7 +24,7 @@ const LOGIN_RATE: u32 = 10;
 const LOGIN_BURST: u32 = 100;
 
 /// A token bucket, stored as the time at which it is full again.
-pub(super) type Bucket = Cell<Time>;
+type Bucket = Cell<Time>;
 
 #[derive(Clone, Copy)]
 struct Rate {
@@ -62,12 +62,20 @@ pub(super) struct SessionBuckets {
     limits: Cell<Option<RateLimits>>,
 }
 
+/// The bucket that the sessions of one firm share at one gateway.
+#[derive(Default)]
+pub(super) struct FirmBucket {
+    requests: Bucket,
+    /// The rate at which it was filled.
+    rate: Cell<u32>,
+}
+
 pub(super) struct Throttle {
     session_rate: Rate,
     firm_rate: Rate,
     mass_cancel_rate: Rate,
     session_buckets: Rc<SessionBuckets>,
-    firm_bucket: Rc<Bucket>,
+    firm_bucket: Rc<FirmBucket>,
     partition_count: u32,
 }
 
@@ -75,17 +83,15 @@ impl Throttle {
     /// Returns `None` if `limits` limit nothing.
     pub fn new(
         limits: RateLimits,
-        (session_buckets, firm_bucket): (Rc<SessionBuckets>, Rc<Bucket>),
+        (session_buckets, firm_bucket): (Rc<SessionBuckets>, Rc<FirmBucket>),
         partition_count: u16,
     ) -> Option<Box<Self>> {
         let partition_count = u32::from(partition_count);
-        if let Some(previous) =
-            session_buckets.limits.replace(Some(limits)).filter(|&old| old != limits)
-        {
+        if session_buckets.limits.replace(Some(limits)).is_some_and(|old| old != limits) {
             _ = (session_buckets.requests.take(), session_buckets.mass_cancels.take());
-            if previous.firm_rate != limits.firm_rate {
-                firm_bucket.take();
-            }
+        }
+        if firm_bucket.rate.replace(limits.firm_rate) != limits.firm_rate {
+            firm_bucket.requests.take();
         }
         (limits != RateLimits::default()).then(|| {
             Box::new(Self {
@@ -153,7 +159,10 @@ impl Throttle {
 
     #[inline]
     fn get_request_limits(&self) -> [(Rate, &Bucket); 2] {
-        [(self.session_rate, &self.session_buckets.requests), (self.firm_rate, &self.firm_bucket)]
+        [
+            (self.session_rate, &self.session_buckets.requests),
+            (self.firm_rate, &self.firm_bucket.requests),
+        ]
     }
 
     /// Iterates over the limits that count `action`, each with a burst of at least `part_count`.
@@ -252,6 +261,19 @@ mod tests {
     }
 
     #[test]
+    fn refills_the_firm_bucket_once_for_a_change_that_several_sessions_have_missed() {
+        let (sessions, firm_bucket): ([Rc<SessionBuckets>; 4], Rc<_>) = Default::default();
+        let counts = [1, 5].map(|firm_rate| {
+            sessions.each_ref().map(|session| {
+                let buckets = (session.clone(), Rc::clone(&firm_bucket));
+                let throttle = Throttle::new(RateLimits { firm_rate, ..LIMITS }, buckets, 1);
+                count_admitted(&throttle.unwrap(), STATUS, Time(0))
+            })
+        });
+        assert_eq!(counts, [[1, 0, 0, 0], [5, 0, 0, 0]]);
+    }
+
+    #[test]
     fn charges_the_ids_of_a_long_chain_and_lets_only_cancels_borrow() {
         let limits = RateLimits { session_rate: 10_000, firm_rate: 50_000, ..LIMITS };
         let throttle = Throttle::new(limits, Default::default(), 4).unwrap();
@@ -289,7 +311,7 @@ mod tests {
 
     #[test]
     fn shares_the_firm_rate_between_sessions() {
-        let firm_bucket = Rc::<Bucket>::default();
+        let firm_bucket = Rc::<FirmBucket>::default();
         let counts = [(); 3].map(|()| {
             count_admitted(
                 &Throttle::new(LIMITS, (Rc::default(), firm_bucket.clone()), 4).unwrap(),
