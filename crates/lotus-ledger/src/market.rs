@@ -139,7 +139,7 @@ impl Ledger {
         let previous_phase = self.trading_day.get_market_phase();
         // A day on which this partition is held closed counts, as it does in the other partitions.
         let opens_day = matches!(command, MarketCommand::SetPhase { phase, .. } if phase != TradingPhase::Closed);
-        self.record_scheduled_phase(command);
+        self.record_scheduled_phase(command, step.timestamp);
         match self.generations.restrict_command(command) {
             MarketCommand::StartSchedule { change_time, start_time, phase } => {
                 let schedule = &mut self.trading_day.schedule;
@@ -465,8 +465,14 @@ impl Ledger {
         day.revision += 1;
     }
 
-    fn record_scheduled_phase(&mut self, command: MarketCommand) {
+    fn record_scheduled_phase(&mut self, command: MarketCommand, now: Timestamp) {
         let day = &mut self.trading_day;
+        if self.has_format_3_rules
+            && let MarketCommand::SetPhase { phase, scheduled_time: None } = command
+            && [phase, day.requested_phase] != [TradingPhase::Closed; 2]
+        {
+            day.schedule.operator_phase_time = Some(now);
+        }
         if self.has_format_3_rules && command.get_scheduled_time() > day.last_scheduled_time {
             day.schedule.has_ended_day =
                 matches!(command, MarketCommand::EndDay { .. } | MarketCommand::SkipDay(_));
@@ -494,7 +500,7 @@ impl Ledger {
         let day = &mut self.trading_day;
         if is_new && !day.is_ending() && day_number >= day.get_day_number() {
             let phase = std::mem::replace(&mut day.requested_phase, TradingPhase::Closed);
-            day.is_awaiting_open = true;
+            (day.is_awaiting_open, day.schedule.operator_phase_time) = (true, None);
             day.ending = Some(DayEnding {
                 day_number,
                 abandons_auctions: scheduled_time.is_some()

@@ -82,6 +82,8 @@ pub struct ScheduleState {
     pub operator_ended_day_number: u32,
     /// The log time of that request.
     pub operator_end_time: Timestamp,
+    /// When an operator last set a phase of the current day, other than a close of a closed market.
+    pub operator_phase_time: Option<Timestamp>,
 }
 
 /// An end of day that has begun.

@@ -225,43 +225,62 @@ impl SchedulePlanner<'_> {
         } else if !commands.is_empty() {
             return commands;
         }
-        let last_time = self.day.last_scheduled_time.unwrap_or_default();
+        self.plan_calendar_start(change_time)
+    }
+
+    /// Applies the new calendar's latest transition of today only if that differs from the previous
+    /// calendar's, and is further than the schedule or an operator has taken today's day.
+    fn plan_calendar_start(&self, change_time: Timestamp) -> Vec<MarketCommand> {
+        use TradingPhase::{Closed, Continuous};
+        let (day, market_phase) = (self.day, self.day.get_market_phase());
+        let last_time = day.last_scheduled_time.unwrap_or_default();
         let time = change_time.min(self.now).max(Timestamp(last_time.0.saturating_add(1)));
         let find_phase = |calendar: Option<_>| self.find_scheduled_phase(calendar?, time);
-        let previous_phase = find_phase(self.previous_calendar);
-        let latest = self.calendar.and_then(|calendar| find_todays_transition(calendar, time));
-        let phase = match self.calendar {
-            Some(_) => previous_phase.or_else(|| find_phase(self.calendar)),
-            None => self.day.schedule.phase,
+        let scheduled_phase = match self.calendar {
+            Some(_) => find_phase(self.previous_calendar).or_else(|| find_phase(self.calendar)),
+            None => day.schedule.phase,
         };
+        let operator_phase = (self.calendar.zip(day.schedule.operator_phase_time))
+            .is_some_and(|(calendar, phase_time)| calendar.is_same_date(phase_time, time))
+            .then_some(market_phase);
+        let reached_rank = scheduled_phase.map(get_rank).max(operator_phase.map(get_rank));
+        let [previous, latest] = [self.previous_calendar, self.calendar]
+            .map(|calendar| find_todays_transition(calendar?, time));
+        let transition = latest.filter(|_| latest != previous);
         let set_phase = |phase| MarketCommand::SetPhase { phase, scheduled_time: Some(time) };
-        let difference = match (latest, phase) {
-            (Some(Transition::EnterPhase(new)), None) => Some(set_phase(new)),
-            (Some(Transition::EnterPhase(new)), Some(current)) => (get_rank(new)
-                > get_rank(current))
-            .then_some(MarketCommand::ContinueDay { phase: new, scheduled_time: time }),
-            (Some(Transition::EndDay), Some(_)) => Some(self.plan_day_end(time, false)),
-            _ => (self.calendar.is_some() && self.previous_calendar.is_none())
-                .then(|| set_phase(TradingPhase::Closed)),
+        let continue_day = |phase| MarketCommand::ContinueDay { phase, scheduled_time: time };
+        // Any scheduled command replaces the record of the last end of day, so none is logged in vain.
+        let close = (market_phase != Closed || day.last_scheduled_time.is_none())
+            .then(|| set_phase(Closed));
+        let is_first_calendar = self.calendar.is_some() && self.previous_calendar.is_none();
+        let (difference, phase) = match transition {
+            // A close starts no day.
+            Some(Transition::EnterPhase(Closed)) if reached_rank.is_none() => (close, None),
+            Some(Transition::EnterPhase(new)) if reached_rank.is_none() => {
+                (Some(set_phase(new)), Some(new))
+            }
+            Some(Transition::EnterPhase(new)) if Some(get_rank(new)) > reached_rank => {
+                (Some(continue_day(new)), Some(new))
+            }
+            Some(Transition::EnterPhase(new)) => {
+                // An operator's day becomes the scheduled one, which no later transition reopens.
+                let adopted_phase = operator_phase.filter(|_| scheduled_phase.is_none());
+                // Longer hours also take back a close, so that another change can repeat it.
+                let new_phase = (get_rank(new) >= get_rank(Continuous)).then_some(new);
+                (adopted_phase.map(continue_day), new_phase.or(scheduled_phase).or(adopted_phase))
+            }
+            Some(Transition::EndDay)
+                if reached_rank.is_some() || market_phase != Closed && !is_first_calendar =>
+            {
+                (Some(self.plan_day_end(time, false)), None)
+            }
+            _ => (
+                close.filter(|_| is_first_calendar),
+                scheduled_phase.filter(|_| latest != Some(Transition::EndDay)),
+            ),
         };
         // The change stays pending until the last command, in case a failover loses that.
-        let is_over = latest == Some(Transition::EndDay);
-        let phase = match (latest, phase) {
-            // A close starts no day.
-            (Some(Transition::EnterPhase(TradingPhase::Closed)), None) => None,
-            // Longer hours also take back a close, so that another change can repeat it.
-            (Some(Transition::EnterPhase(new)), _)
-                if difference.is_some() || get_rank(new) >= get_rank(TradingPhase::Continuous) =>
-            {
-                Some(new)
-            }
-            _ => phase,
-        };
-        let start = MarketCommand::StartSchedule {
-            change_time,
-            start_time: time,
-            phase: phase.filter(|_| !is_over),
-        };
+        let start = MarketCommand::StartSchedule { change_time, start_time: time, phase };
         difference.into_iter().chain([start]).collect()
     }
 

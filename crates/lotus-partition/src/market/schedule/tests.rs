@@ -1,5 +1,7 @@
 //! A ledger that a leader drives at chosen times, so that the time between them is an outage.
 
+mod changes;
+
 use super::*;
 use crate::testing::{TestLog, create_order, create_request};
 use TradingPhase::*;
@@ -49,6 +51,10 @@ struct Market {
 impl Market {
     /// Returns a market whose schedule is set at hour 1.
     fn new(calendar: DailyCalendar) -> Self {
+        Self::with_calendar(Some(calendar))
+    }
+
+    fn with_calendar(calendar: Option<DailyCalendar>) -> Self {
         let (replay, now) = (TestLog::new().apply_entries(&mut ()), Timestamp(0));
         let mut market = Self {
             replay,
@@ -60,7 +66,7 @@ impl Market {
             venue_days: None,
             now,
         };
-        market.set_calendar(1, Some(calendar));
+        market.set_calendar(1, calendar);
         market
     }
 

@@ -1,0 +1,148 @@
+//! Checks the manual's rules for a change of the schedule on every short sequence of commands.
+
+use super::*;
+
+const COMMAND_HOURS: [u64; 4] = [4, 8, 12, 16];
+/// At `COMMAND_HOURS`, each kind of transition is the latest of some calendar.
+const CALENDARS: [Option<DailyCalendar>; 6] = [
+    Some(create_calendar([3, 7, 11, 19, 20, 21])),
+    Some(create_calendar([1, 2, 3, 7, 11, 15])),
+    Some(create_calendar([2, 3, 5, 6, 7, 10])),
+    Some(create_calendar([11, 13, 14, 15, 19, 20])),
+    Some(DailyCalendar { holiday: Some(0), ..REGULAR }),
+    None,
+];
+const PHASES: [TradingPhase; 4] = [PreOpen, Continuous, ClosingAuction, Closed];
+/// A calendar, a phase or an end of day.
+const COMMAND_COUNT: usize = CALENDARS.len() + PHASES.len() + 1;
+
+type State = (u32, TradingPhase);
+
+/// What an operator can have observed on the first date.
+#[derive(Default)]
+struct Observations {
+    /// The states after the first, in which a new venue trades without a command.
+    states: Vec<State>,
+    /// Whether a calendar has been within or past its hours.
+    has_scheduled_day: bool,
+    /// The hour of the last end of day that a calendar has caused.
+    end_hour: Option<u64>,
+}
+
+/// Returns the index into `hours` of the last transition up to `hour`.
+fn find_step(calendar: Option<DailyCalendar>, hour: u64) -> Option<usize> {
+    calendar.filter(|it| it.holiday.is_none())?.hours.iter().rposition(|&start| start <= hour)
+}
+
+impl Observations {
+    /// Returns the rule that the change to the calendar of `market` at `hour` has broken, if any.
+    fn check_change(&self, market: &Market, hour: u64, old: State, new: State) -> Option<&str> {
+        let [old_step, step] =
+            [market.previous_calendar, market.calendar].map(|calendar| find_step(calendar, hour));
+        let has_opened = self.states.iter().any(|state| state.0 == old.0 && state.1 != Closed);
+        let [old_rank, rank] = [old, new].map(|state| usize::from(get_rank(state.1)));
+        let new_step = step.filter(|_| step != old_step);
+        let covers_end = self.end_hour.is_some_and(|end| find_step(market.calendar, end).is_some());
+        let is_first_step = !self.has_scheduled_day && (!has_opened || step > Some(old_rank));
+        let violations = [
+            (has_opened && rank < old_rank, "the day goes back"),
+            (covers_end && old.1 == Closed && new != old, "an ended day opens or ends again"),
+            (new_step >= Some(4) && new.1 != Closed, "a close is missed"),
+            (new_step == Some(5) && has_opened && new.0 == old.0, "an end is missed"),
+            (new_step != Some(5) && new.0 != old.0, "the day ends early"),
+            (is_first_step && new_step.is_some_and(|it| it < 4 && it != rank), "a phase is missed"),
+            (new != old && new_step.map_or(4, |it| it.min(4)) != rank, "the phase is wrong"),
+        ];
+        violations.into_iter().find_map(|(is_violated, rule)| is_violated.then_some(rule))
+    }
+}
+
+/// Returns the state at each hour. With `has_other_changes`, an unrelated setting changes in each
+/// hour without a command.
+fn run_commands(commands: [usize; 5], has_other_changes: bool) -> Vec<State> {
+    let mut market = Market::with_calendar(CALENDARS[commands[0]]);
+    let (mut observed, mut states) = (Observations::default(), Vec::new());
+    let mut state = market.run_at(1);
+    observed.states.extend(market.calendar.map(|_| state));
+    for hour in 2..23 {
+        let old = market.run_at(hour);
+        observed.states.extend((old != state).then_some(old));
+        observed.has_scheduled_day |= find_step(market.calendar, hour).is_some();
+        if old.0 > state.0 {
+            observed.end_hour = Some(hour);
+        }
+        let command = COMMAND_HOURS.binary_search(&hour).map(|index| commands[index + 1]);
+        match command {
+            Err(_) if has_other_changes => market.set_calendar(hour, market.calendar),
+            Err(_) => {}
+            Ok(index) if index < CALENDARS.len() => {
+                market.set_calendar(hour, CALENDARS[index]);
+                let new = market.run_at(hour);
+                let violation = observed.check_change(&market, hour, old, new);
+                assert_eq!(violation, None, "{commands:?}: {old:?} to {new:?} at hour {hour}");
+                observed.end_hour = (new.0 > old.0).then_some(hour).or(observed.end_hour);
+            }
+            Ok(index) => match PHASES.get(index - CALENDARS.len()) {
+                Some(&phase) => {
+                    observed.states.push(old);
+                    market.set_phase(phase);
+                }
+                None if market.replay.ledger.trading_day.is_awaiting_open => {}
+                None => {
+                    market.apply_command(Command::Market(MarketCommand::EndRequestedDay(old.0)));
+                }
+            },
+        }
+        state = market.run_at(hour);
+        observed.states.extend((old != state).then_some(state));
+        states.push(state);
+    }
+    if let Some(calendar) = market.calendar {
+        assert_eq!(market.run_at(24 + calendar.hours[0]), (state.0, PreOpen), "{commands:?}");
+    }
+    states
+}
+
+#[test]
+fn keeps_the_rules_of_a_change_after_every_sequence_of_calendars_and_operator_commands() {
+    let check_sequences = |first_calendar| {
+        for number in 0..COMMAND_COUNT.pow(4) {
+            let commands = std::array::from_fn(|index| match index {
+                0 => first_calendar,
+                _ => number / COMMAND_COUNT.pow(index as u32 - 1) % COMMAND_COUNT,
+            });
+            assert_eq!(run_commands(commands, false), run_commands(commands, true), "{commands:?}");
+        }
+    };
+    std::thread::scope(|scope| {
+        for first_calendar in 0..CALENDARS.len() {
+            scope.spawn(move || check_sequences(first_calendar));
+        }
+    });
+}
+
+#[test]
+fn remembers_an_ended_day_after_its_schedule_is_removed_and_set_again() {
+    let mut market = Market::open();
+    let longer_hours = create_calendar([6, 8, 10, 22, 23, 24]);
+
+    for (hour, calendar) in (19..).zip([None, Some(REGULAR), Some(longer_hours)]) {
+        market.set_calendar(hour, calendar);
+
+        assert_eq!(market.run_at(hour), (2, Closed), "hour {hour}");
+    }
+}
+
+#[test]
+fn repeats_no_close_of_a_first_schedule_at_an_unrelated_change() {
+    let (mut market, calendar) =
+        (Market::with_calendar(None), create_calendar([2, 3, 4, 5, 6, 18]));
+    market.run_at(1);
+    market.set_calendar(8, Some(calendar));
+    assert_eq!(market.run_at(8), (1, Closed));
+    market.set_phase(ClosingAuction);
+
+    market.set_calendar(9, Some(calendar));
+
+    assert_eq!(market.run_at(9), (1, ClosingAuction));
+}
