@@ -108,7 +108,7 @@ impl LoginPage {
 pub struct LoginTable {
     pages: Box<[Arc<LoginPage>]>,
     revoked_firms: BTreeSet<FirmId>,
-    /// Whether the node is isolated or has unapplied records, so that an unknown secret may be valid.
+    /// Whether the node may lack confirmed records, so that an unknown secret may be valid.
     pub may_be_outdated: bool,
 }
 
@@ -195,7 +195,7 @@ impl Logins {
 
     /// Returns the credentials, once the node [has caught up](Self::has_caught_up).
     pub fn get_current_table(&self) -> Option<Arc<LoginTable>> {
-        let may_be_outdated = self.control.is_isolated()
+        let may_be_outdated = !self.control.poll_return_from_absence()
             || !self.control.list_changes(self.version.get(), 1).is_empty();
         if self.table.borrow().may_be_outdated != may_be_outdated {
             Arc::make_mut(&mut self.table.borrow_mut()).may_be_outdated = may_be_outdated;

@@ -176,7 +176,15 @@ impl FeedServer {
 
     /// Returns `None` until the node may decide logins.
     fn get_logins(&self) -> Option<Arc<LoginTable>> {
-        self.report.borrow().as_ref()?.logins.clone()
+        let mut report = self.report.borrow_mut();
+        let NodeReport { time, logins, .. } = report.as_mut()?;
+        // After a pause this thread can run before the scheduler.
+        if self.system.get_time() >= *time + lotus_transport::Peers::MIN_ABSENCE
+            && let Some(table) = logins.as_mut().filter(|table| !table.may_be_outdated)
+        {
+            Arc::make_mut(table).may_be_outdated = true;
+        }
+        logins.clone()
     }
 
     /// Returns whether the credentials of a connection were revoked or replaced.

@@ -32,6 +32,8 @@ pub(super) struct StateAnswer {
 #[derive(Default)]
 pub(super) struct Synchronization {
     last_query_time: Option<Time>,
+    /// The end of the last absence after which the node has synchronized.
+    absence_end_time: Option<Time>,
     /// Each peer's latest answer.
     pub answers: BTreeMap<NodeId, StateAnswer>,
     /// The arguments of [`Control::declare_synchronized`].
@@ -103,13 +105,26 @@ impl Control {
         }
     }
 
+    /// Returns whether the node has synchronized since it was last isolated or paused, during which
+    /// a command confirms a change without it. If not, it queries the peers.
+    pub fn poll_return_from_absence(&self) -> bool {
+        let Some(end_time) = self.0.peers.find_absence_end_time() else { return false };
+        let is_synchronized = self.0.synchronization.borrow().absence_end_time == Some(end_time);
+        if !is_synchronized && !self.poll_synchronization(None, end_time, self.can_reach_majority())
+        {
+            return false;
+        }
+        self.0.synchronization.borrow_mut().absence_end_time = Some(end_time);
+        true
+    }
+
     /// Returns whether this node has the records and [days](VenueDays) of every reachable peer that
     /// has answered since `start_time`. If `requires_majority`, those must include a majority of
     /// the control group's voters or of all members, or a node that is synchronized for `partition`.
     /// If not, it queries the peers. It needs no leader of the control group.
     pub fn poll_synchronization(
         &self,
-        partition: PartitionId,
+        partition: Option<PartitionId>,
         start_time: Time,
         requires_majority: bool,
     ) -> bool {
@@ -124,7 +139,7 @@ impl Control {
         let is_included =
             |node| find_answer(node).is_some_and(|answer| answer.version <= local_answer.version);
         let is_sufficient = |answer: &StateAnswer| {
-            answer.synchronized_partitions.contains(&partition)
+            partition.is_some_and(|id| answer.synchronized_partitions.contains(&id))
                 || has_majority(&answer.control_voters, is_included)
         };
         let is_source =

@@ -79,7 +79,7 @@ impl OutageTracker {
             let requires_majority = can_reach_majority
                 || now < end_time + RECONNECT_TIMEOUT
                 || !(state.is_forced || control.has_traded_in_minority(partition, end_time));
-            if !control.poll_synchronization(partition, end_time, requires_majority) {
+            if !control.poll_synchronization(Some(partition), end_time, requires_majority) {
                 return false;
             }
             state.outage_end_time = None;

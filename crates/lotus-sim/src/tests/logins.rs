@@ -710,6 +710,46 @@ fn refuse_claim_slowly(gateway: HostIndex) {
 }
 
 #[test]
+fn rejects_no_secret_that_was_added_during_a_pause_or_cut_of_the_gateway() {
+    run_login_scenario(|simulation| {
+        let (gateway, others) = (GATEWAYS[1], Vec::from_iter(0..GATEWAYS[1]));
+        let is_rejected = |simulation: &mut Simulation, session| {
+            let mut connection = Connection::log_in_as(simulation, session, gateway, 1, Vec::new());
+            let messages = connection.receive_messages(simulation, 2 * MILLISECOND);
+            connection.close(simulation);
+            messages.map(|messages| describe_messages(&messages) == ["BadCredentials"])
+        };
+        let links = list_two_way_links(&[gateway], &others);
+        let delay = Fault::Delay { links: links.clone(), delay: 5 * MILLISECOND };
+        for (fault, id) in
+            [(Fault::Pause { nodes: vec![gateway] }, 5000), (Fault::Cut { links }, 5001)]
+        {
+            simulation.start_fault(&delay);
+            simulation.start_fault(&fault);
+            let (session, hashes) = (SessionId(id), SecretHashes::compute(&SECRET));
+            assert!(
+                simulation
+                    .change_reference(0, ReferenceChange::AddLogin(session, FirmId(0), hashes))
+            );
+            simulation.run_for(SECOND)?;
+
+            simulation.end_fault(&fault);
+
+            for _ in 0..300 {
+                assert!(!is_rejected(simulation, session)?, "after {fault:?}");
+            }
+            simulation.end_fault(&delay);
+            simulation.run_for(SECOND)?;
+            assert!(
+                is_rejected(simulation, SessionId(6000))?,
+                "an unknown session is not rejected"
+            );
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn attaches_a_login_everywhere_although_it_ends_at_once() {
     run_login_scenario(|simulation| {
         // The second login waits for the batch interval.

@@ -127,11 +127,14 @@ impl PauseDetector {
 
     /// Records that the node runs at `now`, and returns the length of the pause that this ends.
     pub fn record_activity(&mut self, now: Time) -> Option<Duration> {
-        let gap = now - std::mem::replace(&mut self.last_activity, now);
-        (gap > self.threshold).then(|| {
-            self.last_pause = Some((now - gap, now));
-            gap
-        })
+        let pause = self.measure_pause(now);
+        self.last_activity = now;
+        pause.inspect(|&gap| self.last_pause = Some((now - gap, now)))
+    }
+
+    /// Returns the length of the pause that an activity at `now` would end.
+    pub fn measure_pause(&self, now: Time) -> Option<Duration> {
+        Some(now - self.last_activity).filter(|&gap| gap > self.threshold)
     }
 
     /// Returns whether the node has run for `timeout` since its last pause.

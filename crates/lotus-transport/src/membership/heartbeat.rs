@@ -38,6 +38,9 @@ impl Peers {
         else {
             return;
         };
+        if pause >= Self::MIN_ABSENCE {
+            self.state.view.borrow_mut().absence_end_time = self.get_time();
+        }
         tracing::warn!(?pause, "the local node was paused");
         let summary = format_args!("Node {} was paused", self.get_local_node().0);
         let cause = format_args!("its scheduler did not run for {pause:.1?}");

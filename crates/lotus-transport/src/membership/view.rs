@@ -28,6 +28,8 @@ pub(crate) struct View {
     /// Indexed by group id.
     leaders: Vec<Option<(NodeId, u64)>>,
     is_isolated: bool,
+    /// See [`Peers::find_absence_end_time`].
+    pub(super) absence_end_time: Time,
     is_stopping: bool,
     pub(super) days: super::VenueDays,
     suspicion_subscribers: Vec<Waker>,
@@ -48,6 +50,7 @@ impl View {
             min_wall_offset: 0,
             leaders: Vec::new(),
             is_isolated: false,
+            absence_end_time: now,
             is_stopping: false,
             days: super::VenueDays::default(),
             suspicion_subscribers: Vec::new(),
@@ -76,6 +79,16 @@ impl Peers {
     /// the matching nodes and zones nor a quorum of half of the groups. That includes the time before the first links.
     pub fn is_isolated(&self) -> bool {
         self.state.view.borrow().is_isolated
+    }
+
+    /// The shortest pause that counts as an absence. An operator's command waits longer for each node.
+    pub const MIN_ABSENCE: std::time::Duration = std::time::Duration::from_millis(500);
+
+    /// Returns when the node's last isolation or long pause has ended, or `None` during one.
+    pub fn find_absence_end_time(&self) -> Option<Time> {
+        let view = self.state.view.borrow();
+        let is_paused = view.pause.measure_pause(self.get_time()) >= Some(Self::MIN_ABSENCE);
+        (!view.is_isolated && !is_paused).then_some(view.absence_end_time)
     }
 
     /// Returns whether clients should leave, because this node is isolated, slow, draining or stopping.
@@ -256,7 +269,9 @@ impl Peers {
         let placement = self.get_placement();
         let is_isolated = self.compute_isolation();
         let mut view = self.state.view.borrow_mut();
-        view.is_isolated = is_isolated;
+        if std::mem::replace(&mut view.is_isolated, is_isolated) {
+            view.absence_end_time = self.get_time();
+        }
         view.monitored_peers = find_monitored_peers(&placement, self.get_local_node());
         view.direct_peers = (self.iterate_remote_nodes())
             .filter(|&node| has_working_direct_link(&self.get_peer(node).borrow()))
