@@ -102,7 +102,9 @@ impl FixConnection {
                     }
                 }
                 let has_fields = |text: &str| {
-                    fields.split('|').all(|field| text.contains(&format!("|{field}|")))
+                    // The network can split a message, whose last field is the checksum.
+                    text.split_once("|10=").is_some_and(|(_, checksum)| checksum.contains('|'))
+                        && fields.split('|').all(|field| text.contains(&format!("|{field}|")))
                 };
                 let is_found = self.input.split("8=FIX.4.4").any(has_fields);
                 is_found.then_some(()).ok_or(format!("expected {fields}, got {}", self.input))
