@@ -47,7 +47,7 @@ pub use journals::{OpenedJournals, open_journal_copies, open_journals};
 pub use local_cluster::{LocalCluster, load_cluster_config};
 pub use market::{
     MarketResponse, MarketSubmission, execute_market_request, fetch_market_status,
-    release_disk_reserves, wait_for_any_market_status, wait_for_market_status,
+    release_disk_reserves, select_day_to_end, wait_for_any_market_status, wait_for_market_status,
 };
 pub use members::{
     ConnectionList, MAX_ORDER_COUNT, OrderList, OrderView, QueryTimeouts, TraceView, cancel_order,

@@ -5,7 +5,7 @@ use crate::{AdminClient, ClusterStatus, CommandStart};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
 use lotus_partition::{MarketRequest, MarketStatus};
-use lotus_types::PartitionId;
+use lotus_types::{PartitionId, TradingPhase};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -72,6 +72,29 @@ pub fn wait_for_market_status(
         statuses = fetch_market_status(config).unwrap_or_default();
     }
     Ok(statuses)
+}
+
+/// Returns the latest day that any partition has opened, which completes an interrupted end of day.
+/// A day that has not opened does not end, because retention would count it in place of a real one.
+pub fn select_day_to_end(config: &ClusterConfig, timeout: Duration) -> Result<u32> {
+    let get_start = CommandStart::start_timer();
+    let statuses = wait_for_market_status(config, timeout)
+        .context("cannot read the day number, so nothing was changed")?;
+    // No partition gets this request. It fails if a command has opened the market during the wait.
+    let create_probe = || MarketSubmission {
+        command_id: 0,
+        request: MarketRequest::SetPhase { phase: TradingPhase::Closed },
+        confirmed_partitions: statuses.iter().map(|status| status.partition).collect(),
+        start: get_start(),
+    };
+    call_nodes(config, |client| client.post_json("/market-commands", &create_probe()))
+        .and_then(merge_responses)
+        .context("nothing was changed")?;
+    let get_opened_day = |status: &MarketStatus| match status.has_day_opened {
+        true => status.day_number,
+        false => status.ended_day_number,
+    };
+    Ok(statuses.iter().map(get_opened_day).max().unwrap_or_default())
 }
 
 /// Lets the full disks use a part of their reserve, so that they can store a cut of the journal.

@@ -13,14 +13,13 @@ use std::process::{Child, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-/// Withholds the requests of `execute` to `path` until `later_command` has succeeded, and expects
-/// `execute` to fail.
-fn assert_superseded(
+/// Withholds the requests of `execute` to `path` until `later_command` has exited.
+fn execute_around_command(
     venue: &Venue,
     (path, empty_response): (&'static str, &'static str),
     execute: impl FnOnce(&ClusterConfig) -> anyhow::Result<()> + Send,
-    later_command: &str,
-) {
+    (later_command, expected_status): (&str, i32),
+) -> anyhow::Result<()> {
     let [has_started, is_forwarding] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
     let mut config = venue.cluster.get_config().clone();
     for node in &mut config.nodes {
@@ -30,13 +29,22 @@ fn assert_superseded(
             (line.contains(path) && !is_forwarding.load(SeqCst)).then(|| empty_response.to_owned())
         });
     }
-    let result = std::thread::scope(|scope| {
+    std::thread::scope(|scope| {
         let earlier_command = scope.spawn(|| execute(&config));
         wait_until(|| has_started.load(SeqCst));
-        venue.run_command(later_command, 0);
+        venue.run_command(later_command, expected_status);
         is_forwarding.store(true, SeqCst);
         earlier_command.join().unwrap()
-    });
+    })
+}
+
+fn assert_superseded(
+    venue: &Venue,
+    route: (&'static str, &'static str),
+    execute: impl FnOnce(&ClusterConfig) -> anyhow::Result<()> + Send,
+    later_command: &str,
+) {
+    let result = execute_around_command(venue, route, execute, (later_command, 0));
     let error = format!("{:#}", result.unwrap_err());
     assert!(error.contains("a later command has reversed"), "{error}");
 }
@@ -71,6 +79,34 @@ fn keeps_a_halt_that_is_made_while_a_resume_waits() {
     venue.assert_output("order new buy AAPL 1 99", 3, "halt");
 }
 
+#[test]
+fn keeps_a_day_that_is_opened_while_an_end_of_day_waits() {
+    let venue = Venue::start();
+    venue.run_command("admin end-day", 0);
+
+    assert_superseded(
+        &venue,
+        ("GET /market", r#"{"partitions": []}"#),
+        |config| lotus_admin::select_day_to_end(config, TIMEOUT).map(drop),
+        "admin phase continuous",
+    );
+}
+
+#[test]
+fn sets_a_waiting_reference_price_although_an_invalid_one_follows() {
+    let action =
+        OperatorAction::SetReferencePrice { symbol: SYMBOL, price: lotus_types::Price(100) };
+
+    let result = execute_around_command(
+        &Venue::start(),
+        ("/operator-commands", "{}"),
+        |config| execute_operator_action(config, action, TIMEOUT).map(|count| assert_eq!(count, 1)),
+        ("admin reference-price AAPL 10.005", 1),
+    );
+
+    result.unwrap();
+}
+
 /// Starts a command, and waits until it has opened the directory to lock it, or has exited.
 fn start_queued_command(venue: &Venue, arguments: &str) -> Child {
     let directory = venue.directory.path().canonicalize().unwrap();
@@ -100,6 +136,22 @@ fn keeps_a_revocation_that_is_made_while_a_command_waits_for_the_directory() {
         let text = format_output(&output);
         assert!(!output.status.success() && text.contains("another command"), "{text}");
     }
+}
+
+#[test]
+fn confirms_only_one_of_two_queued_values_of_a_setting() {
+    let venue = Venue::start();
+    let lock = ReferenceFiles::lock_directory(venue.cluster.get_config(), TIMEOUT).unwrap();
+    let settings = ["max_open_orders=7001", "max_open_orders=8001", "max_order_quantity=9001"];
+    let children =
+        settings.map(|setting| start_queued_command(&venue, &format!("admin set {setting}")));
+
+    drop(lock);
+
+    let results = children.map(|child| child.wait_with_output().unwrap().status.success());
+    let output = venue.run_command("admin settings", 0).replace(' ', "");
+    assert_eq!(results, settings.map(|setting| output.contains(setting)));
+    assert!(results[0] != results[1] && results[2], "{results:?}");
 }
 
 #[test]

@@ -144,17 +144,8 @@ impl Target {
     }
 }
 
-/// Ends the latest day that any partition has opened, which completes an interrupted end of day.
-/// A day that has not opened does not end, because retention would count it in place of a real one.
 fn end_day(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
-    let config = &target.load_config()?;
-    let statuses = wait_for_market_status(config, target.timeout)
-        .context("cannot read the day number, so nothing was changed")?;
-    let get_opened_day = |status: &MarketStatus| match status.has_day_opened {
-        true => status.day_number,
-        false => status.ended_day_number,
-    };
-    let day_number = statuses.iter().map(get_opened_day).max().unwrap_or_default();
+    let day_number = lotus_admin::select_day_to_end(&target.load_config()?, target.timeout)?;
     let statuses = target.execute_request(MarketRequest::EndDay { day_number })?;
     let text = format!(
         "Trading day {day_number} has ended. The market is closed until the schedule or \

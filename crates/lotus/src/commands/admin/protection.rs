@@ -82,13 +82,18 @@ pub fn run(command: Command) -> Result<()> {
 fn set_reference_price(symbol: Symbol, price: Price, target: &Target) -> Result<()> {
     let (config, price_text) = (target.load_config()?, price.format_decimal());
     let action = OperatorAction::SetReferencePrice { symbol, price };
-    if execute_operator_action(&config, action, target.timeout)? == 0 {
-        let directory = Directory::fetch(&config)?;
-        let Some(ReferenceRecord::Listing(listing)) =
-            directory.find_record(RecordKey::Instrument(symbol))
-        else {
-            return check_names(&directory, action);
-        };
+    // An invalid price must not supersede a valid one that is waiting.
+    let directory = Directory::fetch(&config)?;
+    let Some(ReferenceRecord::Listing(listing)) =
+        directory.find_record(RecordKey::Instrument(symbol))
+    else {
+        return check_names(&directory, action);
+    };
+    let (max_price, _) =
+        directory.resolve_settings(&config.settings)?.get_trading_rules().get_order_maximums();
+    if listing.instrument.check_reference_price(price, max_price).is_err()
+        || execute_operator_action(&config, action, target.timeout)? == 0
+    {
         let tick_size = listing.instrument.tick_size.format_decimal();
         bail!(
             "price {price_text} must be in the range of order prices and a multiple of the tick size {tick_size}"

@@ -63,8 +63,25 @@ fn change_settings(target: &Target, overrides: &[SettingOverride]) -> Result<()>
             format!("{key} is a node setting; edit each node's cluster file and restart it");
         return Err(UsageError(cause).into());
     }
+    let config = target.load_config()?;
+    let start_settings = Directory::fetch(&config)?.resolve_settings(&config.settings)?;
     let (lock, config) = (target.lock_directory()?, target.load_config()?);
     let (change, settings) = prepare_settings_change(&config, overrides)?;
+    if let ReferenceChange::ReplaceSettings { previous, .. } = &change {
+        let current_settings = settings.with_venue_settings(previous)?;
+        for SettingOverride { key, .. } in overrides {
+            let [start, current, new] =
+                [&start_settings, &current_settings, &settings].map(|settings| {
+                    json!(settings.create_venue_table())
+                        .pointer(&format!("/{}", key.replace('.', "/")))
+                        .cloned()
+                });
+            anyhow::ensure!(
+                current == start || current == new,
+                "another command has changed {key} meanwhile; check that, and try again"
+            );
+        }
+    }
     let (version, _) = commit_reference_changes(&config, &[change], target.timeout)?;
     let mut file_settings = config.settings.clone();
     // That keeps the file's other edits. It fails if the file lacks the rest of a table.
