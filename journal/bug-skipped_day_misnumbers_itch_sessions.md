@@ -9,3 +9,6 @@
   lower numbers, because they have been published.
 - **Test:** `gives_a_skipped_day_an_itch_session_of_its_own` and
   `catches_up_with_the_days_for_which_an_earlier_release_had_no_itch_session` in `lotus-ledger`.
+
+The simulator's checker still expected one session for each journaled end of day, and so failed cluster seeds with a skipped day, such as 880240.
+It now expects one for each earlier day number.

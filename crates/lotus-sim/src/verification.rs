@@ -273,7 +273,8 @@ impl Simulation {
     fn check_delivery(&self, journals: &[Vec<JournalRecord>]) -> Result<(), String> {
         for (partition, journal) in self.plan.iterate_partitions().zip(journals) {
             if let Some(receivers) = &self.receivers {
-                check_streams(&receivers.list_records(partition), journal)
+                let day_number = self.get_market_status(partition).map(|status| status.day_number);
+                check_streams(&receivers.list_records(partition), journal, day_number)
                     .map_err(|cause| format!("channel {partition}: {cause}"))?;
             }
             self.check_drop_copy_delivery(partition, journal)?;

@@ -59,10 +59,12 @@ pub(crate) struct StreamRecord {
 }
 
 /// Checks that `records`, which are those of one partition, are complete and agree with its
-/// `journal`. The first is ITCH from the start.
+/// `journal`. The first is ITCH from the start. `day_number` is the current one, if the partition
+/// has a leader. Each earlier day has a session, also a skipped one, which has no journal record.
 pub(crate) fn check_streams(
     records: &[StreamRecord],
     journal: &[JournalRecord],
+    day_number: Option<u32>,
 ) -> Result<(), String> {
     let feed_messages = Vec::from_iter(journal.iter().filter_map(|record| match record {
         JournalRecord::Feed(message) => Some(*message),
@@ -72,8 +74,11 @@ pub(crate) fn check_streams(
     let (_, actual) = replay_itch(itch_events)?;
     let expected: Vec<_> = feed_messages.iter().filter_map(reduce_native_message).collect();
     compare_items("ITCH event", &actual, &expected)?;
-    let day_count =
-        journal.iter().filter(|record| matches!(record, JournalRecord::DayEnded(_))).count();
+    let ended_day_number = journal.iter().rev().find_map(|record| match record {
+        JournalRecord::DayEnded(boundary) => Some(boundary.day_number),
+        _ => None,
+    });
+    let day_count = day_number.map(|number| number - 1).or(ended_day_number).unwrap_or(0) as usize;
     let session_count =
         itch_events.iter().filter(|event| matches!(event, StreamEvent::SessionEnded(_))).count();
     compare_items("count of ended sessions", &[session_count], &[day_count])?;

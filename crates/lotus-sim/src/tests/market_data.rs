@@ -55,7 +55,8 @@ fn recovers_from_heavy_loss_and_detects_any_changed_or_missing_message() {
 
         let journal = simulation.read_journals().unwrap().remove(0);
         let records = simulation.receivers.as_ref().unwrap().list_records(PARTITION);
-        assert_eq!(check_streams(&records, &journal), Ok(()));
+        assert_eq!(check_streams(&records, &journal, Some(1)), Ok(()));
+        assert!(check_streams(&records, &journal, Some(2)).is_err());
         let mutations: [fn(&mut Vec<StreamEvent>); 3] = [
             |events| drop(events.pop()),
             |events| drop(events.remove(0)),
@@ -75,7 +76,7 @@ fn recovers_from_heavy_loss_and_detects_any_changed_or_missing_message() {
             for (mutation_index, mutate) in mutations.iter().enumerate() {
                 let mut mutated = records[..=index].to_vec();
                 mutate(&mut mutated[index].events);
-                let result = check_streams(&mutated, &journal);
+                let result = check_streams(&mutated, &journal, Some(1));
                 assert!(result.is_err(), "mutation {mutation_index} of stream {index} passed");
             }
         }
