@@ -142,6 +142,7 @@ impl Archiver {
             }
             ArchiveUpdate::Snapshot(_, pieces) => pieces.iter().map(|piece| piece.len()).sum(),
             ArchiveUpdate::SetFirstIndex(_)
+            | ArchiveUpdate::DiscardSnapshots(_)
             | ArchiveUpdate::SetExpiredGaps(..)
             | ArchiveUpdate::SetLossRecords(_)
             | ArchiveUpdate::Barrier => 0,

@@ -79,6 +79,8 @@ pub(super) enum ArchiveUpdate {
         is_snapshot_absent: bool,
     },
     Snapshot(SnapshotPart, Vec<Bytes>),
+    /// Discards the snapshots beyond both this commit index and the last archived entry.
+    DiscardSnapshots(u64),
     SetFirstIndex(u64),
     /// The expired and the lost gaps.
     SetExpiredGaps(Vec<RangeInclusive<u64>>, Vec<RangeInclusive<u64>>),
@@ -217,6 +219,7 @@ pub(super) fn apply_update(archive: &Archive, update: &ArchiveUpdate) -> Result<
             entries.decode_pieces().try_for_each(|entries| Ok(archive.fill_gap(&entries?)?))
         }
         ArchiveUpdate::Snapshot(part, pieces) => Ok(archive.write_snapshot_part(*part, pieces)?),
+        ArchiveUpdate::DiscardSnapshots(index) => Ok(archive.discard_snapshots_after(*index)?),
         ArchiveUpdate::Barrier => Ok(()),
         ArchiveUpdate::SetFirstIndex(index) => Ok(archive.set_first_index(*index)?),
         ArchiveUpdate::SetLossRecords(records) => Ok(archive.write_loss_records(records)?),

@@ -67,6 +67,11 @@ impl Contents {
         self.find_next_file(index).filter(|file| file.first_index <= index)
     }
 
+    /// Returns the highest index of a snapshot, damaged or not.
+    pub fn find_last_snapshot(&self) -> Option<u64> {
+        self.snapshots.last().max(self.damaged_snapshots.last()).copied()
+    }
+
     /// Adds `file`, or replaces the file with the same first index.
     pub fn insert_file(&mut self, file: EntriesFile) {
         match self.files.binary_search_by_key(&file.first_index, |file| file.first_index) {

@@ -30,6 +30,19 @@ impl Archive {
         directory.remove_file(&get_marker_name(old_index))
     }
 
+    /// Durably undoes each [`set_first_index`](Self::set_first_index) beyond `last_index`. The
+    /// entries that have been removed become a gap.
+    pub(super) fn revoke_first_index_after(&self, last_index: u64) -> Result<()> {
+        let (directory, _gap_file) = (&self.0.directory, lock(&self.0.gap_file));
+        let mut indexes = directory.list_numbers::<u64>(START_MARKER_PREFIX)?;
+        while let Some(index) = indexes.pop_if(|index| *index > last_index) {
+            directory.remove_file(&get_marker_name(index))?;
+        }
+        let expired_index = indexes.last().map_or(0, |index| index.saturating_sub(1));
+        self.change_coverage(|contents| contents.expired_index = expired_index);
+        Ok(())
+    }
+
     /// Declares which gaps of the [coverage](Self::get_coverage) have expired on the peers. The
     /// entries before such a gap stay.
     pub fn set_expired_gaps(&self, gaps: Vec<RangeInclusive<u64>>) {

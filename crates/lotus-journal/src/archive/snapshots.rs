@@ -63,6 +63,10 @@ impl Archive {
         if !lock(&self.0.contents).damaged_snapshots.contains(&index) {
             return Ok(());
         }
+        self.quarantine_snapshot_file(index)
+    }
+
+    fn quarantine_snapshot_file(&self, index: u64) -> Result<()> {
         match self.0.directory.quarantine_file(&get_snapshot_name(index)) {
             Err(error) if error.is_not_found() => Ok(()),
             result => result,
@@ -156,6 +160,36 @@ impl Archive {
             contents.snapshots.remove(&index);
         });
         self.0.directory.remove_file(&get_snapshot_name(index))
+    }
+
+    /// Returns the highest index at which a snapshot is stored or the retained history starts, or 0.
+    pub fn find_last_snapshot_index(&self) -> u64 {
+        let contents = lock(&self.0.contents);
+        let start_index = (contents.expired_index > 0).then_some(contents.expired_index + 1);
+        contents.find_last_snapshot().max(start_index).unwrap_or(0)
+    }
+
+    /// Durably sets aside the snapshots beyond both `commit_index` and the last entry, and revokes
+    /// a first index there. Their files stay, because each may be the last copy of its state.
+    pub fn discard_snapshots_after(&self, commit_index: u64) -> Result<()> {
+        self.prepare_write()?;
+        loop {
+            let contents = lock(&self.0.contents);
+            let last_index = commit_index.max(contents.end.position.index);
+            let index = contents.find_last_snapshot().filter(|&index| index > last_index);
+            drop(contents);
+            match index {
+                Some(index) => self.quarantine_snapshot(index)?,
+                None => return self.revoke_first_index_after(last_index),
+            }
+        }
+    }
+
+    /// Like [`remove_snapshot`](Self::remove_snapshot), but keeps the file under another name.
+    pub fn quarantine_snapshot(&self, index: u64) -> Result<()> {
+        self.prepare_write()?;
+        self.quarantine_snapshot_file(index)?;
+        self.remove_snapshot(index)
     }
 
     /// Stops repairing the snapshot at `index`, if it is damaged and the entries can replace it.

@@ -1,6 +1,7 @@
 //! Rebuilds a partition's state after a start, a crash or a catch-up, and writes its snapshots.
 
 use super::log_view::is_amendment;
+use super::replay::quarantine_discarded_snapshots;
 use super::{HistoryError, LogView, Ring, apply_log, load_latest_state};
 use lotus_ledger::{Amendments, Ledger, OutputSink, Replay, RoutedReport};
 use lotus_options::VenueOptions;
@@ -92,6 +93,7 @@ pub(crate) fn rebuild_partition(
     }
     // Only now is it certain that the entries can replace them.
     outdated_indexes.into_iter().try_for_each(|index| log.archive.remove_snapshot(index))?;
+    quarantine_discarded_snapshots(log, replay.ledger.applied_index)?;
     let mut rings = OutputRings {
         reports: Ring::new(options.ring_capacity),
         feed: Ring::new(options.ring_capacity),

@@ -1,7 +1,8 @@
 //! Loads a [`Replay`] from the archive and advances it through the log.
 
+use super::log_view::get_skipped_position;
 use super::{HistoryError, LogView};
-use lotus_journal::Archive;
+use lotus_journal::{Archive, get_fork_count};
 use lotus_ledger::{Ledger, OutputSink, Replay};
 use lotus_runtime::SLICE_REDUCTIONS;
 use lotus_types::get_reduction_count;
@@ -18,7 +19,7 @@ pub(crate) fn load_latest_state(
     let mut candidates = log.archive.list_snapshots();
     candidates.retain(|index| (earliest_index..=log.get_last_index()).contains(index));
     while let Some((index, bytes)) =
-        select_snapshot(&log.archive, candidates.clone(), earliest_index == 0, &is_early_enough)
+        select_snapshot(log, candidates.clone(), earliest_index == 0, &is_early_enough)
     {
         match check_snapshot(index, Replay::decode_snapshot(&bytes, hash_seed)) {
             Some(replay) => return Ok(replay),
@@ -32,7 +33,7 @@ pub(crate) fn load_latest_state(
 /// Returns the index and bytes of the latest snapshot that `is_early_enough` or else, unless the log
 /// `has_first_entry`, of the earliest. It decodes no book.
 fn select_snapshot(
-    archive: &Archive,
+    log: &LogView,
     mut candidates: Vec<u64>,
     has_first_entry: bool,
     is_early_enough: impl Fn(&Ledger) -> bool,
@@ -41,8 +42,8 @@ fn select_snapshot(
     // A binary search that tries the newest snapshot first, because that usually is the answer.
     let mut probe = candidates.len().saturating_sub(1);
     while let Some(&index) = candidates.get(probe) {
-        if let Some(bytes) = check_snapshot(index, archive.read_snapshot(index))
-            && let Some(ledger) = check_snapshot(index, Replay::decode_ledger(&bytes))
+        if let Some((bytes, ledger)) = read_ledger(&log.archive, index)
+            && !is_state_discarded(log, &ledger)
         {
             if is_early_enough(&ledger) {
                 (selected, has_early_state) = (Some((index, bytes)), true);
@@ -57,6 +58,56 @@ fn select_snapshot(
         probe = candidates.len() / 2;
     }
     selected
+}
+
+/// Returns the bytes and the ledger of the snapshot at `index`, if it can be read.
+fn read_ledger(archive: &Archive, index: u64) -> Option<(Vec<u8>, Ledger)> {
+    let bytes = check_snapshot(index, archive.read_snapshot(index))?;
+    let ledger = check_snapshot(index, Replay::decode_ledger(&bytes))?;
+    Some((bytes, ledger))
+}
+
+/// Returns whether `log` proves that `ledger` stems from a history that an override has discarded.
+/// The first commands of a fork start its generation, so a state that has applied any has its fork count.
+fn is_state_discarded(log: &LogView, ledger: &Ledger) -> bool {
+    let is_later_fork = |term| get_fork_count(term) > ledger.generations.fork_count;
+    let last_term = log.tail.last().map_or(log.archive.get_last_position().term, |it| it.term);
+    let mut is_discarded = (!is_later_fork(last_term)).then_some(false);
+    let mut indexes = (1..=ledger.applied_index).rev();
+    while is_discarded.is_none()
+        && let Some(index) = indexes.next()
+    {
+        let result = log.visit_entries(index, |entry| {
+            if !is_later_fork(entry.term) {
+                is_discarded = Some(false);
+            } else if !entry.data.is_empty() && get_skipped_position(entry).is_none() {
+                is_discarded = Some(true);
+            }
+            Ok(ControlFlow::Break(()))
+        });
+        if result.is_err() {
+            break;
+        }
+    }
+    is_discarded.unwrap_or(false)
+}
+
+/// Sets aside the snapshots of a discarded history after `applied_index`. Release 0.2.0 has kept
+/// such snapshots, and has computed later ones from them.
+pub(super) fn quarantine_discarded_snapshots(
+    log: &LogView,
+    applied_index: u64,
+) -> Result<(), HistoryError> {
+    for index in log.archive.list_snapshots() {
+        if (applied_index + 1..=log.get_last_index()).contains(&index)
+            && let Some((_, ledger)) = read_ledger(&log.archive, index)
+            && is_state_discarded(log, &ledger)
+        {
+            tracing::warn!(index, "setting aside a snapshot of a discarded history");
+            log.archive.quarantine_snapshot(index)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns `None`, and logs why, if the snapshot cannot be read.

@@ -3,7 +3,7 @@
 use super::*;
 use crate::testing::{TestLog, create_order, create_request};
 use lotus_journal::ForcedRange;
-use lotus_ledger::{Command, ItchChannel, MarketCommand};
+use lotus_ledger::{Command, GenerationStart, ItchChannel, MarketCommand};
 use lotus_types::{Action, FirmId, Side, TimeInForce, TradingPhase};
 
 fn append_trade(log: &mut TestLog, quantity: u64) {
@@ -117,6 +117,31 @@ fn removes_a_renumbered_snapshot_only_if_the_entries_can_replace_it() {
         let result = rebuild_partition(&log.get_history().log, &Default::default(), 1);
 
         assert_eq!([result.is_err(), log.archive.list_snapshots() == [index]], [is_first; 2]);
+    }
+}
+
+#[test]
+fn replaces_a_snapshot_of_a_discarded_history_that_the_log_has_passed() {
+    // Entry 3 starts a fork, 4 starts its generation, 5 has an order, and 6 has no data.
+    for index in 4..=6 {
+        let (mut lost_log, mut log) = (TestLog::new(), TestLog::new());
+        (3..=index).for_each(|id| lost_log.append_actions(1, [create_order(id, Side::Sell, 1)]));
+        log.term = lotus_journal::get_next_fork_term(log.term);
+        let term = log.term;
+        let create_entry = |index| lotus_journal::Entry { index, term, ..Default::default() };
+        log.archive.append(&[create_entry(3)]).unwrap();
+        log.archive.write_snapshot(3, &log.apply_entries(&mut ()).encode_snapshot()).unwrap();
+        let start = GenerationStart { fork_count: 1, wall_time_us: 1000, first_index: None };
+        log.append_commands([Command::StartGeneration(start)]);
+        log.append_actions(2, [create_order(1, Side::Buy, 1)]);
+        log.archive.append(&[create_entry(6)]).unwrap();
+        let lost_snapshot = lost_log.apply_entries(&mut ()).encode_snapshot();
+        log.archive.write_snapshot(index, &lost_snapshot).unwrap();
+
+        let actual = rebuild_partition(&log.get_history().log, &Default::default(), 1).unwrap();
+
+        assert!(actual.replay.encode_snapshot() == log.apply_entries(&mut ()).encode_snapshot());
+        assert_eq!(log.archive.list_snapshots(), [3]);
     }
 }
 

@@ -345,7 +345,7 @@ fn campaign(core: &mut Core, transfers: &Transfers) {
     let is_voter = core.peers.is_voter();
     if is_voter
         && core.gate.may_campaign(&core.raft)
-        && !transfers.has_append_before_override(core.raft.get_term())
+        && transfers.may_join_term(core, core.raft.get_term())
         && core.peers.can_reach_quorum()
         && !core.persistence.is_backlogged(&core.env, &core.raft)
     {

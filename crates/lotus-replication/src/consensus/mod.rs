@@ -152,8 +152,9 @@ impl Consensus {
         }
         match message {
             Message::Raft { term, body } => {
+                self.transfers.discard_unreached_snapshots(&mut self.core, term);
                 if self.core.gate.may_handle_raft_message(&self.core.raft, &body)
-                    && !self.transfers.has_append_before_override(term)
+                    && self.transfers.may_join_term(&self.core, term)
                     && self.recovery.loss.check_append(&mut self.core, term, &body)
                 {
                     self.core.handle_raft_message(from, term, body);
@@ -516,6 +517,12 @@ impl Consensus {
     /// Reports the result of [`StopRecord::verify_disk`], before any other input.
     pub fn set_stored_token(&mut self, token: Option<StopRecord>) {
         self.core.env.stored_token = token;
+    }
+
+    /// Reports [`Archive::find_last_snapshot_index`](lotus_journal::Archive::find_last_snapshot_index),
+    /// before any message or flush.
+    pub fn set_stored_snapshot_index(&mut self, index: u64) {
+        self.transfers.set_stored_snapshot_index(index);
     }
 
     /// Reports the group's term starts that the node knows of, in ascending order.

@@ -8,6 +8,7 @@
 mod catch_up;
 mod commit_check;
 mod gap_fill;
+mod unreached_snapshots;
 
 use std::collections::VecDeque;
 
@@ -28,6 +29,7 @@ use crate::{Readiness, TermStart};
 
 use self::catch_up::CatchUp;
 use self::gap_fill::GapFill;
+use self::unreached_snapshots::UnreachedSnapshots;
 
 /// Bounds the memory of one answer. A chunk of the default size has ten pieces.
 const MAX_PIECE_COUNT: usize = 1024;
@@ -93,6 +95,7 @@ pub(super) struct Transfers {
     /// The `UpdateArchive` effects that have not ended. Each that can extend the archive has the
     /// term in which its entries were received.
     pending_updates: VecDeque<Option<u64>>,
+    unreached_snapshots: UnreachedSnapshots,
     pending_reads: Vec<PendingRead>,
     /// The reads that have exceeded their limit since a transfer last completed.
     read_timeout_count: u32,
@@ -107,15 +110,22 @@ impl Transfers {
         !self.pending_updates.is_empty()
     }
 
+    /// Returns whether the archive lets this replica handle Raft messages and campaign in `term`.
+    pub fn may_join_term(&self, core: &Core, term: u64) -> bool {
+        !self.has_append_before_override(term) && !self.has_snapshot_before_override(core, term)
+    }
+
     /// Returns whether entries from before the override of `term` can still reach the archive. That
     /// override has not seen them, and would reuse their indexes with this replica's help.
-    pub fn has_append_before_override(&self, term: u64) -> bool {
+    fn has_append_before_override(&self, term: u64) -> bool {
         let mut append_terms = self.pending_updates.iter().flatten();
         append_terms.any(|&append_term| get_fork_count(append_term) < get_fork_count(term))
     }
 
     /// Makes the restarted replica await the updates of `old`, whose jobs outlive their process.
     pub fn await_updates(&mut self, core: &mut Core, old: &Self) {
+        self.unreached_snapshots = old.unreached_snapshots;
+        self.unreached_snapshots.remaining_update_count = 0;
         if old.has_pending_update() {
             self.pending_updates.push_back(old.pending_updates.iter().flatten().copied().min());
             let (update, priority) = (ArchiveUpdate::Barrier, Priority::Urgent);
@@ -246,6 +256,7 @@ impl Transfers {
 
     pub fn tick_transfer(&mut self, core: &mut Core) {
         self.backfill.tick_backfill();
+        self.discard_unreached_snapshots(core, core.raft.get_term());
         if core.persistence.get_disk_level() == DiskLevel::Full {
             core.peers.broadcast(&mut core.env, &Message::FirstIndexRequest);
         } else {
@@ -306,6 +317,10 @@ impl Transfers {
         nonce: u64,
         Chunk { content, pieces }: Chunk,
     ) {
+        // The receiver attributes the snapshot and the first index to the fork of the header's term.
+        if self.has_snapshot_before_override(core, core.raft.get_term()) {
+            return;
+        }
         let first_index = match content {
             ChunkContent::Gap { next } if self.backfill.is_expired(next.index - 1) => next.index,
             _ => self.backfill.get_coverage().first_index,
@@ -357,12 +372,17 @@ impl Transfers {
     }
 
     pub fn handle_archive_chunk(&mut self, core: &mut Core, loss: &mut Loss, header: ChunkHeader) {
+        let is_later_fork = self.has_snapshot_before_override(core, header.term);
         let Some(transfer) = &mut self.transfer else { return };
         let Some(Request { query, pieces, .. }) =
             transfer.request.take_if(|request| request.nonce == header.nonce)
         else {
             return;
         };
+        if is_later_fork {
+            self.cancel();
+            return self.discard_unreached_snapshots(core, header.term);
+        }
         // Every other query of a catch-up is unbounded.
         if let (Purpose::CatchUp(_), ArchiveQuery::Entries { first_index, last_index, .. }) =
             (&transfer.purpose, query)
@@ -451,6 +471,11 @@ impl Transfers {
                 if transfer.snapshot.is_none() {
                     (transfer.next_index, transfer.may_skip) = (part.index, false);
                     transfer.received_snapshot_index = Some(part.index);
+                    self.unreached_snapshots.record_received_snapshot(
+                        core,
+                        part.index,
+                        header.term,
+                    );
                 }
                 ArchiveUpdate::Snapshot(part, pieces)
             }
@@ -496,6 +521,7 @@ impl Transfers {
         core.env.now = now;
         core.adopt_archive_end(last);
         self.pending_updates.pop_front().expect("an update is pending");
+        self.unreached_snapshots.handle_update_end(is_complete);
         if !is_complete {
             self.transfer = None;
         }

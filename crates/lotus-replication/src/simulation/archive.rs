@@ -24,19 +24,44 @@ use crate::configuration::ConfigurationExt;
 use crate::consensus::Effect;
 
 /// Each part of a snapshot is one byte.
-const SNAPSHOT_BODY: BodySummary = BodySummary { length: 2, checksum: 0 };
+const SNAPSHOT_LENGTH: u64 = 2;
 const ENTRIES_PER_PIECE: usize = 8;
 
 #[derive(Clone, Default)]
 pub(super) struct ArchiveModel {
     pub entries: BTreeMap<u64, Entry>,
-    snapshots: BTreeSet<u64>,
+    /// The [checksum](compute_checksum) of each snapshot, by index.
+    pub snapshots: BTreeMap<u64, u32>,
     skipped_snapshots: BTreeSet<u64>,
     expired_index: u64,
     pub loss_records: Vec<LossRecord>,
 }
 
+/// Returns the checksum of the state after `entry`, whose term identifies all earlier entries.
+pub(super) fn compute_checksum(entry: &Entry) -> u32 {
+    (entry.term.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
+}
+
 impl ArchiveModel {
+    pub fn find_last_snapshot_index(&self) -> u64 {
+        let start_index = (self.expired_index > 0).then_some(self.expired_index + 1);
+        self.snapshots.keys().next_back().copied().max(start_index).unwrap_or(0)
+    }
+
+    fn discard_snapshots_after(&mut self, commit_index: u64) {
+        let last_index = commit_index.max(self.get_last_position().index);
+        self.snapshots.retain(|index, _| *index <= last_index);
+        if self.expired_index >= last_index {
+            self.expired_index = 0;
+        }
+    }
+
+    fn compute_snapshot(&mut self, index: u64) {
+        if let Some(entry) = self.entries.get(&index) {
+            self.snapshots.entry(index).or_insert(compute_checksum(entry));
+        }
+    }
+
     pub fn get_last_position(&self) -> LogPosition {
         self.get_end().position
     }
@@ -48,13 +73,13 @@ impl ArchiveModel {
     /// Keeps only the last entry and the snapshot at the first index, as a tombstone does.
     pub fn discard_history(&mut self) {
         self.entries = self.entries.pop_last().into_iter().collect();
-        self.snapshots.retain(|&index| index == self.expired_index + 1);
+        self.snapshots.retain(|&index, _| index == self.expired_index + 1);
     }
 
     pub fn get_coverage(&self) -> Coverage {
         let first_index = self.expired_index + 1;
         let (mut gaps, mut next_index) = (Vec::new(), first_index);
-        let has_start = first_index == 1 || self.snapshots.contains(&first_index);
+        let has_start = first_index == 1 || self.snapshots.contains_key(&first_index);
         if !has_start && self.entries.contains_key(&first_index) {
             gaps.push(first_index..=first_index);
         }
@@ -67,7 +92,7 @@ impl ArchiveModel {
 
     /// Returns whether a snapshot and the entries after it yield the state at `index`.
     pub fn can_rebuild(&self, index: u64) -> bool {
-        let start = self.snapshots.range(..=index).next_back().map_or(0, |start| *start);
+        let start = self.snapshots.range(..=index).next_back().map_or(0, |(start, _)| *start);
         (start + 1..=index).all(|index| self.entries.contains_key(&index))
     }
 
@@ -80,7 +105,7 @@ impl ArchiveModel {
                 assert!(is_attached, "index {index} follows neither the archive nor a snapshot");
                 self.entries.insert(index, entry);
                 if index.is_multiple_of(snapshot_interval) && self.can_rebuild(index) {
-                    self.snapshots.insert(index);
+                    self.compute_snapshot(index);
                 }
             }
         }
@@ -90,7 +115,7 @@ impl ArchiveModel {
         if (self.expired_index + 1..=self.get_last_position().index).contains(&first_index) {
             self.expired_index = first_index - 1;
             self.entries.retain(|index, _| *index >= first_index);
-            self.snapshots.retain(|index| *index >= first_index);
+            self.snapshots.retain(|index, _| *index >= first_index);
         }
     }
 
@@ -103,13 +128,13 @@ impl ArchiveModel {
                 (first_index, last_index, may_skip)
             }
             ArchiveQuery::Snapshot { index, offset } => {
-                let index = *self.snapshots.get(&index)?;
-                let content =
-                    ChunkContent::Snapshot(SnapshotPart { index, offset, body: SNAPSHOT_BODY });
+                let checksum = *self.snapshots.get(&index)?;
+                let body = BodySummary { length: SNAPSHOT_LENGTH, checksum };
+                let content = ChunkContent::Snapshot(SnapshotPart { index, offset, body });
                 return Some(Chunk { content, pieces: vec![Bytes::from_static(&[0])] });
             }
         };
-        let snapshots = self.snapshots.range(first_index..).copied();
+        let snapshots = self.snapshots.range(first_index..).map(|(index, _)| *index);
         let contains_entry = |index| self.entries.contains_key(&index);
         if may_skip
             && let Some(index) =
@@ -164,7 +189,7 @@ impl World {
             let archive = self.get_archive(node);
             if archive.skipped_snapshots.contains(&index) && archive.can_rebuild(index) {
                 archive.skipped_snapshots.remove(&index);
-                archive.snapshots.insert(index);
+                archive.compute_snapshot(index);
             }
         }
     }
@@ -201,7 +226,7 @@ impl World {
                 let retained = archive.expired_index + 1..=archive.get_last_position().index;
                 let entries = entries.into_iter().filter(|entry| retained.contains(&entry.index));
                 for entry in entries {
-                    if !archive.snapshots.contains(&entry.index) {
+                    if !archive.snapshots.contains_key(&entry.index) {
                         archive.skipped_snapshots.insert(entry.index);
                     }
                     archive.entries.insert(entry.index, entry);
@@ -209,7 +234,14 @@ impl World {
             }
             ArchiveUpdate::Snapshot(part, _) if part.offset + 1 == part.body.length => {
                 self.summary.installed_snapshot_count += 1;
-                self.get_archive(node).snapshots.insert(part.index);
+                self.get_archive(node).snapshots.insert(part.index, part.body.checksum);
+                let archive = &self.nodes[node].disk.archive;
+                if part.index <= archive.get_last_position().index {
+                    self.checker.check_snapshots(node, archive, part.index..part.index + 1)?;
+                }
+            }
+            ArchiveUpdate::DiscardSnapshots(index) => {
+                self.get_archive(node).discard_snapshots_after(*index)
             }
             ArchiveUpdate::Snapshot(..)
             | ArchiveUpdate::SetExpiredGaps(..)
@@ -236,7 +268,7 @@ impl World {
     /// Tells the replica on `node`, if it is running, what its archive holds.
     pub fn report_coverage(&mut self, node: usize) {
         let coverage = self.get_archive(node).get_coverage();
-        let snapshots = Vec::from_iter(self.get_archive(node).snapshots.iter().copied());
+        let snapshots = Vec::from_iter(self.get_archive(node).snapshots.keys().copied());
         if let Some(running) = &mut self.nodes[node].running {
             running.consensus.set_snapshots(snapshots);
             running.consensus.set_coverage(coverage);
@@ -255,10 +287,10 @@ impl World {
     pub fn remove_prefix(&mut self, node: usize) {
         let archive = &mut self.nodes[node].disk.archive;
         let candidates =
-            archive.snapshots.iter().filter(|index| archive.entries.contains_key(index));
+            archive.snapshots.keys().filter(|index| archive.entries.contains_key(index));
         let Some(&index) = candidates.choose(&mut self.random) else { return };
         // As in the venue, where a day is removed long after every replica has computed its end.
-        let holders = self.select_nodes(|node| node.disk.archive.snapshots.contains(&index));
+        let holders = self.select_nodes(|node| node.disk.archive.snapshots.contains_key(&index));
         let last_entry = &self.checker.committed.last().expect("a snapshot exists").0;
         if holders.is_quorum_of(last_entry.configuration.get_voters()) {
             self.expire_entries(node, index);
@@ -287,7 +319,7 @@ impl World {
                 let mut retained = gap.clone().filter(|index| *index > source.expired_index);
                 retained.any(|index| source.entries.contains_key(&index))
                     && (!archive.entries.contains_key(gap.end())
-                        || source.snapshots.contains(gap.end()))
+                        || source.snapshots.contains_key(gap.end()))
             };
             !self.parameters.options.adopts_peer_expiry
                 && *gap.end() < self.max_first_index

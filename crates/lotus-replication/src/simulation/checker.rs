@@ -1,9 +1,11 @@
 //! The safety checks. An entry counts as acknowledged once any replica has shown it as committed.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use lotus_journal::{Configuration, Entry, get_fork_count};
 
+use super::archive::{ArchiveModel, compute_checksum};
 use super::{Failure, ViolationKind};
 use crate::configuration::ConfigurationExt;
 use crate::consensus::Consensus;
@@ -41,6 +43,24 @@ impl Checker {
                     "gap in committed entries"
                 );
                 self.committed.push((entry.clone(), term));
+            }
+        }
+        Ok(())
+    }
+
+    /// Requires that the snapshots of `node` at the committed `indexes` result from the committed entries.
+    pub fn check_snapshots(
+        &self,
+        node: usize,
+        archive: &ArchiveModel,
+        indexes: Range<u64>,
+    ) -> Result<(), Failure> {
+        for (index, checksum) in archive.snapshots.range(indexes) {
+            if let Some((entry, _)) = self.committed.get(*index as usize - 1)
+                && *checksum != compute_checksum(entry)
+            {
+                let description = format!("snapshot {index} of node {node} lacks {entry:?}");
+                return Err((ViolationKind::DiscardedSnapshot, description));
             }
         }
         Ok(())

@@ -94,6 +94,8 @@ pub enum ViolationKind {
     RemovedHistory,
     /// An override kept the numbers of an entry at whose index another had been committed.
     ReusedIndex,
+    /// A replica committed the index of a snapshot whose history an override had discarded.
+    DiscardedSnapshot,
     /// An assertion failed.
     Panic,
 }
@@ -113,6 +115,7 @@ pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violat
     world.has_witness = seed % 8 == 3;
     world.has_clean_stops = matches!(seed % 8, 1 | 6);
     world.has_slow_jobs = seed.is_multiple_of(4);
+    world.has_damaged_survivors = matches!(seed % 16, 2..=4 | 13);
     if seed % 4 == 2 {
         world.evidence_delay = parameters.options.election_timeout / 4;
     }

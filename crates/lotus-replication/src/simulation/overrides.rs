@@ -38,6 +38,9 @@ impl World {
         for &node in survivors {
             if self.random.random_ratio(2, 3) {
                 self.inject_fault(Fault::Crash(node))?;
+                if self.has_damaged_survivors {
+                    self.damage_survivor(node);
+                }
                 self.inject_fault(Fault::Start(node))?;
             } else if self.has_slow_jobs {
                 self.delay_jobs(node, 2 * self.parameters.detection_delay + 3 * ELECTION_TIMEOUT);
@@ -77,6 +80,14 @@ impl World {
             self.inject_fault(Fault::Start(node))?;
         }
         self.check_settlement()
+    }
+
+    /// Corrupts one entry of the stopped `node`, even if no other survivor has it.
+    fn damage_survivor(&mut self, node: usize) {
+        let node = &mut self.nodes[node];
+        let last_index = node.disk.open_group().get_last_position().index;
+        node.disk = node.disk.copy_with_damage(self.random.random_range(0..=last_index));
+        node.has_lost_data = true;
     }
 
     fn get_survivor(&self, node: usize) -> &Consensus {
@@ -126,6 +137,12 @@ impl World {
                 })?;
                 self.summary.override_count += u64::from(is_forced);
                 self.trace(format_args!("node {node}: is_forced = {is_forced}"));
+                if is_forced && self.has_damaged_survivors && self.random.random_ratio(1, 3) {
+                    let delay = ELECTION_TIMEOUT.mul_f64(self.random.random());
+                    self.run_until(delay, |_| false)?;
+                    self.inject_fault(Fault::Crash(node))?;
+                    self.inject_fault(Fault::Start(node))?;
+                }
             }
             if self.run_until(2 * ELECTION_TIMEOUT, has_resumed)? {
                 return Ok(());

@@ -5,6 +5,7 @@ mod membership;
 mod pending_jobs;
 mod restart_tokens;
 mod retention;
+mod unreached_snapshots;
 
 use std::time::Duration;
 

@@ -86,6 +86,8 @@ pub(super) struct World {
     pub has_clean_stops: bool,
     /// Whether the jobs that are pending at a permanent failure outlast the operator's override.
     pub has_slow_jobs: bool,
+    /// Whether the survivors of a permanent failure may be damaged, and crash during the override.
+    pub has_damaged_survivors: bool,
     /// How long a starting node awaits the committed positions of other nodes.
     pub evidence_delay: Duration,
     /// Whether the last event changed a term, a leader or a configuration, or advanced Recovery.
@@ -124,6 +126,7 @@ impl World {
             has_witness: false,
             has_clean_stops: false,
             has_slow_jobs: false,
+            has_damaged_survivors: false,
             evidence_delay: Duration::ZERO,
             is_in_transition: false,
             events: BinaryHeap::from([Reverse((Time::ZERO, Event::Propose))]),
@@ -204,6 +207,8 @@ impl World {
             jobs: VecDeque::new(),
         });
         self.get_running(node).consensus.set_stored_token(token);
+        let snapshot_index = self.nodes[node].disk.archive.find_last_snapshot_index();
+        self.get_running(node).consensus.set_stored_snapshot_index(snapshot_index);
         let zones = (0..self.nodes.len() as u16).map(|node| node % ZONE_COUNT);
         self.get_running(node).consensus.set_zones(zones);
         let records = self.nodes[node].disk.archive.loss_records.clone();
@@ -307,7 +312,7 @@ impl World {
         node: usize,
         function: impl FnOnce(&mut Replica, Time),
     ) -> Result<(), Failure> {
-        let Node { running, has_lost_data, has_lost_history, .. } = &mut self.nodes[node];
+        let Node { running, disk, has_lost_data, has_lost_history, .. } = &mut self.nodes[node];
         let Running { consensus, cursor, views, evidence_time, .. } =
             running.as_mut().expect("the node is running");
         let get_state = |c: &Consensus| {
@@ -321,7 +326,9 @@ impl World {
         let evidence = ClusterEvidence { is_pending, ..ClusterEvidence::default() };
         consensus.update_cluster_evidence(self.now, evidence);
         function(consensus, self.now);
+        let next_index = cursor.commit_index + 1;
         self.checker.check_replica(node, consensus, cursor)?;
+        self.checker.check_snapshots(node, &disk.archive, next_index..cursor.commit_index + 1)?;
         consensus.set_applied_index(consensus.get_log().hard_state.commit);
         *has_lost_data &= consensus.is_recovering();
         *has_lost_history = *has_lost_history

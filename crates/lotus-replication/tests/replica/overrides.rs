@@ -185,3 +185,27 @@ fn reports_and_keeps_a_tombstone_whose_entries_an_override_discarded() {
     assert_eq!(fixture.get_group(1).get_archive().get_coverage().gaps, []);
     assert_eq!(fixture.nodes[1].replicas.list_diverged_tombstones(), [GroupId(0)]);
 }
+
+#[test]
+fn discards_the_snapshots_beyond_the_log_of_the_forced_and_of_a_returning_replica() {
+    let mut fixture = Fixture::start(3);
+    fixture.commit_entries(200);
+    fixture.harness.advance(SECOND);
+    let [survivor, second, third] = fixture.voters[..] else { unreachable!() };
+    for node in [survivor, second] {
+        let archive = fixture.get_group(node).get_archive();
+        [100, 300].into_iter().for_each(|index| archive.write_snapshot(index, b"state").unwrap());
+    }
+    fixture.wipe_disk(third);
+    [survivor, second].into_iter().for_each(|node| fixture.lose_power(node));
+    fixture.restart_node(survivor);
+    fixture.harness.advance(SECOND);
+
+    assert!(fixture.get_group(survivor).force_sole_voter());
+
+    [second, third].into_iter().for_each(|node| fixture.restart_node(node));
+    fixture.wait_until(10 * SECOND, |groups| groups[survivor].is_settled());
+    for node in [survivor, second] {
+        assert_eq!(fixture.get_group(node).get_archive().list_snapshots(), [100]);
+    }
+}

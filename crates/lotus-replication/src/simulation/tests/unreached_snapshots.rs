@@ -1,0 +1,67 @@
+//! Overrides while a survivor has a snapshot beyond its log.
+
+use super::*;
+
+/// Returns a group in which node 1 has stored the snapshot at the returned index, and none of the
+/// entries before it. The other nodes have crashed, and node 2 has an old disk.
+fn start_with_interrupted_catch_up() -> (Scenario, u64) {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 100);
+    scenario.stop_load();
+    scenario.inject(&[RequestCheckpoint(1)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    let last_index = scenario.get_status(1).last_index;
+    scenario.inject(&[SaveDisk(2), Crash(1)]);
+    scenario.0.is_proposing = true;
+    scenario.advance(10 * ELECTION_TIMEOUT);
+    scenario.inject(&[Start(1)]);
+    let find_index = |world: &World| world.nodes[1].disk.archive.find_last_snapshot_index();
+    scenario.wait_until(ELECTION_TIMEOUT, |world| find_index(world) > last_index);
+    scenario.0.get_running(1).jobs.clear();
+    scenario.inject(&[RestartProcess(1), Crash(0), RollBack(2)]);
+    scenario.0.checker.committed.truncate(last_index as usize);
+    let snapshot_index = find_index(&scenario.0);
+    (scenario, snapshot_index)
+}
+
+#[test]
+fn discards_the_snapshot_of_an_interrupted_catch_up_at_an_override() {
+    for survivors in [&[1][..], &[1, 2], &[2]] {
+        let (mut scenario, index) = start_with_interrupted_catch_up();
+        scenario.inject(&[SetPaused(1, !survivors.contains(&1))]);
+        if survivors.contains(&2) {
+            scenario.inject(&[Start(2)]);
+        }
+        scenario.advance(3 * ELECTION_TIMEOUT);
+
+        scenario.0.force_survivors(survivors).unwrap();
+
+        scenario.inject(&[SetPaused(1, false)]);
+        wait_for_commit(&mut scenario, index);
+    }
+}
+
+#[test]
+fn discards_a_snapshot_after_a_crash_during_the_override() {
+    for faults in [&[Crash(1), Start(1)][..], &[RestartProcess(1)]] {
+        let (mut scenario, index) = start_with_interrupted_catch_up();
+        scenario.advance(3 * ELECTION_TIMEOUT);
+        scenario.0.parameters.job_delay = 10 * ELECTION_TIMEOUT;
+        let result = scenario.0.apply_input(1, |it, now| assert!(it.force_sole_voter(now, 0)));
+        result.unwrap();
+        scenario.advance(3 * ELECTION_TIMEOUT);
+        assert_eq!(scenario.0.find_leader(), None, "the override has not waited for the job");
+
+        scenario.0.parameters.job_delay = MILLISECOND;
+        scenario.0.get_running(1).jobs.clear();
+        scenario.inject(faults);
+
+        wait_for_commit(&mut scenario, index);
+    }
+}
+
+#[track_caller]
+fn wait_for_commit(scenario: &mut Scenario, index: u64) {
+    scenario.wait_until(30 * ELECTION_TIMEOUT, |world| {
+        world.get_consensus(1).unwrap().get_log().hard_state.commit > index
+    });
+}
