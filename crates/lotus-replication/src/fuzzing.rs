@@ -101,6 +101,7 @@ pub fn create_replica_frames() -> Vec<Vec<u8>> {
         },
         Message::ArchivePiece { nonce: 5, payload: payload.into() },
         Message::ArchiveChunk(ChunkHeader {
+            commit: LogPosition::default(),
             nonce: 5,
             term: 3,
             first_index: 1,

@@ -97,6 +97,8 @@ pub(super) enum Message {
 pub(super) struct ChunkHeader {
     pub nonce: u64,
     pub term: u64,
+    /// The source's last committed position, which identifies its history.
+    pub commit: LogPosition,
     /// The first index that the sender retains, or the end of the expired gap that was requested.
     pub first_index: u64,
     /// The last index of the sender's archive.

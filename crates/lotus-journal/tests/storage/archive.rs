@@ -85,6 +85,32 @@ fn keeps_other_snapshots_readable_when_one_is_corrupt() {
 }
 
 #[test]
+fn discards_the_snapshots_and_the_first_index_beyond_a_damaged_log_despite_a_power_loss() {
+    for seed in 0..40 {
+        let disk = create_disk();
+        let archive = open(&disk).unwrap().get_archive(GROUP);
+        [2, 4, 7, 9].into_iter().for_each(|index| archive.write_snapshot(index, b"state").unwrap());
+        archive.append(&create_entries(1..=3, 1)).unwrap();
+        archive.append(&create_entries(7..=9, 1)).unwrap();
+        archive.set_first_index(7).unwrap();
+        disk.corrupt_byte(&find_files(&disk, "entries")[1], 20).unwrap();
+        let archive = open(&disk).unwrap().get_archive(GROUP);
+        assert_eq!([archive.get_last_position().index, archive.find_last_snapshot_index()], [3, 9]);
+
+        disk.fail_after(seed % 20);
+        let is_complete = archive.discard_snapshots_after(4).is_ok();
+        disk.lose_power(seed);
+
+        let archive = open(&disk).unwrap().get_archive(GROUP);
+        if !is_complete && archive.find_last_snapshot_index() > 4 {
+            archive.discard_snapshots_after(4).unwrap();
+        }
+        assert_eq!(archive.list_snapshots(), [2, 4], "seed {seed}");
+        assert_eq!(archive.get_coverage(), Coverage::default(), "seed {seed}");
+    }
+}
+
+#[test]
 fn lists_a_snapshot_only_if_all_of_it_survived_a_power_loss() {
     let expected = create_entry(1, 1, 300_000).data;
     for seed in 0..60 {

@@ -425,6 +425,7 @@ fn rejects_deposed_leader_after_catching_up_from_archive() {
     fixture.receive(SECOND, Message::ArchivePiece { nonce, payload: payload.into() });
     let content = ChunkContent::Entries { first_index: 1, last_index: 4 };
     let header = ChunkHeader {
+        commit: LogPosition::default(),
         nonce,
         term: 3,
         first_index: 1,

@@ -317,7 +317,7 @@ impl Transfers {
         nonce: u64,
         Chunk { content, pieces }: Chunk,
     ) {
-        // The receiver attributes the snapshot and the first index to the fork of the header's term.
+        // A requested snapshot and the header's first index may be of a discarded history.
         if self.has_snapshot_before_override(core, core.raft.get_term()) {
             return;
         }
@@ -333,6 +333,7 @@ impl Transfers {
             lacking_nodes,
             nonce,
             term: core.raft.get_term(),
+            commit: core.raft.get_log().get_commit_position(),
             first_index,
             archived_index: core.raft.get_log().archived_index,
             complete_voters: (core.peers.iterate_voting_peers())
@@ -372,16 +373,22 @@ impl Transfers {
     }
 
     pub fn handle_archive_chunk(&mut self, core: &mut Core, loss: &mut Loss, header: ChunkHeader) {
-        let is_later_fork = self.has_snapshot_before_override(core, header.term);
+        let is_later_fork = self.has_snapshot_before_override(core, header.commit.term);
+        let may_be_diverged = self.may_source_be_diverged(core, header.commit);
         let Some(transfer) = &mut self.transfer else { return };
         let Some(Request { query, pieces, .. }) =
             transfer.request.take_if(|request| request.nonce == header.nonce)
         else {
             return;
         };
-        if is_later_fork {
+        if may_be_diverged {
+            if let Purpose::CatchUp(catch_up) = &mut transfer.purpose {
+                catch_up.lagging_sources = catch_up.lagging_sources | transfer.source.into();
+            }
+            return self.leave_source(core);
+        } else if is_later_fork {
             self.cancel();
-            return self.discard_unreached_snapshots(core, header.term);
+            return self.discard_unreached_snapshots(core, header.commit.term);
         }
         // Every other query of a catch-up is unbounded.
         if let (Purpose::CatchUp(_), ArchiveQuery::Entries { first_index, last_index, .. }) =
@@ -474,7 +481,7 @@ impl Transfers {
                     self.unreached_snapshots.record_received_snapshot(
                         core,
                         part.index,
-                        header.term,
+                        header.commit.term,
                     );
                 }
                 ArchiveUpdate::Snapshot(part, pieces)

@@ -63,6 +63,7 @@ fn catches_up_from_a_forced_source_only_once_the_disk_shows_the_override() {
     let (nonce, _) = fixture.find_archive_request();
     fixture.receive(SECOND, Message::ArchivePiece { nonce, payload: payload.into() });
     let header = ChunkHeader {
+        commit: LogPosition::default(),
         nonce,
         term: FORK_TERM,
         first_index: 1,

@@ -41,8 +41,8 @@ pub(super) struct CatchUp {
     gap_sources: NodeSet,
     /// The highest index of a committed entry after such a gap.
     committed_index: u64,
-    /// The sources whose archives end before the requested entry.
-    lagging_sources: NodeSet,
+    /// The sources whose archives end before the requested entry, or before the current fork.
+    pub lagging_sources: NodeSet,
     /// The voters that a source has seen with a complete history.
     complete_voters: NodeSet,
     /// Whether a source lacks uncommitted entries of the log only because of retention.

@@ -52,7 +52,7 @@ impl Transfers {
 }
 
 impl UnreachedSnapshots {
-    /// Records a snapshot from a source in `term`, for which
+    /// Records a snapshot from a source whose last commit is in `term`, for which
     /// [`Transfers::has_snapshot_before_override`] is false.
     pub fn record_received_snapshot(&mut self, core: &Core, index: u64, term: u64) {
         if index > core.raft.get_log().hard_state.commit {

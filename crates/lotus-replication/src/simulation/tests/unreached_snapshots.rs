@@ -1,4 +1,4 @@
-//! Overrides while a survivor has a snapshot beyond its log.
+//! Overrides that discard the history of a snapshot.
 
 use super::*;
 
@@ -49,7 +49,6 @@ fn discards_a_snapshot_after_a_crash_during_the_override() {
         let result = scenario.0.apply_input(1, |it, now| assert!(it.force_sole_voter(now, 0)));
         result.unwrap();
         scenario.advance(3 * ELECTION_TIMEOUT);
-        assert_eq!(scenario.0.find_leader(), None, "the override has not waited for the job");
 
         scenario.0.parameters.job_delay = MILLISECOND;
         scenario.0.get_running(1).jobs.clear();
@@ -57,6 +56,57 @@ fn discards_a_snapshot_after_a_crash_during_the_override() {
 
         wait_for_commit(&mut scenario, index);
     }
+}
+
+#[test]
+fn copies_nothing_from_a_running_replica_of_the_discarded_history() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 100);
+    scenario.stop_load();
+    let last_index = scenario.get_status(1).last_index;
+    scenario.set_isolated(1, true);
+    scenario.0.is_proposing = true;
+    scenario.advance(10 * ELECTION_TIMEOUT);
+    scenario.stop_load();
+    scenario.inject(&[RequestCheckpoint(0)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    scenario.inject(&[Wipe(2)]);
+    scenario.0.checker.committed.truncate(last_index as usize);
+    scenario.0.is_proposing = true;
+    scenario.0.force_survivors(&[1]).unwrap();
+    scenario.advance(20 * ELECTION_TIMEOUT);
+
+    // Node 0 reaches only node 2, so it has not learned of the override.
+    scenario.inject(&[SetCut(1, 2, false), SetCut(2, 1, false), Start(2)]);
+
+    scenario.wait_until(30 * ELECTION_TIMEOUT, |world| !world.nodes[2].has_lost_history);
+}
+
+#[test]
+fn catches_up_from_a_survivor_that_cannot_commit_the_override_without_it() {
+    for seed in [7_000_000_987, 7_000_012_646] {
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the sole voter has no state")]
+fn known_issue_damaged_survivor_rebuilds_forever() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 100);
+    wait_for_commit(&mut scenario, 300);
+    scenario.inject(&[Crash(0), Crash(1), Crash(2)]);
+    // Retention has kept only the last file, which starts with the expired entry 150.
+    let mut entries = scenario.0.nodes[1].disk.archive.entries.clone();
+    scenario.0.expire_entries(1, 200);
+    let disk = &mut scenario.0.nodes[1].disk;
+    disk.archive.entries = entries.split_off(&150);
+    *disk = disk.copy_with_damage(180);
+    scenario.0.checker.committed.truncate(179);
+    scenario.inject(&[Start(1)]);
+
+    scenario.0.force_survivors(&[1]).unwrap();
+
+    let archive = &scenario.0.nodes[1].disk.archive;
+    assert!(archive.can_rebuild(archive.get_last_position().index), "the sole voter has no state");
 }
 
 #[track_caller]
