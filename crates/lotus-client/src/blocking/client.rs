@@ -9,7 +9,8 @@ use lotus_types::{
     Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, Report, ReportKind,
     RequestId, Symbol, Timestamp,
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// The one outcome of a request. Only a report means that the request was journaled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +35,8 @@ pub struct Client {
     driver: Driver<SessionState>,
     /// When [`receive`](Self::receive) last returned.
     last_receive_time: u64,
+    /// The requests whose outcome an error has declared unknown.
+    in_doubt_ids: BTreeSet<RequestId>,
 }
 
 impl Client {
@@ -48,7 +51,11 @@ impl Client {
             SessionState::new(options, position, now, Timestamp(now))
         })?;
         driver.update(SessionState::connect);
-        let mut client = Self { last_receive_time: driver.poller.get_time(), driver };
+        let mut client = Self {
+            last_receive_time: driver.poller.get_time(),
+            driver,
+            in_doubt_ids: BTreeSet::new(),
+        };
         client.wait_until_ready(timeout, None)?;
         // A session that stays unmeasured is safe to use, and a later call reports any stop.
         let elapsed_ns = client.driver.poller.get_time() - client.last_receive_time;
@@ -107,6 +114,7 @@ impl Client {
         while !unsent.is_empty() || !sent.is_empty() {
             let now = self.driver.poller.get_time();
             if now >= deadline || self.driver.stop_reason.is_some() {
+                self.in_doubt_ids.extend(sent.keys());
                 let partitions =
                     unsent.into_iter().chain(sent.into_values()).map(|id| id.0).collect();
                 let cause = self.driver.stop_reason.clone();
@@ -208,9 +216,23 @@ impl Client {
     }
 
     /// Logs out, and returns the events that were not taken and the position after them.
+    ///
+    /// It first waits up to the [login timeout](SessionOptions::login_timeout) for the outcomes of
+    /// [`send`](Self::send). If any is missing, the error is `InDoubt` with the first such request,
+    /// and the session's next client gets the reports after its saved position.
     pub fn log_out(mut self) -> Result<(Vec<SessionEvent>, SessionPosition), ClientError> {
+        let find_unresolved_id = |session: &SessionState| {
+            session.iterate_outstanding_ids().find(|id| !self.in_doubt_ids.contains(id))
+        };
+        // A gateway answers a logout at once, and drops the outcomes that it still awaits.
+        let timeout = self.get_state().get_login_timeout();
+        let result = (self.driver)
+            .wait_until(timeout, |session, _| find_unresolved_id(session).is_none().then_some(()));
         self.driver.update(SessionState::log_out);
         self.driver.wait_until(Duration::MAX, |session, _| session.is_stopped().then_some(()))?;
+        if let Some(request_id) = find_unresolved_id(self.get_state()) {
+            return Err(ClientError::InDoubt { request_id, cause: result.err().map(Box::new) });
+        }
         let position = self.get_state().get_position().clone();
         Ok((self.driver.events.into(), position))
     }
@@ -276,8 +298,10 @@ impl Client {
             }
             Ok(Some(SessionEvent::Voided { .. })) => Ok(Outcome::Voided),
             Ok(Some(event)) => unreachable!("{event:?} resolves request {request_id}"),
-            Ok(None) => Err(ClientError::InDoubt { request_id, cause: None }),
-            Err(error) => Err(ClientError::InDoubt { request_id, cause: Some(error.into()) }),
+            result => {
+                self.in_doubt_ids.insert(request_id);
+                Err(ClientError::InDoubt { request_id, cause: result.err().map(Box::new) })
+            }
         }
     }
 }

@@ -152,7 +152,8 @@ impl SessionState {
     }
 
     /// Sends a logout; [`SessionEvent::Stopped`] follows. A session that is not logged in stops at
-    /// once, with no event.
+    /// once, with no event. Outstanding requests may get their outcomes only after the next
+    /// [`connect`](Self::connect).
     pub fn log_out(&mut self, now: u64) {
         match self.phase {
             Phase::LoggedIn { connection, .. } => {
@@ -209,6 +210,15 @@ impl SessionState {
     /// Returns the number of requests without an outcome.
     pub fn get_outstanding_count(&self) -> usize {
         self.ledger.outstanding.get_count() + self.held.get_count()
+    }
+
+    /// Iterates over the sent requests without an outcome.
+    pub(crate) fn iterate_outstanding_ids(&self) -> impl Iterator<Item = lotus_types::RequestId> {
+        self.ledger.outstanding.iterate().map(|entry| entry.request_id)
+    }
+
+    pub(crate) fn get_login_timeout(&self) -> Duration {
+        self.options.login_timeout
     }
 
     /// Returns whether a request waits for the next connection.

@@ -177,6 +177,45 @@ fn submits_again_above_the_request_ids_of_an_earlier_client() {
 }
 
 #[test]
+fn awaits_the_outcomes_of_sent_requests_before_a_logout() {
+    // Only the replay of the second gateway resolves the request.
+    let gateways = [
+        start_gateway(1, |_| vec![create_logout(LogoutReason::Move, 0)]),
+        start_scripted_gateway(60_000, vec![create_replay_complete(0, 0, 0)], |stream| {
+            let _ = serve_connection(stream, |_| Vec::new());
+        }),
+    ];
+    let mut client = Client::connect(create_options(&gateways), None, TIMEOUT).unwrap();
+    let request_id = client.send(get_symbol(0), ORDER).unwrap().request_id;
+
+    let (events, _) = client.log_out().unwrap();
+
+    let resolved_ids = events.iter().filter_map(SessionEvent::get_resolved_request_id);
+    assert_eq!(Vec::from_iter(resolved_ids), [request_id]);
+}
+
+#[test]
+fn reports_a_request_as_in_doubt_at_the_logout_unless_an_earlier_call_has() {
+    for is_submitted in [false, true] {
+        let gateway = start_gateway(1, |_| vec![create_logout(LogoutReason::Revoked, 0)]);
+        let mut client = Client::connect(create_options(&[gateway]), None, TIMEOUT).unwrap();
+        let expected_id = if is_submitted {
+            client.submit(get_symbol(0), ORDER, TIMEOUT).unwrap_err();
+            None
+        } else {
+            Some(client.send(get_symbol(0), ORDER).unwrap().request_id)
+        };
+
+        let actual_id = client.log_out().err().map(|error| match error {
+            ClientError::InDoubt { request_id, cause: Some(_) } => request_id,
+            error => panic!("{error:?}"),
+        });
+
+        assert_eq!(actual_id, expected_id);
+    }
+}
+
+#[test]
 fn reports_a_request_as_in_doubt_after_a_timeout_or_a_stop() {
     let (sender, receiver) = mpsc::channel();
     let mut request_count = 0;
