@@ -32,8 +32,10 @@ from lotus_exchange.messages import (
     Executed,
     FeedExecuted,
     FeedUncrossed,
+    Invalid,
     MassCanceled,
     Rejected,
+    RejectReason,
     Replaced,
     ReplayComplete,
     ReportsExpired,
@@ -42,9 +44,11 @@ from lotus_exchange.messages import (
 )
 
 QUOTE_INTERVAL = 0.05
+SNAPSHOT_INTERVAL = 1
 HALF_SPREAD_TICKS = 5
 QUOTE_LOTS = 100
 MAX_INVENTORY_LOTS = 500
+SIZE_REJECT_REASONS = (RejectReason.INVALID_PRICE, RejectReason.INVALID_QUANTITY)
 
 
 @dataclass(frozen=True)
@@ -55,6 +59,13 @@ class Quote:
     price: int
 
 
+async def receive_instrument(feed: FeedSubscriber) -> SnapshotInstrument:
+    """Returns the instrument of the snapshot with which `feed` starts."""
+    snapshot = await feed.receive_event()
+    assert isinstance(snapshot, Snapshot)
+    return snapshot.instrument
+
+
 class MarketMaker:
     """Takes its state from reports alone, so it repeats any request that had no effect."""
 
@@ -63,6 +74,15 @@ class MarketMaker:
         self.quotes: dict[Side, Quote] = {}
         self.inventory = 0
         self.replay_complete = asyncio.Event()
+        self.sizes_outdated = asyncio.Event()
+
+    async def follow_sizes(self, options: ConnectionOptions) -> None:
+        """Reads the tick and lot sizes again after a rejection. The feed announces no change."""
+        while await self.sizes_outdated.wait():
+            async with FeedSubscriber(options, [self.instrument.symbol]) as feed:
+                self.instrument = await receive_instrument(feed)
+            await asyncio.sleep(SNAPSHOT_INTERVAL)
+            self.sizes_outdated.clear()
 
     async def follow_trades(self, feed: FeedSubscriber) -> None:
         """Takes the price of each trade as the fair price."""
@@ -130,17 +150,20 @@ class MarketMaker:
         quote, price = self.quotes.get(side), self.compute_price(side)
         quantity = QUOTE_LOTS * lot_size
         exposure = quantity + (self.inventory if side is Side.BUY else -self.inventory)
+        outcome = None
         if exposure > MAX_INVENTORY_LOTS * lot_size:
             if quote is not None:
                 await self.session.cancel_order(symbol, side, quote.order_id)
         elif quote is None:
-            await self.session.enter_order(
+            outcome = await self.session.enter_order(
                 symbol, side, quantity=quantity, price=price, is_post_only=True
             )
         elif quote.price != price:
-            await self.session.replace_order(
+            outcome = await self.session.replace_order(
                 symbol, side, quote.order_id, quantity=quantity, price=price
             )
+        if isinstance(outcome, Rejected | Invalid) and outcome.reason in SIZE_REJECT_REASONS:
+            self.sizes_outdated.set()
 
     async def cancel_quotes(self) -> None:
         """Cancels the session's orders in the instrument, repeating a request without effect."""
@@ -183,13 +206,13 @@ async def run_market_maker(arguments: argparse.Namespace) -> None:
         FeedSubscriber(feed_options, [arguments.symbol]) as feed,
         Session(order_options) as session,
     ):
-        snapshot = await feed.receive_event()
-        assert isinstance(snapshot, Snapshot)
-        maker, stop = MarketMaker(session, snapshot.instrument, arguments.price), asyncio.Event()
+        instrument = await receive_instrument(feed)
+        maker, stop = MarketMaker(session, instrument, arguments.price), asyncio.Event()
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
         reports = maker.follow_reports(arguments.expired_inventory)
-        coroutines = (maker.follow_trades(feed), reports, maker.quote_until(stop))
+        sizes = maker.follow_sizes(feed_options)
+        coroutines = (maker.follow_trades(feed), reports, sizes, maker.quote_until(stop))
         tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
         finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         for task in tasks:

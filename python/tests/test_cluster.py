@@ -296,6 +296,19 @@ async def test_market_maker_moves_its_quotes_after_a_fill_and_cancels_them_on_ex
         await follow_book(feed, has_quotes(None, None))
 
 
+async def test_market_maker_follows_a_change_of_the_tick_size(venue):
+    async with (
+        run_market_maker(venue),
+        Session(venue.create_options(2)) as taker,
+        FeedSubscriber(venue.create_options(2, "feed"), ["AAPL"]) as feed,
+    ):
+        await follow_book(feed, has_quotes(PRICE - 5 * TICK, PRICE + 5 * TICK))
+        arguments = ("admin", "list-instrument", "AAPL", "--tick-size=0.05", "--lot-size=1")
+        await asyncio.to_thread(venue.run_command, *arguments)
+        await enter_order(taker, Side.BUY, 100, PRICE + 5 * TICK)
+        await follow_book(feed, has_quotes(PRICE - 15 * TICK, PRICE + 35 * TICK))
+
+
 @asynccontextmanager
 async def run_venue_with_expired_trade(tmp_path):
     venue = Venue(tmp_path / "cluster")
