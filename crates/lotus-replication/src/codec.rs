@@ -137,7 +137,7 @@ fn has_valid_counters(message: &Message) -> bool {
         Message::ProbeAnswer(answer) => answer.term <= MAX_COUNTER && is_valid(&answer.last),
         Message::CopyRequest { previous, .. } => is_valid(previous),
         Message::Committed(position) => is_valid(position),
-        Message::TermStarts(starts) => starts
+        Message::TermStarts(starts, _) => starts
             .iter()
             .all(|start| start.term.max(start.index).max(start.previous_term) <= MAX_COUNTER),
         Message::CopyChunk(chunk) => is_valid(&chunk.source_last) && is_valid(&chunk.previous),

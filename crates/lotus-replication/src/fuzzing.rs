@@ -82,7 +82,10 @@ pub fn create_replica_frames() -> Vec<Vec<u8>> {
         Message::ReserveTerm { term: 4 },
         Message::TermReserved { term: 4 },
         Message::Committed(last),
-        Message::TermStarts(vec![crate::TermStart { term: 3, index: 7, previous_term: 1 }]),
+        Message::TermStarts(
+            vec![crate::TermStart { term: 3, index: 7, previous_term: 1 }],
+            Some(3),
+        ),
         Message::LossProven { term: 3 },
         Message::Probe { nonce: 5 },
         Message::ProbeAnswer(ProbeAnswer {

@@ -90,7 +90,8 @@ pub(super) enum Message {
         nonce: u64,
     },
     /// The committed first entries of the group's recent terms, for the receiver's node to remember.
-    TermStarts(Vec<crate::TermStart>),
+    /// If the sender has a replica, the second field is the term of its last committed entry.
+    TermStarts(Vec<crate::TermStart>, Option<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -67,7 +67,10 @@ impl Router {
         let (_, mut message) = decode_frame(frame)?;
         if let Message::Committed(position) = message {
             self.services.committed_positions.record_position(group, position);
-        } else if let Message::TermStarts(starts) = &mut message {
+        } else if let Message::TermStarts(starts, commit_term) = &mut message {
+            if let Some(term) = *commit_term {
+                self.services.committed_positions.record_commit_term(group, from, term);
+            }
             self.services.committed_positions.record_term_starts(group, starts.iter().copied());
             if !starts.iter().any(|start| start.is_fork_start()) {
                 return Ok(());

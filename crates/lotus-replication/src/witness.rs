@@ -43,6 +43,9 @@ impl WitnessProcess {
     fn send_table(&self, node: NodeId) {
         let committed_positions = &self.router.services.committed_positions;
         let mut positions = self.router.list_commit_positions();
+        let commit_terms =
+            BTreeMap::from_iter(positions.iter().map(|&(group, position)| (group, position.term)));
+        self.update_replicas(&commit_terms);
         // A local position below the highest is sent too, because it can contradict another log.
         positions.retain(|&(group, position)| {
             committed_positions.record_position(group, position);
@@ -54,7 +57,28 @@ impl WitnessProcess {
         }
         self.router.record_term_starts();
         for (group, positions) in committed_positions.list_term_starts() {
-            self.send_message(node, group, &Message::TermStarts(positions));
+            let commit_term = commit_terms.get(&group).copied();
+            self.send_message(node, group, &Message::TermStarts(positions, commit_term));
+        }
+    }
+
+    /// Updates the replicas for which term starts are retained. `commit_terms` has the local ones.
+    fn update_replicas(&self, commit_terms: &BTreeMap<GroupId, u64>) {
+        let Services { peers, committed_positions, .. } = &*self.router.services;
+        let (placement, local_node) = (peers.get_placement(), peers.get_local_node());
+        for (&group, &term) in commit_terms {
+            committed_positions.record_commit_term(group, local_node, term);
+        }
+        for group in placement.iterate_groups() {
+            // A node that was replaced as a voter during its absence still has its log.
+            committed_positions.set_replicas(group, placement.get_voters(group), |node| {
+                if node == local_node {
+                    return commit_terms.contains_key(&group);
+                }
+                placement.is_member(node)
+                    && placement.get_node_state(node) != lotus_transport::NodeState::Removed
+                    && peers.is_suspected(node)
+            });
         }
     }
 

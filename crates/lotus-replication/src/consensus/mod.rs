@@ -147,7 +147,7 @@ impl Consensus {
         self.core.env.now = now;
         match self.core.peers.iter_mut().find(|peer| peer.node == from) {
             Some(peer) if !self.recovery.loss.has_diverged() => peer.idle_ticks = 0,
-            None if matches!(message, Message::Committed(_) | Message::TermStarts(_)) => {}
+            None if matches!(message, Message::Committed(_) | Message::TermStarts(..)) => {}
             _ => return,
         }
         match message {
@@ -175,7 +175,7 @@ impl Consensus {
                 self.recovery.loss.handle_loss_proven(&mut self.core, from, term)
             }
             Message::EvidenceEnd => {}
-            Message::TermStarts(starts) => self.set_term_starts(starts),
+            Message::TermStarts(starts, _) => self.set_term_starts(starts),
             Message::RestartToken(token) => {
                 restart_token::handle_restart_token(&mut self.core, &self.issued_token, from, token)
             }

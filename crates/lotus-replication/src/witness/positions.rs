@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use lotus_journal::{GroupId, LogPosition, StateFile, get_fork_count};
+use lotus_transport::CONTROL_GROUP;
+use lotus_types::NodeId;
 
 use crate::TermStart;
 
@@ -28,6 +30,9 @@ pub(crate) struct CommittedPositions {
     /// committed at or after one of them.
     term_starts: RefCell<BTreeMap<GroupId, BTreeSet<TermStart>>>,
     max_term_start_count: usize,
+    /// The term of the last entry that each replica is known to have committed. Only the starts that
+    /// follow it can contradict that replica's uncommitted entries.
+    commit_terms: RefCell<BTreeMap<GroupId, BTreeMap<NodeId, u64>>>,
     /// The file and the number of its last write. A job may still run during the write at a stop.
     file: Arc<Mutex<(StateFile, u64)>>,
     write_count: Cell<u64>,
@@ -44,12 +49,17 @@ impl CommittedPositions {
         let bytes = bytes.unwrap_or_default();
         let (stored, rest): (Vec<(u16, LogPosition)>, _) =
             postcard::take_from_bytes(&bytes).unwrap_or_default();
-        let term_starts: Vec<(u16, Vec<TermStart>)> =
+        let (term_starts, rest): (Vec<(u16, Vec<TermStart>)>, _) =
+            postcard::take_from_bytes(rest).unwrap_or_default();
+        let commit_terms: Vec<(u16, BTreeMap<NodeId, u64>)> =
             postcard::from_bytes(rest).unwrap_or_default();
         let positions = Self {
             groups: RefCell::default(),
             term_starts: RefCell::default(),
             max_term_start_count,
+            commit_terms: RefCell::new(
+                commit_terms.into_iter().map(|(group, terms)| (GroupId(group), terms)).collect(),
+            ),
             file: Arc::new(Mutex::new((file, 0))),
             write_count: Cell::new(0),
             has_unwritten_change: false.into(),
@@ -86,21 +96,53 @@ impl CommittedPositions {
         self.has_unwritten_change.set(true);
     }
 
-    /// Remembers those of `positions` that are among the group's latest, or start a fork.
+    /// Records that the replica of `group` on `node` has last committed an entry of `term`.
+    pub fn record_commit_term(&self, group: GroupId, node: NodeId, term: u64) {
+        // The control group has no member requests to discard.
+        if group != CONTROL_GROUP
+            && self.commit_terms.borrow_mut().entry(group).or_default().insert(node, term)
+                != Some(term)
+        {
+            self.has_unwritten_change.set(true);
+        }
+    }
+
+    /// Tracks the commit terms of `voters`, and of those earlier replicas that satisfy `may_have_log`.
+    pub fn set_replicas(
+        &self,
+        group: GroupId,
+        voters: &[NodeId],
+        may_have_log: impl Fn(NodeId) -> bool,
+    ) {
+        let mut groups = self.commit_terms.borrow_mut();
+        let terms = groups.entry(group).or_default();
+        terms.retain(|node, _| voters.contains(node) || may_have_log(*node));
+        voters.iter().for_each(|&voter| _ = terms.entry(voter).or_default());
+    }
+
+    /// Remembers those of `positions` that start a fork, are among the group's latest, or are among
+    /// the first after a replica's commit term.
     pub fn record_term_starts(
         &self,
         group: GroupId,
         positions: impl IntoIterator<Item = TermStart>,
     ) {
-        let mut groups = self.term_starts.borrow_mut();
+        let (mut groups, max_count) = (self.term_starts.borrow_mut(), self.max_term_start_count);
         let starts = groups.entry(group).or_default();
-        for position in positions {
-            if self.max_term_start_count > 0 && starts.insert(position) {
-                let other_starts = starts.iter().copied().filter(|start| !start.is_fork_start());
-                let evicted = other_starts.rev().nth(self.max_term_start_count);
-                starts.retain(|&start| Some(start) != evicted);
-                self.has_unwritten_change.update(|flag| flag || evicted != Some(position));
-            }
+        let new_starts = Vec::from_iter(
+            positions.into_iter().filter(|&start| max_count > 0 && starts.insert(start)),
+        );
+        if new_starts.is_empty() {
+            return;
+        }
+        let other_starts = starts.iter().copied().filter(|start| !start.is_fork_start());
+        let mut retained = BTreeSet::from_iter(other_starts.clone().rev().take(max_count));
+        for &term in self.commit_terms.borrow().get(&group).into_iter().flat_map(BTreeMap::values) {
+            retained.extend(other_starts.clone().filter(|start| start.term > term).take(max_count));
+        }
+        starts.retain(|start| start.is_fork_start() || retained.contains(start));
+        if new_starts.iter().any(|start| starts.contains(start)) {
+            self.has_unwritten_change.set(true);
         }
     }
 
@@ -151,6 +193,9 @@ impl CommittedPositions {
         let term_starts = Vec::from_iter(
             self.list_term_starts().into_iter().map(|(group, starts)| (group.0, starts)),
         );
+        let commit_terms = Vec::from_iter(
+            self.commit_terms.borrow().iter().map(|(group, terms)| (group.0, terms.clone())),
+        );
         self.write_count.update(|count| count + 1);
         let (shared_file, write_number) = (self.file.clone(), self.write_count.get());
         Some(move || {
@@ -162,7 +207,7 @@ impl CommittedPositions {
             *last_number = write_number;
             let list =
                 Vec::from_iter(list.into_iter().map(|(group, position)| (group.0, position)));
-            let bytes = postcard::to_extend(&(list, term_starts), Vec::new())
+            let bytes = postcard::to_extend(&(list, term_starts, commit_terms), Vec::new())
                 .expect("a vector takes any value");
             match file.write_committed_positions(&bytes) {
                 // The previous file stays valid.

@@ -279,6 +279,38 @@ fn discards_the_requests_of_a_deposed_leader_that_its_successor_has_replaced() {
 }
 
 #[test]
+fn discards_the_requests_of_a_deposed_leader_after_many_later_terms() {
+    for seed in 0..2 {
+        let violations = run_script(
+            seed,
+            |plan| plan.replica.max_term_start_count = 2,
+            |simulation, roles| {
+                let standbys = [roles.successor, roles.third];
+                let isolation = isolate_leader_with_order(simulation, roles)?;
+                simulation.run_for(3 * SECOND)?;
+                for _ in 0..5 {
+                    let term = get_status(simulation, roles.third).last_term;
+                    let links = list_two_way_links(&[roles.successor], &[roles.third, GATEWAY]);
+                    run_fault(simulation, &Fault::Cut { links }, 2 * SECOND)?;
+                    simulation.run_for(3 * SECOND)?;
+                    assert!(get_status(simulation, roles.third).last_term > term, "seed {seed}");
+                    if seed == 1 {
+                        run_fault(simulation, &create_kill(&[GATEWAY]), ROUND_TRIP)?;
+                    }
+                }
+                run_fault(simulation, &create_kill(&standbys), SECOND)?;
+
+                force_recovery(simulation, standbys, &isolation)?;
+
+                assert_eq!(list_accepted_orders(simulation), [0; 0], "seed {seed}");
+                Ok(())
+            },
+        );
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
+#[test]
 fn discards_the_requests_of_a_deposed_leader_whose_successor_hands_over_at_once() {
     for seed in 0..4 {
         let violations = run_script(
