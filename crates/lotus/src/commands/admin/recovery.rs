@@ -2,7 +2,7 @@
 
 mod survivors;
 
-use self::survivors::{Survivor, find_survivors, list_replicas};
+use self::survivors::{Survivor, find_survivors, find_unrecoverable_partitions, list_replicas};
 use crate::commands::UsageError;
 use crate::commands::status::write_waits;
 use crate::output::{open_text_output, print_json};
@@ -133,14 +133,25 @@ fn confirm_data_loss(output: &mut impl Write, arguments: &ForceRecoveryArguments
 
 fn force_survivors(config: &ClusterConfig, arguments: &ForceRecoveryArguments) -> Result<()> {
     let fetch_replicas = || list_replicas(&ClusterStatus::fetch(config, STATUS_TIMEOUT));
-    let (mut survivors, ids) = (find_survivors(fetch_replicas()), &arguments.partitions);
-    survivors.retain(|survivor| ids.is_empty() || ids.contains(&survivor.group.0));
+    let is_selected =
+        |id: &u16| arguments.partitions.is_empty() || arguments.partitions.contains(id);
+    let replicas = fetch_replicas();
+    let mut unrecoverable_ids = find_unrecoverable_partitions(&replicas, config.partition_count);
+    unrecoverable_ids.retain(is_selected);
+    let mut survivors = find_survivors(replicas);
+    survivors.retain(|survivor| is_selected(&survivor.group.0));
     ensure!(
         !survivors.is_empty(),
         "no selected partition has a running replica that holds data and cannot reach a majority"
     );
     let mut output = open_text_output();
     survivors.iter().try_for_each(|survivor| writeln!(output, "{survivor}"))?;
+    if !unrecoverable_ids.is_empty() {
+        writeln!(
+            output,
+            "Partitions {unrecoverable_ids:?} have no replica that can continue alone."
+        )?;
+    }
     writeln!(output, "{MAJORITY_WARNING}")?;
     confirm_data_loss(&mut output, arguments)?;
     let ids: Vec<_> = survivors.iter().map(|survivor| survivor.group.0).collect();
@@ -163,6 +174,12 @@ fn force_survivors(config: &ClusterConfig, arguments: &ForceRecoveryArguments) -
         }
     }
     print_json(json!({ "recovered_groups": ids }))?;
+    ensure!(
+        unrecoverable_ids.is_empty(),
+        "the survivors lead, but partitions {unrecoverable_ids:?} have not recovered; see \
+         `lotus status --dir {}`",
+        arguments.directory.display()
+    );
     writeln!(output, "The survivors lead. Start empty nodes to restore the other copies.")?;
     Ok(writeln!(output, "A gateway accepts logins only while it reaches a majority of the nodes.")?)
 }

@@ -31,15 +31,32 @@ pub(super) fn list_replicas(status: &ClusterStatus) -> Vec<Replica> {
     replicas
 }
 
-pub(super) fn find_survivors(mut replicas: Vec<Replica>) -> Vec<Survivor> {
+fn find_best_replicas(mut replicas: Vec<Replica>) -> BTreeMap<GroupId, Survivor> {
     replicas.sort_by_key(|(_, _, status)| (status.last_term, status.last_index));
     let mut best_replicas = BTreeMap::new();
     for (group, node, status) in replicas.iter().cloned() {
         best_replicas.insert(group, Survivor { group, node, status });
     }
+    best_replicas
+}
+
+pub(super) fn find_survivors(replicas: Vec<Replica>) -> Vec<Survivor> {
     let is_survivor =
         |best: &Survivor| best.status.can_force_sole_voter && !has_majority(best, &replicas);
-    best_replicas.into_values().filter(is_survivor).collect()
+    find_best_replicas(replicas.clone()).into_values().filter(is_survivor).collect()
+}
+
+/// Returns the partitions that have neither a majority nor a survivor.
+pub(super) fn find_unrecoverable_partitions(
+    replicas: &[Replica],
+    partition_count: u16,
+) -> Vec<u16> {
+    let best_replicas = find_best_replicas(replicas.to_vec());
+    let can_continue =
+        |best: &Survivor| best.status.can_force_sole_voter || has_majority(best, replicas);
+    (0..partition_count)
+        .filter(|&id| !best_replicas.get(&GroupId(id)).is_some_and(can_continue))
+        .collect()
 }
 
 /// Returns whether the group of `best` has a leader, or a majority of voters that hold data. `best`
@@ -72,6 +89,20 @@ impl fmt::Display for Survivor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn finds_the_partitions_without_a_majority_or_a_survivor() {
+        let voters = [0, 1, 2].map(NodeId).into();
+        let holder = GroupStatus { voters, last_index: 1, ..GroupStatus::default() };
+        let replicas = [
+            (GroupId(0), 0, GroupStatus { can_force_sole_voter: true, ..holder.clone() }),
+            (GroupId(1), 0, GroupStatus::default()),
+            (GroupId(2), 0, holder.clone()),
+            (GroupId(2), 1, holder),
+        ];
+
+        assert_eq!(find_unrecoverable_partitions(&replicas, 4), [1, 3]);
+    }
 
     #[test]
     fn finds_a_survivor_only_without_a_quorum_of_a_joint_configuration() {
