@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use lotus_admin::{ClusterStatus, NodeReport, PartitionSummary, load_cluster_config};
+use lotus_node::NodeStatus;
 use lotus_transport::NodeState;
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
@@ -36,6 +37,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     .iter()
                     .try_for_each(|text| writeln!(output, "Warning: node {id}: {text}."))?;
             }
+            if !status.iterate_answers().any(|(_, node)| can_accept_logins(node)) {
+                writeln!(output, "No gateway accepts logins, among the nodes that answer.")?;
+            }
             if !status.is_replicated() {
                 writeln!(
                     output,
@@ -58,6 +62,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+fn can_accept_logins(node: &NodeStatus) -> bool {
+    node.gateway.is_some()
+        && node.has_reference_data
+        && node.control.state == NodeState::Active
+        && !node.membership.is_isolated
+}
+
 fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
     writeln!(
         output,
@@ -69,7 +80,10 @@ fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()
             writeln!(output, "{id:>4}  {zone:>4}  down   {error}")?;
             continue;
         }
-        let fix_address = format_optional(node.fix_address);
+        let has_gateway =
+            node.parsed_status.as_ref().is_some_and(|status| status.gateway.is_some());
+        let order_address = format_optional(has_gateway.then_some(order_address));
+        let fix_address = format_optional(node.fix_address.filter(|_| has_gateway));
         let itch_address = format_optional(node.itch_address);
         let state = if node.state == NodeState::Draining { "drain" } else { "up" };
         let pid = format_optional(node.pid);

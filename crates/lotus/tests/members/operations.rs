@@ -355,6 +355,17 @@ fn stops_a_partition_whose_old_disks_lack_an_acknowledged_order() {
 }
 
 #[test]
+fn reports_that_no_gateway_accepts_logins() {
+    let venue = Venue::start();
+    let has_warning = || venue.run_operator_command("status", 0).contains("No gateway accepts");
+    lotus_testing::wait_until(|| !has_warning());
+
+    venue.cluster.kill_nodes(&[0, 1]).unwrap();
+
+    lotus_testing::wait_until(has_warning);
+}
+
+#[test]
 fn forces_no_survivor_that_is_only_cut_off_from_an_answering_majority() {
     let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
     venue.wait_for_status(|status| {
