@@ -101,17 +101,22 @@ impl SchedulePlanner<'_> {
         if !venue.has_opened(day_number) {
             return last_end_time.map(|_| MarketCommand::SkipDay(next_time));
         }
-        // While it was cut off, the partition has applied this day's opening to the previous day.
+        // While it was cut off, or just before the operator's end of day reached it, the partition
+        // has applied this day's opening to the previous day.
         let (calendar, end_time) = (self.calendar?, Timestamp(venue.operator_end_time));
         let phase = day.schedule.phase.filter(|&phase| phase != TradingPhase::Closed)?;
         // Later opening hours also put an opening after the end, for a partition that had no cut.
         let has_ended_late =
             day.get_last_boundary()?.timestamp > add_duration(end_time, MAX_TRANSITION_SKEW);
+        let request_time =
+            day.schedule.operator_end_time.min(add_duration(end_time, MAX_TRANSITION_SKEW));
+        let has_missed_request = day.schedule.operator_ended_day_number < day_number - 1;
         let has_consumed_opening = venue.operator_ended_day_number == day_number - 1
-            && day.schedule.operator_ended_day_number < day_number - 1
             && (has_ended_late || day.schedule.start_time <= end_time)
             && iterate_transitions(calendar, end_time)
-                .take_while(|&(time, _)| time < next_time)
+                .take_while(|&(time, _)| {
+                    time < next_time && (has_missed_request || time <= request_time)
+                })
                 .any(|(time, _)| {
                     let previous_time = subtract_duration(time, Duration::from_nanos(1));
                     find_todays_transition(calendar, previous_time)

@@ -443,6 +443,23 @@ fn counts_a_missed_day_that_an_operator_has_opened_before_a_change_of_the_settin
 }
 
 #[test]
+fn opens_the_next_day_everywhere_after_an_end_by_an_operator_at_the_pre_open() {
+    const OFFSET_NS: u64 = 1_000_000;
+    let mut markets = [(); 2].map(|()| create_market_before_end(4));
+    let mut days = VenueDays::default();
+    for (market, time) in markets.iter_mut().zip([6 * HOUR - OFFSET_NS, 6 * HOUR + OFFSET_NS]) {
+        market.run_in_venue(5, &mut days);
+        while market.apply_batch_at(Timestamp(time)) {}
+        market.apply_command(Command::Market(MarketCommand::EndRequestedDay(1)));
+    }
+
+    for hour in 7..48 {
+        let states = markets.each_mut().map(|market| market.run_in_venue(hour, &mut days));
+        assert_eq!(states[1], states[0], "hour {hour}");
+    }
+}
+
+#[test]
 fn opens_the_day_that_a_leader_with_a_slow_clock_has_open() {
     let (mut markets, mut days) = ([(); 2].map(|()| Market::open()), VenueDays::default());
     markets.iter_mut().for_each(|market| _ = market.run_in_venue(19, &mut days));
