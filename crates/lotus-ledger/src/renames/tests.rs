@@ -210,9 +210,15 @@ fn interleave_failures(groups: &[(&[(u64, u64)], usize)]) -> Vec<Row> {
 
 #[test]
 fn keeps_the_first_id_of_every_recent_failure_when_its_first_link_expires() {
-    let rows = interleave_failures(&[(&[(1, 2)], 4000), (&[(2, 3), (2, 4), (4, 5)], 4000)]);
-    assert_chain(&rows, 3, &[2, 1]);
-    assert_chain(&rows, 5, &[4, 2, 1]);
+    // With the second count, the first link is also removable.
+    for other_count in [4000, 8000] {
+        let rows = interleave_failures(&[
+            (&[(1, 2)], other_count),
+            (&[(2, 3), (2, 4), (4, 5)], other_count),
+        ]);
+        assert_chain(&rows, 3, &[2, 1]);
+        assert_chain(&rows, 5, &[4, 2, 1]);
+    }
 
     let gap = FAILED_CAPACITY - 1;
     let rows = interleave_failures(&[(&[(1, 2)], gap), (&[(2, 3)], gap), (&[(3, 4)], gap)]);

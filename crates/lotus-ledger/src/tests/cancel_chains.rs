@@ -383,33 +383,47 @@ fn refuses_a_cancel_only_while_its_order_depends_on_reports_that_are_not_retaine
     assert_eq!(find_canceled_id(&connection.cancel_order(2)), Some(1));
 }
 
+/// The later failures after which a link expires, and after which it can be removed.
+const LATER_FAILURE_COUNTS: [usize; 2] = [4096, 8192];
+
 /// Returns a connection with the orders of `live_ids`, on which only the first of `pairs` of replaced
-/// and new ids has left the last 4,096 failed replaces.
-fn expire_first_replace(live_ids: &[u64], pairs: &[(u64, u64)]) -> Connection {
+/// and new ids has left the last `failure_count` failed replaces.
+fn expire_first_replace(
+    live_ids: &[u64],
+    pairs: &[(u64, u64)],
+    failure_count: usize,
+) -> Connection {
     let mut connection = Connection::new();
     for &id in live_ids {
         connection.apply_action(SESSION, create_quote(id, Side::Buy, 1));
     }
     connection.observe_reports(usize::MAX);
     let pairs = pairs.iter().copied().chain((1000..).map(|id| (100, id)));
-    pairs.take(4097).for_each(|(order_id, new_id)| connection.refuse_replace(order_id, new_id));
+    pairs
+        .take(failure_count + 1)
+        .for_each(|(order_id, new_id)| connection.refuse_replace(order_id, new_id));
     connection
 }
 
 #[test]
 fn cancels_the_order_whose_id_an_expired_replace_has_duplicated() {
-    for order_id in [3, 4, 9] {
-        let mut connection = expire_first_replace(&[1, 2], &[(1, 2), (2, 9), (2, 3), (3, 4)]);
-        assert_eq!(find_canceled_id(&connection.cancel_order(order_id)), Some(2));
+    for failure_count in LATER_FAILURE_COUNTS {
+        for order_id in [3, 4, 9] {
+            let mut connection =
+                expire_first_replace(&[1, 2], &[(1, 2), (2, 9), (2, 3), (3, 4)], failure_count);
+            assert_eq!(find_canceled_id(&connection.cancel_order(order_id)), Some(2));
+        }
     }
 }
 
 #[test]
 fn cancels_the_order_whose_expired_replace_was_retried() {
-    let mut connection = expire_first_replace(&[1], &[(1, 2), (2, 3), (3, 4)]);
-    connection.apply_action(SESSION, create_replace(1, 2, 1));
+    for failure_count in LATER_FAILURE_COUNTS {
+        let mut connection = expire_first_replace(&[1], &[(1, 2), (2, 3), (3, 4)], failure_count);
+        connection.apply_action(SESSION, create_replace(1, 2, 1));
 
-    assert_eq!(find_canceled_id(&connection.cancel_order(3)), Some(2));
+        assert_eq!(find_canceled_id(&connection.cancel_order(3)), Some(2));
+    }
 }
 
 /// Asserts that a cancel finds its order behind `replace_count` refused replaces, each of the one before.
