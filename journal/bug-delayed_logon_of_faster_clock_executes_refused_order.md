@@ -5,5 +5,6 @@
 - **Cause:** the primary's clock was 0.3 s ahead, so its earlier `Logon` had the higher epoch.
 - **Fix:** a `Logon` whose number is below that of any earlier one since the numbers restarted attaches only once the engine has answered a `TestRequest`,
   which an abandoned connection never does. It is not refused, because engines with separate stores send such numbers. Cost: one round trip for such a logon.
-  It still ends the live connection, which logs on again. An engine that answers beside its standby, or a `Logon` with 141=Y, is not held back.
+  It still ends the live connection, which logs on again. An engine that answers beside its standby is not held back.
+  A `Logon` with 141=Y needed [a further fix](bug-delayed_reset_of_faster_clock_executes_refused_order.md).
 - **Test:** `attaches_no_delayed_logon_from_a_faster_clock` in `lotus-fix`.

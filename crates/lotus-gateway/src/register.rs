@@ -69,6 +69,11 @@ impl Register {
         }
     }
 
+    /// Returns the login epoch with which this connection reads and writes.
+    pub fn get_login_epoch(&self) -> u64 {
+        self.login.epoch
+    }
+
     /// Returns the login epoch of the connection that wrote what was read, or 0.
     pub fn get_writer_epoch(&self) -> u64 {
         self.latest.version.map_or(0, |(epoch, _)| epoch)

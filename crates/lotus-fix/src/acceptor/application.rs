@@ -1,6 +1,7 @@
 //! The state of a connection above its [`Link`](crate::Link), and the messages that it receives.
 
 use super::checkpoint::{Checkpoint, Confirmation};
+use super::copies::{SendingTimeBound, SubmittedRequests};
 use super::in_doubt::{InDoubt, ResentRequest};
 use super::member_clock::{MIN_ORDER_LIFETIME, MemberClock};
 use super::report_log::ReportLog;
@@ -15,7 +16,9 @@ use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, TEST_REQUEST,
 };
 use crate::{Disconnect, FieldError, Output, Received, SECOND, Writer, tag};
-use lotus_types::{OrderId, PartitionId, RefuseReason, Request, RequestId, Symbol, Timestamp};
+use lotus_types::{
+    OrderId, PartitionId, RefuseReason, Request, RequestId, RequestLabel, Symbol, Timestamp,
+};
 use std::ops::Range;
 
 /// Starts the `TestReqID` of a probe of the member's clock.
@@ -58,6 +61,7 @@ pub(super) struct Application {
     pub confirmed_number: u32,
     pub confirmation: Confirmation,
     request_ids: RequestIds,
+    submitted_requests: SubmittedRequests,
     /// The last report sent, indexed by partition.
     pub report_numbers: Vec<u64>,
     pub partitions: Vec<PartitionProgress>,
@@ -83,16 +87,18 @@ pub(super) struct Application {
 
 impl Application {
     pub fn new(logon: Logon, mut checkpoint: Checkpoint, output: &Output) -> Self {
-        let epochs = &mut checkpoint.epochs;
+        let Checkpoint { epochs, message_order, .. } = &mut checkpoint;
         // A lower number can be that of a delayed `Logon` from a faster clock, whose requests have
         // been resent and refused.
         let awaits_reply = epochs.highest_login >= logon.epoch
             || logon.may_precede(epochs.highest_login)
-            || logon.number < epochs.logon_number;
+            || logon.number < message_order.highest_logon_number;
         epochs.highest_login = logon.epoch.max(epochs.highest_login.saturating_add(1));
-        if !logon.is_reset {
-            epochs.logon_number = logon.number.max(epochs.logon_number);
-        }
+        epochs.logon_number = if logon.is_reset { 0 } else { logon.number };
+        message_order.highest_logon_number = logon.number.max(message_order.highest_logon_number);
+        // This engine's clock can be slower than that of the one which confirmed.
+        let min_time = &mut message_order.time_bound.min_time;
+        *min_time = logon.sending_time.min(*min_time);
         let logon_age = output.wall_time.0.saturating_sub(logon.read_time.0);
         let confirmed = &checkpoint.confirmed;
         let create_progress =
@@ -106,6 +112,7 @@ impl Application {
             confirmed_number: confirmed.outbound_number,
             confirmation: Confirmation::default(),
             request_ids: RequestIds::new(logon.number, logon.epoch),
+            submitted_requests: SubmittedRequests::default(),
             report_numbers: confirmed.report_numbers.clone(),
             partitions: confirmed.report_numbers.iter().map(create_progress).collect(),
             is_replay_awaited: false,
@@ -140,6 +147,17 @@ impl Application {
             self.clock.discard_probe();
             self.send_clock_probe(sender);
         }
+    }
+
+    /// Repeats that `TestRequest` while the login awaits a reply, which can be lost and is never
+    /// resent. Returns when the next one is due.
+    pub fn poll_logon_probe(&mut self, sender: &mut Sender) -> Option<u64> {
+        self.awaits_reply.then(|| {
+            if sender.output.now >= self.clock.get_probe_deadline(self.logon_reply_time) {
+                self.send_clock_probe(sender);
+            }
+            self.clock.get_probe_deadline(self.logon_reply_time)
+        })
     }
 
     fn needs_reply(&self, output: &Output) -> bool {
@@ -201,6 +219,10 @@ impl Application {
                     let omitted_requests = &mut self.checkpoint.epochs.omitted_requests;
                     omitted_requests.add_all(&self.confirmation.candidate_requests);
                     (self.checkpoint.confirmed, self.has_new_position) = (position, true);
+                    let min_time =
+                        message.get_field(tag::ORIG_SENDING_TIME).unwrap_or(sending_time);
+                    self.checkpoint.message_order.time_bound =
+                        SendingTimeBound { number: received.number, min_time };
                 }
             }
             TEST_REQUEST => match message.get_field(tag::TEST_REQ_ID)? {
@@ -208,7 +230,6 @@ impl Application {
                 id => sender.send_heartbeat(id),
             },
             RESEND_REQUEST => {
-                self.awaits_reply = false;
                 self.queue_resend(sender, sender.link.get_resend_range(message)?);
             }
             LOGOUT => {
@@ -283,6 +304,18 @@ impl Application {
         }
     }
 
+    /// Answers a copy under a new number, and records it for the connections that request it again.
+    fn drop_copy(
+        &mut self,
+        sender: &mut Sender,
+        label: &RequestLabel,
+        original_time: Timestamp,
+        text: &str,
+    ) {
+        self.checkpoint.epochs.omitted_requests.add_copy(label.message_number, original_time);
+        self.reject_without_outcome(sender, label, text);
+    }
+
     fn handle_request(
         &mut self,
         sender: &mut Sender,
@@ -314,10 +347,13 @@ impl Application {
         let native_id = OrderId::parse_native_id(&label.original_client_order_id);
         let refusal = symbol.map(|symbol| Effect::RecordRefusal(symbol, action, native_id));
         let create_resent = |application: &Self, recorded| {
-            let may_precede_replay =
-                application.checkpoint.epochs.omitted_requests.contains(number, original_time);
-            ResentRequest { label, may_precede_replay, partition, recorded }
+            let Checkpoint { epochs, message_order, .. } = &application.checkpoint;
+            let may_precede_replay = epochs.omitted_requests.contains(number, original_time)
+                || message_order.time_bound.is_renumbered(number, original_time);
+            ResentRequest { label, original_time, may_precede_replay, partition, recorded }
         };
+        let may_precede_reset = is_duplicate && self.logon.may_renumber(original_time);
+        let is_expired = is_withdrawn || (arrival_time == 0 && !action.is_cancel());
         if message.get_flag(tag::POSS_RESEND)? && !action.is_cancel() {
             // Finished orders are not kept, so only the member can know whether this is a copy.
             self.reject_without_outcome(
@@ -334,18 +370,36 @@ impl Application {
             });
             sender.effects.extend(recorded.map(|request| Effect::RecordResend(request, native_id)));
             self.answer_resend(sender, create_resent(self, recorded), partitions);
-        } else if is_duplicate && self.logon.may_renumber(original_time) {
+        } else if is_duplicate
+            && original_time >= self.logon.sending_time
+            && match may_precede_reset || is_expired {
+                true => self.submitted_requests.may_contain_request(&label, original_time),
+                false => {
+                    action.get_created_order_id().is_some()
+                        && self.submitted_requests.is_renumbered(&label, original_time)
+                }
+            }
+        {
+            self.drop_copy(
+                sender,
+                &label,
+                original_time,
+                "this request may have had another number",
+            );
+            sender.effects.extend(refusal);
+        } else if may_precede_reset {
             self.answer_resend(sender, create_resent(self, None), partitions);
             sender.effects.extend(refusal);
         } else if is_duplicate && original_time < self.logon.sending_time {
             // Its original had another number, so the replay cannot tell whether it was journaled.
-            self.reject_without_outcome(
+            self.drop_copy(
                 sender,
                 &label,
+                original_time,
                 "this request was first sent before the Logon",
             );
             sender.effects.extend(refusal);
-        } else if is_withdrawn || (arrival_time == 0 && !action.is_cancel()) {
+        } else if is_expired {
             self.refuse_request(sender, &label, (RefuseReason::DeadlineExpired, 0), false);
             sender.effects.extend(refusal);
         } else {
@@ -354,6 +408,7 @@ impl Application {
                 true => arrival_time,
                 false => self.estimate_send_time(sender, original_time, arrival_time),
             };
+            self.submitted_requests.add_request(&label, original_time);
             let min_request_id = self.request_ids.get_id(number);
             sender.effects.extend(partitions.map(|partition| {
                 let symbol = symbol.unwrap_or_else(|| Symbol::create_wildcard(partition));

@@ -2,7 +2,8 @@
 //! reasons.
 
 use super::Logon;
-use super::request_bounds::RequestBounds;
+use super::copies::SendingTimeBound;
+use super::request_bounds::{MAX_MEMBER_SKEW, RequestBounds};
 use crate::{Disconnect, MILLISECOND, SECOND};
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +50,18 @@ pub(super) struct Checkpoint {
     pub confirmed: Position,
     #[serde(skip)]
     pub epochs: Epochs,
+    #[serde(skip)]
+    pub message_order: MessageOrder,
+}
+
+/// Detects messages whose numbers contradict their times. It is optional after a stored [`Epochs`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct MessageOrder {
+    /// The highest `MsgSeqNum` of a `Logon`. A restart clears it only if its `SendingTime` is above
+    /// that of any `Logon` that the previous one can have overtaken.
+    pub highest_logon_number: u32,
+    /// From the `Heartbeat` of the last confirmation, which follows every confirmed request.
+    pub time_bound: SendingTimeBound,
 }
 
 /// Follows the other fields of a stored checkpoint since format 3.
@@ -56,7 +69,7 @@ pub(super) struct Checkpoint {
 pub(super) struct Epochs {
     /// The highest login epoch that is known to have held the session, in any protocol.
     pub highest_login: u64,
-    /// The highest `MsgSeqNum` of a `Logon` without `ResetSeqNumFlag` since the numbers restarted, or 0.
+    /// The `MsgSeqNum` of the previous `Logon`, or 0 if it had `ResetSeqNumFlag` or precedes a restart.
     pub logon_number: u32,
     /// Contains every request with a report within the confirmed `report_numbers`.
     pub omitted_requests: RequestBounds,
@@ -88,6 +101,10 @@ impl Checkpoint {
         let mut restarted = Self::new(today, checkpoint.confirmed.report_numbers);
         restarted.epochs = Epochs { logon_number: 0, ..checkpoint.epochs };
         restarted.epochs.omitted_requests.add_renumbered_copies(logon.sending_time);
+        if logon.epoch.saturating_sub(login_epoch) <= (MAX_MEMBER_SKEW + SECOND) / 1000 {
+            restarted.message_order.highest_logon_number =
+                checkpoint.message_order.highest_logon_number;
+        }
         Ok(restarted)
     }
 
@@ -99,13 +116,18 @@ impl Checkpoint {
                 logon.legacy_end_time,
             );
         } else {
-            checkpoint.epochs = postcard::from_bytes(rest)?;
+            let (epochs, rest) = postcard::take_from_bytes(rest)?;
+            checkpoint.epochs = epochs;
+            match rest {
+                [] => checkpoint.message_order.highest_logon_number = epochs.logon_number,
+                _ => checkpoint.message_order = postcard::from_bytes(rest)?,
+            }
         }
         Ok(checkpoint)
     }
 
     pub fn encode(&self) -> Option<Vec<u8>> {
-        postcard::to_stdvec(&(self, self.epochs)).ok()
+        postcard::to_stdvec(&(self, self.epochs, self.message_order)).ok()
     }
 
     /// Withdraws every confirmation of messages and reports. The requests stay answered.
@@ -119,6 +141,7 @@ impl Checkpoint {
         Self {
             next_outbound: 1,
             epochs: Epochs::default(),
+            message_order: MessageOrder::default(),
             start_day,
             start_report_numbers: report_numbers.clone(),
             confirmed: Position { inbound_number: 1, outbound_number: 1, report_numbers },

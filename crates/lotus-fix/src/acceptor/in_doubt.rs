@@ -8,7 +8,7 @@ use super::requests::get_message_type;
 use crate::SECOND;
 use lotus_types::{
     CancelReason, Liquidity, OrderId, PartitionId, Quantity, Report, ReportKind, Request,
-    RequestLabel, Symbol,
+    RequestId, RequestLabel, Symbol, Timestamp,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -24,20 +24,24 @@ const MAX_JOURNALED_COUNT: usize = 1 << 18;
 const BATCH_LENGTH: usize = 128;
 
 /// Includes the type and the ids, because message numbers repeat after a reset.
-pub(super) type RequestKey = (u32, &'static str, [OrderId; 2]);
+pub(super) type RequestKey = (u32, RequestIdentity);
+/// The ids and the type of a request.
+pub(super) type RequestIdentity = ([OrderId; 2], &'static str);
 
 pub(super) fn get_request_key(label: &RequestLabel) -> RequestKey {
+    (label.message_number, get_request_identity(label))
+}
+
+pub(super) fn get_request_identity(label: &RequestLabel) -> RequestIdentity {
     let ids = [&label.client_order_id, &label.original_client_order_id];
-    (
-        label.message_number,
-        get_message_type(label.kind),
-        ids.map(|id| OrderId::from_client_order_id(id)),
-    )
+    (ids.map(|id| OrderId::from_client_order_id(id)), get_message_type(label.kind))
 }
 
 #[derive(Debug)]
 pub(super) struct ResentRequest {
     pub label: RequestLabel,
+    /// The `SendingTime` of its original.
+    pub original_time: Timestamp,
     /// Whether its report may be from before the start of the replay.
     pub may_precede_replay: bool,
     /// `None` for a request in all instruments.
@@ -63,6 +67,8 @@ pub(super) struct InDoubt {
     /// Whether each request with a report has succeeded, and the number of that report, or
     /// 0 for a summary.
     journaled: BTreeMap<RequestKey, (bool, u64)>,
+    /// The highest request id of each identity in the replay, with its message number.
+    replayed_requests: BTreeMap<RequestIdentity, (RequestId, u32)>,
     /// By order id and report number.
     id_changes: BTreeMap<(Symbol, OrderId, u64), IdChange>,
     /// The highest of `numbers` whose request has had a report in each partition's replay so far.
@@ -93,6 +99,20 @@ impl InDoubt {
         {
             self.journaled.insert(get_request_key(label), (has_succeeded, report_number));
         }
+    }
+
+    pub fn record_replayed_request(&mut self, label: &RequestLabel, request_id: RequestId) {
+        if !self.numbers.is_empty() && self.replayed_requests.len() < MAX_JOURNALED_COUNT {
+            let added = (request_id, label.message_number);
+            let entry = self.replayed_requests.entry(get_request_identity(label)).or_insert(added);
+            *entry = added.max(*entry);
+        }
+    }
+
+    /// Returns the id of the last replayed request with the identity of `label`, if its number differs.
+    pub fn find_renumbered_request(&self, label: &RequestLabel) -> Option<RequestId> {
+        let &(request_id, number) = self.replayed_requests.get(&get_request_identity(label))?;
+        (number != label.message_number).then_some(request_id)
     }
 
     /// Records the ids that a replayed report changes. `label` is that of its request.
@@ -158,6 +178,7 @@ impl InDoubt {
     /// Returns whether an outcome in `partition`, or in any partition, may be unrecorded.
     pub fn is_incomplete(&self, partition: Option<PartitionId>) -> bool {
         self.journaled.len() == MAX_JOURNALED_COUNT
+            || self.replayed_requests.len() == MAX_JOURNALED_COUNT
             || match partition {
                 Some(partition) => self.incomplete_partitions.contains(&partition),
                 None => !self.incomplete_partitions.is_empty(),

@@ -111,6 +111,11 @@ impl MemberClock {
         is_due
     }
 
+    /// Returns when the unanswered probe times out, or else one that was sent at `default_time`.
+    pub fn get_probe_deadline(&self, default_time: u64) -> u64 {
+        self.probe_time.unwrap_or(default_time) + PROBE_TIMEOUT
+    }
+
     /// Makes a probe due, because a gap fill may have covered the unanswered one.
     pub fn discard_probe(&mut self) {
         self.probe_time = None;

@@ -2,6 +2,7 @@
 
 mod application;
 mod checkpoint;
+mod copies;
 mod in_doubt;
 mod logon;
 mod member_clock;
@@ -266,6 +267,7 @@ impl Acceptor {
             self.application.is_replay_awaited = false;
             sender.send_heartbeat(REPLAY_COMPLETE_ID);
         }
+        let probe_time = self.application.poll_logon_probe(sender).unwrap_or(u64::MAX);
         let deadline = self.advance_confirmation(context, oldest_number).unwrap_or(u64::MAX);
         let Application { logout_deadline, confirmation, in_doubt, .. } = &self.application;
         let now = context.output.now;
@@ -282,7 +284,7 @@ impl Acceptor {
             .chain(&in_doubt.resume_time)
             .chain(&in_doubt.get_overflow_time())
             .copied()
-            .fold(deadline.min(resend_time), u64::min);
+            .fold(deadline.min(resend_time).min(probe_time), u64::min);
         Ok(deadline.min(self.link.check_timers(&mut context.output)?))
     }
 

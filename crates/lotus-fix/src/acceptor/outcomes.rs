@@ -155,6 +155,9 @@ impl Application {
             self.has_replayed_late_request |= is_resend
                 && !is_rewound
                 && !omitted_requests.is_sent_before(request_id, self.logon.sending_time);
+            if is_resend && !is_rewound {
+                self.in_doubt.record_replayed_request(request, request_id);
+            }
         }
         let id = match labels.is_format_1 {
             true => ResponseId::Format1Report(report_id),
@@ -257,7 +260,11 @@ impl Application {
         sender.effects.extend(resent.recorded.map(create_effect));
         // Such a copy can have had another number, under which its report would not be found.
         let may_be_renumbered = request.message_number >= self.logon.number;
+        let omitted_requests = &self.checkpoint.epochs.omitted_requests;
+        let may_have_replayed_original = (self.in_doubt.find_renumbered_request(request))
+            .is_some_and(|id| !omitted_requests.is_sent_before(id, resent.original_time));
         let is_unknown = resent.may_precede_replay
+            || may_have_replayed_original
             || (may_be_renumbered && self.has_replayed_late_request)
             || !self.is_replayed(resent.partition)
             || self.in_doubt.is_incomplete(resent.partition);
@@ -268,6 +275,10 @@ impl Application {
                 self.refuse_request(sender, request, (RefuseReason::DeadlineExpired, 0), true)
             }
             (false, true) => {
+                if may_be_renumbered {
+                    let omitted_requests = &mut self.checkpoint.epochs.omitted_requests;
+                    omitted_requests.add_copy(request.message_number, resent.original_time);
+                }
                 self.reject_without_outcome(
                     sender,
                     request,

@@ -6,7 +6,7 @@ use lotus_types::{RequestId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// The most by which an accepted `SendingTime` is ahead of any gateway's clock.
-const MAX_MEMBER_SKEW: u64 = 240 * SECOND;
+pub(super) const MAX_MEMBER_SKEW: u64 = 240 * SECOND;
 const MAX_BOUND_COUNT: usize = 4;
 
 /// Returns `time` in the unit of bounds and of request ids, which is Unix microseconds.
@@ -67,6 +67,11 @@ impl RequestBounds {
         // A native program of the session can have raised the ids to any value.
         let sending_time = request_id.0.min(get_max_sending_time(wall_time));
         self.insert(Bound { sending_time, number });
+    }
+
+    /// Adds the copy `number` of a request that was first sent at `original_time`.
+    pub fn add_copy(&mut self, number: u32, original_time: Timestamp) {
+        self.insert(Bound { sending_time: convert_to_microseconds(original_time), number });
     }
 
     /// Adds every request that can have arrived by `wall_time`.

@@ -1,6 +1,7 @@
 //! The venue's side of a FIX session, driven by literal messages in virtual time.
 
 mod bounded_work;
+mod copies;
 mod expiry;
 mod fixture;
 mod recovery;

@@ -375,3 +375,65 @@ fn orders_logons_of_the_same_whole_second_by_number_whatever_the_clock_offset() 
         }
     }
 }
+
+#[test]
+fn repeats_the_logon_probe_until_a_reply_arrives() {
+    let mut gateway = Gateway::start();
+    gateway.log_on("34=9|52=20270115-08:00:01.000");
+    gateway.log_on("34=2|52=20270115-08:00:01.100");
+    gateway.expect_messages(&["35=A", "35=1|112=Logon", "35=2"]);
+    // The gap fill replaces the reply, which was message 3.
+    gateway.resend("35=4|34=1|123=Y|36=4");
+
+    for probe_time in [1001 * MILLISECOND, 2001 * MILLISECOND] {
+        let acceptor = gateway.acceptor.as_mut().unwrap();
+        assert_eq!(acceptor.poll(&mut gateway.context, None), Ok(probe_time));
+        assert_eq!(acceptor.get_login_epoch(), None);
+        gateway.advance_time(1000);
+        gateway.expect_messages(&[&format!("35=1|112=Clock-{probe_time}")]);
+    }
+    gateway.send("35=0|34=4|112=Clock-2001000000");
+    gateway.advance_time(1000);
+
+    gateway.expect_messages(&[]);
+    assert!(gateway.acceptor.unwrap().get_login_epoch().is_some());
+}
+
+#[test]
+fn attaches_no_delayed_logon_that_a_resend_request_follows() {
+    let mut gateway = Gateway::start();
+    gateway.log_on("34=6|52=20270115-08:00:01.000");
+    gateway.log_on("34=2|52=20270115-08:00:01.100");
+
+    gateway.send("35=2|34=3|7=2|16=0");
+
+    assert_eq!(gateway.acceptor.as_ref().unwrap().get_login_epoch(), None);
+    assert!(gateway.take_messages().last().unwrap().contains("|112=Clock-"));
+}
+
+#[test]
+fn attaches_no_delayed_reset_from_a_faster_clock() {
+    let mut gateway = Gateway::start();
+    gateway.log_on("34=6|52=20270115-08:00:01.000");
+    gateway.context.output.wall_time.0 += 120_000 * MILLISECOND;
+    for (index, fields) in ["34=1|141=Y", "34=1|141=Y", "34=3"].into_iter().enumerate() {
+        gateway.log_on(&format!("{fields}|52=20270115-08:03:59.00{index}"));
+        assert_eq!(gateway.acceptor.as_ref().unwrap().get_login_epoch(), None, "Logon {index}");
+    }
+
+    // No clock is fast enough for this one to have been sent before the others.
+    gateway.context.output.wall_time.0 += 360_000 * MILLISECOND;
+    gateway.log_on("34=1|141=Y|52=20270115-08:08:01.000");
+    assert!(gateway.acceptor.unwrap().get_login_epoch().is_some());
+}
+
+#[test]
+fn compares_a_logon_of_the_same_whole_second_only_with_the_previous_number() {
+    let mut gateway = Gateway::start();
+    gateway.log_on("34=100|52=20270115-08:00:01");
+
+    for (number, expected) in [(2, "|35=A|"), (4, "|35=A|"), (3, "|35=5|")] {
+        gateway.log_on(&format!("34={number}|52=20270115-08:00:02"));
+        assert!(gateway.take_messages()[0].contains(expected), "Logon {number}");
+    }
+}

@@ -51,6 +51,21 @@ impl Gateway {
     }
 }
 
+/// Checks the numbers and the `SendingTime` of `logon` against those of the previous connection.
+pub(super) fn check_logon(logon: &mut Logon, stored: StoredState) -> Result<(), Logout> {
+    let result = logon.check(stored);
+    match stored.login_epoch.checked_sub(logon.epoch) {
+        Some(lead_us) => Err(Logout::with_text(
+            LogoutReason::InvalidEpoch,
+            format_args!(
+                "SendingTime (52) is {} ms before that of the previous Logon",
+                lead_us / 1000
+            ),
+        )),
+        None => result.map_err(convert_disconnect),
+    }
+}
+
 impl Session {
     pub(super) fn handle_first_message(
         &mut self,
@@ -94,17 +109,7 @@ impl Session {
             return;
         };
         let (mut logon, login_epoch) = (pending.logon, pending.register.get_writer_epoch());
-        let result = logon.check(StoredState { checkpoint: &checkpoint, login_epoch });
-        let result = match login_epoch.checked_sub(logon.epoch) {
-            Some(lead_us) => Err(Logout::with_text(
-                LogoutReason::InvalidEpoch,
-                format_args!(
-                    "SendingTime (52) is {} ms before that of the previous Logon",
-                    lead_us / 1000
-                ),
-            )),
-            None => result.map_err(convert_disconnect),
-        };
+        let result = check_logon(&mut logon, StoredState { checkpoint: &checkpoint, login_epoch });
         match result.and_then(|()| self.log_on(logon, context)) {
             Ok(()) => self.run_as_member(context, |_| Ok(())),
             Err(logout) => {

@@ -7,7 +7,7 @@ use super::adapter::MemberEvent;
 use super::member::Member;
 use super::register::{Completion, Register};
 use super::session::Session;
-use logon::PendingLogon;
+use logon::{PendingLogon, check_logon};
 use lotus_access::{IdleTimer, Logout};
 use lotus_fix::{
     Acceptor, AcceptorContext, Disconnect, Effect, Frame, Logon, MAX_BODY_LENGTH,
@@ -326,7 +326,9 @@ impl Session {
         arrival_time: u64,
         context: &Context<Self>,
     ) -> Result<(), Logout> {
-        if let Some(member) = self.member.as_ref().filter(|_| Logon::is_reset_request(message)) {
+        if let Some(member) = self.member.as_ref().filter(|_| Logon::is_reset_request(message))
+            && let Some(FixState::Open(open)) = &self.fix
+        {
             let wall_time = Timestamp(self.gateway.system.get_wall_time());
             let mut logon =
                 Logon::decode(message, arrival_time, wall_time).map_err(convert_disconnect)?;
@@ -334,7 +336,8 @@ impl Session {
                 let text = "a reset needs the same SenderCompID and no unanswered request";
                 return Err(convert_disconnect(Disconnect::Violation(text.to_owned())));
             }
-            logon.check(StoredState::default()).map_err(convert_disconnect)?;
+            let login_epoch = open.0.get_login_epoch();
+            check_logon(&mut logon, StoredState { checkpoint: &[], login_epoch })?;
             // The session starts over as it would on a new connection.
             self.connection.restart_login(context.get_time());
             return self.log_on(logon, context);

@@ -588,3 +588,19 @@ fn refuses_a_resent_request_without_a_report_even_in_an_unlisted_symbol() {
         connection.expect_message(simulation, "379=a|380=4")
     });
 }
+
+#[test]
+fn answers_a_live_reset_whose_sending_time_is_not_later_with_a_logout() {
+    run_scenario(|simulation| {
+        let logon_time = simulation.now + 3 * SECOND;
+        let mut connection = FixConnection::log_on_with_offset(simulation, 1, 3 * SECOND);
+        connection.expect_message(simulation, "35=A")?;
+
+        connection.clock_offset = logon_time - simulation.now;
+        let fields = format!("98=0|108=30|141=Y|554={}", SECRET.expose_hex());
+        connection.send_message(simulation, "A", 1, &fields);
+
+        let text = "InvalidEpoch: SendingTime (52) is 0 ms before that of the previous Logon";
+        connection.expect_message(simulation, &format!("35=5|58={text}"))
+    });
+}

@@ -1,0 +1,58 @@
+//! Detects a copy of a request under a new number, which must not be refused because its original
+//! may have had an effect. A copy keeps the original's type and ids, and has its `SendingTime` as
+//! `OrigSendingTime`.
+
+use super::in_doubt::{RequestIdentity, get_request_identity};
+use lotus_types::{RequestLabel, Timestamp, charge_reductions};
+use serde::{Deserialize, Serialize};
+
+/// With this many requests of one `SendingTime`, every copy with that time may be of one of them.
+const MAX_IDENTITY_COUNT: usize = 1024;
+const IDENTITIES_PER_REDUCTION: usize = 64;
+
+/// A superset of the requests that a connection has submitted.
+#[derive(Debug, Default)]
+pub(super) struct SubmittedRequests {
+    latest_time: Timestamp,
+    /// The requests whose `SendingTime` is `latest_time`.
+    identities: Vec<RequestIdentity>,
+}
+
+impl SubmittedRequests {
+    pub fn add_request(&mut self, label: &RequestLabel, sending_time: Timestamp) {
+        if sending_time > self.latest_time {
+            self.latest_time = sending_time;
+            self.identities.clear();
+        }
+        if sending_time == self.latest_time && self.identities.len() < MAX_IDENTITY_COUNT {
+            self.identities.push(get_request_identity(label));
+        }
+    }
+
+    pub fn may_contain_request(&self, label: &RequestLabel, sending_time: Timestamp) -> bool {
+        (sending_time == self.latest_time && self.identities.len() == MAX_IDENTITY_COUNT)
+            || self.is_renumbered(label, sending_time)
+    }
+
+    /// Returns whether the next request repeats a submitted one, or was first sent before one.
+    pub fn is_renumbered(&self, label: &RequestLabel, sending_time: Timestamp) -> bool {
+        if sending_time != self.latest_time {
+            return sending_time < self.latest_time;
+        }
+        charge_reductions(self.identities.len() / IDENTITIES_PER_REDUCTION);
+        self.identities.contains(&get_request_identity(label))
+    }
+}
+
+/// A lower bound on the `SendingTime` of every original request above `number`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct SendingTimeBound {
+    pub number: u32,
+    pub min_time: Timestamp,
+}
+
+impl SendingTimeBound {
+    pub fn is_renumbered(&self, number: u32, original_time: Timestamp) -> bool {
+        number > self.number && original_time < self.min_time
+    }
+}

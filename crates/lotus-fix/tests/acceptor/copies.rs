@@ -1,0 +1,107 @@
+//! Copies of executed requests under new numbers.
+
+use crate::fixture::*;
+
+const ORDER_TIME: &str = "20270115-08:00:01";
+const LATER_TIME: &str = "20270115-08:00:03";
+
+fn send_copy(gateway: &mut Gateway, number: u32, name: &str, original_time: &str) {
+    let order = create_order(number, name);
+    gateway.send(&format!("{order}|52=20270115-08:00:09|43=Y|122={original_time}"));
+}
+
+fn submit_order(
+    gateway: &mut Gateway,
+    number: u32,
+    name: &str,
+    time: &str,
+) -> lotus_fix::LabeledRequest {
+    gateway.send(&format!("{}|52={time}", create_order(number, name)));
+    gateway.take_requests()[0]
+}
+
+#[test]
+fn refuses_no_copy_of_a_request_that_its_connection_has_submitted() {
+    for is_reset in [true, false] {
+        let mut gateway = Gateway::start();
+        if is_reset {
+            gateway.log_on(&format!("34=1|141=Y|52={ORDER_TIME}"));
+            gateway.complete_replay(0);
+            gateway.take_messages();
+        }
+        submit_order(&mut gateway, 2, "a", ORDER_TIME);
+
+        send_copy(&mut gateway, 3, "a", ORDER_TIME);
+        send_copy(&mut gateway, 4, "lost", ORDER_TIME);
+        submit_order(&mut gateway, 5, "b", "20270115-08:00:09");
+        send_copy(&mut gateway, 6, "a", ORDER_TIME);
+
+        gateway.expect_messages(&["379=a|380=0", "379=lost|380=4", "379=a|380=0"]);
+    }
+}
+
+#[test]
+fn submits_no_copy_of_a_submitted_order_that_fills_a_gap() {
+    let mut gateway = Gateway::start();
+    submit_order(&mut gateway, 2, "a", ORDER_TIME);
+    gateway.send("35=0|34=5");
+
+    send_copy(&mut gateway, 3, "a", ORDER_TIME);
+    send_copy(&mut gateway, 4, "garbled", ORDER_TIME);
+
+    gateway.expect_messages(&["35=2", "379=a|380=0"]);
+    assert_eq!(gateway.take_requests().len(), 1);
+}
+
+#[test]
+fn refuses_no_copy_of_the_last_of_many_requests_with_one_sending_time() {
+    let mut gateway = Gateway::start();
+    for number in 2..2000 {
+        submit_order(&mut gateway, number, &format!("o{number}"), ORDER_TIME);
+    }
+
+    send_copy(&mut gateway, 2000, "o1999", ORDER_TIME);
+
+    gateway.expect_messages(&["379=o1999|380=0"]);
+}
+
+#[test]
+fn refuses_no_resent_copy_whose_original_has_a_replayed_report() {
+    let mut gateway = Gateway::start();
+    let request = submit_order(&mut gateway, 2, "a", ORDER_TIME);
+    gateway.log_on("34=6|52=20270115-08:00:05");
+    gateway.accept_order(&request, 1);
+    gateway.complete_replay(1);
+    gateway.take_messages();
+
+    gateway.resend("35=4|34=1|123=Y|36=2");
+    send_copy(&mut gateway, 2, "a", ORDER_TIME);
+    send_copy(&mut gateway, 3, "a", ORDER_TIME);
+    send_copy(&mut gateway, 4, "lost", ORDER_TIME);
+    // This lost request only reuses the id.
+    send_copy(&mut gateway, 5, "a", LATER_TIME);
+
+    gateway.expect_messages(&["45=3|380=0", "45=4|380=4", "45=5|380=4"]);
+}
+
+#[test]
+fn refuses_no_resent_copy_whose_original_has_a_confirmed_report() {
+    let mut gateway = Gateway::start();
+    let request = submit_order(&mut gateway, 2, "a", ORDER_TIME);
+    gateway.accept_order(&request, 1);
+    gateway.advance_time(1000);
+    send_copy(&mut gateway, 3, "a", ORDER_TIME);
+    gateway.send(&format!("35=0|34=4|112=3|52={LATER_TIME}"));
+    gateway.log_on("34=7|52=20270115-08:00:05");
+    assert_eq!(gateway.get_report_number(), 1);
+    gateway.complete_replay(1);
+    gateway.take_messages();
+
+    send_copy(&mut gateway, 3, "a", ORDER_TIME);
+    gateway.resend("35=4|34=4|123=Y|36=5");
+    // No earlier connection has received these.
+    send_copy(&mut gateway, 5, "a", ORDER_TIME);
+    send_copy(&mut gateway, 6, "lost", LATER_TIME);
+
+    gateway.expect_messages(&["45=3|380=0", "45=5|380=0", "45=6|380=4"]);
+}
