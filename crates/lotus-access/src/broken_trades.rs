@@ -39,6 +39,25 @@ pub(crate) struct BreakNotice {
 }
 
 impl Connection {
+    /// Returns whether the client has a placeholder whose trade no logout has named.
+    pub fn has_break_notice(&self) -> bool {
+        self.break_notice.borrow().is_some()
+    }
+
+    /// Makes any notice due, because the client may leave before its deadline.
+    pub fn expire_break_notice(&self) {
+        self.break_notice.borrow_mut().iter_mut().for_each(|notice| notice.deadline = Time::ZERO);
+    }
+
+    /// Adds any notice to the `text` of a logout that has another cause.
+    pub(crate) fn prepend_break_notice(&self, text: String) -> String {
+        match self.break_notice.take().map(|notice| format_notice(&notice.trades)) {
+            None => text,
+            Some(notice) if text.is_empty() => notice,
+            Some(notice) => format!("{notice}; {text}"),
+        }
+    }
+
     /// Returns when [`BreakLog::check_notice`] fails, or `Time::MAX`.
     pub fn get_notice_deadline(&self) -> Time {
         self.break_notice.borrow().as_ref().map_or(Time::MAX, |notice| notice.deadline)

@@ -242,6 +242,7 @@ impl Connection {
     /// Sends `logout`, and returns the reason with which the process exits and closes the socket.
     pub fn log_out(&self, Logout { reason, value, text }: Logout) -> ExitReason {
         self.socket.set_output_limit(usize::MAX);
+        let text = self.prepend_break_notice(text);
         self.send(&ServerMessage::Logout { reason, value, text });
         ExitReason::Normal
     }
@@ -270,6 +271,25 @@ mod tests {
         port.deliver_input(&HEARTBEAT.encode_frame(), Time::ZERO);
         assert!(connection.read_messages(Time::ZERO, 1, |_, _| Ok(())).is_ok());
         (runtime, port, connection)
+    }
+
+    #[test]
+    fn names_a_replayed_break_in_a_logout_that_the_client_has_requested() {
+        use lotus_types::{FeedEvent, FeedMessage, Sequence, Timestamp};
+        let (_runtime, _port, connection) = open_connection();
+        let (symbol, sequence) = ("AAPL".parse().unwrap(), Sequence(3));
+        let event = FeedEvent::TradeBroken { trade_sequence: sequence };
+        let message = FeedMessage { number: 1, timestamp: Timestamp(0), symbol, sequence, event };
+        let trade = ServerMessage::Feed(message).get_broken_trade().unwrap();
+        let (log, recipient) = (crate::BreakLog::default(), (SessionId(1), false));
+        assert!(log.record_placeholder(&connection, trade, recipient, false, Time::ZERO).is_ok());
+
+        connection.log_out(LogoutReason::Requested.into());
+
+        let (reason, text) =
+            (LogoutReason::Requested, trade.format_notice() + "; the client logged out");
+        let expected = ServerMessage::Logout { reason, value: 0, text }.encode_frame();
+        assert_eq!(connection.socket.get_output_length(), expected.len());
     }
 
     #[test]

@@ -125,7 +125,9 @@ impl Subscriber {
                     .send(&ServerMessage::Heartbeat { client_time, gateway_time: now.0 });
             }
             (true, ClientMessage::Subscribe { partition, from_number, count }) => {
-                self.subscriptions.remove(&partition);
+                if self.subscriptions.remove(&partition).is_some() {
+                    self.connection.expire_break_notice();
+                }
                 self.pending_subscription = self.find_current_channel(partition).map(|channel| {
                     let cursor =
                         Cursor::new(&self.server, channel, self.encoding, context.get_waker());

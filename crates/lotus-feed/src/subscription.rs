@@ -29,6 +29,7 @@ impl Subscription {
         now: Time,
     ) -> Result<Wait, Logout> {
         let mut broken_trade = None;
+        let was_replaying = self.cursor.position < self.first_live_number;
         let wait = self.cursor.read_messages(self.end_number, |message| {
             if broken_trade.is_some() {
                 return false;
@@ -55,6 +56,9 @@ impl Subscription {
             )?;
             break_log.check_notice(connection, now)?;
         }
+        if was_replaying && self.cursor.position >= self.first_live_number.min(self.end_number) {
+            connection.expire_break_notice();
+        }
         let partition = self.cursor.channel.id;
         let reason = match wait {
             // The replica has left this node. `NotHosted` only ever answers a request.
@@ -76,6 +80,7 @@ impl Subscription {
                 return Ok(Wait::Nothing);
             }
         };
+        connection.expire_break_notice();
         connection.send(&ServerMessage::SubscribeRejected { partition, reason });
         self.end_number = self.cursor.position;
         Ok(wait)

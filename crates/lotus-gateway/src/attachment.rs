@@ -257,6 +257,10 @@ impl Member {
 
     /// Sends `ReplayComplete` once the client has every report that precedes this connection.
     fn announce_replay_complete(&mut self, partition: PartitionId) {
+        // The client may leave at `ReplayComplete`, so it gets that only after its next login.
+        if self.connection.has_break_notice() {
+            return;
+        }
         let attachment = self.get_attachment(partition);
         let is_due = attachment.initial_number.is_some_and(|number| attachment.delivered >= number);
         if !is_due || std::mem::replace(&mut attachment.is_announced, true) {
@@ -432,6 +436,11 @@ impl Member {
             attachment.known = attachment.known.max(report.number);
             if has_capacity && report.number == attachment.delivered + 1 {
                 attachment.delivered = report.number;
+                if !self.knows_generations && report.number > initial_number {
+                    // It must not overtake a `ReplayComplete` that a notice has withheld.
+                    self.connection.expire_break_notice();
+                    self.check_break_notice()?;
+                }
                 if let Some(trade) = self.send_report(report, labels) {
                     self.gateway.break_log.record_placeholder(
                         &self.connection,
@@ -440,10 +449,6 @@ impl Member {
                         report.number > initial_number,
                         self.get_time(),
                     )?;
-                }
-                if report.number == initial_number {
-                    // The client may stop reading at `ReplayComplete`.
-                    self.check_break_notice()?;
                 }
                 match report.number > initial_number {
                     true => self.complete_request(

@@ -250,13 +250,24 @@ fn names_each_break_of_a_replay_to_version_1_once_with_few_logouts() {
     let mut login_count = 0;
     while names.iter().any(|names| names.len() < expected.len()) {
         login_count += 1;
-        for (stream, names) in open_streams(&venue, 1).iter().zip(&mut names) {
-            let is_logout = |message: &_| matches!(message, &ServerMessage::Logout { .. });
-            if names.len() < expected.len()
-                && let ServerMessage::Logout { text, .. } = exchange_until(stream, &[], is_logout)
-            {
-                names.extend(text.split(' ').filter(|word| word.contains('#')).map(str::to_owned));
+        let streams = open_streams(&venue, 1);
+        for (stream, names) in streams.iter().zip(&mut names) {
+            if names.len() == expected.len() {
+                continue;
             }
+            let is_end = |message: &_| {
+                matches!(
+                    message,
+                    &ServerMessage::Logout { .. }
+                        | &ServerMessage::ReplayComplete { last_report_number: 1.., .. }
+                )
+            };
+            let message = exchange_until(stream, &[], is_end);
+            let ServerMessage::Logout { text, .. } = message else {
+                panic!("{message:?} precedes the notice")
+            };
+            assert!(text.contains('#'), "the logout names no trade: {text:?}");
+            names.extend(text.split(' ').filter(|word| word.contains('#')).map(str::to_owned));
         }
     }
 
