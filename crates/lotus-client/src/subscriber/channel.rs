@@ -43,7 +43,7 @@ pub(super) struct Channel {
     pub link_indexes: Vec<usize>,
     /// Replicas that have failed the channel since it last made progress.
     pub failed_link_indexes: Vec<usize>,
-    expiry_search: Option<ExpirySearch<usize, Option<Start>>>,
+    pub expiry_search: Option<ExpirySearch<usize, Option<Start>>>,
     /// What remains to be delivered. Its start is `Start::Number` once the stream has begun.
     pub subscription: Option<Subscription>,
     pub assignment: Option<Assignment>,

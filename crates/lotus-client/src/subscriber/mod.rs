@@ -110,6 +110,7 @@ impl SubscriberState {
         }
         self.release_channel(index);
         self.channels[index].subscription = Some(subscription);
+        self.channels[index].expiry_search = None;
         self.assign_channel(now, index);
         Ok(())
     }

@@ -181,6 +181,23 @@ fn stops_only_if_the_next_message_has_expired_at_every_replica_that_answers() {
 }
 
 #[test]
+fn searches_the_replicas_again_for_a_repeated_subscription() {
+    let subscription = Subscription { start: Start::Number(1), count: Some(2) };
+    let reason = SubscribeRejectReason::Expired;
+    let mut harness = Harness::start_subscription(subscription.start, subscription.count);
+    for _ in 0..2 {
+        harness.serve_node(1);
+        harness.deliver(1, ServerMessage::SubscribeRejected { partition: CHANNEL, reason });
+        assert_eq!(harness.serve_node(2), [create_subscribe(1, 2)]);
+        harness.deliver_stream(2, 1..3);
+        harness.now += 5000 * MILLISECOND;
+        harness.machine.subscribe(harness.now, CHANNEL, subscription).unwrap();
+        harness.execute_commands();
+    }
+    assert_eq!(harness.list_numbers(), [1, 2, 1, 2]);
+}
+
+#[test]
 fn surfaces_a_gap_or_duplicate_and_repairs_the_stream() {
     for actual_number in [2, 4] {
         let mut harness = Harness::start_subscription(Start::Number(1), None);
