@@ -56,7 +56,9 @@ pub use members::{
 pub use names::{check_action, check_names};
 pub use nodes::{NodeAdministration, discover_nodes, merge_nodes, refresh_nodes};
 pub use ports::reserve_addresses;
-pub use protection::{OperatorRequest, execute_operator_action, fetch_firm_risks};
+pub use protection::{
+    OperatorRequest, execute_operator_action, execute_started_action, fetch_firm_risks,
+};
 pub use reference::{
     BACKUP_RECORDS_FILE, ChangeResponse, Difference, Directory, MAX_CHANGE_COUNT, RecordPage,
     ReferenceFiles, ReferenceVersions, check_firm_unused, check_login_firms, commit_changes_since,

@@ -54,9 +54,18 @@ pub fn execute_operator_action(
     action: OperatorAction,
     timeout: Duration,
 ) -> Result<u64> {
+    execute_started_action(config, action, CommandStart::start_timer(), timeout)
+}
+
+/// Like [`execute_operator_action`], for a command that has already started its timer.
+pub fn execute_started_action(
+    config: &ClusterConfig,
+    action: OperatorAction,
+    get_start: impl Fn() -> CommandStart + Sync,
+    timeout: Duration,
+) -> Result<u64> {
     let command_id = getrandom::u64().map_err(anyhow::Error::msg)?;
-    let (command, get_start) =
-        (OperatorCommand { command_id, action }, CommandStart::start_timer());
+    let command = OperatorCommand { command_id, action };
     let partitions = match action {
         OperatorAction::CancelOrder { symbol, .. }
         | OperatorAction::CancelListedOrder { symbol, .. }

@@ -1,7 +1,7 @@
 //! An operator's command that waits while a later one completes.
 
-use crate::common::{LOTUS, capture_output, create_command, format_output};
-use crate::node_commands::{AddedNodes, start_proxy};
+use crate::common::{LOTUS, capture_output, create_command, format_output, run_lotus};
+use crate::node_commands::{AddedNodes, intercept_commands, start_proxy};
 use crate::venue::*;
 use lotus_admin::{ReferenceFiles, execute_market_request, execute_operator_action};
 use lotus_config::ClusterConfig;
@@ -105,6 +105,48 @@ fn sets_a_waiting_reference_price_although_an_invalid_one_follows() {
     );
 
     result.unwrap();
+}
+
+#[test]
+fn reverses_no_command_that_completes_during_its_first_read() {
+    for (earlier_command, later_command, expected_error) in [
+        ("reference-price AAPL 100", "reference-price AAPL 10", "a later command has reversed"),
+        ("set max_open_orders=7", "set max_open_orders=8", "another command has changed"),
+    ] {
+        let (venue, has_read) = (Venue::start(), Arc::new(AtomicBool::new(false)));
+        let other_directory = tempfile::tempdir().unwrap();
+        let files = venue.cluster.get_config().collect_files().unwrap();
+        lotus_config::write_cluster_files(other_directory.path(), &files).unwrap();
+        let stall = Arc::new(std::sync::Mutex::new(()));
+        let stall_guard = stall.lock().unwrap();
+        for node in 0..3 {
+            let (has_read, stall) = (has_read.clone(), stall.clone());
+            intercept_commands(&venue, node, move |line| {
+                if line.contains("/reference/records") {
+                    // Only a read that takes this long counts as stalled.
+                    if !has_read.swap(true, SeqCst) {
+                        std::thread::sleep(std::time::Duration::from_secs(1));
+                    }
+                    drop(stall.lock());
+                }
+                None
+            });
+        }
+
+        let output = std::thread::scope(|scope| {
+            let command = scope.spawn(|| venue.run_command(&format!("admin {earlier_command}"), 1));
+            wait_until(|| has_read.load(SeqCst));
+            run_lotus(&format!("admin {later_command}"), other_directory.path(), 0);
+            drop(stall_guard);
+            command.join().unwrap()
+        });
+
+        // On a busy machine, the stall can outlast the timeout of the read at every node.
+        assert!(
+            output.contains(expected_error) || output.contains("/reference/records"),
+            "{output}"
+        );
+    }
 }
 
 /// Starts a command, and waits until it has opened the directory to lock it, or has exited.

@@ -206,7 +206,7 @@ fn cuts_the_journal_on_a_full_disk_that_no_quorum_needs() {
 }
 
 /// Makes the operator's commands reach `node` through [`start_proxy`].
-fn intercept_commands(
+pub(crate) fn intercept_commands(
     venue: &Venue,
     node: usize,
     intercept: impl Fn(&str) -> Option<String> + Clone + Send + 'static,

@@ -5,7 +5,7 @@ use crate::arguments::SwitchOperation;
 use crate::output::print_result;
 use anyhow::{Result, bail};
 use lotus_access::{RecordKey, ReferenceRecord};
-use lotus_admin::{Directory, check_action, check_names, execute_operator_action};
+use lotus_admin::{CommandStart, Directory, check_action, check_names, execute_started_action};
 use lotus_types::{FirmId, OperatorAction, Price, SessionId, Symbol};
 use serde_json::json;
 
@@ -73,13 +73,14 @@ pub fn run(command: Command) -> Result<()> {
             return set_reference_price(symbol, price, &target);
         }
     };
-    let config = target.load_config()?;
+    let (get_start, config) = (CommandStart::start_timer(), target.load_config()?);
     check_action(&config, action)?;
-    let count = execute_operator_action(&config, action, target.timeout)?;
+    let count = execute_started_action(&config, action, get_start, target.timeout)?;
     print_result(format!("{prefix}Canceled {count} orders."), json!({ "canceled_count": count }))
 }
 
 fn set_reference_price(symbol: Symbol, price: Price, target: &Target) -> Result<()> {
+    let get_start = CommandStart::start_timer();
     let (config, price_text) = (target.load_config()?, price.format_decimal());
     let action = OperatorAction::SetReferencePrice { symbol, price };
     // An invalid price must not supersede a valid one that is waiting.
@@ -92,7 +93,7 @@ fn set_reference_price(symbol: Symbol, price: Price, target: &Target) -> Result<
     let (max_price, _) =
         directory.resolve_settings(&config.settings)?.get_trading_rules().get_order_maximums();
     if listing.instrument.check_reference_price(price, max_price).is_err()
-        || execute_operator_action(&config, action, target.timeout)? == 0
+        || execute_started_action(&config, action, get_start, target.timeout)? == 0
     {
         let tick_size = listing.instrument.tick_size.format_decimal();
         bail!(

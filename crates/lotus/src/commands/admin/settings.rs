@@ -9,14 +9,15 @@ use anyhow::{Result, anyhow};
 use lotus_access::{ReferenceChange, ReferenceRecord};
 use lotus_admin::{
     Difference, Directory, ReferenceFiles, commit_changes_since, commit_reference_changes,
-    prepare_settings_change,
+    fetch_reference_version, prepare_settings_change,
 };
 use lotus_config::{ClusterConfig, SettingOverride, Settings, update_settings};
 use serde_json::json;
 use std::io::Write;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const LAYOUT_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_STALL_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -64,7 +65,10 @@ fn change_settings(target: &Target, overrides: &[SettingOverride]) -> Result<()>
         return Err(UsageError(cause).into());
     }
     let config = target.load_config()?;
+    let (start_version, read_start) =
+        (fetch_reference_version(&config, Duration::ZERO)?, Instant::now());
     let start_settings = Directory::fetch(&config)?.resolve_settings(&config.settings)?;
+    let has_read_stalled = read_start.elapsed() >= READ_STALL_DURATION;
     let (lock, config) = (target.lock_directory()?, target.load_config()?);
     let (change, settings) = prepare_settings_change(&config, overrides)?;
     if let ReferenceChange::ReplaceSettings { previous, .. } = &change {
@@ -82,7 +86,11 @@ fn change_settings(target: &Target, overrides: &[SettingOverride]) -> Result<()>
             );
         }
     }
-    let (version, _) = commit_reference_changes(&config, &[change], target.timeout)?;
+    // After a stall, `start_settings` may include a later command, so any change is a conflict.
+    let (version, _) = match has_read_stalled {
+        true => commit_changes_since(&config, start_version, &[change], target.timeout)?,
+        false => commit_reference_changes(&config, &[change], target.timeout)?,
+    };
     let mut file_settings = config.settings.clone();
     // That keeps the file's other edits. It fails if the file lacks the rest of a table.
     let file_settings =
