@@ -14,7 +14,9 @@ use std::time::{Duration, Instant};
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-const MIN_UNRESPONSIVE_DURATION: Duration = Duration::from_millis(250);
+/// A node that a command omits must know that it has been absent.
+const MIN_UNRESPONSIVE_DURATION: Duration =
+    lotus_transport::Peers::MIN_ABSENCE.saturating_add(Duration::from_millis(50));
 
 /// Returns the time of the oldest unanswered probe of each node. The process shares them, so that a
 /// command of many calls waits for a paused node once.

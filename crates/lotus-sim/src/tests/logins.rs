@@ -721,9 +721,11 @@ fn rejects_no_secret_that_was_added_during_a_pause_or_cut_of_the_gateway() {
         };
         let links = list_two_way_links(&[gateway], &others);
         let delay = Fault::Delay { links: links.clone(), delay: 5 * MILLISECOND };
-        for (fault, id) in
-            [(Fault::Pause { nodes: vec![gateway] }, 5000), (Fault::Cut { links }, 5001)]
-        {
+        for (fault, id, duration) in [
+            (Fault::Pause { nodes: vec![gateway] }, 5000, SECOND),
+            (Fault::Cut { links }, 5001, SECOND),
+            (Fault::Pause { nodes: vec![gateway] }, 5002, 250 * MILLISECOND),
+        ] {
             simulation.start_fault(&delay);
             simulation.start_fault(&fault);
             let (session, hashes) = (SessionId(id), SecretHashes::compute(&SECRET));
@@ -731,7 +733,7 @@ fn rejects_no_secret_that_was_added_during_a_pause_or_cut_of_the_gateway() {
                 simulation
                     .change_reference(0, ReferenceChange::AddLogin(session, FirmId(0), hashes))
             );
-            simulation.run_for(SECOND)?;
+            simulation.run_for(duration)?;
 
             simulation.end_fault(&fault);
 

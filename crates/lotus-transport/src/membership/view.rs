@@ -82,7 +82,7 @@ impl Peers {
     }
 
     /// The shortest pause that counts as an absence. An operator's command waits longer for each node.
-    pub const MIN_ABSENCE: std::time::Duration = std::time::Duration::from_millis(500);
+    pub const MIN_ABSENCE: std::time::Duration = std::time::Duration::from_millis(200);
 
     /// Returns when the node's last isolation or long pause has ended, or `None` during one.
     pub fn find_absence_end_time(&self) -> Option<Time> {

@@ -167,6 +167,9 @@ pub fn write_fixture(path: &Path) {
     reference_data.write_files(paths).unwrap();
     venue.run_command("admin apply-files --confirm", 0);
     venue.run_operator_command(&format!("backup --to {}/backup", directory.display()), 0);
+    lotus_testing::wait_until(|| {
+        config.nodes.iter().all(|node| node.data_directory.join("committed-positions").exists())
+    });
     venue.cluster.kill_nodes(&[0, 1, 2]).unwrap();
 
     ["peer.secret", "admin.secret"].into_iter().for_each(write_test_secret);
