@@ -44,11 +44,20 @@ fn wait_for_event(venue: &Venue, nodes: &[usize], kind: &str, cause: &str) -> Ti
 
 #[test]
 fn metrics_count_each_request_once_and_satisfy_promtool_and_the_alerts() {
-    let venue = Venue::start();
-    let mut client = venue.connect_client(0, 0);
-    for (order_id, price) in [(1, "10.00"), (2, "10.01"), (3, "10.005")] {
-        submit_action(&mut client, create_order(order_id, Side::Buy, 5, price));
-    }
+    // A request that is repeated after a change of leader rightly passes a stage twice.
+    let (venue, _client) = retry_until_ok(|| {
+        let venue = Venue::start();
+        let fetch_term = || {
+            venue.wait_until_replicated().partitions
+                [usize::from(SYMBOL.get_partition(PARTITION_COUNT).0)]
+            .term
+        };
+        let (initial_term, mut client) = (fetch_term(), venue.connect_client(0, 0));
+        for (order_id, price) in [(1, "10.00"), (2, "10.01"), (3, "10.005")] {
+            submit_action(&mut client, create_order(order_id, Side::Buy, 5, price));
+        }
+        (fetch_term() == initial_term).then_some((venue, client)).ok_or("the leader has changed")
+    });
 
     for (series, expected) in [
         (r#"lotus_requests_total{lane="order"}"#, 3),

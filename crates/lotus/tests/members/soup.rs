@@ -55,15 +55,17 @@ fn start_with_expired_messages() -> Venue {
     venue.run_command(&format!("order new buy AAPL 1 10 {RETRIES}"), 0);
     (0..3).for_each(|_| drop(venue.run_operator_command("admin cut-journal", 0)));
     let group = format!("group-{}", SYMBOL.get_partition(PARTITION_COUNT));
-    for node in 0..3 {
+    let find_marker = |node: usize| {
         let directory = venue.directory.path().join(format!("node-{node}/data/{group}"));
-        lotus_testing::retry_until_ok(|| {
-            let mut names =
-                directory.read_dir().into_iter().flatten().map(|entry| entry.unwrap().file_name());
-            let has_expired = names.any(|name| name.to_string_lossy().starts_with("start-"));
-            has_expired.then_some(()).ok_or(format!("node {node} has removed nothing"))
-        });
-    }
+        let names =
+            directory.read_dir().into_iter().flatten().map(|entry| entry.unwrap().file_name());
+        names.filter(|name| name.to_string_lossy().starts_with("start-")).max()
+    };
+    lotus_testing::wait_until(|| (0..3).all(|node| find_marker(node).is_some()));
+    // A marker takes effect once it is synced, which the next one proves.
+    let markers = [0, 1, 2].map(find_marker);
+    venue.run_operator_command("admin cut-journal", 0);
+    lotus_testing::wait_until(|| (0..3).all(|node| find_marker(node) > markers[node]));
     venue
 }
 
