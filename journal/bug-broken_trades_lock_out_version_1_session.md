@@ -12,9 +12,7 @@ with the placeholder's chunk. If another is needed within 10 s, it waits for 1.1
 and the replay continues meanwhile. Two designs were rejected: one logout per chunk does not help if the breaks are over 128
 reports apart, and one at the end of the replay can be lost for as long as any partition is down.
 
-**Cost.** A client that resumes after a connection that ended within its replay, during those 1.1 s and without a logout
-(`version_1_logout_drops_break_notice`), misses the names collected in them. That node has
-then just told its login of other breaks, and warns the operator of each one that a session or drop copy meets. A replay still
+**Cost.** The delay caused `version_1_logout_drops_break_notice` and `version_1_disconnect_drops_break_notice`. A replay still
 costs one logout per node, and one per 15 to 60 breaks.
 
 **Test.** `names_each_break_of_a_replay_to_version_1_once_with_few_logouts` in

@@ -1,4 +1,7 @@
 //! Version 1 has no message for a broken trade, so its clients and the operator are told in text.
+//!
+//! A client resumes after what it has received, so the placeholder of an unnamed trade is sent only
+//! directly before its logout. Until then, replays send nothing and only collect further names.
 
 use crate::{Connection, Logout};
 use lotus_protocol::{BrokenTrade, LogoutReason, MAX_TEXT_LENGTH};
@@ -10,7 +13,7 @@ use std::time::Duration;
 
 /// For this long after a logout in a replay, the next one is delayed by [`NOTICE_DELAY`].
 const REPETITION_INTERVAL: Duration = Duration::from_secs(10);
-/// Lets a replay progress and collect further breaks. It also resets the backoff of release 0.1.0.
+/// Lets a replay collect further breaks. It also resets the backoff of release 0.1.0.
 const NOTICE_DELAY: Duration = Duration::from_millis(1100);
 /// The most that one trade adds to the text of a logout.
 const MAX_TRADE_TEXT_LENGTH: usize = " SYMBOL78#18446744073709551615".len();
@@ -31,27 +34,34 @@ struct ReplayLogouts {
     last_time: Time,
 }
 
-/// The replayed breaks of which a connection has received only the placeholders.
+/// The replayed breaks that the next logout of a connection names.
 pub(crate) struct BreakNotice {
     recipient: Recipient,
     trades: Vec<BrokenTrade>,
+    /// Unsent output that ends with the placeholder of the first trade.
+    frames: Vec<u8>,
     deadline: Time,
 }
 
 impl Connection {
-    /// Returns whether the client has a placeholder whose trade no logout has named.
+    /// Returns whether a placeholder waits for its logout. No replay may send anything then.
     pub fn has_break_notice(&self) -> bool {
         self.break_notice.borrow().is_some()
     }
 
-    /// Makes any notice due, because the client may leave before its deadline.
+    /// Makes any notice due before its deadline.
     pub fn expire_break_notice(&self) {
         self.break_notice.borrow_mut().iter_mut().for_each(|notice| notice.deadline = Time::ZERO);
     }
 
+    /// Sends the placeholder of any notice. Its logout must be the next message.
+    fn release_break_notice(&self) -> Option<Box<BreakNotice>> {
+        self.break_notice.take().inspect(|notice| self.send_frames(&notice.frames))
+    }
+
     /// Adds any notice to the `text` of a logout that has another cause.
     pub(crate) fn prepend_break_notice(&self, text: String) -> String {
-        match self.break_notice.take().map(|notice| format_notice(&notice.trades)) {
+        match self.release_break_notice().map(|notice| format_notice(&notice.trades)) {
             None => text,
             Some(notice) if text.is_empty() => notice,
             Some(notice) => format!("{notice}; {text}"),
@@ -65,7 +75,8 @@ impl Connection {
 }
 
 impl BreakLog {
-    /// Records that `connection` has received the placeholder of `trade`. Fails if its logout cannot wait.
+    /// Sends `frames`, which end with the placeholder of `trade`, or keeps them for its logout. They are
+    /// empty if the replay only collects names. Fails if the logout cannot wait.
     /// Only the first replay causes one, so that a client which always starts at one number can stay.
     /// A live logout does not count, because a failed connection can lose it.
     #[cold]
@@ -73,20 +84,26 @@ impl BreakLog {
         &self,
         connection: &Connection,
         trade: BrokenTrade,
+        frames: Vec<u8>,
         (session, is_drop_copy): Recipient,
         is_live: bool,
         now: Time,
     ) -> Result<(), Logout> {
         if is_live {
+            connection.send_frames(&frames);
             return Err(self.create_logout(connection, Some(trade), now));
         }
         let recipient = (session, is_drop_copy);
         let deadline = match self.logouts.borrow().get(&recipient) {
-            Some(logouts) if logouts.named_trades.contains(&trade) => return Ok(()),
+            Some(logouts) if logouts.named_trades.contains(&trade) => {
+                connection.send_frames(&frames);
+                return Ok(());
+            }
             Some(logouts) if now < logouts.last_time + REPETITION_INTERVAL => now + NOTICE_DELAY,
             _ => now,
         };
-        let create_notice = || Box::new(BreakNotice { recipient, trades: Vec::new(), deadline });
+        let create_notice =
+            || Box::new(BreakNotice { recipient, trades: Vec::new(), frames, deadline });
         let mut notice = connection.break_notice.take().unwrap_or_else(create_notice);
         notice.trades.push(trade);
         let is_full = is_text_full(&notice.trades);
@@ -111,7 +128,7 @@ impl BreakLog {
         now: Time,
     ) -> Logout {
         let mut trades = Vec::new();
-        if let Some(notice) = connection.break_notice.take() {
+        if let Some(notice) = connection.release_break_notice() {
             let mut logouts = self.logouts.borrow_mut();
             let logouts = logouts.entry(notice.recipient).or_default();
             logouts.named_trades.extend(&notice.trades);

@@ -213,6 +213,13 @@ impl Connection {
         let _ = self.socket.write_with(|output| message.encode(output));
     }
 
+    /// Like [`Self::send`], for any number of encoded messages.
+    pub fn send_frames(&self, frames: &[u8]) {
+        if !frames.is_empty() {
+            let _ = self.socket.write_with(|output| output.extend_from_slice(frames));
+        }
+    }
+
     /// Must be called after sending and before the process yields to the driver.
     #[inline]
     pub fn check_limits(&self) -> Result<(), Logout> {
@@ -282,14 +289,24 @@ mod tests {
         let message = FeedMessage { number: 1, timestamp: Timestamp(0), symbol, sequence, event };
         let trade = ServerMessage::Feed(message).get_broken_trade().unwrap();
         let (log, recipient) = (crate::BreakLog::default(), (SessionId(1), false));
-        assert!(log.record_placeholder(&connection, trade, recipient, false, Time::ZERO).is_ok());
+        let frames = ServerMessage::Feed(message).into_version_1().encode_frame();
+        let result = log.record_placeholder(
+            &connection,
+            trade,
+            frames.clone(),
+            recipient,
+            false,
+            Time::ZERO,
+        );
+        assert!(result.is_ok());
+        assert_eq!(connection.socket.get_output_length(), 0);
 
         connection.log_out(LogoutReason::Requested.into());
 
         let (reason, text) =
             (LogoutReason::Requested, trade.format_notice() + "; the client logged out");
         let expected = ServerMessage::Logout { reason, value: 0, text }.encode_frame();
-        assert_eq!(connection.socket.get_output_length(), expected.len());
+        assert_eq!(connection.socket.get_output_length(), frames.len() + expected.len());
     }
 
     #[test]

@@ -127,6 +127,7 @@ impl Subscriber {
             (true, ClientMessage::Subscribe { partition, from_number, count }) => {
                 if self.subscriptions.remove(&partition).is_some() {
                     self.connection.expire_break_notice();
+                    self.server.break_log.check_notice(&self.connection, now)?;
                 }
                 self.pending_subscription = self.find_current_channel(partition).map(|channel| {
                     let cursor =
@@ -215,6 +216,7 @@ impl Subscriber {
             cursor,
             end_number,
             first_live_number,
+            next_number,
             has_sent: false,
             knows_generations,
         };
@@ -240,7 +242,13 @@ impl Subscriber {
             }
         }
         self.subscriptions
-            .retain(|_, subscription| subscription.cursor.position < subscription.end_number);
+            .retain(|_, subscription| subscription.next_number < subscription.end_number);
+        if self.connection.has_break_notice()
+            && self.pending_subscription.is_none()
+            && !self.subscriptions.values().any(Subscription::is_replaying)
+        {
+            self.connection.expire_break_notice();
+        }
         Ok(has_more)
     }
 
@@ -270,8 +278,10 @@ impl Subscriber {
             return;
         }
         self.next_heartbeat_time = now + CHANNEL_HEARTBEAT_INTERVAL;
-        for (&partition, Subscription { cursor, has_sent, .. }) in &mut self.subscriptions {
-            let (next_number, is_current) = (cursor.position, cursor.channel.is_current());
+        for (&partition, Subscription { cursor, next_number, has_sent, .. }) in
+            &mut self.subscriptions
+        {
+            let (next_number, is_current) = (*next_number, cursor.channel.is_current());
             if !std::mem::take(has_sent) || !is_current {
                 self.connection.send(&ServerMessage::ChannelHeartbeat {
                     partition,

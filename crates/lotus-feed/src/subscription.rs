@@ -12,6 +12,8 @@ pub(super) struct Subscription {
     pub end_number: u64,
     /// The first number that was published after the subscription started.
     pub first_live_number: u64,
+    /// The number after the last one sent. The cursor passes it while it collects broken trades.
+    pub next_number: u64,
     /// Whether a message was sent since the last heartbeat tick.
     pub has_sent: bool,
     /// Whether the client has version 2, with `GenerationStarted`, `HistoryLost` and broken trades.
@@ -19,6 +21,11 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
+    /// Returns whether the cursor has yet to read requested messages that precede the subscription.
+    pub fn is_replaying(&self) -> bool {
+        self.cursor.position < self.first_live_number.min(self.end_number)
+    }
+
     /// Sends the next messages to a subscriber that is logged in as `session` of `firm`.
     pub fn send_messages(
         &mut self,
@@ -28,19 +35,26 @@ impl Subscription {
         break_log: &BreakLog,
         now: Time,
     ) -> Result<Wait, Logout> {
-        let mut broken_trade = None;
-        let was_replaying = self.cursor.position < self.first_live_number;
+        let (mut broken_trade, mut frames) = (None, Vec::new());
+        let was_replaying = self.next_number < self.first_live_number;
+        let is_collecting = was_replaying && connection.has_break_notice();
+        if is_collecting && self.cursor.position >= self.end_number {
+            return Ok(Wait::Wakeup);
+        }
         let wait = self.cursor.read_messages(self.end_number, |message| {
             if broken_trade.is_some() {
                 return false;
             }
-            self.has_sent = true;
-            let append = |output: &mut Vec<u8>| match self.knows_generations {
-                true => output.extend_from_slice(message),
-                false => broken_trade = ServerMessage::append_as_version_1(message, output),
-            };
-            connection.socket.write_with(append).is_ok()
+            self.has_sent |= !is_collecting;
+            if !self.knows_generations {
+                broken_trade = ServerMessage::append_as_version_1(message, &mut frames);
+                return true;
+            }
+            connection.socket.write_with(|output| output.extend_from_slice(message)).is_ok()
         });
+        if is_collecting {
+            frames.clear();
+        }
         if let Some(trade) = broken_trade {
             let is_drop_copy = self.cursor.encoding != Encoding::Native;
             if is_drop_copy {
@@ -50,14 +64,17 @@ impl Subscription {
             break_log.record_placeholder(
                 connection,
                 trade,
+                frames,
                 (session, is_drop_copy),
                 is_live,
                 now,
             )?;
             break_log.check_notice(connection, now)?;
+        } else {
+            connection.send_frames(&frames);
         }
-        if was_replaying && self.cursor.position >= self.first_live_number.min(self.end_number) {
-            connection.expire_break_notice();
+        if !(was_replaying && connection.has_break_notice()) {
+            self.next_number = self.cursor.position;
         }
         let partition = self.cursor.channel.id;
         let reason = match wait {
@@ -75,12 +92,14 @@ impl Subscription {
             Wait::Forked(fork) => {
                 connection.send(&ServerMessage::GenerationStarted { partition, fork });
                 self.cursor.position = fork.generation + 1;
+                self.next_number = self.cursor.position;
                 self.end_number =
                     self.end_number.saturating_add(fork.generation - fork.last_number);
                 return Ok(Wait::Nothing);
             }
         };
         connection.expire_break_notice();
+        break_log.check_notice(connection, now)?;
         connection.send(&ServerMessage::SubscribeRejected { partition, reason });
         self.end_number = self.cursor.position;
         Ok(wait)

@@ -259,6 +259,14 @@ impl Member {
     fn announce_replay_complete(&mut self, partition: PartitionId) {
         // The client may leave at `ReplayComplete`, so it gets that only after its next login.
         if self.connection.has_break_notice() {
+            let is_replayed =
+                |attachment: &Attachment| attachment.is_confirmed() && !attachment.has_gap();
+            if is_replayed(self.get_attachment(partition))
+                && self.attachments.iter().all(is_replayed)
+            {
+                self.connection.expire_break_notice();
+                self.request_timer(self.get_time());
+            }
             return;
         }
         let attachment = self.get_attachment(partition);
@@ -339,7 +347,10 @@ impl Member {
                 return Err(LogoutReason::SlowConsumer.into());
             }
             attachment.delivered = last_report_number;
-            self.send(&ServerMessage::ReportsExpired { partition, last_report_number });
+            self.send_unless_notice_pending(&ServerMessage::ReportsExpired {
+                partition,
+                last_report_number,
+            });
             self.announce_replay_complete(partition);
         }
         self.advance(partition);
@@ -369,7 +380,7 @@ impl Member {
             (attachment.delivered, attachment.known) =
                 (generation, attachment.known.max(generation));
             attachment.observed_number = attachment.observed_number.max(generation);
-            self.send(&match self.knows_generations {
+            self.send_unless_notice_pending(&match self.knows_generations {
                 true => ServerMessage::GenerationStarted { partition, fork },
                 false => {
                     ServerMessage::ReportsExpired { partition, last_report_number: generation }
@@ -441,15 +452,7 @@ impl Member {
                     self.connection.expire_break_notice();
                     self.check_break_notice()?;
                 }
-                if let Some(trade) = self.send_report(report, labels) {
-                    self.gateway.break_log.record_placeholder(
-                        &self.connection,
-                        trade,
-                        (self.session, false),
-                        report.number > initial_number,
-                        self.get_time(),
-                    )?;
-                }
+                self.send_report(report, labels, report.number > initial_number)?;
                 match report.number > initial_number {
                     true => self.complete_request(
                         partition,

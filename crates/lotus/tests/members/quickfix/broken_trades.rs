@@ -6,6 +6,7 @@ use crate::inspection::run_json;
 use crate::venue::*;
 use lotus_protocol::{ClientMessage, Message, ServerMessage};
 use lotus_types::*;
+use std::cell::{Cell, RefCell};
 use std::io::Write;
 use std::net::TcpStream;
 
@@ -255,7 +256,9 @@ fn names_each_break_of_a_replay_to_version_1_once_with_few_logouts() {
             if names.len() == expected.len() {
                 continue;
             }
-            let is_end = |message: &_| {
+            let received = RefCell::new(Vec::new());
+            let is_end = |message: &ServerMessage| {
+                received.borrow_mut().push(message.clone());
                 matches!(
                     message,
                     &ServerMessage::Logout { .. }
@@ -267,6 +270,19 @@ fn names_each_break_of_a_replay_to_version_1_once_with_few_logouts() {
                 panic!("{message:?} precedes the notice")
             };
             assert!(text.contains('#'), "the logout names no trade: {text:?}");
+            // A client that loses its connection resumes after the last message that it has received.
+            let mut after_placeholder = received.take().into_iter();
+            for _ in 0..=names.len() {
+                after_placeholder.find(|message| match message {
+                    ServerMessage::Feed(message) => message.number > 3 * BREAK_COUNT,
+                    _ => message.get_name() == "MassCanceled",
+                });
+            }
+            assert_eq!(
+                after_placeholder.next().map(|message| message.get_name()),
+                Some("Logout"),
+                "after the placeholder for {text:?}"
+            );
             names.extend(text.split(' ').filter(|word| word.contains('#')).map(str::to_owned));
         }
     }
@@ -280,4 +296,107 @@ fn names_each_break_of_a_replay_to_version_1_once_with_few_logouts() {
             matches!(message, ServerMessage::Heartbeat { client_time: 7, .. })
         });
     }
+}
+
+#[test]
+fn names_the_breaks_of_several_channels_to_version_1_with_few_logouts() {
+    let symbols = Vec::from_iter((0..PARTITION_COUNT).map(|partition| {
+        let mut symbols = (0..).map(|index| format!("S{index}").parse::<Symbol>().unwrap());
+        symbols.find(|symbol| symbol.get_partition(PARTITION_COUNT).0 == partition).unwrap()
+    }));
+    let venue = Venue::start_with(&symbols, |settings| {
+        settings.session_heartbeat_interval = std::time::Duration::from_secs(60)
+    });
+    let mut clients = [0, 1].map(|session| venue.connect_client(session, 0));
+    // The second break of the last channel makes its replay outlast the others.
+    for (symbol, order_id) in [(symbols[0], 1), (symbols[1], 1), (symbols[2], 1), (symbols[2], 2)] {
+        for (client, side) in clients.iter_mut().zip([Side::Buy, Side::Sell]) {
+            lotus_testing::retry_until_ok(|| {
+                match client
+                    .submit(symbol, create_order(order_id, side, 2, "100"), TIMEOUT)
+                    .unwrap()
+                {
+                    lotus_client::Outcome::Report(_) => Ok(()),
+                    outcome => Err(format!("{outcome:?}")),
+                }
+            });
+        }
+        venue.run_operator_command(&format!("admin break-trade {symbol} {}", 4 * order_id - 1), 0);
+    }
+    let lotus_client::Credentials { session, secret } = venue.get_credentials(1);
+    // Returns the last break, or the message that has prevented it.
+    let replay_channels = |protocol_version| {
+        let mut requests =
+            ClientMessage::FeedLogin { protocol_version, session, secret }.encode_frame();
+        for partition in (0..PARTITION_COUNT).map(PartitionId) {
+            ClientMessage::Subscribe { partition, from_number: 1, count: 0 }.encode(&mut requests);
+        }
+        let mut stream =
+            TcpStream::connect(venue.cluster.get_config().nodes[0].feed_address).unwrap();
+        stream.write_all(&requests).unwrap();
+        let break_count = Cell::new(0);
+        exchange_until(&stream, &[], |message| {
+            break_count.set(break_count.get() + u16::from(message.get_broken_trade().is_some()));
+            break_count.get() == 4
+                || matches!(
+                    message,
+                    ServerMessage::Logout { .. } | ServerMessage::SubscribeRejected { .. }
+                )
+        })
+    };
+    lotus_testing::retry_until_ok(|| {
+        let message = replay_channels(2);
+        message.get_broken_trade().ok_or(format!("{message:?}"))
+    });
+
+    let start_time = std::time::Instant::now();
+    let name_counts = [1, 1].map(replay_channels).map(|message| match message {
+        ServerMessage::Logout { text, .. } => text.matches('#').count(),
+        _ => 0,
+    });
+
+    // An election can make the node refuse a login or a subscription, and a pause can expire the notice.
+    let is_disturbed = name_counts.contains(&0) || start_time.elapsed().as_secs() >= 1;
+    assert!(name_counts == [1, 3] || is_disturbed, "{name_counts:?}");
+}
+
+#[test]
+#[should_panic(expected = "the resumed stream does not name the trade")]
+fn known_issue_lost_logout_hides_version_1_break() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        settings.session_heartbeat_interval = std::time::Duration::from_secs(60)
+    });
+    submit_action(&mut venue.connect_client(0, 0), create_order(1, Side::Buy, 2, "100"));
+    submit_action(&mut venue.connect_client(1, 0), create_order(1, Side::Sell, 2, "100"));
+    venue.run_operator_command("admin break-trade AAPL 3", 0);
+    venue.wait_until_replicated();
+    let lotus_client::Credentials { session, secret } = venue.get_credentials(1);
+    let (partition, placeholder_number) = (SYMBOL.get_partition(PARTITION_COUNT), 4);
+    let is_trade_named = |from_number| {
+        lotus_testing::retry_until_ok(|| {
+            let stream =
+                TcpStream::connect(venue.cluster.get_config().nodes[0].feed_address).unwrap();
+            let login = ClientMessage::FeedLogin { protocol_version: 1, session, secret };
+            let subscribe = ClientMessage::Subscribe { partition, from_number, count: 0 };
+            let is_end = |message: &_| match *message {
+                ServerMessage::ChannelHeartbeat { next_number, .. } => {
+                    next_number > placeholder_number
+                }
+                ServerMessage::Logout { .. } | ServerMessage::SubscribeRejected { .. } => true,
+                _ => false,
+            };
+            match exchange_until(&stream, &[login, subscribe], is_end) {
+                ServerMessage::Logout { text, .. } if text.contains("AAPL#3") => Ok(true),
+                ServerMessage::ChannelHeartbeat { .. } => Ok(false),
+                message => Err(format!("{message:?}")),
+            }
+        })
+    };
+
+    // These connections lose the placeholder and the logout. The first may receive the break live.
+    for _ in 0..2 {
+        is_trade_named(1);
+    }
+
+    assert!(is_trade_named(placeholder_number), "the resumed stream does not name the trade");
 }
