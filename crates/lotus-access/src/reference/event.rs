@@ -89,6 +89,15 @@ impl ReferenceRecord {
         matches!(self, Self::RetiredSecrets(_, fingerprints)
             if get_fingerprint(login).is_some_and(|secret| fingerprints.contains(&secret)))
     }
+
+    /// Fails if [this has the secret of](Self::has_retired_secret_of) `login`.
+    pub fn check_new_secret(&self, login: &Self) -> Result<(), String> {
+        let key = login.get_key();
+        match self.has_retired_secret_of(login) {
+            true => Err(format!("the new secret of {key} was replaced or revoked earlier")),
+            false => Ok(()),
+        }
+    }
 }
 
 fn format_schedule_page_key(page_index: usize) -> String {
@@ -185,15 +194,12 @@ impl Reference {
             return Ok(None);
         }
         let key = RecordKey::RetiredSecrets(session);
-        let retired_secrets = match self.find_record(key) {
+        let list = self.find_record(key);
+        list.as_ref().map_or(Ok(()), |list| list.check_new_secret(new))?;
+        let retired_secrets = match list {
             Some(ReferenceRecord::RetiredSecrets(_, fingerprints)) => fingerprints,
             _ => Vec::new(),
         };
-        if get_fingerprint(new).is_some_and(|secret| retired_secrets.contains(&secret)) {
-            return Err(format!(
-                "the new secret of session {session} was replaced or revoked earlier"
-            ));
-        }
         let Some(ended_secret) = current_secret else { return Ok(None) };
         let record = merge_retired_secrets(session, vec![ended_secret], retired_secrets);
         Ok(Some(self.create_write(key.format_stored_key(), &record)))

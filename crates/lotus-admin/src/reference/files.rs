@@ -193,7 +193,7 @@ impl ReferenceFiles {
         let mut keys = BTreeSet::new();
         for row in self.iterate_records() {
             keys.insert(row.get_key());
-            differences.extend(compare_row(directory.find_record(row.get_key()), row));
+            differences.extend(compare_row(directory, row));
         }
         for record in directory.iterate_records() {
             let key = record.get_key();
@@ -406,10 +406,10 @@ fn merge_rows<T, K: Ord>(rows: &mut Option<Vec<T>>, new_rows: Vec<T>, get_key: f
     rows.extend(new_rows.into_values());
 }
 
-fn compare_row(current: Option<&ReferenceRecord>, row: ReferenceRecord) -> Option<Difference> {
+fn compare_row(directory: &Directory, row: ReferenceRecord) -> Option<Difference> {
     use ReferenceRecord::{Firm, Listing, Login};
     let key = row.get_key();
-    let (in_file, in_effect, change) = match (row.clone(), current) {
+    let (in_file, in_effect, change) = match (row.clone(), directory.find_record(key)) {
         (_, None) => {
             let description = format!("{key} is in the file, but not in the venue");
             let change = match row {
@@ -436,7 +436,9 @@ fn compare_row(current: Option<&ReferenceRecord>, row: ReferenceRecord) -> Optio
         }
         (Login(session, new), Some(Login(_, old))) if new != *old && old.hashes.is_some() => {
             let change = ReferenceChange::SetSecret(session, new.hashes);
-            ("one secret".to_owned(), "another".to_owned(), Ok(change))
+            let list = directory.find_record(RecordKey::RetiredSecrets(session));
+            let result = list.map_or(Ok(()), |list| list.check_new_secret(&row));
+            ("one secret".to_owned(), "another".to_owned(), result.map(|()| change))
         }
         _ => return None,
     };
