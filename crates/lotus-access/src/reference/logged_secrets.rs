@@ -72,6 +72,12 @@ impl LoggedSecrets {
         Self { job, secrets: Vec::new(), submission: None }
     }
 
+    /// Returns whether the lists of `reference` may lack a secret that its version has ended.
+    pub fn has_work(&self, reference: &Reference) -> bool {
+        let is_due = |secret: &ReplacedSecret| secret.end_version <= reference.get_version();
+        self.job.is_some() || self.secrets.first().is_some_and(is_due)
+    }
+
     /// Submits the next secrets that need it. `reference` must have applied the whole import.
     pub fn retire_secrets(&mut self, reference: &Reference) {
         if let Some(result) = self.job.as_ref().and_then(Job::try_take) {

@@ -8,8 +8,8 @@ mod files;
 pub(crate) use backup::{BACKUP_FILES, BackupReference, back_up_reference};
 pub use backup::{BACKUP_RECORDS_FILE, load_initial_records};
 pub use commit::{
-    check_firm_unused, check_login_firms, commit_changes_since, commit_reference_changes,
-    fetch_reference_version, is_new_firm,
+    check_firm_unused, check_login_firms, commit_changes_since, commit_file_changes,
+    commit_reference_changes, fetch_reference_version, is_new_firm,
 };
 pub use directory::Directory;
 pub use files::{Difference, ReferenceFiles};
@@ -39,6 +39,9 @@ pub struct ReferenceVersions {
     pub is_isolated: bool,
     /// Whether some of its connections do not reflect it yet.
     pub is_updating_sessions: bool,
+    /// Whether its control log may have a replaced secret that is not retired yet.
+    #[serde(default)]
+    pub is_retiring_secrets: bool,
     /// What the partitions that it leads have committed.
     pub partition_versions: Vec<(PartitionId, u64)>,
 }

@@ -208,6 +208,13 @@ impl Node {
         self.follower.call(|follower, _| follower.sessions.has_work()) != Ok(false)
     }
 
+    /// Returns whether the node's control log may have a replaced secret that is not retired yet.
+    pub fn is_retiring_secrets(&self) -> bool {
+        self.follower
+            .call(|follower, _| follower.logged_secrets.borrow().has_work(&follower.reference))
+            != Ok(false)
+    }
+
     /// Returns the versions of the reference data that are in effect in the partitions which it leads.
     pub fn list_reference_versions(&self) -> Vec<(PartitionId, u64)> {
         let cluster_id = self.reference.cluster_id;

@@ -395,6 +395,80 @@ fn resumes_a_replacement_of_a_secret_that_was_committed_but_not_in_effect() {
 }
 
 #[test]
+fn revokes_but_applies_no_secret_of_a_file_while_a_node_retires_logged_secrets() {
+    use lotus_access::{RecordKey, get_fingerprint};
+    let venue = start_venue(|_| {});
+    let (config, client) = (venue.cluster.get_config(), venue.cluster.get_admin_client(2));
+    let fetch_fingerprint = |session| {
+        let directory = lotus_testing::retry_until_ok(|| {
+            lotus_admin::Directory::fetch_with_logins(config).map_err(|error| error.to_string())
+        });
+        get_fingerprint(directory.find_record(RecordKey::Login(lotus_types::SessionId(session)))?)
+    };
+    let mut versions = client.get_json::<serde_json::Value>("/reference/versions").unwrap();
+    versions["is_imported"] = true.into();
+    versions["is_retiring_secrets"] = true.into();
+    let (old_fingerprint, is_retiring) = (fetch_fingerprint(1), Arc::new(AtomicBool::new(true)));
+    for node in 0..3 {
+        let (flag, answer) = (is_retiring.clone(), versions.to_string());
+        intercept_commands(&venue, node, move |line| {
+            (flag.load(Ordering::Relaxed) && line.contains("/reference/versions"))
+                .then(|| answer.clone())
+        });
+    }
+    let mut rows = config.load_login_rows(None, |_| None).unwrap();
+    rows.retain(|row| row.session.0 != 0);
+    rows.iter_mut().find(|row| row.session.0 == 1).unwrap().credential =
+        lotus_config::Credential::Secret(lotus_config::generate_secret());
+    std::fs::write(&config.logins_file, lotus_config::format_login_rows(&rows)).unwrap();
+
+    wait_until(|| {
+        let output = venue.run_operator_command("admin apply-files --confirm --timeout 0.5", 1);
+        assert_eq!(fetch_fingerprint(1), old_fingerprint, "{output}");
+        output.contains("are still retiring") && fetch_fingerprint(0).is_none()
+    });
+
+    is_retiring.store(false, Ordering::Relaxed);
+    venue.run_operator_command("admin apply-files --confirm", 0);
+    assert_ne!(fetch_fingerprint(1), old_fingerprint);
+}
+
+#[test]
+fn verifies_a_journal_whose_gap_has_expired_on_the_peers() {
+    let set_retention = |settings: &mut Settings| {
+        (settings.retained_days, settings.discard_unarchived_days) = (Some(0), true);
+    };
+    let venue = start_venue(set_retention);
+    let count_cut_replicas = |status: &ClusterStatus| {
+        let replicas = status.iterate_answers().flat_map(|(_, node)| &node.partitions);
+        replicas.filter(|it| it.replica.history.first_index > 1).count()
+    };
+    venue.cluster.stop_nodes(&[2]).unwrap();
+    submit_action(&mut venue.connect_client(1, 0), create_order(1, Side::Buy, 1, "99"));
+    venue.run_operator_command("admin cut-journal", 0);
+    venue.wait_for_status(|status| count_cut_replicas(status) == 2 * usize::from(PARTITION_COUNT));
+    venue.cluster.stop().unwrap();
+    // Without retention, node 2 keeps its gap until the stop.
+    let config = lotus_admin::load_cluster_config(venue.directory.path()).unwrap();
+    let mut settings = config.settings.clone();
+    (settings.retained_days, settings.discard_unarchived_days) = (None, false);
+    let config = lotus_config::update_settings(&config, &settings).unwrap();
+    venue.cluster.start().unwrap();
+    venue.wait_for_status(|status| {
+        let mut replicas = status.iterate_groups().flat_map(|group| &group.replicas);
+        replicas.all(|replica| replica.is_ready() && replica.missing_entry_count == 0)
+    });
+    venue.cluster.stop().unwrap();
+    let output = crate::common::run_lotus("journal verify", venue.directory.path(), 1);
+    assert!(output.contains("on node 2 lacks entries"), "{output}");
+
+    set_retention(&mut settings);
+    lotus_config::update_settings(&config, &settings).unwrap();
+
+    crate::common::run_lotus("journal verify", venue.directory.path(), 0);
+}
+
+#[test]
 fn exits_on_a_signal_although_a_write_to_the_log_hangs() {
     let venue = start_venue(|_| {});
     venue.run_operator_command("fault slow-disk=600000:node=0", 0);
@@ -651,6 +725,11 @@ fn repeats_a_removal_and_starts_a_cluster_whose_file_lacks_it() {
     venue.run_operator_command("admin add-node --role gateway", 0);
     let original_text = std::fs::read_to_string(path).unwrap();
     venue.run_operator_command("admin remove 3", 0);
+    let replacement = lotus_admin::UnconfirmedCommand::new(venue.cluster.get_config(), "replace-3");
+    std::fs::write(path, &original_text).unwrap();
+    // Only a `replace` that has recorded its new node can be complete.
+    venue.assert_output("admin replace 3", 2, "the cluster has no node 3");
+    replacement.write_parameters(&2).unwrap();
 
     for command in ["admin remove 3", "admin replace 3", "up --detach"] {
         if command.starts_with("up") {

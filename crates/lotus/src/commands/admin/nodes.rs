@@ -258,16 +258,17 @@ fn replace_node(old: &RemovalArguments, machine: MachineArguments) -> Result<()>
     let mut cluster = open_cluster(directory)?;
     // A local node gets new ports each time, so its address cannot identify a repetition.
     let command = UnconfirmedCommand::new(&cluster.config, &format!("replace-{node}"));
-    if complete_removal(&mut cluster, node)? {
+    let added_node = command.read_parameters()?.and_then(|id| find_member(&cluster, id).ok());
+    // Without `added_node`, a removal was that of another command, and replaced nothing.
+    if added_node.is_some() && complete_removal(&mut cluster, node)? {
         return command.confirm_command();
     }
     let NodeConfig { zone, roles, .. } = find_member(&cluster, node)?;
     let host = machine.host.as_deref().map(resolve_host).transpose()?;
-    let has_address = |added: NodeConfig| {
+    let has_address = |added: &NodeConfig| {
         host.is_none_or(|ip| added.peer_address == (ip, machine.base_port).into())
     };
-    let added_node =
-        command.read_parameters()?.filter(|&id| find_member(&cluster, id).is_ok_and(has_address));
+    let added_node = added_node.filter(has_address).map(|added| added.id);
     let new = NewNodeArguments { machine, zone: Some(zone), roles, replaced_node: Some(node) };
     let id = match added_node {
         Some(id) if check_answer(&cluster.status, id).is_ok() => id,

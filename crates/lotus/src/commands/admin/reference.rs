@@ -9,8 +9,8 @@ use lotus_access::{
 };
 use lotus_admin::{
     Directory, ReferenceFiles, UnconfirmedCommand, check_firm_unused, check_login_firms,
-    commit_changes_since, fetch_reference_version, has_traded, is_new_firm, read_json,
-    wait_for_reference_version,
+    commit_changes_since, commit_file_changes, fetch_reference_version, has_traded, is_new_firm,
+    read_json, wait_for_reference_version,
 };
 use lotus_config::{ClusterConfig, generate_secret, read_secret, write_secret};
 use lotus_types::{FirmId, Instrument, Price, Quantity, Secret, SessionId, Symbol};
@@ -337,7 +337,7 @@ fn apply_changes(
     let base_version = base_version.map_or_else(|| fetch_start_version(target), Ok)?;
     let lock = (!keeps_files).then(|| target.lock_directory()).transpose()?;
     let config = target.load_config()?;
-    let (version, records) = commit_changes_since(&config, base_version, changes, target.timeout)?;
+    let (version, records) = commit_file_changes(&config, base_version, changes, target.timeout)?;
     if let Some(_lock) = lock {
         warn_of_stale_files(ReferenceFiles::store_records(&config, &records, new_secret));
     }
