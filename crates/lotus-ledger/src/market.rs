@@ -469,9 +469,16 @@ impl Ledger {
         let day = &mut self.trading_day;
         if self.has_format_3_rules
             && let MarketCommand::SetPhase { phase, scheduled_time: None } = command
-            && [phase, day.requested_phase] != [TradingPhase::Closed; 2]
         {
-            day.schedule.operator_phase_time = Some(now);
+            // A close keeps the date of its session, which can have opened before midnight.
+            let session_time = day.schedule.operator_phase_time.max(day.last_scheduled_time);
+            let is_open = day.requested_phase != TradingPhase::Closed;
+            day.schedule.operator_phase_time = match phase {
+                TradingPhase::Closed if is_open => session_time,
+                TradingPhase::Closed => day.schedule.operator_phase_time,
+                TradingPhase::ClosingAuction if is_open => session_time.or(Some(now)),
+                _ => Some(now),
+            };
         }
         if self.has_format_3_rules && command.get_scheduled_time() > day.last_scheduled_time {
             day.schedule.has_ended_day =

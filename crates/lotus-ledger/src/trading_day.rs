@@ -82,7 +82,7 @@ pub struct ScheduleState {
     pub operator_ended_day_number: u32,
     /// The log time of that request.
     pub operator_end_time: Timestamp,
-    /// When an operator last set a phase of the current day, other than a close of a closed market.
+    /// When an operator last set a phase of the current day. A closing phase has the previous phase's time.
     pub operator_phase_time: Option<Timestamp>,
 }
 

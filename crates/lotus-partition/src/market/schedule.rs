@@ -233,8 +233,8 @@ impl SchedulePlanner<'_> {
         self.plan_calendar_start(change_time)
     }
 
-    /// Applies the new calendar's latest transition of today only if that differs from the previous
-    /// calendar's, and is further than the schedule or an operator has taken today's day.
+    /// Applies the new calendar's latest transition of today only if that is no repetition,
+    /// and is further than the schedule or an operator has taken today's day.
     fn plan_calendar_start(&self, change_time: Timestamp) -> Vec<MarketCommand> {
         use TradingPhase::{Closed, Continuous};
         let (day, market_phase) = (self.day, self.day.get_market_phase());
@@ -249,15 +249,16 @@ impl SchedulePlanner<'_> {
             .is_some_and(|(calendar, phase_time)| calendar.is_same_date(phase_time, time))
             .then_some(market_phase);
         let reached_rank = scheduled_phase.map(get_rank).max(operator_phase.map(get_rank));
-        let [previous, latest] = [self.previous_calendar, self.calendar]
-            .map(|calendar| find_todays_transition(calendar?, time));
-        let transition = latest.filter(|_| latest != previous);
+        let latest = self.calendar.and_then(|calendar| find_todays_transition(calendar, time));
+        let is_repetition = self.is_transition_repeated(time);
+        let transition = latest.filter(|_| !is_repetition);
         let set_phase = |phase| MarketCommand::SetPhase { phase, scheduled_time: Some(time) };
         let continue_day = |phase| MarketCommand::ContinueDay { phase, scheduled_time: time };
         // Any scheduled command replaces the record of the last end of day, so none is logged in vain.
         let close = (market_phase != Closed || day.last_scheduled_time.is_none())
             .then(|| set_phase(Closed));
-        let is_first_calendar = self.calendar.is_some() && self.previous_calendar.is_none();
+        let is_first_calendar =
+            self.calendar.is_some() && self.previous_calendar.is_none() && !is_repetition;
         let (difference, phase) = match transition {
             // A close starts no day.
             Some(Transition::EnterPhase(Closed)) if reached_rank.is_none() => (close, None),
@@ -284,9 +285,32 @@ impl SchedulePlanner<'_> {
                 scheduled_phase.filter(|_| latest != Some(Transition::EndDay)),
             ),
         };
+        // Until a calendar starts, `find_scheduled_phase` must still infer the phase of format 2.
+        let start_time = if self.calendar.or(self.previous_calendar).is_some()
+            || day.last_scheduled_time.is_none()
+        {
+            time
+        } else {
+            day.schedule.start_time
+        };
         // The change stays pending until the last command, in case a failover loses that.
-        let start = MarketCommand::StartSchedule { change_time, start_time: time, phase };
+        let start = MarketCommand::StartSchedule { change_time, start_time, phase };
         difference.into_iter().chain([start]).collect()
+    }
+
+    /// Returns whether the new calendar's latest transition at `time` has applied today, and has not
+    /// moved from before an operator's opening to after it.
+    fn is_transition_repeated(&self, time: Timestamp) -> bool {
+        let (Some(calendar), day) = (self.calendar, self.day) else { return false };
+        let Some((new_time, new)) = find_timed_transition(calendar, time) else { return false };
+        let logged_end = (day.last_scheduled_time)
+            .filter(|&last| day.schedule.has_ended_day && calendar.is_same_date(last, time))
+            .map(|last| (last, Transition::EndDay));
+        let previous = self.previous_calendar.and_then(|old| find_timed_transition(old, time));
+        previous.or(logged_end).is_some_and(|(old_time, old)| {
+            let is_between = |phase_time| (old_time..new_time).contains(&phase_time);
+            old == new && !day.schedule.operator_phase_time.is_some_and(is_between)
+        })
     }
 
     /// Returns the phase of the last applied transition, if its scheduled day lasts until `time`.
@@ -303,10 +327,11 @@ impl SchedulePlanner<'_> {
             (schedule.has_ended_day || schedule.start_time == Timestamp(0)).then_some(())?;
             let mut later =
                 iterate_transitions(calendar, last_time).take_while(|next| next.0 < time);
+            // A day of format 2 outlasts its end if its schedule was removed before that.
+            let is_current = !schedule.has_ended_day && !self.day.is_awaiting_open
+                || later.all(|next| next.1 != Transition::EndDay);
             match find_todays_transition(calendar, last_time)? {
-                Transition::EnterPhase(phase) if later.all(|next| next.1 != Transition::EndDay) => {
-                    Some(phase)
-                }
+                Transition::EnterPhase(phase) if is_current => Some(phase),
                 _ => None,
             }
         })
@@ -343,7 +368,15 @@ fn iterate_transitions(
 
 /// Returns the last transition up to `time` on its local date.
 fn find_todays_transition(calendar: &dyn TradingCalendar, time: Timestamp) -> Option<Transition> {
+    find_timed_transition(calendar, time).map(|(_, transition)| transition)
+}
+
+/// Like [`find_todays_transition`], with the time of that transition.
+fn find_timed_transition(
+    calendar: &dyn TradingCalendar,
+    time: Timestamp,
+) -> Option<(Timestamp, Transition)> {
     let transitions = iterate_transitions(calendar, subtract_duration(time, MAX_DAY_LENGTH));
     let (latest_time, transition) = transitions.take_while(|next| next.0 <= time).last()?;
-    calendar.is_same_date(latest_time, time).then_some(transition)
+    calendar.is_same_date(latest_time, time).then_some((latest_time, transition))
 }

@@ -27,6 +27,8 @@ struct Observations {
     has_scheduled_day: bool,
     /// The hour of the last end of day that a calendar has caused.
     end_hour: Option<u64>,
+    /// The hour of the last phase of an operator that does not close an open market.
+    opening_hour: Option<u64>,
 }
 
 /// Returns the index into `hours` of the last transition up to `hour`.
@@ -41,7 +43,16 @@ impl Observations {
             [market.previous_calendar, market.calendar].map(|calendar| find_step(calendar, hour));
         let has_opened = self.states.iter().any(|state| state.0 == old.0 && state.1 != Closed);
         let [old_rank, rank] = [old, new].map(|state| usize::from(get_rank(state.1)));
-        let new_step = step.filter(|_| step != old_step);
+        let has_moved_after_opening = self.opening_hour.is_some_and(|hour| {
+            find_step(market.previous_calendar, hour) == step
+                && find_step(market.calendar, hour) < step
+        });
+        let has_ended_before_opening = step == Some(5)
+            && old_step.is_none()
+            && self.end_hour.is_some_and(|end| Some(end) <= self.opening_hour)
+            && self.opening_hour.is_some_and(|hour| find_step(market.calendar, hour) == step);
+        let new_step = step
+            .filter(|_| (step != old_step || has_moved_after_opening) && !has_ended_before_opening);
         let covers_end = self.end_hour.is_some_and(|end| find_step(market.calendar, end).is_some());
         let is_first_step = !self.has_scheduled_day && (!has_opened || step > Some(old_rank));
         let violations = [
@@ -84,7 +95,10 @@ fn run_commands(commands: [usize; 5], has_other_changes: bool) -> Vec<State> {
             }
             Ok(index) => match PHASES.get(index - CALENDARS.len()) {
                 Some(&phase) => {
-                    observed.states.push(old);
+                    observed.states.extend((phase != Closed).then_some(old));
+                    if phase != Closed && (phase != ClosingAuction || old.1 == Closed) {
+                        observed.opening_hour = Some(hour);
+                    }
                     market.set_phase(phase);
                 }
                 None if market.replay.ledger.trading_day.is_awaiting_open => {}
@@ -145,4 +159,107 @@ fn repeats_no_close_of_a_first_schedule_at_an_unrelated_change() {
     market.set_calendar(9, Some(calendar));
 
     assert_eq!(market.run_at(9), (1, ClosingAuction));
+}
+
+#[test]
+fn opens_a_date_on_which_an_operator_has_only_closed_an_earlier_session() {
+    for phases in [&[Closed][..], &[ClosingAuction, Closed]] {
+        let mut market = Market::with_calendar(None);
+        market.run_at(9);
+        market.set_phase(Continuous);
+        market.run_at(25);
+        phases.iter().for_each(|&phase| market.set_phase(phase));
+
+        market.set_calendar(31, Some(REGULAR));
+
+        assert_eq!([31, 35].map(|hour| market.run_at(hour)), [(1, PreOpen), (1, Continuous)]);
+    }
+}
+
+/// Returns a market whose second day an operator has opened at hour 19, after the scheduled end.
+fn create_reopened_market() -> Market {
+    let mut market = Market::open();
+    assert_eq!(market.run_at(19), (2, Closed));
+    market.set_phase(Continuous);
+    market
+}
+
+#[test]
+fn repeats_no_end_on_a_reopened_market_when_its_schedule_is_removed_and_set_again() {
+    let mut market = create_reopened_market();
+
+    for (hour, calendar) in (20..).zip([None, Some(REGULAR), None, Some(REGULAR)]) {
+        market.set_calendar(hour, calendar);
+
+        assert_eq!(market.run_at(hour), (2, Continuous), "hour {hour}");
+    }
+}
+
+#[test]
+fn applies_an_end_that_a_change_moves_after_the_opening_by_an_operator() {
+    let mut market = create_reopened_market();
+
+    market.set_calendar(22, Some(create_calendar([6, 8, 10, 16, 20, 21])));
+
+    assert_eq!(market.run_at(22), (3, Closed));
+}
+
+/// Returns a market of format 2 whose schedule has entered `phase` at `hour`.
+fn create_format_2_market(hour: u64, phase: TradingPhase) -> Market {
+    let replay = TestLog::with_rules([Command::StartFormat2]).apply_entries(&mut ());
+    let mut market = Market { replay, now: Timestamp(hour * HOUR), ..Market::with_calendar(None) };
+    let scheduled_time = Some(market.now);
+    market.apply_command(Command::Market(MarketCommand::SetPhase { phase, scheduled_time }));
+    market
+}
+
+#[test]
+fn ends_a_day_whose_schedule_was_removed_before_the_upgrade_and_is_set_again() {
+    let mut market = create_format_2_market(10, Continuous);
+    market.apply_command(Command::StartFormat3);
+    market.set_calendar(19, None);
+    assert_eq!(market.run_at(19), (1, Continuous));
+
+    market.set_calendar(20, Some(REGULAR));
+
+    assert_eq!(market.run_at(20), (2, Closed));
+}
+
+#[test]
+#[should_panic(expected = "the closed day has opened again")]
+fn known_issue_upgrade_forgets_operator_phase() {
+    let mut market = create_format_2_market(1, Closed);
+    market.set_phase(Continuous);
+    market.set_phase(Closed);
+    market.apply_command(Command::StartFormat3);
+    market.calendar = Some(create_calendar([13, 14, 15, 16, 17, 18]));
+
+    market.set_calendar(11, Some(REGULAR));
+
+    assert_eq!(market.run_at(11), (1, Closed), "the closed day has opened again");
+}
+
+/// Returns the states of two partitions after a first schedule, if only one has logged `phase`.
+fn start_schedule_after_missed_phase(phase: TradingPhase) -> [State; 2] {
+    let mut days = VenueDays::default();
+    [Some(phase), None].map(|logged_phase| {
+        let mut market = Market::with_calendar(None);
+        market.run_at(19);
+        logged_phase.into_iter().for_each(|phase| market.set_phase(phase));
+        market.set_calendar(20, Some(REGULAR));
+        market.run_in_venue(20, &mut days)
+    })
+}
+
+#[test]
+fn keeps_equal_day_numbers_at_a_first_schedule_after_a_missed_close() {
+    assert_eq!(start_schedule_after_missed_phase(Closed), [(1, Closed); 2]);
+}
+
+#[test]
+#[should_panic(expected = "the day numbers differ")]
+fn known_issue_missed_phase_splits_day_numbers() {
+    let [first, second] = start_schedule_after_missed_phase(Continuous);
+
+    assert_eq!(first, second, "the day numbers differ");
 }
