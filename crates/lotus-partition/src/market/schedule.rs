@@ -245,9 +245,14 @@ impl SchedulePlanner<'_> {
             Some(_) => find_phase(self.previous_calendar).or_else(|| find_phase(self.calendar)),
             None => day.schedule.phase,
         };
-        let operator_phase = (self.calendar.zip(day.schedule.operator_phase_time))
-            .is_some_and(|(calendar, phase_time)| calendar.is_same_date(phase_time, time))
-            .then_some(market_phase);
+        let operator_time = day.schedule.operator_phase_time.filter(|&phase_time| {
+            self.calendar.is_some_and(|calendar| calendar.is_same_date(phase_time, time))
+        });
+        // A first calendar has closed the operator's open market only until its hours begin.
+        let is_awaiting_hours =
+            market_phase == Closed && scheduled_phase.is_none() && operator_time < Some(last_time);
+        let operator_phase =
+            (operator_time.is_some() && !is_awaiting_hours).then_some(market_phase);
         let reached_rank = scheduled_phase.map(get_rank).max(operator_phase.map(get_rank));
         let latest = self.calendar.and_then(|calendar| find_todays_transition(calendar, time));
         let is_repetition = self.is_transition_repeated(time);
@@ -255,8 +260,11 @@ impl SchedulePlanner<'_> {
         let set_phase = |phase| MarketCommand::SetPhase { phase, scheduled_time: Some(time) };
         let continue_day = |phase| MarketCommand::ContinueDay { phase, scheduled_time: time };
         // Any scheduled command replaces the record of the last end of day, so none is logged in vain.
-        let close = (market_phase != Closed || day.last_scheduled_time.is_none())
-            .then(|| set_phase(Closed));
+        let close = (market_phase != Closed || day.last_scheduled_time.is_none()).then(|| {
+            // With the operator's time, the operator's own close does not set `is_awaiting_hours`.
+            let scheduled_time = operator_time.filter(|_| market_phase == Closed).or(Some(time));
+            MarketCommand::SetPhase { phase: Closed, scheduled_time }
+        });
         let is_first_calendar =
             self.calendar.is_some() && self.previous_calendar.is_none() && !is_repetition;
         let (difference, phase) = match transition {
@@ -276,7 +284,9 @@ impl SchedulePlanner<'_> {
                 (adopted_phase.map(continue_day), new_phase.or(scheduled_phase).or(adopted_phase))
             }
             Some(Transition::EndDay)
-                if reached_rank.is_some() || market_phase != Closed && !is_first_calendar =>
+                if reached_rank.is_some()
+                    || operator_time.is_some()
+                    || market_phase != Closed && !is_first_calendar =>
             {
                 (Some(self.plan_day_end(time, false)), None)
             }

@@ -29,6 +29,8 @@ struct Observations {
     end_hour: Option<u64>,
     /// The hour of the last phase of an operator that does not close an open market.
     opening_hour: Option<u64>,
+    /// Whether a first calendar has closed the market before its hours, and it is still closed.
+    is_awaiting_hours: bool,
 }
 
 /// Returns the index into `hours` of the last transition up to `hour`.
@@ -54,9 +56,10 @@ impl Observations {
         let new_step = step
             .filter(|_| (step != old_step || has_moved_after_opening) && !has_ended_before_opening);
         let covers_end = self.end_hour.is_some_and(|end| find_step(market.calendar, end).is_some());
-        let is_first_step = !self.has_scheduled_day && (!has_opened || step > Some(old_rank));
+        let has_phase = has_opened && !self.is_awaiting_hours;
+        let is_first_step = !self.has_scheduled_day && (!has_phase || step > Some(old_rank));
         let violations = [
-            (has_opened && rank < old_rank, "the day goes back"),
+            (has_phase && rank < old_rank, "the day goes back"),
             (covers_end && old.1 == Closed && new != old, "an ended day opens or ends again"),
             (new_step >= Some(4) && new.1 != Closed, "a close is missed"),
             (new_step == Some(5) && has_opened && new.0 == old.0, "an end is missed"),
@@ -79,6 +82,7 @@ fn run_commands(commands: [usize; 5], has_other_changes: bool) -> Vec<State> {
         let old = market.run_at(hour);
         observed.states.extend((old != state).then_some(old));
         observed.has_scheduled_day |= find_step(market.calendar, hour).is_some();
+        observed.is_awaiting_hours &= [state.1, old.1] == [Closed; 2];
         if old.0 > state.0 {
             observed.end_hour = Some(hour);
         }
@@ -91,6 +95,10 @@ fn run_commands(commands: [usize; 5], has_other_changes: bool) -> Vec<State> {
                 let new = market.run_at(hour);
                 let violation = observed.check_change(&market, hour, old, new);
                 assert_eq!(violation, None, "{commands:?}: {old:?} to {new:?} at hour {hour}");
+                observed.is_awaiting_hours |= old.1 != Closed
+                    && new.1 == Closed
+                    && !observed.has_scheduled_day
+                    && find_step(market.calendar, hour).is_none();
                 observed.end_hour = (new.0 > old.0).then_some(hour).or(observed.end_hour);
             }
             Ok(index) => match PHASES.get(index - CALENDARS.len()) {
@@ -262,4 +270,20 @@ fn known_issue_missed_phase_splits_day_numbers() {
     let [first, second] = start_schedule_after_missed_phase(Continuous);
 
     assert_eq!(first, second, "the day numbers differ");
+}
+
+#[test]
+fn opens_with_a_corrected_first_schedule_unless_an_operator_has_closed_the_day() {
+    for phase in [Continuous, Closed] {
+        let mut market = Market::with_calendar(None);
+        market.run_at(5);
+        market.set_phase(Continuous);
+        market.set_phase(phase);
+        market.set_calendar(6, Some(create_calendar([13, 14, 15, 16, 17, 18])));
+        assert_eq!(market.run_at(6), (1, Closed));
+
+        market.set_calendar(7, Some(REGULAR));
+
+        assert_eq!(market.run_at(11), (1, phase));
+    }
 }
