@@ -8,8 +8,8 @@ use crate::output::{open_text_output, print_result};
 use anyhow::{Result, anyhow};
 use lotus_access::{ReferenceChange, ReferenceRecord};
 use lotus_admin::{
-    Difference, Directory, ReferenceFiles, commit_changes_since, commit_file_changes, commit_reference_changes,
-    fetch_reference_version, prepare_settings_change,
+    Difference, Directory, ReferenceFiles, commit_changes_since, commit_file_changes,
+    commit_reference_changes, fetch_reference_version, prepare_settings_change,
 };
 use lotus_config::{ClusterConfig, SettingOverride, Settings, update_settings};
 use serde_json::json;
