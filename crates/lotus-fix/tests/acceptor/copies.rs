@@ -105,3 +105,32 @@ fn refuses_no_resent_copy_whose_original_has_a_confirmed_report() {
 
     gateway.expect_messages(&["45=3|380=0", "45=5|380=0", "45=6|380=4"]);
 }
+
+/// Resends under number 4, which no connection has received, an order that was sent as number 2.
+fn resend_lost_copy(confirmation_time: &str) {
+    let mut gateway = Gateway::start();
+    let request = submit_order(&mut gateway, 2, "a", ORDER_TIME);
+    gateway.accept_order(&request, 1);
+    gateway.advance_time(1000);
+    gateway.send(&format!("35=0|34=3|112=3|52={confirmation_time}"));
+    gateway.log_on("34=5|52=20270115-08:00:05");
+    assert_eq!(gateway.get_report_number(), 1);
+    gateway.complete_replay(1);
+    gateway.take_messages();
+
+    gateway.resend("35=4|34=3|123=Y|36=4");
+    send_copy(&mut gateway, 4, "a", ORDER_TIME);
+
+    gateway.expect_messages(&["45=4|380=0"]);
+}
+
+#[test]
+fn refuses_no_lost_copy_whose_original_was_confirmed_at_a_later_sending_time() {
+    resend_lost_copy(LATER_TIME);
+}
+
+#[test]
+#[should_panic(expected = "|380=4|")]
+fn known_issue_lost_renumbered_copy_refuses_filled_order() {
+    resend_lost_copy(ORDER_TIME);
+}
