@@ -202,7 +202,6 @@ impl Application {
         match message.get_type() {
             HEARTBEAT => {
                 let text = message.get_field(tag::TEST_REQ_ID).unwrap_or("");
-                self.awaits_reply &= text.is_empty();
                 if let Some(Ok(probe_time)) = text.strip_prefix(PROBE_ID_PREFIX).map(str::parse) {
                     self.clock.handle_probe_reply(probe_time, sending_time, now);
                 } else if text == LOGON_PROBE_ID {

@@ -223,6 +223,14 @@ impl Acceptor {
         let AcceptorContext { output, effects, store, .. } = context;
         let handler = Receiver { application: &mut self.application, effects, store };
         self.link.handle_message(output, (message, arrival_time), handler)?;
+        // A reply counts beyond a gap too, because the resends that fill it wait for the attach.
+        if self.application.awaits_reply
+            && message.get_type() == message_type::HEARTBEAT
+            && message.get_field::<&str>(tag::TEST_REQ_ID).is_ok()
+            && self.link.check_header(message, output.wall_time) == Ok(false)
+        {
+            self.application.awaits_reply = false;
+        }
         self.application.failure.clone().map_or(Ok(()), Err)
     }
 

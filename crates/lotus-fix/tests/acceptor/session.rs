@@ -400,6 +400,20 @@ fn repeats_the_logon_probe_until_a_reply_arrives() {
 }
 
 #[test]
+fn attaches_at_a_reply_that_arrives_beyond_a_gap() {
+    let mut gateway = Gateway::start();
+    gateway.log_on("34=9|52=20270115-08:00:01.000");
+    gateway.log_on("34=5|52=20270115-08:00:01.100");
+    gateway.send("35=0|34=6");
+    gateway.resend("35=0|34=7|112=Logon");
+    assert_eq!(gateway.acceptor.as_ref().unwrap().get_login_epoch(), None);
+
+    gateway.send("35=0|34=8|112=Logon");
+
+    assert!(gateway.acceptor.unwrap().get_login_epoch().is_some());
+}
+
+#[test]
 fn attaches_no_delayed_logon_that_a_resend_request_follows() {
     let mut gateway = Gateway::start();
     gateway.log_on("34=6|52=20270115-08:00:01.000");
