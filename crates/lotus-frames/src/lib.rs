@@ -61,6 +61,8 @@ pub enum FrameHeader {
     Presence,
     /// One [`PeerReplay`] follows.
     PeerReplay(PartitionId),
+    /// The first log index that the sender's replica can replay. Nothing follows.
+    ReplayableStart(PartitionId, u64),
 }
 
 /// Between a leader that no longer retains a session's next report and another replica.

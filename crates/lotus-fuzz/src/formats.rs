@@ -59,7 +59,9 @@ fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
             FrameHeader,
             lotus_frames::PeerReplay,
         )>(frame)?),
-        header @ FrameHeader::SkipVote(..) => postcard::to_stdvec(&header),
+        header @ (FrameHeader::SkipVote(..) | FrameHeader::ReplayableStart(..)) => {
+            postcard::to_stdvec(&header)
+        }
     }
 }
 

@@ -71,6 +71,11 @@ impl Dispatcher {
                         .map(|message| applier.handle_peer_replay(from, message))
                 })
             }
+            FrameHeader::ReplayableStart(partition, start_index) => {
+                (self.partitions.find_partition(partition)?.applier)
+                    .call(|applier, _| applier.handle_replayable_start(from, start_index))
+                    .map(Ok)
+            }
             FrameHeader::SkipVote(partition, position) => {
                 (self.partitions.find_partition(partition)?.applier)
                     .call(|applier, _| applier.handle_skip_vote(from, position))

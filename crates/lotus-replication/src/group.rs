@@ -94,6 +94,11 @@ impl Group {
         self.address.wake();
     }
 
+    /// Returns the other nodes of the last [`set_retiring_nodes`](Self::set_retiring_nodes).
+    pub fn get_retiring_nodes(&self) -> NodeSet {
+        self.get_consensus().get_retiring_nodes()
+    }
+
     /// Declares the former voters whose replicas still run. They serve as sources of backfills.
     pub fn set_retiring_nodes(&self, nodes: NodeSet) {
         self.state.consensus.borrow_mut().set_retiring_nodes(nodes);

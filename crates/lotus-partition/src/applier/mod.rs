@@ -180,6 +180,11 @@ impl Applier {
         self.partition.applier.wake();
     }
 
+    /// Records that the replica at `node` can replay nothing before `start_index`.
+    pub fn handle_replayable_start(&mut self, node: NodeId, start_index: u64) {
+        self.replays.sources.record_start(node, start_index, self.partition.system.get_time());
+    }
+
     fn queue_replay(&mut self, query: ReplayQuery) {
         let Phase::Running(state) = &self.phase else { return };
         match query.find_loss(&state.ledger) {
@@ -465,8 +470,9 @@ impl Applier {
 impl Process for Applier {
     type Message = std::convert::Infallible;
 
-    fn handle_start(&mut self, _: &mut Context<Self>) -> Outcome {
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
         self.start_rebuild();
+        context.set_timer(self.replays.sources.poll(&self.partition));
         Ok(())
     }
 
@@ -480,6 +486,7 @@ impl Process for Applier {
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = context.get_time();
+        context.set_timer(self.replays.sources.poll(&self.partition));
         match self.phase {
             Phase::AwaitingHistory(time) if now < time => context.set_timer(time),
             Phase::AwaitingHistory(_) => self.start_rebuild(),

@@ -8,6 +8,7 @@ mod fair_queue;
 mod peer_search;
 mod ring_search;
 mod scan_jobs;
+mod sources;
 
 use super::Partition;
 use super::state::PartitionState;
@@ -22,6 +23,7 @@ use lotus_types::{FirmId, Fork, LabeledReport, NodeId, SessionId, charge_reducti
 use peer_search::PeerSearch;
 use ring_search::{RingResult, RingSearch};
 use scan_jobs::ScanJobs;
+use sources::ReplaySources;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -111,6 +113,7 @@ pub(super) struct Replays {
     long_replay_ends: BTreeMap<SessionId, u64>,
     /// When the queries that wait for other replicas are queued again, in order of time.
     peer_retries: VecDeque<(Time, SessionId)>,
+    pub sources: ReplaySources,
     is_active: bool,
 }
 
@@ -152,9 +155,10 @@ impl Replays {
         partition.applier.wake();
     }
 
-    /// Forgets everything, because the partition's state is rebuilt.
+    /// Forgets everything except `sources`, because the partition's state is rebuilt.
     pub fn reset(&mut self, partition: &Partition) {
-        let Self { queries, lanes, buffers, ring_search, .. } = std::mem::take(self);
+        let Self { queries, lanes, buffers, ring_search, sources, .. } = std::mem::take(self);
+        self.sources = sources;
         let scanners = lanes.map(|lane| lane.scans.scanner);
         drop_in_background(partition, (queries, scanners, buffers, ring_search));
     }

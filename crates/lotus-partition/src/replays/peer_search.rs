@@ -14,8 +14,6 @@ use lotus_types::{NodeId, charge_reductions};
 use std::time::Duration;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// A replica that has been suspected for this long is skipped, because the session's orders wait too.
-const SUSPICION_TIMEOUT: Duration = Duration::from_secs(4);
 /// The longest wait for a replica that is reachable, but rebuilds, backfills or scans.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -67,11 +65,13 @@ impl Replays {
         partition: &Partition,
     ) -> Option<u64> {
         let (Partition { group, peers, .. }, now) = (partition, partition.system.get_time());
+        let start_index = group.get_archive().find_replayable_start();
         let mut nodes = group.get_voters();
         nodes.retain(|&node| {
             node != peers.get_local_node()
                 && search.expiries.iter().all(|&(other, _)| other != node)
-                && peers.get_suspicion_time(node).is_none_or(|time| now < time + SUSPICION_TIMEOUT)
+                && (!peers.is_suspected(node)
+                    || self.sources.may_peer_replay_before(node, start_index, partition))
         });
         let deadline = *search.deadline.get_or_insert(now + ANSWER_TIMEOUT);
         if query.nonce.is_none() || nodes.is_empty() || now >= deadline {
@@ -91,7 +91,6 @@ impl Replays {
         }
         nodes.retain(|node| !search.asked_nodes.contains(node));
         for node in nodes {
-            let start_index = group.get_archive().find_replayable_start();
             query.send_to_peer(
                 node,
                 PeerReplayBody::Query { start_index },
@@ -115,7 +114,7 @@ impl Replays {
         let (query, group) =
             (ReplayQuery { gateway: node, nonce: None, session, after_number }, &partition.group);
         if let PeerReplayBody::Query { start_index } = body
-            && (group.is_disk_hung() || group.get_archive().find_replayable_start() >= start_index)
+            && !self.sources.may_replay_before(start_index, partition)
         {
             return query.send_to_peer(
                 node,

@@ -566,6 +566,10 @@ impl Consensus {
         self.core.is_current(now)
     }
 
+    pub fn get_retiring_nodes(&self) -> NodeSet {
+        self.core.peers.get_retiring_nodes()
+    }
+
     pub fn list_voters(&self) -> Vec<NodeId> {
         self.core.peers.list_voters()
     }

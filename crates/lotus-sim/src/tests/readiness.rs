@@ -84,7 +84,7 @@ fn replaces_the_disks_of_one_zone_after_another_without_waiting_for_a_timeout() 
     });
 }
 
-fn set_slow_backfill(plan: &mut Plan) {
+pub(super) fn set_slow_backfill(plan: &mut Plan) {
     set_small_files(plan);
     (plan.replica.catch_up_chunk_bytes, plan.replica.catch_up_bytes_per_second) =
         (4 << 10, 50 << 10);

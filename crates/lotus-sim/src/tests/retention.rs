@@ -177,15 +177,15 @@ fn reads_offline_the_days_that_only_one_replica_has_removed() {
     assert_eq!(violations, Vec::<String>::new());
 }
 
-/// Asserts whether a session gets a replay of the day that the nodes of `select_nodes` have removed.
-/// The third replica pauses at the login for `pause_duration`.
-fn replay_after_removal(
+/// Runs `script` after the nodes of `select_nodes` have removed the first day.
+fn run_after_removal(
     select_nodes: fn(Roles) -> Vec<usize>,
-    pause_duration: u64,
-    is_replay_expected: bool,
+    script: impl Fn(&mut Simulation, Roles) -> Verdict,
 ) {
     let adjust_plan = |plan: &mut Plan| {
-        set_small_files(plan);
+        let heal_delay = plan.control.heal_delay;
+        super::readiness::set_slow_backfill(plan);
+        plan.control.heal_delay = heal_delay;
         plan.replica.leader_return_delay = std::time::Duration::from_millis(100);
         plan.venue.session_heartbeat_interval = std::time::Duration::from_secs(10);
     };
@@ -200,46 +200,64 @@ fn replay_after_removal(
         wait_for_removal(simulation, &select_nodes(roles))?;
         send_traffic(simulation, 100)?;
         assert_eq!(simulation.find_leader(PARTITION), Some(roles.leader));
-        simulation.access_member(0, |member, context| member.disconnect(context));
-        simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
+        script(simulation, roles)
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
 
-        let position =
-            PartitionPosition { partition: PARTITION, last_report_number: 1, is_urgent: true };
-        let mut connection =
-            Connection::log_in_with_positions(simulation, GATEWAY, 1, vec![position]);
+/// Replaces the first member's connection with one that asks for the reports of the first day.
+fn request_replay(simulation: &mut Simulation) -> Connection {
+    simulation.access_member(0, |member, context| member.disconnect(context));
+    simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
+    let position =
+        PartitionPosition { partition: PARTITION, last_report_number: 1, is_urgent: true };
+    Connection::log_in_with_positions(simulation, GATEWAY, 1, vec![position])
+}
+
+/// Checks that the replay completes within 50 round trips, and whether it has the first day.
+fn check_replay(
+    simulation: &mut Simulation,
+    mut connection: Connection,
+    is_replay_expected: bool,
+) -> Verdict {
+    let mut messages = Vec::new();
+    for _ in 0..50 {
+        messages.extend(connection.receive_messages(simulation, ROUND_TRIP)?);
+    }
+    let (mut last_number, mut is_replayed) = (1, true);
+    for message in &messages {
+        match *message {
+            ServerMessage::Report(report) => {
+                last_number += 1;
+                assert_eq!(report.number, last_number);
+            }
+            ServerMessage::ReportsExpired { last_report_number, .. } => {
+                (last_number, is_replayed) = (last_report_number, false)
+            }
+            ServerMessage::ReplayComplete { last_report_number, .. } => {
+                assert_eq!((last_number, is_replayed), (last_report_number, is_replay_expected));
+                return Ok(());
+            }
+            _ => {}
+        }
+    }
+    Err(vec![format!("the replay is incomplete: {messages:?}")])
+}
+
+/// Asserts whether a session gets a replay of the day that the nodes of `select_nodes` have removed.
+/// The third replica pauses at the login for `pause_duration`.
+fn replay_after_removal(
+    select_nodes: fn(Roles) -> Vec<usize>,
+    pause_duration: u64,
+    is_replay_expected: bool,
+) {
+    run_after_removal(select_nodes, |simulation, roles| {
+        let connection = request_replay(simulation);
         if pause_duration > 0 {
             run_fault(simulation, &Fault::Pause { nodes: vec![roles.third] }, pause_duration)?;
         }
-        let mut messages = Vec::new();
-        for _ in 0..50 {
-            messages.extend(connection.receive_messages(simulation, ROUND_TRIP)?);
-        }
-
-        let (mut last_number, mut is_replayed) = (1, true);
-        for message in &messages {
-            match *message {
-                ServerMessage::Report(report) => {
-                    last_number += 1;
-                    assert_eq!(report.number, last_number);
-                }
-                ServerMessage::ReportsExpired { last_report_number, .. } => {
-                    (last_number, is_replayed) = (last_report_number, false)
-                }
-                ServerMessage::ReplayComplete { last_report_number, .. } => {
-                    assert_eq!(
-                        (last_number, is_replayed),
-                        (last_report_number, is_replay_expected)
-                    );
-                    return Ok(());
-                }
-                _ => {}
-            }
-        }
-        Err(vec![format!(
-            "the replay is incomplete after a pause of {pause_duration} ns: {messages:?}"
-        )])
+        check_replay(simulation, connection, is_replay_expected)
     });
-    assert_eq!(violations, Vec::<String>::new());
 }
 
 #[test]
@@ -258,6 +276,78 @@ fn replays_the_reports_that_only_a_paused_replica_retains_unless_it_stays_silent
         let select_nodes = |roles: Roles| vec![roles.leader, roles.successor];
         replay_after_removal(select_nodes, seconds * SECOND, is_replay_expected);
     }
+}
+
+#[test]
+fn replays_the_reports_that_only_a_hung_disk_retains_unless_it_stays_hung() {
+    for (seconds, is_replay_expected) in [(1, true), (5, false)] {
+        let select_nodes = |roles: Roles| vec![roles.leader, roles.successor];
+        run_after_removal(select_nodes, |simulation, roles| {
+            // Afterwards the reports are not in memory.
+            simulation.plan.retention.retained_day_count = None;
+            run_fault(simulation, &create_kill(&[roles.third]), ROUND_TRIP)?;
+            simulation.wait_until_healthy()?;
+            let hang = Fault::HangDisk { node: roles.third };
+            simulation.start_fault(&hang);
+            send_traffic(simulation, 10)?;
+            simulation.run_for(2 * SECOND)?;
+
+            let connection = request_replay(simulation);
+            simulation.run_for(seconds * SECOND)?;
+            simulation.end_fault(&hang);
+
+            check_replay(simulation, connection, is_replay_expected)
+        });
+    }
+}
+
+#[test]
+fn delays_no_replay_for_a_crashed_replica_with_the_same_retention() {
+    for is_leader in [false, true] {
+        run_after_removal(
+            |_| REPLICAS.into(),
+            |simulation, roles| {
+                simulation.run_for(SECOND)?;
+                let node = if is_leader { roles.leader } else { roles.third };
+                simulation.start_fault(&create_kill(&[node]));
+                simulation.run_for(SECOND)?;
+
+                let connection = request_replay(simulation);
+
+                check_replay(simulation, connection, false)
+            },
+        );
+    }
+}
+
+#[test]
+fn delays_no_replay_for_a_replica_that_backfills_later_entries() {
+    run_after_removal(
+        |_| REPLICAS.into(),
+        |simulation, roles| {
+            simulation.set_trading(false);
+            send_traffic(simulation, 10_000)?;
+            // Only the backfill tells the wiped node of the expiry.
+            simulation.plan.retention.retained_day_count = None;
+            let damage = Some(Damage::Wipe);
+            let wipe = Fault::Stop { nodes: vec![roles.third], is_power_loss: true, damage };
+            run_fault(simulation, &wipe, ROUND_TRIP)?;
+            simulation.wait_until(5 * SECOND, |simulation| {
+                let has_recovered = simulation.nodes[roles.third].has_recovered();
+                has_recovered.then_some(()).ok_or("the third replica is recovering".into())
+            })?;
+
+            let messages =
+                request_replay(simulation).receive_messages(simulation, 15 * ROUND_TRIP)?;
+
+            let missing_entry_count =
+                get_status(simulation, roles.third).history.missing_entry_count;
+            assert!(missing_entry_count > 0, "the backfill has ended");
+            let is_expiry = |message| matches!(message, ServerMessage::ReportsExpired { .. });
+            assert!(messages.into_iter().any(is_expiry), "the replay has not started");
+            Ok(())
+        },
+    );
 }
 
 #[test]
