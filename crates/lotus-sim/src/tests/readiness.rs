@@ -67,7 +67,11 @@ fn replaces_the_disks_of_one_zone_after_another_without_waiting_for_a_timeout() 
             simulation.run_for(SECOND)?;
         }
         simulation.wait_until_healthy()?;
-        assert!(get_control(simulation, 1).get_group().is_none());
+        // A node stops a replica only after a barrier, which a healthy layout does not imply.
+        simulation.wait_until(SECOND, |simulation| {
+            let is_stopped = get_control(simulation, 1).get_group().is_none();
+            is_stopped.then_some(()).ok_or("node 1 still runs its control replica".into())
+        })?;
         simulation.end_drain(2, 1);
         simulation.complete_administration()?;
         for (step, zone) in [&[3, 6][..], &[1, 4, 7], &[2, 5]].repeat(3).into_iter().enumerate() {
