@@ -8,7 +8,7 @@ use super::requests::get_message_type;
 use crate::SECOND;
 use lotus_types::{
     CancelReason, Liquidity, OrderId, PartitionId, Quantity, Report, ReportKind, Request,
-    RequestId, RequestLabel, Symbol, Timestamp,
+    RequestId, RequestKind, RequestLabel, Symbol, Timestamp,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -102,7 +102,12 @@ impl InDoubt {
     }
 
     pub fn record_replayed_request(&mut self, label: &RequestLabel, request_id: RequestId) {
-        if !self.numbers.is_empty() && self.replayed_requests.len() < MAX_JOURNALED_COUNT {
+        // A status request repeats its ids by design, and has no effect that a refusal could deny.
+        let is_status = label.kind == RequestKind::Status || label.kind.is_mass_status();
+        if !is_status
+            && !self.numbers.is_empty()
+            && self.replayed_requests.len() < MAX_JOURNALED_COUNT
+        {
             let added = (request_id, label.message_number);
             let entry = self.replayed_requests.entry(get_request_identity(label)).or_insert(added);
             *entry = added.max(*entry);

@@ -1,6 +1,7 @@
 //! Copies of executed requests under new numbers.
 
 use crate::fixture::*;
+use lotus_types::{RejectReason, ReportKind};
 
 const ORDER_TIME: &str = "20270115-08:00:01";
 const LATER_TIME: &str = "20270115-08:00:03";
@@ -133,4 +134,26 @@ fn refuses_no_lost_copy_whose_original_was_confirmed_at_a_later_sending_time() {
 #[should_panic(expected = "|380=4|")]
 fn known_issue_lost_renumbered_copy_refuses_filled_order() {
     resend_lost_copy(ORDER_TIME);
+}
+
+#[test]
+fn refuses_a_lost_status_request_that_repeats_a_replayed_one() {
+    for fields in ["35=H|11=a|55=AAPL", "35=AF|584=a|585=1|55=AAPL"] {
+        let (message_type, body) = fields.split_once('|').unwrap();
+        let mut gateway = Gateway::start();
+        gateway.send(&format!("{message_type}|34=2|{body}|52={ORDER_TIME}"));
+        let request = gateway.take_requests()[0];
+        gateway.log_on("34=4|52=20270115-08:00:05");
+        let (request_id, order_id) = (request.min_request_id, request.action.get_order_id());
+        let kind =
+            ReportKind::Rejected { request_id, order_id, reason: RejectReason::UnknownSymbol };
+        gateway.deliver_report((request.symbol, Some(request.label)), 1, kind);
+        gateway.complete_replay(1);
+        gateway.take_messages();
+
+        gateway.resend("35=4|34=1|123=Y|36=3");
+        gateway.send(&format!("{message_type}|34=3|{body}|52={LATER_TIME}|43=Y|122={ORDER_TIME}"));
+
+        gateway.expect_messages(&["45=3|380=4"]);
+    }
 }
