@@ -238,6 +238,14 @@ impl ClusterJournals {
         Ok(self.load_start(partition)?.ledger.trading_day.get_day_number())
     }
 
+    /// Returns the number of the first day whose start is in the retained history, unless a gap
+    /// begins that history.
+    pub fn load_first_whole_day_number(&self, partition: PartitionId) -> Result<u32, AuditError> {
+        let day = self.load_start(partition)?.ledger.trading_day;
+        let is_cut = day.journal_cuts.last().is_some_and(|cut| cut.0 == day.get_day_number());
+        Ok(day.get_day_number() + u32::from(is_cut))
+    }
+
     /// Returns the clusters that the partition's retained history names. After a restore, they can
     /// differ from the owner of the files. A history of release 0.1.0 names none.
     pub fn list_cluster_ids(&self, partition: PartitionId) -> Result<Vec<ClusterId>, AuditError> {

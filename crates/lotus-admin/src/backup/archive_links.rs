@@ -86,6 +86,7 @@ fn link_archives(source: &Path, target: &Path) -> Option<String> {
 fn link_with_timeout(directory: PathBuf, copies: Vec<JournalCopy>) -> Result<()> {
     let histories =
         Vec::from_iter(copies.iter().map(|copy| (copy.name.partition, copy.get_archive())));
+    let old_directory = directory.with_file_name(copies[0].cluster_id.to_string());
     let journals = Copies { finished: copies, ..Copies::default() }.into_journals();
     let mut first_day_number = u32::MAX;
     for (partition, _) in &histories {
@@ -93,10 +94,22 @@ fn link_with_timeout(directory: PathBuf, copies: Vec<JournalCopy>) -> Result<()>
     }
     let (sender, receiver) = channel();
     let thread = std::thread::spawn(move || {
-        let periods = list_periods(&directory.with_file_name(""), first_day_number)?;
-        histories.into_iter().try_for_each(|history| {
-            link_earlier_copies(&directory, &periods, history, || _ = sender.send(()))
-        })
+        let periods = list_periods(&old_directory, first_day_number)?;
+        let mut incomplete_partitions = Vec::new();
+        for history @ (partition, _) in histories {
+            let earliest =
+                link_earlier_copies(&directory, &periods, history, || _ = sender.send(()))?;
+            if earliest.as_ref().unwrap_or(&journals).load_first_whole_day_number(partition)?
+                > first_day_number
+            {
+                incomplete_partitions.push(partition.0);
+            }
+        }
+        anyhow::ensure!(
+            incomplete_partitions.is_empty(),
+            "no intact copies lead partitions {incomplete_partitions:?} back to the start of day {first_day_number}"
+        );
+        Ok(())
     });
     loop {
         match receiver.recv_timeout(ARCHIVE_TIMEOUT) {
@@ -112,26 +125,38 @@ fn link_with_timeout(directory: PathBuf, copies: Vec<JournalCopy>) -> Result<()>
 /// The directories of all clusters for each day number and part number.
 type Periods = BTreeMap<(u32, u32), Vec<PathBuf>>;
 
-fn list_periods(archive_directory: &Path, first_day_number: u32) -> Result<Periods> {
+/// The directories to which `old_directory` leads come first. Others may be those of a trial restore.
+fn list_periods(old_directory: &Path, first_day_number: u32) -> Result<Periods> {
     let mut periods = Periods::new();
-    for cluster in archive_directory.read_dir()? {
+    for cluster in old_directory.with_file_name("").read_dir()? {
         for path in cluster?.path().read_dir().into_iter().flatten().flatten().map(|it| it.path()) {
             if let Some(period) = parse_name(&path).filter(|(day, _)| *day >= first_day_number) {
                 periods.entry(period).or_default().push(path);
             }
         }
     }
+    for paths in periods.values_mut() {
+        let own_paths = paths.iter().filter(|path| path.starts_with(old_directory));
+        let entries = own_paths.flat_map(|path| path.read_dir()).flatten().flatten();
+        let targets = Vec::from_iter(entries.flat_map(|entry| entry.path().canonicalize()));
+        paths.sort_by_cached_key(|path| {
+            !path
+                .canonicalize()
+                .is_ok_and(|path| targets.iter().any(|target| target.starts_with(&path)))
+        });
+    }
     Ok(periods)
 }
 
 /// Links the copies that lead to `archive` into the new cluster's `directory`. Under the old id, the
-/// parts that follow them can have breaks which the restore has discarded.
+/// parts that follow them can have breaks which the restore has discarded. Returns the earliest copies.
 fn link_earlier_copies(
     directory: &Path,
     periods: &Periods,
     (partition, archive): (lotus_types::PartitionId, Archive),
     report_progress: impl Fn(),
-) -> Result<()> {
+) -> Result<Option<lotus_partition::audit::ClusterJournals>> {
+    let mut earliest_copies = None;
     let (mut index, mut earliest) = (archive.get_coverage().first_index, vec![archive]);
     for path in periods.values().rev().flatten() {
         report_progress();
@@ -152,8 +177,9 @@ fn link_earlier_copies(
             }
         }
         (index, earliest) = (first_index, archives);
+        earliest_copies = Some(copies);
     }
-    Ok(())
+    Ok(earliest_copies.map(Copies::into_journals))
 }
 
 /// Links `directory/PERIOD/NAME` to `path`, which is `OLD_ID/PERIOD/NAME` beside `directory`.

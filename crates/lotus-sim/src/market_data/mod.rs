@@ -79,6 +79,11 @@ pub(crate) fn check_streams(
         _ => None,
     });
     let day_count = day_number.map(|number| number - 1).or(ended_day_number).unwrap_or(0) as usize;
+    if ended_day_number.is_some_and(|number| number as usize > day_count) {
+        return Err(format!(
+            "day {day_number:?} is current, but day {ended_day_number:?} has ended"
+        ));
+    }
     let session_count =
         itch_events.iter().filter(|event| matches!(event, StreamEvent::SessionEnded(_))).count();
     compare_items("count of ended sessions", &[session_count], &[day_count])?;

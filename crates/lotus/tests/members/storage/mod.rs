@@ -186,6 +186,43 @@ fn waits_for_a_node_until_the_timeout_of_a_trade_file() {
 }
 
 #[test]
+fn links_the_parts_of_the_backups_own_cluster_and_reports_missing_ones() {
+    let (archive, restored) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let venue = start_venue_with_removed_part(|settings| {
+        settings.archive_directory = Some(archive.path().to_owned())
+    });
+    venue.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);
+    let backup = venue.directory.path().join("backup");
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    venue.cluster.stop().unwrap();
+    let (command, old_id) = (
+        format!("restore --from {}", backup.display()),
+        hex::encode(venue.cluster.get_config().cluster_id),
+    );
+    for other_id in ["0", "1", "2", "3", "4", "5", "g"] {
+        let mut copy = std::process::Command::new("cp");
+        lotus_testing::run_tool(copy.args(["-r", &old_id, other_id]).current_dir(&archive));
+    }
+
+    let output = run_lotus(&command, &restored.path().join("first"), 0);
+
+    assert!(!output.contains("cannot link"), "{output}");
+    let config = lotus_admin::load_cluster_config(&restored.path().join("first")).unwrap();
+    let part = archive.path().join(hex::encode(config.cluster_id)).join("day-000001-part-000001");
+    for entry in part.read_dir().unwrap() {
+        let target = entry.unwrap().path().read_link().unwrap();
+        assert!(target.starts_with(format!("../../{old_id}")), "{target:?}");
+    }
+
+    for entry in archive.path().read_dir().unwrap() {
+        std::fs::remove_dir_all(entry.unwrap().path()).unwrap();
+    }
+    let output = run_lotus(&command, &restored.path().join("second"), 0);
+
+    assert!(output.contains("partitions [0, 1, 2] back to the start of day 1"), "{output}");
+}
+
+#[test]
 fn waits_for_a_leader_until_the_timeout_of_a_trade_file() {
     let venue = Venue::start();
     venue.run_command(&format!("order new sell AAPL 100 99 {RETRIES}"), 0);
