@@ -1,4 +1,7 @@
 //! Checks the manual's rules for a change of the schedule on every short sequence of commands.
+//!
+//! [`Observations`] exempts two open bugs, which have their own tests below:
+//! `first_schedule_reopens_closed_new_venue` and `corrected_schedule_reopens_after_closing_uncross`.
 
 use super::*;
 
@@ -286,4 +289,31 @@ fn opens_with_a_corrected_first_schedule_unless_an_operator_has_closed_the_day()
 
         assert_eq!(market.run_at(11), (1, phase));
     }
+}
+
+#[test]
+#[should_panic(expected = "the closed day has opened again")]
+fn known_issue_corrected_schedule_reopens_after_closing_uncross() {
+    let mut market = Market::with_calendar(None);
+    market.run_at(5);
+    market.set_phase(Continuous);
+    market.set_phase(ClosingAuction);
+    market.set_calendar(6, Some(create_calendar([13, 14, 15, 16, 17, 18])));
+    assert_eq!(market.run_at(6), (1, Closed));
+
+    market.set_calendar(7, Some(REGULAR));
+
+    assert_eq!(market.run_at(11), (1, Closed), "the closed day has opened again");
+}
+
+#[test]
+#[should_panic(expected = "the closed day has opened again")]
+fn known_issue_first_schedule_reopens_closed_new_venue() {
+    let mut market = Market::with_calendar(None);
+    assert_eq!(market.run_at(10), (1, Continuous));
+    market.set_phase(Closed);
+
+    market.set_calendar(11, Some(REGULAR));
+
+    assert_eq!(market.run_at(11), (1, Closed), "the closed day has opened again");
 }
