@@ -165,6 +165,31 @@ fn continues_from_one_survivor_and_regains_three_copies() {
 }
 
 #[test]
+fn fails_a_forced_recovery_that_leaves_the_control_group_without_a_survivor() {
+    let venue = Venue::start();
+    venue.wait_until_replicated();
+    venue.cluster.stop().unwrap();
+    let config = venue.cluster.get_config();
+    let placement = lotus_admin::compute_placement(config);
+    let mut groups = lotus_replication::list_founded_groups(&placement, NodeId(0));
+    groups.retain(|(group, _)| *group != lotus_transport::CONTROL_GROUP);
+    (0..3).for_each(|node| venue.cluster.wipe_node(node).unwrap());
+    let identity = Identity { cluster_id: ClusterId(config.cluster_id), node_id: 0 };
+    create_store(Arc::new(OsFileSystem), &config.nodes[0].data_directory, identity, &groups)
+        .unwrap();
+    venue.cluster.start_node(0).unwrap();
+    venue.wait_for_status(|status| {
+        let text = status.nodes[0].status.to_string();
+        text.matches(r#""can_force_sole_voter":true"#).count() == usize::from(PARTITION_COUNT)
+    });
+
+    let text =
+        venue.run_operator_command("admin force-recovery --majority-lost --accept-data-loss", 1);
+
+    assert!(text.contains("the control group has not recovered"), "{text}");
+}
+
+#[test]
 fn hands_over_its_partitions_before_it_exits_on_sigterm() {
     let venue = Venue::start();
     // With only two nodes running, a failover after the stop could not elect a leader.

@@ -92,7 +92,10 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         partitions.retain(|partition| ids.contains(&partition.id.0) && partition.leader.is_none());
         let Some(first) = partitions.first() else {
             print_json(json!({ "recovered_groups": ids }))?;
-            return Ok(writeln!(output, "Partitions {ids:?} have recovered, and are closed.")?);
+            if !ids.is_empty() {
+                writeln!(output, "Partitions {ids:?} have recovered, and are closed.")?;
+            }
+            return Ok(());
         };
         for PartitionSummary { id, replicas, .. } in &partitions {
             for replica in replicas.iter().filter(|replica| replica.can_force_recovery) {
@@ -138,6 +141,7 @@ fn force_survivors(config: &ClusterConfig, arguments: &ForceRecoveryArguments) -
     let replicas = fetch_replicas();
     let mut unrecoverable_ids = find_unrecoverable_partitions(&replicas, config.partition_count);
     unrecoverable_ids.retain(is_selected);
+    let is_control_lost = unrecoverable_ids.pop_if(|id| *id == CONTROL_GROUP.0).is_some();
     let mut survivors = find_survivors(replicas);
     survivors.retain(|survivor| is_selected(&survivor.group.0));
     ensure!(
@@ -151,6 +155,9 @@ fn force_survivors(config: &ClusterConfig, arguments: &ForceRecoveryArguments) -
             output,
             "Partitions {unrecoverable_ids:?} have no replica that can continue alone."
         )?;
+    }
+    if is_control_lost {
+        writeln!(output, "The control group has no replica that can continue alone.")?;
     }
     writeln!(output, "{MAJORITY_WARNING}")?;
     confirm_data_loss(&mut output, arguments)?;
@@ -179,6 +186,11 @@ fn force_survivors(config: &ClusterConfig, arguments: &ForceRecoveryArguments) -
         "the survivors lead, but partitions {unrecoverable_ids:?} have not recovered; see \
          `lotus status --dir {}`",
         arguments.directory.display()
+    );
+    ensure!(
+        !is_control_lost,
+        "the survivors lead, but the control group has not recovered; start the missing nodes with \
+         empty data directories, and then run this again without --majority-lost"
     );
     writeln!(output, "The survivors lead. Start empty nodes to restore the other copies.")?;
     Ok(writeln!(output, "A gateway accepts logins only while it reaches a majority of the nodes.")?)

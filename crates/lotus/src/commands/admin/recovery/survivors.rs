@@ -46,7 +46,8 @@ pub(super) fn find_survivors(replicas: Vec<Replica>) -> Vec<Survivor> {
     find_best_replicas(replicas.clone()).into_values().filter(is_survivor).collect()
 }
 
-/// Returns the partitions that have neither a majority nor a survivor.
+/// Returns the partitions that have neither a majority nor a survivor, followed by the control
+/// group if that has neither.
 pub(super) fn find_unrecoverable_partitions(
     replicas: &[Replica],
     partition_count: u16,
@@ -55,6 +56,7 @@ pub(super) fn find_unrecoverable_partitions(
     let can_continue =
         |best: &Survivor| best.status.can_force_sole_voter || has_majority(best, replicas);
     (0..partition_count)
+        .chain([CONTROL_GROUP.0])
         .filter(|&id| !best_replicas.get(&GroupId(id)).is_some_and(can_continue))
         .collect()
 }
@@ -101,7 +103,7 @@ mod tests {
             (GroupId(2), 1, holder),
         ];
 
-        assert_eq!(find_unrecoverable_partitions(&replicas, 4), [1, 3]);
+        assert_eq!(find_unrecoverable_partitions(&replicas, 4), [1, 3, CONTROL_GROUP.0]);
     }
 
     #[test]
