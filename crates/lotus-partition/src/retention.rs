@@ -4,7 +4,7 @@ use super::Partition;
 use crate::history::{ClosedDays, HistoryError, PeriodEnd, list_period_ends};
 use crate::journal_copy::{COPY_STEP_INTERVAL, CopyName};
 use crate::status::RetentionStatus;
-use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process};
+use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,6 +14,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const ERROR_DELAY: Duration = Duration::from_secs(2);
 /// A step in the archive directory that takes this long is reported as a failure.
 const EXPORT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A backfill that delays a day is reported as a failure once it has made no progress for this long.
+const BACKFILL_TIMEOUT: Duration = Duration::from_secs(30);
 /// About this many replicas of a node copy their day at once.
 const CONCURRENT_COPY_COUNT: u32 = 12;
 
@@ -26,6 +28,9 @@ pub(super) struct Retention {
     has_timed_out: bool,
     /// The last [missed expiry](lotus_replication::Group::find_missed_expiry) that caused work.
     handled_expiry: Option<u64>,
+    /// The number of entries that awaited a backfill at the start of the work, if any did, and when
+    /// that number was first seen.
+    backfill_progress: Option<(u64, Time)>,
 }
 
 impl Retention {
@@ -37,6 +42,7 @@ impl Retention {
             job: None,
             has_timed_out: false,
             handled_expiry: None,
+            backfill_progress: None,
         }
     }
 
@@ -45,6 +51,22 @@ impl Retention {
             tracing::warn!(partition = %self.partition.id, %error, "cannot archive a closed day; retrying");
         }
         self.status.error = Some(error);
+    }
+
+    fn update_backfill_progress(&mut self) {
+        let missing_count = self.partition.group.get_status().history.missing_entry_count;
+        self.backfill_progress = (self.backfill_progress)
+            .filter(|&(old_count, _)| old_count == missing_count)
+            .or((missing_count > 0).then(|| (missing_count, self.partition.system.get_time())));
+    }
+
+    /// Returns whether a backfill that makes progress can end `error`. Until that has found where a
+    /// restored history starts, the replica also examines the linked copies of the old cluster.
+    fn awaits_backfill(&self, error: &HistoryError, now: Time) -> bool {
+        let is_linked_copy =
+            matches!(error, HistoryError::Storage(lotus_journal::Error::WrongIdentity { .. }));
+        (error.is_temporary() || is_linked_copy)
+            && self.backfill_progress.is_some_and(|(_, time)| now < time + BACKFILL_TIMEOUT)
     }
 
     /// Returns the work for the closed days, if one is unfinished and the archive holds them all.
@@ -83,6 +105,7 @@ impl Retention {
             partition.options,
         );
         days.lost_gaps = partition.group.list_lost_gaps();
+        self.update_backfill_progress();
         Some(days)
     }
 }
@@ -158,7 +181,9 @@ impl Process for Retention {
             }
             Err(error) if days.is_fatal(&error) => return Err(self.partition.stop_node(&error)),
             Err(error) => {
-                self.report_error(error.to_string());
+                if !self.awaits_backfill(&error, context.get_time()) {
+                    self.report_error(error.to_string());
+                }
                 self.handled_expiry = None;
                 ERROR_DELAY
             }

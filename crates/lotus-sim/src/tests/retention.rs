@@ -351,6 +351,43 @@ fn delays_no_replay_for_a_replica_that_backfills_later_entries() {
 }
 
 #[test]
+fn reports_a_day_that_awaits_a_backfill_only_once_that_has_stalled() {
+    let adjust_plan = |plan: &mut Plan| {
+        super::readiness::set_slow_backfill(plan);
+        plan.retention.archive_directory = Some(ARCHIVE_DIRECTORY.into());
+    };
+    let violations = run_script(0, adjust_plan, |simulation, Roles { third, .. }| {
+        simulation.set_trading(false);
+        let wipe =
+            Fault::Stop { nodes: vec![third], is_power_loss: true, damage: Some(Damage::Wipe) };
+        simulation.start_fault(&wipe);
+        trade_day(simulation, 1)?;
+        send_traffic(simulation, 10_000)?;
+        simulation.end_fault(&wipe);
+        simulation.wait_until(5 * SECOND, |simulation| {
+            let has_recovered = simulation.nodes[third].has_recovered();
+            has_recovered.then_some(()).ok_or("the third replica is recovering".into())
+        })?;
+        let reserve_size = simulation.plan.store.disk_reserve_size;
+        simulation.nodes[third].set_free_bytes(Some(reserve_size / 2));
+        let get_error = |simulation: &mut Simulation| {
+            simulation.nodes[third].get_status().unwrap().partitions.remove(0).retention.error
+        };
+
+        simulation.run_for(10 * SECOND)?;
+        assert_eq!(get_error(simulation), None);
+        simulation.run_for(30 * SECOND)?;
+        assert!(get_error(simulation).is_some());
+
+        simulation.nodes[third].set_free_bytes(None);
+        wait_for_days(simulation, &[third], 1)?;
+        assert_eq!(get_error(simulation), None);
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+#[test]
 fn reports_an_archive_directory_that_hangs_until_it_responds() {
     let violations = find_violations(0, set_retention, |simulation, Roles { third, .. }| {
         let queue = lotus_runtime::JobQueue::Export;
