@@ -5,6 +5,7 @@
 
 mod archive_links;
 mod contents;
+mod earlier_copies;
 mod restore;
 
 pub(crate) use contents::check_backup;

@@ -3,7 +3,7 @@
 //! The intact partitions are in `day-N`, and each piece is in a directory `incomplete-day-N*`. The
 //! first of those includes `day-N`, so that reading all of them yields each record once.
 
-use crate::day_parts::open_partition;
+use crate::day_parts::{open_partition, parse_name};
 use lotus_partition::journal_copy::{INCOMPLETE_PREFIX, UNREPLAYABLE_PREFIX, format_loss_marker};
 use lotus_types::PartitionId;
 use std::path::{Path, PathBuf};
@@ -25,6 +25,12 @@ fn parse_period_name<'a>(path: &'a Path, prefix: &str) -> Option<&'a str> {
     let name = path.file_name()?.to_str()?.strip_prefix(prefix)?;
     let end = ["-from-", "-to-"].iter().filter_map(|suffix| name.find(suffix)).min();
     Some(&name[..end.unwrap_or(name.len())])
+}
+
+/// Returns the day number and the part number, from 1, of a day, a part or a directory of pieces.
+pub(crate) fn parse_period(path: &Path) -> Option<(u32, u32)> {
+    let (day_name, (part_number, _)) = parse_position(path)?;
+    Some((parse_name(day_name.as_ref())?.0, part_number.try_into().ok()?))
 }
 
 /// Returns whether `partition` has a copy without a snapshot, or a loss marker, for the day or part
@@ -81,16 +87,17 @@ fn parse_position(path: &Path) -> Option<(&str, (u64, u64))> {
 /// that day that can have later entries, in order.
 pub(crate) fn list_later_directories(directory: &Path, is_part: bool) -> Vec<PathBuf> {
     let is_partial_day = is_part || parse_intact_name(directory).is_some();
-    let Some((day, position)) = parse_position(directory).filter(|_| is_partial_day) else {
+    let Some((day, (part_number, _))) = parse_position(directory).filter(|_| is_partial_day) else {
         return Vec::new();
     };
     let is_later = |path: &PathBuf| {
-        // The name of a full node's piece does not state its part.
+        // The name of a full node's piece does not state its part, nor that of a restored cluster's
+        // first piece its first index.
         let has_any_part =
             path.file_name().is_some_and(|name| name.to_string_lossy().contains("-to-"));
         path != directory
             && parse_position(path)
-                .is_some_and(|it| it.0 == day && (has_any_part || it.1 >= position))
+                .is_some_and(|it| it.0 == day && (has_any_part || it.1.0 >= part_number))
     };
     let mut paths = Vec::from_iter(iterate_siblings(directory).filter(is_later));
     paths.sort_by_key(|path| parse_position(path).map(|(_, position)| position));

@@ -5,14 +5,16 @@
 //! the one that Recovery commits when the cluster restarts. What a replica has not backfilled yet
 //! is read from the archives of the others.
 
-use crate::history::{HistoryError, LogView, SharedPrefix, apply_log, load_snapshot};
+use crate::history::{
+    HistoryError, LogView, SharedPrefix, apply_log, list_period_ends, load_snapshot,
+};
 use crate::trace::{OrderTrace, TraceFilter, Tracer};
 use lotus_book::Book;
 use lotus_journal::{ClusterId, GroupId, LogPosition, StateFile, StoreContents};
 use lotus_ledger::encoding::decode_sequence;
 use lotus_ledger::{
-    Amendments, ApplyError, Command, EntryHeader, OutputSink, ProtectionCommand, Replay,
-    RoutedReport,
+    Amendments, ApplyError, Command, EntryHeader, NumberedStream, OutputSink, ProtectionCommand,
+    Replay, RoutedReport,
 };
 use lotus_types::{
     AppliedRequest, BookControl, DayBoundary, FeedMessage, FirmId, Instrument, JournalRecord,
@@ -71,6 +73,15 @@ pub struct VerifySummary {
     pub snapshot_count: usize,
     /// The resting orders at `last_index`.
     pub order_count: usize,
+}
+
+/// Where a retained history starts.
+#[derive(Clone, Copy, Debug)]
+pub struct StartPosition {
+    /// The number of the day, and that of its part. An uncut day has only part 1.
+    pub period: (u32, u32),
+    /// Whether the history lacks the first entries of that part, because it follows a gap.
+    pub is_within_period: bool,
 }
 
 #[derive(Clone)]
@@ -233,17 +244,35 @@ impl ClusterJournals {
         Ok(self.load_start(partition)?.ledger.sessions.list_firms().into_iter().collect())
     }
 
-    /// Returns the number of the day that is current at the start of the retained history.
-    pub fn load_initial_day_number(&self, partition: PartitionId) -> Result<u32, AuditError> {
-        Ok(self.load_start(partition)?.ledger.trading_day.get_day_number())
+    /// Returns where in its trading days the partition's retained history starts.
+    pub fn load_start_position(&self, partition: PartitionId) -> Result<StartPosition, AuditError> {
+        let ledger = self.load_start(partition)?.ledger;
+        let (day, day_number) = (&ledger.trading_day, ledger.trading_day.get_day_number());
+        let cut_count = day.journal_cuts.iter().filter(|cut| cut.0 == day_number).count();
+        let period_start = list_period_ends(day).last().map_or(0, |end| end.index);
+        Ok(StartPosition {
+            period: (day_number, cut_count as u32 + 1),
+            is_within_period: ledger.applied_index > period_start,
+        })
     }
 
-    /// Returns the number of the first day whose start is in the retained history, unless a gap
-    /// begins that history.
-    pub fn load_first_whole_day_number(&self, partition: PartitionId) -> Result<u32, AuditError> {
-        let day = self.load_start(partition)?.ledger.trading_day;
-        let is_cut = day.journal_cuts.last().is_some_and(|cut| cut.0 == day.get_day_number());
-        Ok(day.get_day_number() + u32::from(is_cut))
+    /// Returns whether the last feed message of `earlier` precedes the retained history, and no
+    /// generation has made it void. Both must descend from one cluster.
+    pub fn continues_feed(
+        &self,
+        earlier: &Self,
+        partition: PartitionId,
+        report_progress: impl Fn(),
+    ) -> Result<bool, AuditError> {
+        let replicas = earlier.get_replicas(partition)?;
+        let replay = replay_replica(partition, &replicas[0], replicas, &mut (), |_| {
+            report_progress();
+            true
+        });
+        let number = replay?.ledger.feed_number;
+        let ledger = self.load_start(partition)?.ledger;
+        let fork = ledger.generations.find_fork(NumberedStream::Feed, number);
+        Ok(number <= fork.map_or(ledger.feed_number, |fork| fork.last_number))
     }
 
     /// Returns the clusters that the partition's retained history names. After a restore, they can

@@ -1,11 +1,11 @@
 //! Gives a restored cluster the archived history that precedes its backup.
 
+use super::earlier_copies::ArchivedPeriods;
 use crate::copies::{Copies, JournalCopy};
 use crate::day_parts::parse_name;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use lotus_config::ClusterConfig;
-use lotus_journal::{Archive, ClusterId};
-use std::collections::BTreeMap;
+use lotus_journal::ClusterId;
 use std::fs;
 use std::os::unix::fs::{MetadataExt, lchown, symlink};
 use std::path::{Component, Path, PathBuf};
@@ -47,15 +47,18 @@ pub(super) fn link_old_archive(
     {
         let name = ClusterId(config.cluster_id).to_string();
         let directory = config.path.with_file_name(path).join(name);
-        notices.extend(link_with_timeout(directory.clone(), copies).err().map(|error| {
-            format!(
-                "cannot link the earlier parts of the backup's days into {}: {error:#}; if there are \
-                 any, copy them there from the old cluster's directory before you export those days",
-                directory.display()
-            )
-        }));
+        let result = link_with_timeout(directory.clone(), copies);
+        notices.extend(result.unwrap_or_else(|error| vec![describe_failure(&directory, error)]));
     }
     notices
+}
+
+fn describe_failure(directory: &Path, error: anyhow::Error) -> String {
+    format!(
+        "cannot link the earlier parts of the backup's days into {}: {error:#}; if there are \
+         any, copy them there from the old cluster's directory before you export those days",
+        directory.display()
+    )
 }
 
 /// Links each cluster's directory in the old archive `source` into the new one, `target`, where the
@@ -83,33 +86,44 @@ fn link_archives(source: &Path, target: &Path) -> Option<String> {
     }
 }
 
-fn link_with_timeout(directory: PathBuf, copies: Vec<JournalCopy>) -> Result<()> {
+/// Returns a notice for each range of entries that it cannot link.
+fn link_with_timeout(directory: PathBuf, copies: Vec<JournalCopy>) -> Result<Vec<String>> {
     let histories =
         Vec::from_iter(copies.iter().map(|copy| (copy.name.partition, copy.get_archive())));
     let old_directory = directory.with_file_name(copies[0].cluster_id.to_string());
     let journals = Copies { finished: copies, ..Copies::default() }.into_journals();
     let mut first_day_number = u32::MAX;
     for (partition, _) in &histories {
-        first_day_number = first_day_number.min(journals.load_initial_day_number(*partition)?);
+        first_day_number = first_day_number.min(journals.load_start_position(*partition)?.period.0);
     }
     let (sender, receiver) = channel();
     let thread = std::thread::spawn(move || {
-        let periods = list_periods(&old_directory, first_day_number)?;
-        let mut incomplete_partitions = Vec::new();
+        let periods = ArchivedPeriods::find(&old_directory, first_day_number)?;
+        let (mut notices, mut incomplete_partitions) = (Vec::new(), Vec::new());
         for history @ (partition, _) in histories {
-            let earliest =
-                link_earlier_copies(&directory, &periods, history, || _ = sender.send(()))?;
-            if earliest.as_ref().unwrap_or(&journals).load_first_whole_day_number(partition)?
-                > first_day_number
-            {
-                incomplete_partitions.push(partition.0);
+            let copies = periods.select_copies(&journals, history, || _ = sender.send(()))?;
+            for (path, first_index) in copies.paths {
+                link_copy(&path, first_index, &directory)?;
+                _ = sender.send(());
             }
+            notices.extend(copies.gaps.iter().rev().map(|gap| {
+                format!(
+                    "no copy that can be linked replays entries {} to {} of partition {partition}, \
+                     so the exports of {} lack them",
+                    gap.start(),
+                    gap.end(),
+                    directory.display()
+                )
+            }));
+            incomplete_partitions.extend((!copies.has_day_start).then_some(partition.0));
         }
-        anyhow::ensure!(
-            incomplete_partitions.is_empty(),
-            "no intact copies lead partitions {incomplete_partitions:?} back to the start of day {first_day_number}"
-        );
-        Ok(())
+        if !incomplete_partitions.is_empty() {
+            let error = anyhow!(
+                "no intact copies lead partitions {incomplete_partitions:?} back to the start of day {first_day_number}"
+            );
+            notices.push(describe_failure(&directory, error));
+        }
+        Ok(notices)
     });
     loop {
         match receiver.recv_timeout(ARCHIVE_TIMEOUT) {
@@ -122,76 +136,27 @@ fn link_with_timeout(directory: PathBuf, copies: Vec<JournalCopy>) -> Result<()>
     }
 }
 
-/// The directories of all clusters for each day number and part number.
-type Periods = BTreeMap<(u32, u32), Vec<PathBuf>>;
-
-/// The directories to which `old_directory` leads come first. Others may be those of a trial restore.
-fn list_periods(old_directory: &Path, first_day_number: u32) -> Result<Periods> {
-    let mut periods = Periods::new();
-    for cluster in old_directory.with_file_name("").read_dir()? {
-        for path in cluster?.path().read_dir().into_iter().flatten().flatten().map(|it| it.path()) {
-            if let Some(period) = parse_name(&path).filter(|(day, _)| *day >= first_day_number) {
-                periods.entry(period).or_default().push(path);
-            }
-        }
-    }
-    for paths in periods.values_mut() {
-        let own_paths = paths.iter().filter(|path| path.starts_with(old_directory));
-        let entries = own_paths.flat_map(|path| path.read_dir()).flatten().flatten();
-        let targets = Vec::from_iter(entries.flat_map(|entry| entry.path().canonicalize()));
-        paths.sort_by_cached_key(|path| {
-            !path
-                .canonicalize()
-                .is_ok_and(|path| targets.iter().any(|target| target.starts_with(&path)))
-        });
-    }
-    Ok(periods)
-}
-
-/// Links the copies that lead to `archive` into the new cluster's `directory`. Under the old id, the
-/// parts that follow them can have breaks which the restore has discarded. Returns the earliest copies.
-fn link_earlier_copies(
-    directory: &Path,
-    periods: &Periods,
-    (partition, archive): (lotus_types::PartitionId, Archive),
-    report_progress: impl Fn(),
-) -> Result<Option<lotus_partition::audit::ClusterJournals>> {
-    let mut earliest_copies = None;
-    let (mut index, mut earliest) = (archive.get_coverage().first_index, vec![archive]);
-    for path in periods.values().rev().flatten() {
-        report_progress();
-        let mut copies = Copies::default();
-        if index <= 1 || copies.read_directory(path, |id| id == partition).is_err() {
-            continue;
-        }
-        copies.finished.retain(|copy| {
-            !copy.path.is_symlink() && copy.get_archive().precedes_any(&earliest, index)
-        });
-        let archives = Vec::from_iter(copies.finished.iter().map(JournalCopy::get_archive));
-        let first_indexes = archives.iter().map(|archive| archive.get_coverage().first_index);
-        let Some(first_index) = first_indexes.min() else { continue };
-        for (copy, archive) in copies.finished.iter().zip(&archives) {
-            // The new cluster archives the rest of a period in which its history starts.
-            if archive.get_last_position().index == index {
-                link_copy(&copy.path, directory)?;
-            }
-        }
-        (index, earliest) = (first_index, archives);
-        earliest_copies = Some(copies);
-    }
-    Ok(earliest_copies.map(Copies::into_journals))
-}
-
-/// Links `directory/PERIOD/NAME` to `path`, which is `OLD_ID/PERIOD/NAME` beside `directory`.
-fn link_copy(path: &Path, directory: &Path) -> Result<()> {
+/// Links `directory/PERIOD/NAME` to `path`, which is `OLD_ID/PERIOD/NAME` beside `directory`. Under the
+/// old id, the parts that follow it can have breaks which the restore has discarded.
+///
+/// A piece is always named by its `first_index`, because the new cluster may archive its own first
+/// piece of that period under the plain name.
+fn link_copy(path: &Path, first_index: Option<u64>, directory: &Path) -> Result<()> {
     let relative_path = path.strip_prefix(directory.with_file_name(""))?;
     let [old_id, period, name] = Vec::from_iter(relative_path)[..] else {
         bail!("{} is not the path of a copy", path.display());
     };
-    let old_directory = directory.with_file_name(old_id);
+    let mut period = period.to_string_lossy().into_owned();
+    if let Some(index) = first_index
+        && parse_name(period.as_ref()).is_none()
+        && !period.contains("-from-")
+    {
+        period += &format!("-from-{index}");
+    }
+    let (old_directory, parent) = (directory.with_file_name(old_id), directory.join(period));
     create_directory_like(directory, &old_directory)?;
-    create_directory_like(&directory.join(period), &old_directory)?;
-    Ok(symlink(Path::new("../..").join(relative_path), directory.join(period).join(name))?)
+    create_directory_like(&parent, &old_directory)?;
+    Ok(symlink(Path::new("../..").join(relative_path), parent.join(name))?)
 }
 
 /// The nodes must be able to write into `path`, and may run as another user than the restore.
@@ -208,3 +173,6 @@ fn create_directory_like(path: &Path, template: &Path) -> std::io::Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;
