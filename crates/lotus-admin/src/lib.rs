@@ -54,7 +54,9 @@ pub use members::{
     fetch_connections, fetch_open_orders, fetch_traces,
 };
 pub use names::{check_action, check_names};
-pub use nodes::{NodeAdministration, discover_nodes, merge_nodes, refresh_nodes};
+pub use nodes::{
+    MissingCertificate, NodeAdministration, discover_nodes, merge_nodes, refresh_nodes,
+};
 pub use ports::reserve_addresses;
 pub use protection::{
     OperatorRequest, execute_operator_action, execute_started_action, fetch_firm_risks,

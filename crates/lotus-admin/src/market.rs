@@ -1,11 +1,11 @@
 //! Reads and changes the trading day of a whole cluster through the admin API.
 
 use crate::broadcast::{call_all_nodes, list_responsive_nodes};
-use crate::{AdminClient, ClusterStatus, CommandStart};
+use crate::{AdminClient, ClusterStatus, CommandStart, SUPERSEDED_MESSAGE};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
 use lotus_partition::{MarketRequest, MarketStatus};
-use lotus_types::{PartitionId, TradingPhase};
+use lotus_types::PartitionId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -80,16 +80,11 @@ pub fn select_day_to_end(config: &ClusterConfig, timeout: Duration) -> Result<u3
     let get_start = CommandStart::start_timer();
     let statuses = wait_for_market_status(config, timeout)
         .context("cannot read the day number, so nothing was changed")?;
-    // No partition gets this request. It fails if a command has opened the market during the wait.
-    let create_probe = || MarketSubmission {
-        command_id: 0,
-        request: MarketRequest::SetPhase { phase: TradingPhase::Closed },
-        confirmed_partitions: statuses.iter().map(|status| status.partition).collect(),
-        start: get_start(),
-    };
-    call_nodes(config, |client| client.post_json("/market-commands", &create_probe()))
-        .and_then(merge_responses)
-        .context("nothing was changed")?;
+    let answers = call_all_nodes::<bool>(config, NODE_TIMEOUT, |client| {
+        client.post_json("/end-day-start", &get_start())
+    });
+    let is_admitted = answers.context("nothing was changed")?.into_values().all(|answer| answer);
+    ensure!(is_admitted, "nothing was changed: {SUPERSEDED_MESSAGE}");
     let get_opened_day = |status: &MarketStatus| match status.has_day_opened {
         true => status.day_number,
         false => status.ended_day_number,

@@ -51,6 +51,28 @@ pub(crate) fn list_members(config: &ClusterConfig, layout: Option<Layout>) -> Ve
     nodes.into_iter().filter(|node| !node.removed).collect()
 }
 
+/// The error of a registration for which no node can issue a certificate.
+#[derive(Debug)]
+pub struct MissingCertificate {
+    node: u16,
+    host: std::net::IpAddr,
+    /// The directory into which the operator must copy the certificate and its key.
+    pub tls_directory: std::path::PathBuf,
+}
+
+impl std::fmt::Display for MissingCertificate {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { node, host, tls_directory } = self;
+        write!(
+            formatter,
+            "no node has tls/ca.key, so nothing was registered; where that key is kept, run \
+             `lotus certificate --dir DIR --node {node} --host {host}`, copy tls/node-{node}.* into \
+             {} and repeat this command",
+            tls_directory.display()
+        )
+    }
+}
+
 /// Changes the nodes of a running cluster, and keeps the local cluster file up to date.
 pub struct NodeAdministration {
     /// The configuration, with every change so far.
@@ -129,13 +151,8 @@ impl NodeAdministration {
         let mut clients = (self.status.iterate_answers())
             .map(|(node, _)| AdminClient::for_cluster(config, node.admin_address));
         clients.find(|client| client.get_json(&path).unwrap_or(false)).with_context(|| {
-            format!(
-                "no node has tls/ca.key, so nothing was registered; where that key is kept, run \
-                 `lotus certificate --dir DIR --node {id} --host {}`, copy tls/node-{id}.* into {} \
-                 and repeat this command",
-                node.peer_address.ip(),
-                config.get_ca_file().with_file_name("").display()
-            )
+            let tls_directory = config.get_ca_file().with_file_name("");
+            MissingCertificate { node: id, host: node.peer_address.ip(), tls_directory }
         })
     }
 

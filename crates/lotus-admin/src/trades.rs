@@ -10,7 +10,7 @@ use lotus_partition::{TradePage, TradeQuery, TradeSide};
 use lotus_types::{BrokenSide, PartitionId, Sequence, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const TRADE_PAGE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -25,8 +25,18 @@ pub fn visit_trades(
 ) -> Result<bool> {
     let mut replicas = Replicas::find(config, partition, timeout)?;
     loop {
-        let page: TradePage =
-            replicas.post_json((partition, "trades"), &query, TRADE_PAGE_TIMEOUT)?;
+        let fetch_page = |replicas: &mut Replicas| {
+            replicas.post_json::<TradePage>((partition, "trades"), &query, TRADE_PAGE_TIMEOUT)
+        };
+        let start = Instant::now();
+        let page = match fetch_page(&mut replicas) {
+            // Every replica fails during an election, and one that has failed earlier may be back.
+            Err(_) if start.elapsed() < TRADE_PAGE_TIMEOUT => {
+                replicas = Replicas::find(config, partition, timeout)?;
+                fetch_page(&mut replicas)?
+            }
+            result => result?,
+        };
         page.sides.into_iter().try_for_each(&mut visit)?;
         let Some(next_index) = page.next_index else { return Ok(page.has_day_ended) };
         query.after_index = next_index;

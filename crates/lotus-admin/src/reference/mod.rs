@@ -106,7 +106,10 @@ impl Directory {
                 client.get_json(&format!("/reference/{resource}/{version}"))
             })
         };
-        let nodes = list_reference_nodes(config)?;
+        let mut nodes = list_reference_nodes(config)?;
+        // A change is confirmed without the isolated nodes.
+        let newest_version = nodes[0].0.node_version;
+        nodes.retain(|(node, _)| !node.is_isolated || node.node_version == newest_version);
         let mut result = fetch_from(&nodes[0].1);
         for (_, client) in &nodes[1..] {
             result = result.or_else(|_| fetch_from(client));
@@ -184,12 +187,17 @@ mod tests {
     use std::net::TcpListener;
 
     /// Answers like a node at `version`. Unless it `serves_records`, it closes those connections.
-    fn serve_reference(listener: TcpListener, version: u64, serves_records: bool) {
+    fn serve_reference(
+        listener: TcpListener,
+        version: u64,
+        serves_records: bool,
+        is_isolated: bool,
+    ) {
         for mut stream in listener.incoming().flatten() {
             let lines = BufReader::new(&stream).lines().map_while(Result::ok);
             let request = String::from_iter(lines.take_while(|line| !line.is_empty()));
             let body = if request.contains("/reference/versions") {
-                json!({ "node_version": version, "is_imported": true, "is_isolated": false,
+                json!({ "node_version": version, "is_imported": true, "is_isolated": is_isolated,
                         "is_updating_sessions": false, "partition_versions": [] })
             } else if serves_records && request.contains("/reference/records") {
                 json!({ "records": [], "version": version })
@@ -201,8 +209,8 @@ mod tests {
         }
     }
 
-    #[test]
-    fn reads_the_records_from_the_next_newest_node_if_one_fails() {
+    /// Fetches from nodes at versions 1 to 3, of which the newest fails.
+    fn fetch_version(are_older_nodes_isolated: bool) -> Result<u64> {
         let directory = tempfile::tempdir().unwrap();
         let options = LocalClusterOptions {
             node_count: 3,
@@ -215,9 +223,21 @@ mod tests {
         for (node, version) in config.nodes.iter_mut().zip(1..) {
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             node.admin_address = listener.local_addr().unwrap();
-            std::thread::spawn(move || serve_reference(listener, version, version < 3));
+            let is_isolated = are_older_nodes_isolated && version < 3;
+            std::thread::spawn(move || {
+                serve_reference(listener, version, version < 3, is_isolated)
+            });
         }
+        Directory::fetch(&config).map(|directory| directory.version)
+    }
 
-        assert_eq!(Directory::fetch(&config).unwrap().version, 2);
+    #[test]
+    fn reads_the_records_from_the_next_newest_node_if_one_fails() {
+        assert_eq!(fetch_version(false).unwrap(), 2);
+    }
+
+    #[test]
+    fn reads_no_older_records_from_an_isolated_node() {
+        assert_eq!(fetch_version(true).ok(), None);
     }
 }

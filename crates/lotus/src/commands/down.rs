@@ -3,6 +3,7 @@
 use crate::output::{print_result, run_with_progress};
 use lotus_admin::LocalCluster;
 use serde_json::json;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 /// Stop a local cluster and keep its files
@@ -27,7 +28,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     let is_local = cluster.get_config().is_local();
     let running_count = running_nodes.len();
-    let node_count = cluster.iterate_member_ids().count();
+    // A node that was just removed can still be running.
+    let node_count = BTreeSet::from_iter(cluster.iterate_member_ids().chain(running_nodes)).len();
     let text = match running_count {
         0 if is_local => "No node was running.".to_owned(),
         0 => "No node was running in this directory. Stop the nodes on their own machines."

@@ -3,7 +3,7 @@
 use super::UsageError;
 use super::admin::nodes::{NewNodeArguments, register_node, start_added_node};
 use anyhow::{Context, Result, ensure};
-use lotus_admin::{AdminClient, LocalCluster, NodeAdministration};
+use lotus_admin::{AdminClient, LocalCluster, MissingCertificate, NodeAdministration};
 use lotus_config::{ClusterFiles, Transaction, read_secret, write_cluster_files};
 use lotus_tls::{TlsOptions, TlsScope};
 use std::net::ToSocketAddrs;
@@ -42,7 +42,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         UsageError("pass --ca-file, or --private-network if the cluster has no TLS".to_owned())
     );
     let secret = read_secret(&secret_file)?;
-    let (mut cluster, registration) = Transaction::run(&directory, |transaction| {
+    let result = Transaction::run(&directory, |transaction| {
         // The directory has a cluster file if the machine has another node.
         if !LocalCluster::exists(&directory) {
             let scope = if ca_file.is_some() { TlsScope::Everywhere } else { TlsScope::Nowhere };
@@ -60,6 +60,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         let mut cluster = NodeAdministration::new(config);
         register_node(&mut cluster, &node).map(|registration| (cluster, registration))
-    })?;
+    });
+    if let Err(error) = &result
+        && let Some(MissingCertificate { tls_directory, .. }) = error.downcast_ref()
+    {
+        // The rollback has removed it. A failure here must not hide the instructions in `error`.
+        let _ = lotus_config::create_directories(tls_directory);
+    }
+    let (mut cluster, registration) = result?;
     start_added_node(&mut cluster, &directory, &node, registration).map(drop)
 }

@@ -131,12 +131,15 @@ fn joins_through_a_seed_over_tls_and_leaves_again() {
         addresses[0].port()
     );
     cluster.assert_failure(&format!("{join}/peer.secret"), 1, "401");
+    assert!(!cluster.get_path("machine").exists());
     let [key_file, offline_key_file] =
         ["cluster/tls/ca.key", "ca.key"].map(|name| cluster.get_path(name));
     std::fs::rename(&key_file, &offline_key_file).unwrap();
     cluster.assert_failure(&format!("{join}/admin.secret"), 1, "--node 3 --host 127.0.0.1");
     assert_eq!(cluster.fetch_status().nodes.len(), 3);
-    assert!(!cluster.get_path("machine").exists());
+    // Only the directory for the certificate remains.
+    let count_entries = |name| cluster.get_path(name).read_dir().unwrap().count();
+    assert_eq!(["machine", "machine/tls"].map(count_entries), [1, 0]);
     std::fs::rename(&offline_key_file, &key_file).unwrap();
     assert!(cluster.run_command(&format!("{join}/admin.secret")).contains("node 3 in zone 2"));
     // An interrupted command has not stored the certificate.

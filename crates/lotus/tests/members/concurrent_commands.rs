@@ -80,6 +80,18 @@ fn keeps_a_halt_that_is_made_while_a_resume_waits() {
 }
 
 #[test]
+fn logs_no_change_of_the_phase_for_an_end_of_day() {
+    let venue = Venue::start();
+    let read_log = |node| fs::read_to_string(venue.cluster.get_log_file(node)).unwrap();
+    let read_logs = || String::from_iter((0..3).map(read_log));
+
+    venue.run_command("admin end-day", 0);
+
+    wait_until(|| read_logs().contains("EndDay"));
+    assert!(!read_logs().contains("SetPhase"), "{}", read_logs());
+}
+
+#[test]
 fn keeps_a_day_that_is_opened_while_an_end_of_day_waits() {
     let venue = Venue::start();
     venue.run_command("admin end-day", 0);
@@ -209,6 +221,44 @@ fn adds_a_node_only_after_another_command_has_released_the_directory() {
     drop(lock);
     let output = child.wait_with_output().unwrap();
     assert_eq!(count_nodes(), 4, "{}", format_output(&output));
+}
+
+#[test]
+fn adds_one_node_for_two_queued_replacements() {
+    let venue = Venue::start();
+    let config = venue.cluster.get_config();
+    let lock = ReferenceFiles::lock_directory(config, TIMEOUT).unwrap();
+    let children = [2, 3].map(|host| {
+        start_queued_command(&venue, &format!("admin replace 0 --host 127.0.0.{host} --timeout 0"))
+    });
+
+    drop(lock);
+
+    let outputs = children.map(|child| format_output(&child.wait_with_output().unwrap()));
+    assert_eq!(ClusterConfig::load(&config.path).unwrap().nodes.len(), 4, "{outputs:?}");
+}
+
+#[test]
+fn restarts_no_node_after_losing_the_lease() {
+    let (venue, has_probed) = (Venue::start(), Arc::new(AtomicBool::new(false)));
+    venue.wait_until_replicated();
+    for node in 0..3 {
+        let has_probed = has_probed.clone();
+        intercept_commands(&venue, node, move |line| {
+            // The command probes the disks once it has the lease.
+            let is_lost = has_probed.fetch_or(line.contains("/trades"), SeqCst);
+            (is_lost && line.contains("/restart-lease")).then(|| "false".to_owned())
+        });
+    }
+
+    wait_until(|| {
+        has_probed.store(false, SeqCst);
+        let command = "admin rolling-restart --node 0 --timeout 0 --command false";
+        let output = venue.run_operator_command(command, 1);
+
+        assert!(!output.contains("--command failed"), "{output}");
+        output.contains("another rolling restart") && has_probed.load(SeqCst)
+    });
 }
 
 #[test]

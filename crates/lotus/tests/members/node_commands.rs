@@ -776,3 +776,35 @@ fn refuses_to_drain_the_last_gateway_that_is_not_cut_off() {
         format!("{:#}", result.unwrap_err()).contains("the last active gateway")
     });
 }
+
+#[test]
+fn writes_a_trade_file_although_every_replica_fails_once() {
+    let venue = start_venue(|_| {});
+    for node in 0..3 {
+        let has_failed = Arc::new(AtomicBool::new(false));
+        intercept_commands(&venue, node, move |line| {
+            let is_query = line.contains("POST /partitions/0/trades");
+            (is_query && !has_failed.swap(true, Ordering::SeqCst)).then(|| "?".to_owned())
+        });
+    }
+    let path = venue.directory.path().join("trades.csv");
+
+    let command = format!("admin trade-file {} --timeout 60", path.display());
+    let output = venue.run_operator_command(&command, 0);
+
+    assert!(output.contains("Wrote 0 rows"), "{output}");
+}
+
+#[test]
+fn counts_a_removed_node_that_it_stops_among_the_nodes() {
+    let venue = Venue::start();
+    let _added_nodes = AddedNodes(&venue);
+    venue.run_operator_command("admin add-node --role gateway", 0);
+    let mut config = lotus_config::ClusterConfig::load(&venue.cluster.get_config().path).unwrap();
+    config.nodes[3].removed = true;
+    config.store_nodes(&config.nodes).unwrap();
+
+    let output = venue.run_operator_command("down", 0);
+
+    assert!(output.contains("Stopped 4 of 4 nodes"), "{output}");
+}

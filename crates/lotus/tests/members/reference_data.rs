@@ -509,3 +509,11 @@ fn refuses_to_list_a_reserved_symbol() {
     let error = venue.cluster.get_config().load_reference_data().map(drop).unwrap_err();
     assert!(error.to_string().contains("reserved"), "{error}");
 }
+
+#[test]
+fn refuses_a_reference_price_for_a_delisted_instrument() {
+    let venue = Venue::start();
+    venue.run_command("admin delist-instrument AAPL", 0);
+
+    venue.assert_output("admin reference-price AAPL 100", 1, "the symbol AAPL is not listed");
+}

@@ -99,7 +99,9 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::AddNode { directory, node } => {
             let mut cluster = open_cluster(&directory)?;
-            let registration = lock_and_register_node(&mut cluster, &node)?;
+            let lock = lock_cluster(&mut cluster)?;
+            let registration = register_node(&mut cluster, &node)?;
+            drop(lock);
             start_added_node(&mut cluster, &directory, &node, registration).map(drop)
         }
         Command::Drain(arguments) => drain_node(&mut open_node(&arguments)?, &arguments),
@@ -147,14 +149,11 @@ pub fn register_node(
     Ok((cluster.add_node(addresses, *zone, roles, *replaced_node)?, reservation))
 }
 
-fn lock_and_register_node(
-    cluster: &mut NodeAdministration,
-    arguments: &NewNodeArguments,
-) -> Result<Registration> {
-    let _lock = cluster.lock_directory()?;
+fn lock_cluster(cluster: &mut NodeAdministration) -> Result<std::fs::File> {
+    let lock = cluster.lock_directory()?;
     // The previous holder may have added a node.
     *cluster = NodeAdministration::new(cluster.config.clone());
-    register_node(cluster, arguments)
+    Ok(lock)
 }
 
 /// Completes the removal of a node that the cluster has removed, but the cluster file has not.
@@ -258,7 +257,11 @@ fn replace_node(old: &RemovalArguments, machine: MachineArguments) -> Result<()>
     let mut cluster = open_cluster(directory)?;
     // A local node gets new ports each time, so its address cannot identify a repetition.
     let command = UnconfirmedCommand::new(&cluster.config, &format!("replace-{node}"));
-    let added_node = command.read_parameters()?.and_then(|id| find_member(&cluster, id).ok());
+    let find_added_node = |cluster: &NodeAdministration| {
+        command.read_parameters().map(|id| find_member(cluster, id?).ok())
+    };
+    let added_node = find_added_node(&cluster)?;
+    let recorded_id = added_node.as_ref().map(|added| added.id);
     // Without `added_node`, a removal was that of another command, and replaced nothing.
     if added_node.is_some() && complete_removal(&mut cluster, node)? {
         return command.confirm_command();
@@ -273,9 +276,15 @@ fn replace_node(old: &RemovalArguments, machine: MachineArguments) -> Result<()>
     let id = match added_node {
         Some(id) if check_answer(&cluster.status, id).is_ok() => id,
         _ => {
+            let lock = lock_cluster(&mut cluster)?;
+            ensure!(
+                find_added_node(&cluster)?.is_none_or(|added| Some(added.id) == recorded_id)
+                    && find_member(&cluster, node).is_ok(),
+                "nothing was changed; another command is replacing or has removed node {node}"
+            );
             let registration = match added_node {
                 Some(id) if host.is_none() => (find_member(&cluster, id)?, None),
-                _ => lock_and_register_node(&mut cluster, &new)?,
+                _ => register_node(&mut cluster, &new)?,
             };
             // A node that this command registered but did not record has never run.
             let id = registration.0.id;
@@ -287,6 +296,7 @@ fn replace_node(old: &RemovalArguments, machine: MachineArguments) -> Result<()>
                  first, or use other ports"
             );
             command.write_parameters(&id)?;
+            drop(lock);
             start_added_node(&mut cluster, directory, &new, registration)?
         }
     };

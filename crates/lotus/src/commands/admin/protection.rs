@@ -3,7 +3,7 @@
 use super::Target;
 use crate::arguments::SwitchOperation;
 use crate::output::print_result;
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use lotus_access::{RecordKey, ReferenceRecord};
 use lotus_admin::{CommandStart, Directory, check_action, check_names, execute_started_action};
 use lotus_types::{FirmId, OperatorAction, Price, SessionId, Symbol};
@@ -90,6 +90,7 @@ fn set_reference_price(symbol: Symbol, price: Price, target: &Target) -> Result<
     else {
         return check_names(&directory, action);
     };
+    ensure!(!listing.is_delisted, lotus_partition::MarketError::UnknownSymbol(symbol));
     let (max_price, _) =
         directory.resolve_settings(&config.settings)?.get_trading_rules().get_order_maximums();
     if listing.instrument.check_reference_price(price, max_price).is_err()

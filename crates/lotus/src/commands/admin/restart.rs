@@ -2,7 +2,7 @@
 
 use super::nodes::{find_member, open_cluster, wait_until};
 use crate::output::print_result;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use lotus_admin::{
     AdminClient, ClusterStatus, NodeAdministration, PartitionSummary, ReplicaSummary,
 };
@@ -54,18 +54,27 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
     }
     nodes.iter().try_for_each(|node| check_start(&cluster.config, node))?;
     let (config, timeout) = (cluster.config.clone(), Duration::from_secs(timeout_seconds));
-    lotus_admin::run_with_restart_lease(&config, timeout, || {
-        restart_nodes(&mut cluster, &nodes, command.as_deref(), timeout_seconds)
-    })
+    while !nodes.is_empty() {
+        repeat_until_timeout(timeout_seconds, |_| {
+            let count = lotus_admin::run_with_restart_lease(&config, timeout, |has_lease| {
+                restart_nodes(&mut cluster, &nodes, command.as_deref(), timeout_seconds, has_lease)
+            })?;
+            nodes.drain(..count);
+            Ok((count == 0).then(|| anyhow!("another rolling restart may have taken the lease")))
+        })?;
+    }
+    Ok(())
 }
 
+/// Returns how many of `nodes` it has restarted. That is all of them, unless it loses the lease.
 fn restart_nodes(
     cluster: &mut NodeAdministration,
     nodes: &[NodeConfig],
     command: Option<&str>,
     timeout_seconds: u64,
-) -> Result<()> {
-    for node in nodes {
+    has_lease: &dyn Fn() -> bool,
+) -> Result<usize> {
+    for (index, node) in nodes.iter().enumerate() {
         let id = node.id;
         check_redundancy(&cluster.status, id)?;
         wait_until_stoppable(cluster, id, timeout_seconds)?;
@@ -74,6 +83,9 @@ fn restart_nodes(
         };
         let incarnation = get_incarnation(&cluster.status);
         check_start(&cluster.config, node)?;
+        if !has_lease() {
+            return Ok(index);
+        }
         restart_node(&cluster.config, node, command)?;
         wait_until(cluster, timeout_seconds, |status| {
             let is_new = get_incarnation(status).is_some_and(|actual| Some(actual) != incarnation);
@@ -92,7 +104,7 @@ fn restart_nodes(
         });
         print_result(format!("Restarted node {id}."), json!({ "node": id, "state": "restarted" }))?;
     }
-    Ok(())
+    Ok(nodes.len())
 }
 
 /// Returns once the status directly after a probe of the disks allows stopping `node`. An idle disk

@@ -1,4 +1,4 @@
-//! `GET /market`, `POST /market` and `POST /market-commands`.
+//! `GET /market`, `POST /market`, `POST /market-commands` and `POST /end-day-start`.
 
 use super::{Answer, Api, ApiError};
 use axum::extract::State;
@@ -7,11 +7,13 @@ use axum::{Json, Router};
 use lotus_admin::{CommandStart, MarketResponse, MarketSubmission, SUPERSEDED_MESSAGE};
 use lotus_node::MarketPass;
 use lotus_partition::MarketRequest;
+use lotus_types::TradingPhase;
 
 pub(super) fn create_routes() -> Router<Api> {
     Router::new()
         .route("/market", get(get_market).post(submit_request))
         .route("/market-commands", post(submit_command))
+        .route("/end-day-start", post(admit_end_of_day))
 }
 
 async fn get_market(State(api): State<Api>) -> Answer<MarketResponse> {
@@ -36,6 +38,14 @@ async fn submit_command(
     let mut pass = MarketPass::new(Some(command_id));
     pass.confirmed_partitions = confirmed_partitions;
     run_market_pass(&api, Some((request, start)), pass).await.map(Json)
+}
+
+/// Orders an end of day like a close, but changes no partition. Answers false if a later command has
+/// opened the market.
+async fn admit_end_of_day(State(api): State<Api>, Json(start): Json<CommandStart>) -> Answer<bool> {
+    tracing::info!("an operator started an end of day");
+    let close = MarketRequest::SetPhase { phase: TradingPhase::Closed };
+    api.execute(move |running| running.command_order.admit_request(close, start)).await.map(Json)
 }
 
 /// Submits `request`, if any, and returns the trading day of each partition that the node leads.
