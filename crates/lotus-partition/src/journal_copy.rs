@@ -122,12 +122,21 @@ impl Backup {
     }
 
     /// Writes the copy into a subdirectory of `directory`. It blocks, and calls `pause` between steps.
+    ///
+    /// If retention removes entries that it needs, it deletes what it has written and fails with
+    /// [`HistoryError::Expired`]. A new capture can then be written into the same `directory`.
     pub fn write(self, directory: &Path, mut pause: impl FnMut()) -> Result<(), HistoryError> {
         let indexes = self.log.archive.find_replayable_start()..=self.log.get_last_index();
         let first_index = *indexes.start();
-        let snapshot = self.compute_missing_snapshot(first_index)?;
+        let snapshot = self.compute_missing_snapshot(first_index);
         let (LogView { archive, tail, .. }, path) =
             (self.log, directory.join(self.name.to_string()));
+        let needed_index = first_index.min(*indexes.end()).max(1);
+        let find_expiry = || {
+            let index = archive.get_coverage().first_index;
+            (index > needed_index).then_some(HistoryError::Expired(index))
+        };
+        let snapshot = find_expiry().map_or(snapshot, Err)?;
         let mut copy = archive.start_copy(&path, indexes, tail)?;
         if let Some(snapshot) = snapshot {
             copy.write_snapshot(&snapshot)?;
@@ -141,10 +150,13 @@ impl Backup {
             match copy.copy_part() {
                 Ok(false) => return Ok(copy.finish()?),
                 Ok(true) => pause(),
+                Err(error) if let Some(expiry) = find_expiry() => {
+                    tracing::info!(%error, "retention has removed entries during their backup");
+                    copy.discard_files()?;
+                    return Err(expiry);
+                }
                 // The failed read makes the replica fetch that file from a peer.
-                Err(error)
-                    if error.is_damage() && archive.get_coverage().first_index <= first_index =>
-                {
+                Err(error) if error.is_damage() => {
                     let poll_repair = |_| {
                         pause();
                         is_repaired()
@@ -204,6 +216,28 @@ mod tests {
             let snapshot = result.ok().map(|copy| copy.read_snapshot(index).unwrap());
             assert_eq!(snapshot, is_repaired.then(|| b"state".to_vec()));
         }
+    }
+
+    #[test]
+    fn permits_a_new_capture_if_retention_removes_the_start_of_a_backup() {
+        let mut log = TestLog::new();
+        let remove_day = |log: &TestLog, index| {
+            // Copying this takes two steps.
+            log.archive.write_snapshot(index, &vec![0; 1 << 20]).unwrap();
+            log.archive.set_first_index(index).unwrap();
+            while log.archive.remove_expired_file().unwrap() {}
+        };
+        (1..=4).for_each(|id| log.append_actions(1, [create_order(id, Side::Sell, id)]));
+        remove_day(&log, 2);
+
+        let error = write_backup(&log, || remove_day(&log, 4)).err();
+        let copy = write_backup(&log, || {}).unwrap();
+
+        assert!(matches!(error, Some(HistoryError::Expired(4))), "{error:?}");
+        assert_eq!(
+            (copy.list_snapshots(), copy.list_held_ranges(&(1..=6))),
+            (vec![4], vec![4..=6])
+        );
     }
 
     #[test]

@@ -135,6 +135,13 @@ impl ArchiveCopy {
         Ok(true)
     }
 
+    /// Removes what it has written, so that a copy of other indexes can start in the same directory.
+    pub fn discard_files(self) -> Result<()> {
+        let directory = &self.target.0.directory;
+        directory.list_names()?.iter().try_for_each(|name| directory.remove_file(name))?;
+        directory.sync()
+    }
+
     pub(crate) fn get_stored_group(&self) -> StoredGroup {
         StoredGroup {
             base: self.target.get_last_position(),

@@ -1,18 +1,22 @@
 //! `POST /partitions/{partition}/backup`, which answers once the copy is durable, and
 //! `GET /backup/owner`.
 
-use super::{Answer, Api};
+use super::{Answer, Api, ApiError};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use lotus_admin::BackupRequest;
-use lotus_partition::journal_copy::COPY_STEP_INTERVAL;
+use lotus_partition::HistoryError;
+use lotus_partition::journal_copy::{Backup, COPY_STEP_INTERVAL};
 use lotus_types::PartitionId;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use tokio::sync::Semaphore;
+
+/// A copy starts again each time that retention removes entries which it has not copied yet.
+const MAX_ATTEMPT_COUNT: u32 = 16;
 
 /// A node serves one request at a time. A closed connection releases the permit, because the copy
 /// may be blocked on its target indefinitely.
@@ -61,6 +65,25 @@ async fn write_backup(
     let (_permit, guard) = (COPY_PERMITS.try_acquire().ok())
         .zip(DirectoryGuard::try_acquire(canonical_path))
         .ok_or((StatusCode::CONFLICT, "this node is writing another backup".to_owned()))?;
+    let (guard, mut attempt_count) = (Arc::new(guard), 0);
+    let create_error = |cause: String| (StatusCode::INTERNAL_SERVER_ERROR, cause);
+    loop {
+        let backup = capture_backup(&api, partition, min_index).await?;
+        let (guard, directory) = (guard.clone(), directory.clone());
+        let write = move || {
+            let _guard = guard;
+            backup.write(&directory, || std::thread::sleep(COPY_STEP_INTERVAL))
+        };
+        attempt_count += 1;
+        let result = tokio::task::spawn_blocking(write).await;
+        match result.map_err(|error| create_error(error.to_string()))? {
+            Err(HistoryError::Expired(_)) if attempt_count < MAX_ATTEMPT_COUNT => {}
+            result => return result.map(Json).map_err(|error| create_error(error.to_string())),
+        }
+    }
+}
+
+async fn capture_backup(api: &Api, partition: u16, min_index: u64) -> Result<Backup, ApiError> {
     let (id, mut previous) = (PartitionId(partition), None);
     let backup = loop {
         let backup = api.execute(move |running| running.node.capture_backup(id, previous));
@@ -85,13 +108,5 @@ async fn write_backup(
         );
         return Err((StatusCode::CONFLICT, message));
     }
-    let write = move || {
-        let _guard = guard;
-        backup.write(&directory, || std::thread::sleep(COPY_STEP_INTERVAL))
-    };
-    let create_error = |cause: String| (StatusCode::INTERNAL_SERVER_ERROR, cause);
-    let result = tokio::task::spawn_blocking(write)
-        .await
-        .map_err(|error| create_error(error.to_string()))?;
-    result.map(Json).map_err(|error| create_error(error.to_string()))
+    Ok(backup)
 }
