@@ -141,6 +141,11 @@ impl Tracer {
         })
     }
 
+    /// Forgets what the earlier passes have found.
+    pub fn restart_search(&mut self) {
+        *self = Self::new(self.filter.clone());
+    }
+
     /// Numbers the orders that rest in the state from which a pass starts.
     pub fn start_pass(&mut self, Replay { ledger, books, .. }: &Replay) {
         for book in books.iterate_books() {

@@ -14,16 +14,27 @@ pub struct ArchivedReplay {
 }
 
 impl History {
-    /// Opens every readable copy, by any node of any cluster, of a part of the day `day_number`.
+    /// Opens every readable copy, by any node of any cluster, of a part of the day `day_number`, and
+    /// of the later days that separate those parts from the retained history.
     pub fn open_archived_parts(
         &self,
         archive_directory: &Path,
         partition: PartitionId,
         day_number: u32,
     ) -> Vec<Archive> {
-        let prefix = format_day_name(day_number) + "-part-";
-        let prefixes = [&*prefix, &format_copy_prefix(partition)];
-        self.log.archive.open_related_copies(archive_directory, prefixes)
+        let (archive, copy_prefix) = (&self.log.archive, format_copy_prefix(partition));
+        let open_copies = |prefix: String| {
+            archive.open_related_copies(archive_directory, [&prefix, &copy_prefix])
+        };
+        let mut copies = open_copies(format_day_name(day_number) + "-part-");
+        if !copies.is_empty()
+            && let Some(start) =
+                load_snapshot(archive, archive.find_replayable_start(), self.hash_seed)
+        {
+            let later_days = (day_number..=start.ledger.trading_day.get_day_number()).skip(1);
+            copies.extend(later_days.map(format_day_name).flat_map(open_copies));
+        }
+        copies
     }
 
     /// Selects those of `copies` that lead to the retained history, and starts at the first.

@@ -115,6 +115,46 @@ fn replay_archived_day(log: &TestLog) -> Vec<u8> {
 }
 
 #[test]
+fn finds_the_trades_of_a_cut_day_after_later_periods_have_been_removed() {
+    let mut log = TestLog::new();
+    append_order(&mut log, 1);
+    log.append_actions(2, [create_order(1, Side::Buy, 1)]);
+    log.append_commands([Command::Market(MarketCommand::CutJournal(0))]);
+    end_day(&mut log, 1);
+    end_day(&mut log, 2);
+    log.append_commands([Command::Market(MarketCommand::CutJournal(1))]);
+    run_retention(&log, 0, &log).unwrap();
+    assert_eq!(list_archived_days(&log).len(), 4);
+    let history = log.get_history();
+
+    let copies = history.open_archived_parts(ARCHIVE_DIRECTORY.as_ref(), PartitionId(0), 1);
+    let mut archived = history.start_archived_replay(&copies).unwrap();
+    let query = TradeQuery { day_number: 1, firm: None, after_index: 0 };
+    let page = history.find_archived_trades(&mut archived, query).unwrap();
+
+    assert_eq!((page.sides.len(), page.has_day_ended), (2, true));
+}
+
+#[test]
+fn traces_from_one_start_if_retention_removes_a_day_between_the_passes() {
+    let mut log = TestLog::new();
+    append_order(&mut log, 7);
+    log.append_actions(2, [create_order(1, Side::Buy, 7)]);
+    end_day(&mut log, 1);
+    let filter = crate::trace::TraceFilter { id: "7".to_owned(), symbol: None, session: None };
+    let mut search =
+        TraceSearch::new(log.get_history(), TraceQuery { filter, first_day_number: 1 });
+    while search.count_results() == 0 {
+        assert!(search.run_step().unwrap().is_none());
+    }
+
+    run_retention(&log, 0, &log).unwrap();
+    let traces = std::iter::repeat_with(|| search.run_step().unwrap()).flatten().next().unwrap();
+
+    assert_eq!(Vec::from_iter(traces.iter().map(|trace| trace.get_state())), []);
+}
+
+#[test]
 fn reads_the_archived_part_of_a_discarded_history_only_up_to_the_retained_history() {
     let mut discarded = TestLog::new();
     append_order(&mut discarded, 1);

@@ -118,6 +118,8 @@ pub struct TraceSearch {
     tracer: Tracer,
     /// The ranges between gaps that remain in this pass, newest first. Empty between two passes.
     replays: Vec<(Replay, LogView)>,
+    /// Where each range of the last pass started. The tracer's passes must agree on that.
+    start_indexes: Vec<u64>,
     archive_directory: Option<(PathBuf, PartitionId)>,
     /// Whether the retained history starts within a day, whose earlier parts may be archived.
     needs_parts: bool,
@@ -126,9 +128,17 @@ pub struct TraceSearch {
 impl TraceSearch {
     /// Prepares the search without reading anything.
     pub fn new(history: History, TraceQuery { filter, first_day_number }: TraceQuery) -> Self {
-        let (tracer, (replays, archive_directory, needs_parts)) =
+        let (tracer, (replays, start_indexes, archive_directory, needs_parts)) =
             (Tracer::new(filter), Default::default());
-        Self { history, first_day_number, tracer, replays, archive_directory, needs_parts }
+        Self {
+            history,
+            first_day_number,
+            tracer,
+            replays,
+            start_indexes,
+            archive_directory,
+            needs_parts,
+        }
     }
 
     /// Sets where the parts of a day are that retention has removed from `partition`.
@@ -177,6 +187,12 @@ impl TraceSearch {
             } else {
                 self.replays.push((replay, history.extend_log(&parts)));
                 history.add_replays_before_gaps(&mut self.replays, self.first_day_number)?;
+                let indexes = self.replays.iter().map(|(replay, _)| replay.ledger.applied_index);
+                let start_indexes = Vec::from_iter(indexes);
+                if start_indexes != self.start_indexes {
+                    self.start_indexes = start_indexes;
+                    tracer.restart_search();
+                }
                 self.replays.last().inspect(|(replay, _)| tracer.start_pass(replay));
             }
             return Ok(None);
