@@ -7,7 +7,7 @@
 use lotus_partition::MarketRequest;
 use lotus_types::{FirmId, OperatorAction, Symbol, TradingPhase};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, SystemTime};
 
 /// A command abandons a request after at most this time.
@@ -51,6 +51,12 @@ struct LastCommand {
     arrival_time: Instant,
 }
 
+impl LastCommand {
+    fn get_age(&self) -> Duration {
+        self.start.age.saturating_add(self.arrival_time.elapsed())
+    }
+}
+
 /// The last command that one node has received for each subject.
 #[derive(Default)]
 pub struct CommandOrder(BTreeMap<Subject, LastCommand>);
@@ -91,6 +97,25 @@ impl CommandOrder {
         }
     }
 
+    /// Returns the instruments that `request` must not halt, because a later command has resumed them
+    /// by name. The halt succeeds without them, so both the times and the ages must show that order.
+    pub fn list_resumed_symbols(
+        &self,
+        request: MarketRequest,
+        start: CommandStart,
+    ) -> BTreeSet<Symbol> {
+        let find_symbol = |(subject, last): (&Subject, &LastCommand)| match *subject {
+            Subject::Halt(symbol) if last.value == 0 && start.time < last.start.time => {
+                (last.get_age() < start.age).then_some(symbol)
+            }
+            _ => None,
+        };
+        match request {
+            MarketRequest::HaltAll => self.0.iter().filter_map(find_symbol).collect(),
+            _ => BTreeSet::new(),
+        }
+    }
+
     fn admit_value(&mut self, subject: Subject, value: u64, start: CommandStart) -> bool {
         if self.find_later_command(subject, start).is_none() {
             self.0.insert(subject, LastCommand { value, start, arrival_time: Instant::now() });
@@ -106,8 +131,8 @@ impl CommandOrder {
     /// fast clock cannot block the commands that follow.
     fn find_later_command(&self, subject: Subject, start: CommandStart) -> Option<&LastCommand> {
         self.0.get(&subject).filter(|last| {
-            let last_age = last.start.age.saturating_add(last.arrival_time.elapsed());
-            start.time < last.start.time && last_age.saturating_sub(start.age) < MAX_TRANSIT_TIME
+            start.time < last.start.time
+                && last.get_age().saturating_sub(start.age) < MAX_TRANSIT_TIME
         })
     }
 }
@@ -154,6 +179,24 @@ mod tests {
 
             assert_eq!(result, is_admitted, "{earlier:?} after {later:?}");
             assert!(order.admit_request(later, create_start(100, 0)));
+        }
+    }
+
+    #[test]
+    fn exempts_only_a_later_resume_from_a_halt_of_all() {
+        let symbol = "A".parse().unwrap();
+        let resume = Resume { symbol, auction_ms: None };
+        for (request, halt_start, expected_count) in [
+            (resume, create_start(0, 1000), 1),
+            (Halt { symbol }, create_start(0, 1000), 0),
+            (resume, create_start(1001, 0), 0),
+            // The clock of the resume was fast.
+            (resume, create_start(0, 0), 0),
+        ] {
+            let mut order = CommandOrder::default();
+            assert!(order.admit_request(request, create_start(1000, 0)));
+
+            assert_eq!(order.list_resumed_symbols(HaltAll, halt_start).len(), expected_count);
         }
     }
 

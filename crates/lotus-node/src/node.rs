@@ -43,6 +43,8 @@ pub struct MarketPass {
     pub rejection: Option<MarketError>,
     /// The partitions that do not get the request.
     pub confirmed_partitions: Vec<PartitionId>,
+    /// The instruments that [`MarketRequest::HaltAll`] omits.
+    pub resumed_symbols: std::collections::BTreeSet<Symbol>,
     command_id: Option<u64>,
     next_id: u16,
 }
@@ -288,7 +290,11 @@ impl Node {
                 && (request.get_symbol())
                     .is_none_or(|symbol| symbol.get_partition(partition_count) == partition.id)
             {
-                match partition.submit_market_request(request, pass.command_id) {
+                match partition.submit_market_request(
+                    request,
+                    pass.command_id,
+                    &pass.resumed_symbols,
+                ) {
                     Ok(is_applied) => has_applied_request = is_applied,
                     Err(error) => pass.rejection = Some(error),
                 }

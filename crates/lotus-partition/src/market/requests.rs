@@ -3,7 +3,8 @@
 use crate::{MarketError, MarketRequest, Partition};
 use lotus_ledger::{Command, InstrumentIndex, Ledger, MarketCommand, ProtectionCommand};
 use lotus_transport::VenueDays;
-use lotus_types::{TradingPhase, charge_reductions};
+use lotus_types::{Symbol, TradingPhase, charge_reductions};
+use std::collections::BTreeSet;
 
 /// One repetition of a request for all instruments covers this many.
 const MAX_INSTRUMENTS_PER_REQUEST: usize = 2048;
@@ -19,11 +20,13 @@ pub(super) struct RequestIndexes {
 
 impl Partition {
     /// Does nothing unless this replica serves. A request with a `command_id` takes effect once,
-    /// however often it is submitted. Returns whether that has happened.
+    /// however often it is submitted. Returns whether that has happened. A halt of all instruments
+    /// omits `resumed_symbols`.
     pub fn submit_market_request(
         &self,
         request: MarketRequest,
         command_id: Option<u64>,
+        resumed_symbols: &BTreeSet<Symbol>,
     ) -> Result<bool, MarketError> {
         let (indexes, is_schedule_current) = (self.applier.borrow_state())
             .map(|applier| (applier.market.requests, applier.market.is_schedule_current(self)))
@@ -67,6 +70,7 @@ impl Partition {
                 ledger,
                 self.peers.get_days().ended_day_number,
                 has_pending_resume,
+                resumed_symbols,
             );
             let (commands, is_final) =
                 conversion.map_err(|error| result = Err(error)).unwrap_or_default();
@@ -106,11 +110,16 @@ fn convert_request(
     ledger: &Ledger,
     venue_ended_day_number: u32,
     has_pending_resume: bool,
+    resumed_symbols: &BTreeSet<Symbol>,
 ) -> Result<(Vec<MarketCommand>, bool), MarketError> {
     let (day, current_number) = (&ledger.trading_day, ledger.trading_day.get_day_number());
     let find = |symbol| {
         let index = ledger.find_instrument(symbol).filter(|&index| !ledger.is_delisted(index));
         index.ok_or(MarketError::UnknownSymbol(symbol))
+    };
+    let create_halt = |index: InstrumentIndex| {
+        let is_resumed = resumed_symbols.contains(&ledger.get_instruments()[index as usize].symbol);
+        (!is_resumed).then_some(MarketCommand::HaltWithAll(index))
     };
     let end_day = MarketCommand::EndDay { day_number: current_number, scheduled_time: None };
     let command = match request {
@@ -143,12 +152,10 @@ fn convert_request(
         MarketRequest::HaltAll if has_pending_resume => {
             let tradable = (0..).zip(ledger.get_instruments());
             let tradable = tradable.filter(|(_, instrument)| !instrument.symbol.is_reserved());
-            return Ok(take_batch(tradable.map(|(index, _)| MarketCommand::HaltWithAll(index))));
+            return Ok(take_batch(tradable.filter_map(|(index, _)| create_halt(index))));
         }
         MarketRequest::HaltAll => {
-            return Ok(take_batch(
-                iterate_unhalted_instruments(ledger).map(MarketCommand::HaltWithAll),
-            ));
+            return Ok(take_batch(iterate_unhalted_instruments(ledger).filter_map(create_halt)));
         }
         MarketRequest::ResumeAll { auction_ms } => {
             let halted = (0..).zip(&day.instruments).filter(|(_, state)| state.is_halted_with_all);

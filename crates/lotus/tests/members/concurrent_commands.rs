@@ -3,7 +3,9 @@
 use crate::common::{LOTUS, capture_output, create_command, format_output, run_lotus};
 use crate::node_commands::{AddedNodes, intercept_commands, start_proxy};
 use crate::venue::*;
-use lotus_admin::{ReferenceFiles, execute_market_request, execute_operator_action};
+use lotus_admin::{
+    MarketResponse, ReferenceFiles, execute_market_request, execute_operator_action,
+};
 use lotus_config::ClusterConfig;
 use lotus_partition::MarketRequest;
 use lotus_testing::wait_until;
@@ -77,6 +79,38 @@ fn keeps_a_halt_that_is_made_while_a_resume_waits() {
     );
 
     venue.assert_output("order new buy AAPL 1 99", 3, "halt");
+}
+
+#[test]
+fn keeps_a_resume_by_name_that_is_made_while_a_halt_of_all_waits() {
+    let venue = Venue::start_with(&[SYMBOL, "MSFT".parse().unwrap()], |_| {});
+    let config = venue.cluster.get_config();
+    let submission = serde_json::json!({
+        "command_id": 1, "request": MarketRequest::HaltAll, "confirmed_partitions": [],
+        "start": { "time": std::time::UNIX_EPOCH, "age": std::time::Duration::from_secs(3600) },
+    });
+    venue.run_command("admin resume AAPL --auction 0", 0);
+    // The command omits a node that is unresponsive, and any node can become the leader.
+    for client in [0, 1, 2].map(|node| venue.cluster.get_admin_client(node)) {
+        let resume = MarketRequest::Resume { symbol: SYMBOL, auction_ms: Some(0) };
+        wait_until(|| client.post_json::<MarketResponse>("/market", &resume).is_ok());
+    }
+
+    let mut pending = Vec::from_iter(0..config.partition_count);
+    wait_until(|| {
+        for client in [0, 1, 2].map(|node| venue.cluster.get_admin_client(node)) {
+            let response = client.post_json::<MarketResponse>("/market-commands", &submission);
+            for status in response.into_iter().flat_map(|response| response.partitions) {
+                pending.retain(|&id| id != status.partition.0 || !status.has_applied_request);
+            }
+        }
+        pending.is_empty()
+    });
+
+    venue.assert_output(&format!("order new buy MSFT 1 99 {RETRIES}"), 3, "halt");
+    venue.assert_output(&format!("order new buy AAPL 1 99 {RETRIES}"), 0, "accepted");
+    venue.run_command("admin halt --all", 0);
+    venue.assert_output(&format!("order new buy AAPL 1 99 {RETRIES}"), 3, "halt");
 }
 
 #[test]

@@ -60,6 +60,9 @@ pub(super) async fn run_market_pass(
             let order = &mut running.command_order;
             let is_admitted =
                 request.is_none_or(|(request, start)| order.admit_request(request, start));
+            if let Some((request, start)) = request {
+                pass.resumed_symbols = order.list_resumed_symbols(request, start);
+            }
             let request = request.map(|(request, _)| request);
             is_admitted.then(|| (running.node.continue_market_pass(&mut pass, request), pass))
         });
