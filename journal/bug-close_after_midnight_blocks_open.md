@@ -3,7 +3,6 @@
 - **Found by:** the independent test of the fixes of schedules.
 - **Symptom:** after `phase closed` at 00:20, hours that were set at 07:20 never opened. Nor did a first schedule of a new venue that an operator had closed.
 - **Cause:** [the rule for a change](bug-schedule_change_reopens_closed_day.md) dated a session by the operator's last phase, including a close. This regression was never released.
-- **Fix:** a close or a closing auction of an open market keeps the time of the previous phase. A new venue has none, so its close counts for nothing,
-  and its closing auction counts for the current date.
-- **Test:** `opens_a_date_on_which_an_operator_has_only_closed_an_earlier_session` in `lotus-partition`. The test of all sequences had required a new venue
-  that was only closed to stay closed. It now requires it to open, as in release 0.2.0.
+- **Fix:** a close or a closing auction of an open market keeps the time of the previous phase. A new venue has none, so its close counted for nothing,
+  which was [another bug](bug-first_schedule_reopens_closed_new_venue.md). Its closing auction counts for the current date.
+- **Test:** `opens_a_date_on_which_an_operator_has_only_closed_an_earlier_session` in `lotus-partition`.

@@ -474,7 +474,10 @@ impl Ledger {
             let session_time = day.schedule.operator_phase_time.max(day.last_scheduled_time);
             let is_open = day.requested_phase != TradingPhase::Closed;
             day.schedule.operator_phase_time = match phase {
-                TradingPhase::Closed if is_open => session_time,
+                // Before any schedule, the last change is the creation of the venue.
+                TradingPhase::Closed if is_open => {
+                    session_time.or(Some(day.schedule.last_change_time))
+                }
                 TradingPhase::Closed => day.schedule.operator_phase_time,
                 TradingPhase::ClosingAuction if is_open => session_time.or(Some(now)),
                 _ => Some(now),

@@ -50,7 +50,7 @@ impl SchedulePlanner<'_> {
         let is_end_due = next.is_some_and(|(time, transition)| {
             transition == Transition::EndDay && time <= add_duration(self.now, MAX_TRANSITION_SKEW)
         });
-        if let Some(command) = self.plan_catch_up(is_end_due) {
+        if let Some(command) = self.plan_catch_up(is_end_due, &commands) {
             commands = vec![command];
         }
         let next_time = next.map_or(Timestamp(u64::MAX), |(time, _)| time);
@@ -76,16 +76,20 @@ impl SchedulePlanner<'_> {
             && self.now > add_duration(day.last_scheduled_time.unwrap_or_default(), max_delay)
     }
 
-    /// Returns the next command towards the day that the other partitions have reached.
-    fn plan_catch_up(&self, is_end_due: bool) -> Option<MarketCommand> {
+    /// Returns the next command towards the day that the other partitions have reached, if one
+    /// must precede `due_commands`.
+    fn plan_catch_up(
+        &self,
+        is_end_due: bool,
+        due_commands: &[MarketCommand],
+    ) -> Option<MarketCommand> {
         let (day, venue) = (self.day, self.venue_days);
         let day_number = day.get_day_number();
         // After the clocks have gone back, the last transition does not date the venue's days.
         let last_time = day.last_scheduled_time.filter(|&time| time <= self.now);
-        // Only an operator's end applies to an open day, because release 0.2.0 can have left
-        // different day numbers within one session.
         if !day.is_awaiting_open {
-            return None;
+            let has_missed_end = venue.ended_day_number >= day_number && !is_end_due;
+            return has_missed_end.then(|| self.plan_missed_end(due_commands))?;
         }
         let last_end_time = last_time.filter(|_| day.schedule.has_ended_day);
         // A day that an operator has opened elsewhere is over at the next scheduled end.
@@ -124,6 +128,26 @@ impl SchedulePlanner<'_> {
                 });
         has_consumed_opening
             .then_some(MarketCommand::SetPhase { phase, scheduled_time: Some(next_time) })
+    }
+
+    /// Returns the end of an opened day that another partition has ended. It interrupts no session,
+    /// because release 0.2.0 can have left different day numbers within one.
+    fn plan_missed_end(&self, due_commands: &[MarketCommand]) -> Option<MarketCommand> {
+        let (day, start_time) = (self.day, self.day.schedule.start_time);
+        let calendar =
+            if day.schedule.changes.is_empty() { self.calendar } else { self.previous_calendar }?;
+        // The last change has ended the day only where an operator's phase of that date is logged.
+        let has_ended_at_change = day.get_market_phase() == TradingPhase::Closed
+            && day.last_scheduled_time <= Some(start_time)
+            && find_todays_transition(calendar, start_time) == Some(Transition::EndDay)
+            && (day.schedule.operator_phase_time)
+                .is_none_or(|time| time < start_time && !calendar.is_same_date(time, start_time));
+        let day_number = day.get_day_number();
+        if has_ended_at_change {
+            let scheduled_time = Some(add_duration(start_time, Duration::from_nanos(1)));
+            return Some(MarketCommand::EndDay { day_number, scheduled_time });
+        }
+        has_opening(due_commands).then_some(MarketCommand::EndOverdueDay(day_number))
     }
 
     /// Returns whether the operator's last end of day is too long ago for an uncross.
@@ -219,24 +243,33 @@ impl SchedulePlanner<'_> {
 
     /// Completes the previous calendar up to `change_time`, and then moves on to the new one.
     fn plan_change(&self, change_time: Timestamp) -> Vec<MarketCommand> {
-        let (commands, next) =
+        let (mut commands, next) =
             self.plan_transitions(self.previous_calendar, change_time.min(self.now));
         // An end after the change counts the day itself, unless a later day had opened by then.
         let is_end_due = next.is_some_and(|(time, _)| time <= change_time)
             || self.venue_days.opened_day_number <= self.day.get_day_number()
             || Timestamp(self.venue_days.opened_time) > change_time;
-        if let Some(command) = self.plan_catch_up(is_end_due) {
+        if let Some(command) = self.plan_catch_up(is_end_due, &commands) {
             return vec![command];
-        } else if !commands.is_empty() {
-            return commands;
+        } else if commands.is_empty() {
+            commands = self.plan_calendar_start(change_time);
         }
-        self.plan_calendar_start(change_time)
+        let (day_number, venue) = (self.day.get_day_number(), self.venue_days);
+        // If a later day has opened elsewhere at the change, this day had ended before it.
+        let has_missed_end = !self.day.is_awaiting_open
+            && venue.operator_ended_day_number < day_number
+            && venue.opened_day_number > day_number
+            && Timestamp(venue.opened_time) <= add_duration(change_time, MAX_TRANSITION_SKEW);
+        if has_missed_end && has_opening(&commands) {
+            return vec![MarketCommand::EndOverdueDay(day_number)];
+        }
+        commands
     }
 
     /// Applies the new calendar's latest transition of today only if that is no repetition,
     /// and is further than the schedule or an operator has taken today's day.
     fn plan_calendar_start(&self, change_time: Timestamp) -> Vec<MarketCommand> {
-        use TradingPhase::{Closed, Continuous};
+        use TradingPhase::{Closed, ClosingAuction, Continuous};
         let (day, market_phase) = (self.day, self.day.get_market_phase());
         let last_time = day.last_scheduled_time.unwrap_or_default();
         let time = change_time.min(self.now).max(Timestamp(last_time.0.saturating_add(1)));
@@ -262,7 +295,10 @@ impl SchedulePlanner<'_> {
         // Any scheduled command replaces the record of the last end of day, so none is logged in vain.
         let close = (market_phase != Closed || day.last_scheduled_time.is_none()).then(|| {
             // With the operator's time, the operator's own close does not set `is_awaiting_hours`.
-            let scheduled_time = operator_time.filter(|_| market_phase == Closed).or(Some(time));
+            // Nor does the end of a closing auction, which applies only if it follows `last_time`.
+            let is_operator_close = market_phase == Closed
+                || market_phase == ClosingAuction && operator_time > Some(last_time);
+            let scheduled_time = operator_time.filter(|_| is_operator_close).or(Some(time));
             MarketCommand::SetPhase { phase: Closed, scheduled_time }
         });
         let is_first_calendar =
@@ -346,6 +382,11 @@ impl SchedulePlanner<'_> {
             }
         })
     }
+}
+
+/// Returns whether `commands` start a session.
+fn has_opening(commands: &[MarketCommand]) -> bool {
+    matches!(commands, [MarketCommand::SetPhase { phase, .. }, ..] if *phase != TradingPhase::Closed)
 }
 
 /// Orders the phases of a day.

@@ -1,7 +1,4 @@
 //! Checks the manual's rules for a change of the schedule on every short sequence of commands.
-//!
-//! [`Observations`] exempts two open bugs, which have their own tests below:
-//! `first_schedule_reopens_closed_new_venue` and `corrected_schedule_reopens_after_closing_uncross`.
 
 use super::*;
 
@@ -32,7 +29,8 @@ struct Observations {
     end_hour: Option<u64>,
     /// The hour of the last phase of an operator that does not close an open market.
     opening_hour: Option<u64>,
-    /// Whether a first calendar has closed the market before its hours, and it is still closed.
+    /// Whether a first calendar has closed the market before its hours and before any closing
+    /// auction, and it is still closed.
     is_awaiting_hours: bool,
 }
 
@@ -98,7 +96,7 @@ fn run_commands(commands: [usize; 5], has_other_changes: bool) -> Vec<State> {
                 let new = market.run_at(hour);
                 let violation = observed.check_change(&market, hour, old, new);
                 assert_eq!(violation, None, "{commands:?}: {old:?} to {new:?} at hour {hour}");
-                observed.is_awaiting_hours |= old.1 != Closed
+                observed.is_awaiting_hours |= !matches!(old.1, ClosingAuction | Closed)
                     && new.1 == Closed
                     && !observed.has_scheduled_day
                     && find_step(market.calendar, hour).is_none();
@@ -106,7 +104,7 @@ fn run_commands(commands: [usize; 5], has_other_changes: bool) -> Vec<State> {
             }
             Ok(index) => match PHASES.get(index - CALENDARS.len()) {
                 Some(&phase) => {
-                    observed.states.extend((phase != Closed).then_some(old));
+                    observed.states.push(old);
                     if phase != Closed && (phase != ClosingAuction || old.1 == Closed) {
                         observed.opening_hour = Some(hour);
                     }
@@ -250,29 +248,64 @@ fn known_issue_upgrade_forgets_operator_phase() {
     assert_eq!(market.run_at(11), (1, Closed), "the closed day has opened again");
 }
 
-/// Returns the states of two partitions after a first schedule, if only one has logged `phase`.
-fn start_schedule_after_missed_phase(phase: TradingPhase) -> [State; 2] {
-    let mut days = VenueDays::default();
+/// Returns two partitions with a first schedule at `hour`. Only the first has logged `phase`.
+fn create_markets_with_missed_phase(phase: TradingPhase, hour: u64) -> [Market; 2] {
     [Some(phase), None].map(|logged_phase| {
         let mut market = Market::with_calendar(None);
-        market.run_at(19);
+        market.run_at(hour - 1);
         logged_phase.into_iter().for_each(|phase| market.set_phase(phase));
-        market.set_calendar(20, Some(REGULAR));
-        market.run_in_venue(20, &mut days)
+        market.set_calendar(hour, Some(REGULAR));
+        market
     })
 }
 
 #[test]
-fn keeps_equal_day_numbers_at_a_first_schedule_after_a_missed_close() {
-    assert_eq!(start_schedule_after_missed_phase(Closed), [(1, Closed); 2]);
+fn keeps_equal_day_numbers_at_a_first_schedule_after_a_missed_phase() {
+    for (phase, hour) in PHASES.into_iter().flat_map(|phase| [(phase, 20), (phase, 24 + 20)]) {
+        let (mut markets, mut days) =
+            (create_markets_with_missed_phase(phase, hour), VenueDays::default());
+
+        let states = markets.each_mut().map(|market| market.run_in_venue(hour, &mut days));
+
+        let day_number = if phase == Closed && hour > 24 { 1 } else { 2 };
+        assert_eq!(states, [(day_number, Closed); 2], "{phase:?} before hour {hour}");
+        let longer_hours = create_calendar([6, 8, 10, 21, 22, 23]);
+        markets.iter_mut().for_each(|market| market.set_calendar(hour + 1, Some(longer_hours)));
+        for hour in hour + 1..hour + 30 {
+            let states = markets.each_mut().map(|market| market.run_in_venue(hour, &mut days));
+            assert_eq!(states[0], states[1], "{phase:?}, hour {hour}");
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "the day numbers differ")]
-fn known_issue_missed_phase_splits_day_numbers() {
-    let [first, second] = start_schedule_after_missed_phase(Continuous);
-
-    assert_eq!(first, second, "the day numbers differ");
+fn keeps_equal_day_numbers_after_a_missed_phase_and_an_outage_with_another_change() {
+    let calendars = [REGULAR, create_calendar([2, 3, 4, 16, 17, 18])];
+    for (phase, calendar) in PHASES.into_iter().flat_map(|it| calendars.map(|new| (it, new))) {
+        let hours = (45..72).flat_map(|change| (change..84).step_by(3).map(move |it| (change, it)));
+        for (change_hour, restart_hour) in hours {
+            let [mut running, mut stopped] = create_markets_with_missed_phase(phase, 44);
+            let mut days = VenueDays::default();
+            stopped.run_in_venue(44, &mut days);
+            for hour in 44..84 {
+                if hour == change_hour {
+                    running.set_calendar(hour, Some(calendar));
+                    stopped.set_calendar(hour, Some(calendar));
+                }
+                let expected = running.run_in_venue(hour, &mut days);
+                if hour >= restart_hour {
+                    // An opening is observed after the change that has caused it.
+                    let mut days = VenueDays { opened_time: days.opened_time + 1, ..days };
+                    let case = (phase, calendar, change_hour, restart_hour, hour);
+                    let actual = stopped.run_in_venue(hour, &mut days);
+                    // A missed end is due only before the next opening.
+                    if [actual.1, expected.1] != [Closed; 2] {
+                        assert_eq!(actual, expected, "{case:?}");
+                    }
+                }
+            }
+        }
+    }
 }
 
 #[test]
@@ -292,8 +325,7 @@ fn opens_with_a_corrected_first_schedule_unless_an_operator_has_closed_the_day()
 }
 
 #[test]
-#[should_panic(expected = "the closed day has opened again")]
-fn known_issue_corrected_schedule_reopens_after_closing_uncross() {
+fn stays_closed_with_a_corrected_first_schedule_after_a_closing_uncross() {
     let mut market = Market::with_calendar(None);
     market.run_at(5);
     market.set_phase(Continuous);
@@ -307,8 +339,7 @@ fn known_issue_corrected_schedule_reopens_after_closing_uncross() {
 }
 
 #[test]
-#[should_panic(expected = "the closed day has opened again")]
-fn known_issue_first_schedule_reopens_closed_new_venue() {
+fn stays_closed_with_a_first_schedule_after_a_close_on_the_date_of_creation() {
     let mut market = Market::with_calendar(None);
     assert_eq!(market.run_at(10), (1, Continuous));
     market.set_phase(Closed);
@@ -316,4 +347,15 @@ fn known_issue_first_schedule_reopens_closed_new_venue() {
     market.set_calendar(11, Some(REGULAR));
 
     assert_eq!(market.run_at(11), (1, Closed), "the closed day has opened again");
+}
+
+#[test]
+fn opens_with_a_first_schedule_after_a_close_of_a_first_session_from_an_earlier_date() {
+    let mut market = Market::with_calendar(None);
+    market.run_at(25);
+    market.set_phase(Closed);
+
+    market.set_calendar(31, Some(REGULAR));
+
+    assert_eq!(market.run_at(31), (1, PreOpen));
 }
