@@ -131,9 +131,14 @@ fn query_partitions<T: DeserializeOwned + Send>(
         None => (0..config.partition_count).map(PartitionId).collect(),
     };
     let query_partition = |&partition: &PartitionId| {
-        Replicas::find(config, partition, replica_timeout)
-            .with_context(|| format!("partition {partition} has no replica that follows a leader"))?
-            .post_json((partition, name), query, answer_timeout)
+        let mut replicas =
+            Replicas::find(config, partition, replica_timeout).with_context(|| {
+                format!("partition {partition} has no replica that follows a leader")
+            })?;
+        if name.ends_with("traces") {
+            replicas.prefer_longest_history(partition);
+        }
+        replicas.post_json((partition, name), query, answer_timeout)
     };
     for batch in partitions.chunks(CONCURRENT_PARTITION_COUNT) {
         for answer in map_concurrently(batch, query_partition) {

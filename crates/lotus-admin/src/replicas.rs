@@ -2,13 +2,16 @@
 
 use crate::AdminClient;
 use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use lotus_config::ClusterConfig;
 use lotus_types::PartitionId;
 use serde::{Serialize, de::DeserializeOwned};
+use std::cmp::Reverse;
 use std::time::Duration;
 
-/// The applied index and client of each replica that has not failed, the most current last.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The applied index and client of each replica that has not failed, the preferred one last.
 pub(crate) struct Replicas(Vec<(u64, AdminClient)>);
 
 impl Replicas {
@@ -20,6 +23,30 @@ impl Replicas {
         let mut replicas = Vec::from_iter(replicas.into_values());
         replicas.sort_by_key(|(applied_index, _)| *applied_index);
         Ok(Self(replicas))
+    }
+
+    /// Selects for the next query the replica that retains most, among those that reach the index of the most
+    /// current one within [`CATCH_UP_TIMEOUT`]. Each node has its own retention.
+    pub fn prefer_longest_history(&mut self, partition: PartitionId) {
+        let Some(&(min_index, _)) = self.0.last() else { return };
+        let path = format!("/partitions/{partition}/traces");
+        let mut starts =
+            crate::map_concurrently(self.0.iter().enumerate(), |(position, replica)| {
+                let client = replica.1.clone().with_timeout(NODE_TIMEOUT);
+                (client.get_json(&path).unwrap_or(u64::MAX), Reverse(position), client)
+            });
+        starts.sort_by_key(|&(start_index, position, _)| (start_index, position));
+        let preferred = starts.into_iter().find(|(_, Reverse(position), client)| {
+            let check_index = || {
+                let index = client.fetch_applied_index(partition)?;
+                ensure!(index >= min_index, "applied index {index} is below {min_index}");
+                Ok(())
+            };
+            self.0[*position].0 == min_index || retry_until(CATCH_UP_TIMEOUT, check_index).is_ok()
+        });
+        if let Some((_, Reverse(position), _)) = preferred {
+            self.0[position..].rotate_left(1);
+        }
     }
 
     /// Continues at another replica if one fails or exceeds `timeout`.

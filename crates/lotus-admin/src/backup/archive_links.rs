@@ -98,6 +98,7 @@ fn link_with_timeout(directory: PathBuf, copies: Vec<JournalCopy>) -> Result<Vec
     }
     let (sender, receiver) = channel();
     let thread = std::thread::spawn(move || {
+        remove_links(&directory)?;
         let periods = ArchivedPeriods::find(&old_directory, first_day_number)?;
         let (mut notices, mut incomplete_partitions) = (Vec::new(), Vec::new());
         for history @ (partition, _) in histories {
@@ -134,6 +135,19 @@ fn link_with_timeout(directory: PathBuf, copies: Vec<JournalCopy>) -> Result<Vec
             }
         }
     }
+}
+
+/// Removes what a killed restore has linked into the new cluster's `directory`, perhaps for another
+/// backup.
+fn remove_links(directory: &Path) -> std::io::Result<()> {
+    let list_paths =
+        |path: &Path| path.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+    for period in list_paths(directory) {
+        list_paths(&period).filter(|path| path.is_symlink()).try_for_each(fs::remove_file)?;
+        // This fails if the operator has put a copy there.
+        _ = fs::remove_dir(period);
+    }
+    Ok(())
 }
 
 /// Links `directory/PERIOD/NAME` to `path`, which is `OLD_ID/PERIOD/NAME` beside `directory`. Under the

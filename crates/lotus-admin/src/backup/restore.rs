@@ -24,7 +24,9 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
     let Backup { description, reference, copies } = Backup::open(backup_directory)?;
     let (partition_count, mut settings) = (description.partition_count, description.settings);
 
-    let restore = |config: &ClusterConfig, transaction: &mut Transaction| {
+    let restore = |config: &ClusterConfig,
+                   copies: &[JournalCopy],
+                   transaction: &mut Transaction| {
         let actual_count = config.partition_count;
         ensure!(
             actual_count == partition_count,
@@ -36,19 +38,19 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
             "{} lists joined nodes; restore into a new directory, or one from a new `lotus init`",
             config.path.display()
         );
-        restore_stores(config, &copies, transaction)?;
+        restore_stores(config, copies, transaction)?;
         reference.restore_files(config, transaction)
     };
     // A transaction first undoes a killed restore, which may have written the cluster file.
     if Transaction::run(directory, |_| anyhow::Ok(LocalCluster::exists(directory)))? {
-        let (config, notices) = Transaction::run(directory, |transaction| {
+        return Transaction::run(directory, |transaction| {
             let config = transaction.load_cluster_config()?;
-            restore(&config, transaction)?;
+            restore(&config, &copies, transaction)?;
             transaction.track_files(&[&config.path])?;
             config.mark_restored()?;
-            restore_venue_settings(&config, &settings).map(|notices| (config, notices))
-        })?;
-        return Ok([notices, link_old_archive(&config, description.archive_path, copies)].concat());
+            let notices = restore_venue_settings(&config, &settings)?;
+            Ok([notices, link_old_archive(&config, description.archive_path, copies)].concat())
+        });
     }
     let destinations = settings.remove_unreachable_destinations(Ipv4Addr::LOCALHOST.into());
     let options = LocalClusterOptions {
@@ -57,9 +59,13 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
         settings,
         reference_data: ReferenceData::default(),
     };
-    let cluster = LocalCluster::create_with(directory, &options, restore)?;
+    let mut archive_notices = Vec::new();
+    let cluster = LocalCluster::create_with(directory, &options, |config, transaction| {
+        restore(config, &copies, transaction)?;
+        archive_notices = link_old_archive(config, description.archive_path, copies);
+        Ok(())
+    })?;
     cluster.get_config().mark_restored()?;
-    let archive_notices = link_old_archive(cluster.get_config(), description.archive_path, copies);
     let describe = |address| {
         format!(
             "the MoldUDP64 destination {address} is removed, because a local cluster cannot reach it"

@@ -118,6 +118,20 @@ fn links_the_parts_and_pieces_before_a_lost_gap() {
 }
 
 #[test]
+fn replaces_the_links_of_a_killed_restore_of_another_backup() {
+    let root = tempfile::tempdir().unwrap();
+    let names = ["day-000001-part-000001", "day-000001-part-000002"];
+    for (name, indexes) in names.into_iter().zip([1..=10, 10..=20]) {
+        write_copy(&get_cluster_directory(root.path(), 1).join(name), 1, indexes, 0);
+    }
+    assert_eq!(restore_links(root.path(), 1, 20, 0).0, names);
+
+    let (actual, notices) = restore_links(root.path(), 1, 10, 0);
+
+    assert_eq!((actual, &*notices), (vec![names[0].to_owned()], "Ok([])"));
+}
+
+#[test]
 fn links_no_copy_of_a_discarded_history_or_another_cluster_across_a_gap() {
     // The backup's history forks at index 15.
     for (owner, fork_index, is_linked) in

@@ -186,6 +186,65 @@ fn waits_for_a_node_until_the_timeout_of_a_trade_file() {
 }
 
 #[test]
+fn repeats_a_restore_that_was_killed_while_it_linked_the_archive() {
+    use rustix::fs::{CWD, Mode, OFlags};
+    let (archive, restored) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let venue = start_venue_with_removed_part(|settings| {
+        settings.archive_directory = Some(archive.path().to_owned())
+    });
+    let (backup, directory) = (venue.directory.path().join("backup"), restored.path().join("new"));
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    venue.cluster.stop().unwrap();
+    let pipe = archive.path().join("other/day-000001/partition-0-of-3-node-0/log/manifest");
+    std::fs::create_dir_all(pipe.parent().unwrap()).unwrap();
+    rustix::fs::mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+    let command = format!("restore --from {}", backup.display());
+    let mut child =
+        crate::common::create_command(&command).arg("--dir").arg(&directory).spawn().unwrap();
+    // This succeeds once the restore opens the pipe, whose read then blocks.
+    let mut writer = None;
+    lotus_testing::wait_until(|| {
+        let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        writer = rustix::fs::open(&pipe, flags, Mode::empty()).ok();
+        writer.is_some()
+    });
+    child.kill().unwrap();
+    child.wait().unwrap();
+    std::fs::remove_file(pipe).unwrap();
+
+    let output = run_lotus(&command, &directory, 0);
+
+    assert!(!output.contains("cannot link"), "{output}");
+    let cluster_id = hex::encode(lotus_admin::load_cluster_config(&directory).unwrap().cluster_id);
+    run_lotus("journal verify", &archive.path().join(cluster_id).join("day-000001-part-000001"), 0);
+}
+
+#[test]
+fn traces_an_order_that_only_one_replica_retains() {
+    let venue = Venue::start();
+    venue.run_command("order new sell AAPL 3 99 --order-id 777", 0);
+    venue.run_command("order new buy AAPL 3 99 --session 1", 0);
+    venue.run_operator_command("admin end-day", 0);
+    venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 1);
+    venue.cluster.stop().unwrap();
+    venue.cluster.start_node(0).unwrap();
+    venue.wait_for_status(|status| status.nodes[0].error.is_none());
+    let mut settings = venue.cluster.get_config().settings.clone();
+    (settings.retained_days, settings.discard_unarchived_days) = (Some(0), true);
+    lotus_config::update_settings(venue.cluster.get_config(), &settings).unwrap();
+    (1..3).for_each(|node| venue.cluster.start_node(node).unwrap());
+    venue.wait_until_replicated();
+    venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 1);
+
+    // During an election, node 0 can be the only replica that does not answer.
+    lotus_testing::wait_until(|| {
+        let mut command = crate::common::create_command("admin trace 777");
+        let output = command.arg("--dir").arg(venue.directory.path()).output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("filled")
+    });
+}
+
+#[test]
 fn links_the_parts_of_the_backups_own_cluster_and_reports_missing_ones() {
     let (archive, restored) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let venue = start_venue_with_removed_part(|settings| {
