@@ -217,24 +217,26 @@ impl Client {
 
     /// Logs out, and returns the events that were not taken and the position after them.
     ///
-    /// It first waits up to the [login timeout](SessionOptions::login_timeout) for the outcomes of
-    /// [`send`](Self::send). If any is missing, the error is `InDoubt` with the first such request,
-    /// and the session's next client gets the reports after its saved position.
+    /// It first waits for the outcomes of [`send`](Self::send), for up to 2 s plus the
+    /// [login timeout](SessionOptions::login_timeout). If any is missing, the error is
+    /// [`InDoubtAtLogout`](ClientError::InDoubtAtLogout), which has the events and the position.
     pub fn log_out(mut self) -> Result<(Vec<SessionEvent>, SessionPosition), ClientError> {
-        let find_unresolved_id = |session: &SessionState| {
-            session.iterate_outstanding_ids().find(|id| !self.in_doubt_ids.contains(id))
-        };
+        let is_awaited = |id: &RequestId| !self.in_doubt_ids.contains(id);
         // A gateway answers a logout at once, and drops the outcomes that it still awaits.
-        let timeout = self.get_state().get_login_timeout();
-        let result = (self.driver)
-            .wait_until(timeout, |session, _| find_unresolved_id(session).is_none().then_some(()));
+        let timeout = self.get_state().get_login_timeout().saturating_add(FAILOVER_TIMEOUT);
+        let result = self.driver.wait_until(timeout, |session, _| {
+            session.iterate_outstanding_ids().find(is_awaited).is_none().then_some(())
+        });
         self.driver.update(SessionState::log_out);
         self.driver.wait_until(Duration::MAX, |session, _| session.is_stopped().then_some(()))?;
-        if let Some(request_id) = find_unresolved_id(self.get_state()) {
-            return Err(ClientError::InDoubt { request_id, cause: result.err().map(Box::new) });
-        }
+        let request_ids =
+            Vec::from_iter(self.get_state().iterate_outstanding_ids().filter(is_awaited));
         let position = self.get_state().get_position().clone();
-        Ok((self.driver.events.into(), position))
+        let (events, cause) = (self.driver.events.into(), result.err().map(Box::new));
+        match request_ids.is_empty() {
+            true => Ok((events, position)),
+            false => Err(ClientError::InDoubtAtLogout { request_ids, events, position, cause }),
+        }
     }
 
     /// Runs the timers that are due, or would be during another pause of `pause_ns`.

@@ -12,7 +12,7 @@ pub use client::{Client, Outcome};
 pub(crate) use pause::compute_reconnect_timeout;
 pub use subscriber::Subscriber;
 
-use crate::{DisconnectReason, SendError, SubscribeError};
+use crate::{DisconnectReason, SendError, SessionEvent, SessionPosition, SubscribeError};
 use lotus_types::RequestId;
 use std::collections::BTreeSet;
 use std::{io, net::SocketAddr, time::Duration};
@@ -42,6 +42,20 @@ pub enum ClientError {
     InDoubt {
         /// The request.
         request_id: RequestId,
+        /// Why the wait ended, if not by its timeout.
+        #[source]
+        cause: Option<Box<ClientError>>,
+    },
+    /// [`Client::log_out`] has ended the session while requests had no outcome. They may have taken
+    /// effect, and their reports are replayed to the session's next client.
+    #[error("{} requests were sent, but had no outcome at the logout", .request_ids.len())]
+    InDoubtAtLogout {
+        /// The requests, in the order of sending.
+        request_ids: Vec<RequestId>,
+        /// The events that were not taken. No replay repeats the refusals among them.
+        events: Vec<SessionEvent>,
+        /// The position after `events`.
+        position: SessionPosition,
         /// Why the wait ended, if not by its timeout.
         #[source]
         cause: Option<Box<ClientError>>,

@@ -199,20 +199,56 @@ fn reports_a_request_as_in_doubt_at_the_logout_unless_an_earlier_call_has() {
     for is_submitted in [false, true] {
         let gateway = start_gateway(1, |_| vec![create_logout(LogoutReason::Revoked, 0)]);
         let mut client = Client::connect(create_options(&[gateway]), None, TIMEOUT).unwrap();
-        let expected_id = if is_submitted {
+        let expected_ids = if is_submitted {
             client.submit(get_symbol(0), ORDER, TIMEOUT).unwrap_err();
             None
         } else {
-            Some(client.send(get_symbol(0), ORDER).unwrap().request_id)
+            Some(vec![client.send(get_symbol(0), ORDER).unwrap().request_id])
         };
 
-        let actual_id = client.log_out().err().map(|error| match error {
-            ClientError::InDoubt { request_id, cause: Some(_) } => request_id,
+        let actual_ids = client.log_out().err().map(|error| match error {
+            ClientError::InDoubtAtLogout { request_ids, cause: Some(_), .. } => request_ids,
             error => panic!("{error:?}"),
         });
 
-        assert_eq!(actual_id, expected_id);
+        assert_eq!(actual_ids, expected_ids);
     }
+}
+
+#[test]
+fn returns_the_known_outcomes_from_a_logout_with_a_request_in_doubt() {
+    let mut request_count = 0;
+    let gateway = start_gateway(1, move |message| {
+        request_count += 1;
+        vec![match request_count {
+            1 => create_refused(get_request_id(&message)),
+            _ => create_logout(LogoutReason::Revoked, 0),
+        }]
+    });
+    let mut client = Client::connect(create_options(&[gateway]), None, TIMEOUT).unwrap();
+    let sent_ids = [(); 2].map(|()| client.send(get_symbol(0), ORDER).unwrap().request_id);
+
+    let error = client.log_out().unwrap_err();
+
+    let ClientError::InDoubtAtLogout { request_ids, events, .. } = error else {
+        panic!("{error:?}")
+    };
+    let resolved_ids = events.iter().filter_map(SessionEvent::get_resolved_request_id);
+    assert_eq!([Vec::from_iter(resolved_ids), request_ids], sent_ids.map(|id| vec![id]));
+}
+
+#[test]
+fn awaits_an_outcome_at_the_logout_for_longer_than_a_failover() {
+    let gateway = start_gateway(usize::MAX, |_| Vec::new());
+    let login_timeout = SessionOptions::new([gateway], CREDENTIALS).login_timeout;
+    let options = SessionOptions { login_timeout, ..create_options(&[gateway]) };
+    let mut client = Client::connect(options, None, TIMEOUT).unwrap();
+    client.send(get_symbol(0), ORDER).unwrap();
+    let start_time = Instant::now();
+
+    client.log_out().unwrap_err();
+
+    assert!(start_time.elapsed() >= Duration::from_secs(2), "{:?}", start_time.elapsed());
 }
 
 #[test]
