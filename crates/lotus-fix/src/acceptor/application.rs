@@ -222,6 +222,7 @@ impl Application {
                         message.get_field(tag::ORIG_SENDING_TIME).unwrap_or(sending_time);
                     self.checkpoint.message_order.time_bound =
                         SendingTimeBound { number: received.number, min_time };
+                    self.checkpoint.recent_orders.remove_sent_before(min_time);
                 }
             }
             TEST_REQUEST => match message.get_field(tag::TEST_REQ_ID)? {
@@ -346,9 +347,11 @@ impl Application {
         let native_id = OrderId::parse_native_id(&label.original_client_order_id);
         let refusal = symbol.map(|symbol| Effect::RecordRefusal(symbol, action, native_id));
         let create_resent = |application: &Self, recorded| {
-            let Checkpoint { epochs, message_order, .. } = &application.checkpoint;
+            let Checkpoint { epochs, message_order, recent_orders, .. } = &application.checkpoint;
             let may_precede_replay = epochs.omitted_requests.contains(number, original_time)
-                || message_order.time_bound.is_renumbered(number, original_time);
+                || message_order.time_bound.is_renumbered(number, original_time)
+                || (action.get_created_order_id().is_some()
+                    && recent_orders.may_contain_request(&label, original_time));
             ResentRequest { label, original_time, may_precede_replay, partition, recorded }
         };
         let may_precede_reset = is_duplicate && self.logon.may_renumber(original_time);

@@ -2,7 +2,7 @@
 //! reasons.
 
 use super::Logon;
-use super::copies::SendingTimeBound;
+use super::copies::{RecentOrders, SendingTimeBound};
 use super::request_bounds::{MAX_MEMBER_SKEW, RequestBounds};
 use crate::{Disconnect, MILLISECOND, SECOND};
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,9 @@ pub(super) struct Checkpoint {
     pub epochs: Epochs,
     #[serde(skip)]
     pub message_order: MessageOrder,
+    /// It is optional after a stored `message_order`.
+    #[serde(skip)]
+    pub recent_orders: RecentOrders,
 }
 
 /// Detects messages whose numbers contradict their times. It is optional after a stored [`Epochs`].
@@ -120,14 +123,20 @@ impl Checkpoint {
             checkpoint.epochs = epochs;
             match rest {
                 [] => checkpoint.message_order.highest_logon_number = epochs.logon_number,
-                _ => checkpoint.message_order = postcard::from_bytes(rest)?,
+                _ => {
+                    let (message_order, rest) = postcard::take_from_bytes(rest)?;
+                    checkpoint.message_order = message_order;
+                    if !rest.is_empty() {
+                        checkpoint.recent_orders = postcard::from_bytes(rest)?;
+                    }
+                }
             }
         }
         Ok(checkpoint)
     }
 
     pub fn encode(&self) -> Option<Vec<u8>> {
-        postcard::to_stdvec(&(self, self.epochs, self.message_order)).ok()
+        postcard::to_stdvec(&(self, self.epochs, self.message_order, &self.recent_orders)).ok()
     }
 
     /// Withdraws every confirmation of messages and reports. The requests stay answered.
@@ -142,6 +151,7 @@ impl Checkpoint {
             next_outbound: 1,
             epochs: Epochs::default(),
             message_order: MessageOrder::default(),
+            recent_orders: RecentOrders::default(),
             start_day,
             start_report_numbers: report_numbers.clone(),
             confirmed: Position { inbound_number: 1, outbound_number: 1, report_numbers },

@@ -3,12 +3,16 @@
 //! `OrigSendingTime`.
 
 use super::in_doubt::{RequestIdentity, get_request_identity};
-use lotus_types::{RequestLabel, Timestamp, charge_reductions};
+use super::request_bounds::convert_to_microseconds;
+use lotus_types::{OrderId, ReportKind, RequestId, RequestLabel, Timestamp, charge_reductions};
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 
 /// With this many requests of one `SendingTime`, every copy with that time may be of one of them.
 const MAX_IDENTITY_COUNT: usize = 1024;
 const IDENTITIES_PER_REDUCTION: usize = 64;
+/// Each of the [`RecentOrders`] adds up to 20 bytes to a checkpoint.
+const MAX_RECENT_ORDER_COUNT: usize = 16;
 
 /// A superset of the requests that a connection has submitted.
 #[derive(Debug, Default)]
@@ -54,5 +58,39 @@ pub(super) struct SendingTimeBound {
 impl SendingTimeBound {
     pub fn is_renumbered(&self, number: u32, original_time: Timestamp) -> bool {
         number > self.number && original_time < self.min_time
+    }
+}
+
+/// The last orders and replaces that took effect, by new order id and request id. It covers those
+/// that a [`SendingTimeBound`] does not, such as those of its own whole second.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct RecentOrders(VecDeque<(OrderId, RequestId)>);
+
+impl RecentOrders {
+    pub fn add_report(&mut self, label: &RequestLabel, kind: &ReportKind) {
+        let (ReportKind::Accepted { request_id, .. } | ReportKind::Replaced { request_id, .. }) =
+            *kind
+        else {
+            return;
+        };
+        let entry = (OrderId::from_client_order_id(&label.client_order_id), request_id);
+        if !self.0.contains(&entry) {
+            if self.0.len() >= MAX_RECENT_ORDER_COUNT {
+                self.0.pop_front();
+            }
+            self.0.push_back(entry);
+        }
+    }
+
+    pub fn remove_sent_before(&mut self, time: Timestamp) {
+        self.0.retain(|(_, request_id)| request_id.0 >= convert_to_microseconds(time));
+    }
+
+    /// Returns whether one has the `ClOrdID` of `label`, and may have been sent at `original_time`.
+    pub fn may_contain_request(&self, label: &RequestLabel, original_time: Timestamp) -> bool {
+        let named_id = OrderId::from_client_order_id(&label.client_order_id);
+        self.0.iter().any(|&(order_id, request_id)| {
+            order_id == named_id && request_id.0 >= convert_to_microseconds(original_time)
+        })
     }
 }

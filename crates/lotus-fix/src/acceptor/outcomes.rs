@@ -151,6 +151,7 @@ impl Application {
         if let (Some(request), Some(request_id)) = (&labels.request, report.kind.get_request_id()) {
             let requests = &mut self.confirmation.reported_requests;
             requests.add_request(request.message_number, request_id, sender.output.wall_time);
+            self.checkpoint.recent_orders.add_report(request, &report.kind);
             let omitted_requests = &self.checkpoint.epochs.omitted_requests;
             self.has_replayed_late_request |= is_resend
                 && !is_rewound

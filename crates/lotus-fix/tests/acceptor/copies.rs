@@ -107,33 +107,46 @@ fn refuses_no_resent_copy_whose_original_has_a_confirmed_report() {
     gateway.expect_messages(&["45=3|380=0", "45=5|380=0", "45=6|380=4"]);
 }
 
-/// Resends under number 4, which no connection has received, an order that was sent as number 2.
-fn resend_lost_copy(confirmation_time: &str) {
+/// Resends the first of `order_count` confirmed orders under a number that no connection has received.
+fn resend_lost_copy(order_count: u32, confirmation_time: &str) {
     let mut gateway = Gateway::start();
-    let request = submit_order(&mut gateway, 2, "a", ORDER_TIME);
-    gateway.accept_order(&request, 1);
+    for index in 1..=order_count {
+        let request = submit_order(&mut gateway, index + 1, &format!("o{index}"), ORDER_TIME);
+        gateway.accept_order(&request, index.into());
+    }
     gateway.advance_time(1000);
-    gateway.send(&format!("35=0|34=3|112=3|52={confirmation_time}"));
-    gateway.log_on("34=5|52=20270115-08:00:05");
-    assert_eq!(gateway.get_report_number(), 1);
-    gateway.complete_replay(1);
+    let number = order_count + 2;
+    gateway.send(&format!("35=0|34={number}|112={number}|52={confirmation_time}"));
+    gateway.log_on(&format!("34={}|52=20270115-08:00:05", number + 3));
+    assert_eq!(gateway.get_report_number(), u64::from(order_count));
+    gateway.complete_replay(order_count.into());
     gateway.take_messages();
 
-    gateway.resend("35=4|34=3|123=Y|36=4");
-    send_copy(&mut gateway, 4, "a", ORDER_TIME);
+    gateway.resend(&format!("35=4|34={number}|123=Y|36={}", number + 1));
+    send_copy(&mut gateway, number + 1, "o1", ORDER_TIME);
+    send_copy(&mut gateway, number + 2, "lost", confirmation_time);
 
-    gateway.expect_messages(&["45=4|380=0"]);
+    gateway.expect_messages(&["379=o1|380=0", "379=lost|380=4"]);
 }
 
 #[test]
 fn refuses_no_lost_copy_whose_original_was_confirmed_at_a_later_sending_time() {
-    resend_lost_copy(LATER_TIME);
+    resend_lost_copy(1, LATER_TIME);
+    resend_lost_copy(17, LATER_TIME);
+}
+
+#[test]
+fn refuses_no_lost_copy_of_the_last_16_orders_whatever_the_time_of_their_confirmation() {
+    for confirmation_time in [ORDER_TIME, "20270115-08:00:00"] {
+        resend_lost_copy(1, confirmation_time);
+        resend_lost_copy(16, confirmation_time);
+    }
 }
 
 #[test]
 #[should_panic(expected = "|380=4|")]
 fn known_issue_lost_renumbered_copy_refuses_filled_order() {
-    resend_lost_copy(ORDER_TIME);
+    resend_lost_copy(17, ORDER_TIME);
 }
 
 #[test]
