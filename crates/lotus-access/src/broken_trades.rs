@@ -31,14 +31,40 @@ type Recipient = (SessionId, bool);
 #[derive(Default)]
 struct ReplayLogouts {
     named_trades: BTreeSet<BrokenTrade>,
+    /// By the trade and number of the placeholder before each logout: the highest `start_number` with
+    /// which it was sent, and the trades that it names.
+    sent_notices: BTreeMap<(BrokenTrade, u64), (u64, Vec<BrokenTrade>)>,
     last_time: Time,
+}
+
+impl ReplayLogouts {
+    /// Returns the trades of the logout after `placeholder`, if the client has resumed between the
+    /// start of that replay and the placeholder.
+    fn find_lost_trades(&self, placeholder: Placeholder) -> Option<Vec<BrokenTrade>> {
+        let (start_number, trades) =
+            self.sent_notices.get(&(placeholder.trade, placeholder.number))?;
+        (placeholder.start_number > *start_number).then(|| trades.clone())
+    }
+}
+
+/// The message that a version 1 stream has instead of a break.
+#[derive(Clone, Copy)]
+pub struct Placeholder {
+    /// The broken trade.
+    pub trade: BrokenTrade,
+    /// Its number in the stream.
+    pub number: u64,
+    /// The first number that the client has requested.
+    pub start_number: u64,
 }
 
 /// The replayed breaks that the next logout of a connection names.
 pub(crate) struct BreakNotice {
     recipient: Recipient,
+    /// That of the first trade.
+    placeholder: Placeholder,
     trades: Vec<BrokenTrade>,
-    /// Unsent output that ends with the placeholder of the first trade.
+    /// Unsent output that ends with `placeholder`.
     frames: Vec<u8>,
     deadline: Time,
 }
@@ -75,15 +101,15 @@ impl Connection {
 }
 
 impl BreakLog {
-    /// Sends `frames`, which end with the placeholder of `trade`, or keeps them for its logout. They are
+    /// Sends `frames`, which end with `placeholder`, or keeps them for its logout. They are
     /// empty if the replay only collects names. Fails if the logout cannot wait.
-    /// Only the first replay causes one, so that a client which always starts at one number can stay.
+    /// Only a replay from a higher number repeats one, so that a client which always starts at one can stay.
     /// A live logout does not count, because a failed connection can lose it.
     #[cold]
     pub fn record_placeholder(
         &self,
         connection: &Connection,
-        trade: BrokenTrade,
+        placeholder @ Placeholder { trade, .. }: Placeholder,
         frames: Vec<u8>,
         (session, is_drop_copy): Recipient,
         is_live: bool,
@@ -94,6 +120,14 @@ impl BreakLog {
             return Err(self.create_logout(connection, Some(trade), now));
         }
         let recipient = (session, is_drop_copy);
+        let lost_trades = (self.logouts.borrow().get(&recipient))
+            .filter(|_| !connection.has_break_notice())
+            .and_then(|logouts| logouts.find_lost_trades(placeholder));
+        if let Some(trades) = lost_trades {
+            let notice = BreakNotice { recipient, placeholder, trades, frames, deadline: now };
+            connection.break_notice.replace(Some(Box::new(notice)));
+            return Err(self.create_logout(connection, None, now));
+        }
         let deadline = match self.logouts.borrow().get(&recipient) {
             Some(logouts) if logouts.named_trades.contains(&trade) => {
                 connection.send_frames(&frames);
@@ -102,8 +136,9 @@ impl BreakLog {
             Some(logouts) if now < logouts.last_time + REPETITION_INTERVAL => now + NOTICE_DELAY,
             _ => now,
         };
-        let create_notice =
-            || Box::new(BreakNotice { recipient, trades: Vec::new(), frames, deadline });
+        let create_notice = || {
+            Box::new(BreakNotice { recipient, placeholder, trades: Vec::new(), frames, deadline })
+        };
         let mut notice = connection.break_notice.take().unwrap_or_else(create_notice);
         notice.trades.push(trade);
         let is_full = is_text_full(&notice.trades);
@@ -132,6 +167,8 @@ impl BreakLog {
             let mut logouts = self.logouts.borrow_mut();
             let logouts = logouts.entry(notice.recipient).or_default();
             logouts.named_trades.extend(&notice.trades);
+            let Placeholder { trade, number, start_number } = notice.placeholder;
+            logouts.sent_notices.insert((trade, number), (start_number, notice.trades.clone()));
             (logouts.last_time, trades) = (now, notice.trades);
         }
         trades.extend(live_trade);

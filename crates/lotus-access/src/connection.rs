@@ -280,19 +280,46 @@ mod tests {
         (runtime, port, connection)
     }
 
+    /// Returns the feed message `number`, which breaks the trade with that sequence number.
+    fn create_break(number: u64) -> ServerMessage {
+        use lotus_types::{FeedEvent, FeedMessage, Sequence, Timestamp};
+        let (symbol, sequence) = ("AAPL".parse().unwrap(), Sequence(number));
+        let event = FeedEvent::TradeBroken { trade_sequence: sequence };
+        ServerMessage::Feed(FeedMessage {
+            number,
+            timestamp: Timestamp(0),
+            symbol,
+            sequence,
+            event,
+        })
+    }
+
+    #[test]
+    fn repeats_all_names_of_a_logout_only_if_a_client_resumes_before_its_placeholder() {
+        let (log, recipient) = (crate::BreakLog::default(), (SessionId(1), false));
+        let count_names = |start_number: u64| {
+            let (_runtime, _port, connection) = open_connection();
+            let result = (start_number.max(5)..8).try_for_each(|number| {
+                let trade = create_break(number).get_broken_trade().unwrap();
+                let placeholder = crate::Placeholder { trade, number, start_number };
+                log.record_placeholder(&connection, placeholder, vec![], recipient, false, Time(0))
+            });
+            let result = result.and_then(|()| log.check_notice(&connection, Time(0)));
+            result.map_or_else(|logout| logout.text.matches('#').count(), |()| 0)
+        };
+
+        assert_eq!([1, 1, 6, 4, 5, 5, 4].map(count_names), [3, 0, 0, 3, 3, 0, 0]);
+    }
+
     #[test]
     fn names_a_replayed_break_in_a_logout_that_the_client_has_requested() {
-        use lotus_types::{FeedEvent, FeedMessage, Sequence, Timestamp};
         let (_runtime, _port, connection) = open_connection();
-        let (symbol, sequence) = ("AAPL".parse().unwrap(), Sequence(3));
-        let event = FeedEvent::TradeBroken { trade_sequence: sequence };
-        let message = FeedMessage { number: 1, timestamp: Timestamp(0), symbol, sequence, event };
-        let trade = ServerMessage::Feed(message).get_broken_trade().unwrap();
+        let trade = create_break(1).get_broken_trade().unwrap();
         let (log, recipient) = (crate::BreakLog::default(), (SessionId(1), false));
-        let frames = ServerMessage::Feed(message).into_version_1().encode_frame();
+        let frames = create_break(1).into_version_1().encode_frame();
         let result = log.record_placeholder(
             &connection,
-            trade,
+            crate::Placeholder { trade, number: 1, start_number: 1 },
             frames.clone(),
             recipient,
             false,

@@ -9,7 +9,7 @@ mod logins;
 mod reference;
 
 pub use addresses::{AddressBook, MemberAddresses};
-pub use broken_trades::BreakLog;
+pub use broken_trades::{BreakLog, Placeholder};
 pub use connection::{
     Acceptor, Connection, Logout, authenticate, authenticate_with_table, check_credentials,
 };

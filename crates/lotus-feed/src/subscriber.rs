@@ -214,6 +214,7 @@ impl Subscriber {
         let knows_generations = self.protocol_version >= 2;
         let subscription = Subscription {
             cursor,
+            start_number: next_number,
             end_number,
             first_live_number,
             next_number,

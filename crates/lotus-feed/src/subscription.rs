@@ -1,13 +1,15 @@
 //! One subscription on the feed port.
 
 use super::cursor::{Cursor, Encoding, Wait};
-use lotus_access::{BreakLog, Connection, Logout};
+use lotus_access::{BreakLog, Connection, Logout, Placeholder};
 use lotus_protocol::{ServerMessage, SubscribeRejectReason};
 use lotus_runtime::Time;
 use lotus_types::{FirmId, SessionId};
 
 pub(super) struct Subscription {
     pub cursor: Cursor,
+    /// The first number requested.
+    pub start_number: u64,
     /// The number after the last one requested.
     pub end_number: u64,
     /// The first number that was published after the subscription started.
@@ -61,9 +63,10 @@ impl Subscription {
                 break_log.log_unreported_break(connection, trade, firm, None);
             }
             let is_live = self.cursor.position > self.first_live_number;
+            let (number, start_number) = (self.cursor.position - 1, self.start_number);
             break_log.record_placeholder(
                 connection,
-                trade,
+                Placeholder { trade, number, start_number },
                 frames,
                 (session, is_drop_copy),
                 is_live,

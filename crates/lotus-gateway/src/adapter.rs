@@ -1,7 +1,7 @@
 //! Connects a [`Member`] to a front end that has its own encoding and text order ids.
 
 use super::member::Member;
-use lotus_access::Logout;
+use lotus_access::{Logout, Placeholder};
 use lotus_frames::DeclineReason;
 use lotus_ledger::CheckpointReply;
 use lotus_protocol::{Message, ServerMessage};
@@ -110,6 +110,8 @@ impl Member {
             return Ok(());
         };
         self.flush_deferred();
+        let partition = report.symbol.get_partition(self.gateway.get_partition_count());
+        let start_number = self.get_attachment(partition).start_number;
         let (log, connection) = (&self.gateway.break_log, &self.connection);
         let frames = match connection.has_break_notice() {
             true => Vec::new(),
@@ -118,7 +120,7 @@ impl Member {
         log.log_unreported_break(connection, trade, self.firm, Some(self.session));
         log.record_placeholder(
             connection,
-            trade,
+            Placeholder { trade, number: report.number, start_number },
             frames,
             (self.session, false),
             is_live,

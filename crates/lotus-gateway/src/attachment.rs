@@ -49,6 +49,8 @@ pub(super) struct Attachment {
     attach_nonce: Option<u64>,
     /// The nonce of the stream on which a replay request is unanswered.
     replay_nonce: Option<u64>,
+    /// The first report number that the login has requested.
+    pub start_number: u64,
     /// The number of the last report that the client has.
     delivered: u64,
     /// The number of the last report that `Member::renames` reflects, even if it is undelivered.
@@ -83,6 +85,7 @@ impl Attachment {
 
     pub fn set_delivered(&mut self, report_number: u64) {
         (self.delivered, self.known) = (report_number, report_number);
+        self.start_number = report_number.saturating_add(1);
     }
 
     /// Makes the next stream start with an attach.

@@ -4,11 +4,11 @@ use super::QuickFix;
 use crate::feed::exchange_until;
 use crate::inspection::run_json;
 use crate::venue::*;
-use lotus_protocol::{ClientMessage, Message, ServerMessage};
+use lotus_protocol::{ClientMessage, Message, PartitionPosition, ServerMessage};
 use lotus_types::*;
 use std::cell::{Cell, RefCell};
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 
 /// Sends `requests`, and returns the name of the report or feed message with `number`.
 fn read_message_name(stream: &TcpStream, requests: &[ClientMessage], number: u64) -> &'static str {
@@ -19,12 +19,18 @@ fn read_message_name(stream: &TcpStream, requests: &[ClientMessage], number: u64
     exchange_until(stream, requests, has_number).get_name()
 }
 
-/// Opens the feed, the drop copy and the order connection of session 1, each from its first message.
-fn open_streams(venue: &Venue, protocol_version: u16) -> [TcpStream; 3] {
+/// Returns the address and the requests of the feed, the drop copy and the order connection of session 1.
+fn create_stream_requests(
+    venue: &Venue,
+    protocol_version: u16,
+    from_number: u64,
+) -> [(SocketAddr, Vec<ClientMessage>); 3] {
     let node = &venue.cluster.get_config().nodes[0];
     let lotus_client::Credentials { session, secret } = venue.get_credentials(1);
     let partition = SYMBOL.get_partition(PARTITION_COUNT);
-    let subscribe = || ClientMessage::Subscribe { partition, from_number: 1, count: 0 };
+    let subscribe = || ClientMessage::Subscribe { partition, from_number, count: 0 };
+    let position =
+        PartitionPosition { partition, last_report_number: from_number - 1, is_urgent: false };
     let login = ClientMessage::Login {
         protocol_version,
         session,
@@ -33,7 +39,7 @@ fn open_streams(venue: &Venue, protocol_version: u16) -> [TcpStream; 3] {
         cancel_on_disconnect: false,
         is_auxiliary: false,
         disconnect_grace_period_ms: 0,
-        partitions: Vec::new(),
+        partitions: vec![position],
     };
     let feed_login = ClientMessage::FeedLogin { protocol_version, session, secret };
     let copy_login = ClientMessage::DropCopyLogin { protocol_version, session, secret };
@@ -42,7 +48,11 @@ fn open_streams(venue: &Venue, protocol_version: u16) -> [TcpStream; 3] {
         (node.feed_address, vec![copy_login, subscribe()]),
         (node.order_address, vec![login]),
     ]
-    .map(|(address, requests)| {
+}
+
+/// Opens those three connections, each from its first message.
+fn open_streams(venue: &Venue, protocol_version: u16) -> [TcpStream; 3] {
+    create_stream_requests(venue, protocol_version, 1).map(|(address, requests)| {
         let mut stream = TcpStream::connect(address).unwrap();
         requests.iter().for_each(|request| stream.write_all(&request.encode_frame()).unwrap());
         stream
@@ -360,9 +370,8 @@ fn names_the_breaks_of_several_channels_to_version_1_with_few_logouts() {
     assert!(name_counts == [1, 3] || is_disturbed, "{name_counts:?}");
 }
 
-#[test]
-#[should_panic(expected = "the resumed stream does not name the trade")]
-fn known_issue_lost_logout_hides_version_1_break() {
+/// Replays each stream from number 1, and then from `from_number` as if the break's logout was lost.
+fn resume_after_lost_logout(from_number: u64) {
     let venue = Venue::start_with(&[SYMBOL], |settings| {
         settings.session_heartbeat_interval = std::time::Duration::from_secs(60)
     });
@@ -370,33 +379,45 @@ fn known_issue_lost_logout_hides_version_1_break() {
     submit_action(&mut venue.connect_client(1, 0), create_order(1, Side::Sell, 2, "100"));
     venue.run_operator_command("admin break-trade AAPL 3", 0);
     venue.wait_until_replicated();
-    let lotus_client::Credentials { session, secret } = venue.get_credentials(1);
-    let (partition, placeholder_number) = (SYMBOL.get_partition(PARTITION_COUNT), 4);
-    let is_trade_named = |from_number| {
-        lotus_testing::retry_until_ok(|| {
-            let stream =
-                TcpStream::connect(venue.cluster.get_config().nodes[0].feed_address).unwrap();
-            let login = ClientMessage::FeedLogin { protocol_version: 1, session, secret };
-            let subscribe = ClientMessage::Subscribe { partition, from_number, count: 0 };
-            let is_end = |message: &_| match *message {
-                ServerMessage::ChannelHeartbeat { next_number, .. } => {
-                    next_number > placeholder_number
+    for (index, placeholder_number) in [4, 3, 3].into_iter().enumerate() {
+        let is_trade_named = |from_number| {
+            lotus_testing::retry_until_ok(|| {
+                let (address, requests) = &create_stream_requests(&venue, 1, from_number)[index];
+                let is_end = |message: &_| match *message {
+                    ServerMessage::ChannelHeartbeat { next_number, .. } => {
+                        next_number > placeholder_number
+                    }
+                    ServerMessage::ReplayComplete { last_report_number: 1.., .. }
+                    | ServerMessage::Logout { .. }
+                    | ServerMessage::SubscribeRejected { .. } => true,
+                    _ => false,
+                };
+                match exchange_until(&TcpStream::connect(address).unwrap(), requests, is_end) {
+                    ServerMessage::Logout { text, .. } if text.contains("AAPL#3") => Ok(true),
+                    ServerMessage::ChannelHeartbeat { .. }
+                    | ServerMessage::ReplayComplete { .. } => Ok(false),
+                    message => Err(format!("{message:?}")),
                 }
-                ServerMessage::Logout { .. } | ServerMessage::SubscribeRejected { .. } => true,
-                _ => false,
-            };
-            match exchange_until(&stream, &[login, subscribe], is_end) {
-                ServerMessage::Logout { text, .. } if text.contains("AAPL#3") => Ok(true),
-                ServerMessage::ChannelHeartbeat { .. } => Ok(false),
-                message => Err(format!("{message:?}")),
-            }
-        })
-    };
+            })
+        };
 
-    // These connections lose the placeholder and the logout. The first may receive the break live.
-    for _ in 0..2 {
-        is_trade_named(1);
+        // These connections lose the placeholder and the logout. The first may receive the break live.
+        for _ in 0..2 {
+            is_trade_named(1);
+        }
+
+        assert!(is_trade_named(from_number), "the resumed stream does not name the trade");
+        assert!(!is_trade_named(from_number) && !is_trade_named(1), "stream {index} is locked out");
     }
+}
 
-    assert!(is_trade_named(placeholder_number), "the resumed stream does not name the trade");
+#[test]
+fn names_a_break_again_to_a_version_1_client_that_resumes_before_its_placeholder() {
+    resume_after_lost_logout(3);
+}
+
+#[test]
+#[should_panic(expected = "the resumed stream does not name the trade")]
+fn known_issue_lost_logout_hides_version_1_break() {
+    resume_after_lost_logout(1);
 }
