@@ -12,6 +12,6 @@
     error refuses the cancel behind a failed replace of an order that is not live and whose id is not among those 8,192.
   - The stricter model found three errors in the first version: a new order cleared the doubt of an earlier replace, a late report cleared that of a later one, and an id
     still counted as absent after a retry had given it to the order. It then passed 80,000 seeds.
-  - A new order ends the meaning of a removed link even if it fails.
+  - A new order ends the meaning of a removed link even if it fails, which is [an open bug](bug-failed_order_hides_forgotten_replace.md).
 - **Tests.** `refuses_a_cancel_whose_replace_names_a_forgotten_id` and `answers_ordinary_cancels_although_every_id_may_be_forgotten` in
   `crates/lotus-ledger/src/tests/cancel_chains.rs`. The sequential model there now excuses a miss behind an expired link only after such a new order.

@@ -515,3 +515,16 @@ fn answers_ordinary_cancels_although_every_id_may_be_forgotten() {
         assert_eq!((reports.len(), find_canceled_id(&reports)), (1, (id == 3).then_some(3)));
     }
 }
+
+#[test]
+#[should_panic(expected = "UnknownOrder")]
+fn known_issue_failed_order_hides_forgotten_replace() {
+    let mut connection = expire_first_replace(&[1], &[(1, 2)], 8192);
+    let refused_order = connection.record_request(create_quote(2, Side::Buy, 1));
+    connection.renames.handle_outcome(&refused_order);
+    connection.refuse_replace(2, 3);
+
+    let reports = connection.cancel_order(3);
+
+    assert!(reports.is_empty() || find_canceled_id(&reports) == Some(1), "{reports:?}");
+}
