@@ -209,8 +209,7 @@ impl Application {
             let has_succeeded = !matches!(report.kind, ReportKind::Rejected { .. });
             self.in_doubt.record_outcome(request, has_succeeded, number);
         }
-        let request_kind = labels.request.map(|label| label.kind);
-        if self.restatements.record_report(partition, report, request_kind) {
+        if self.restatements.record_report(partition, report, labels) {
             self.report_log.add_report(sender.link.get_next_outbound(), report_id);
             self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
                 response.write_restatement(writer, &report.kind);

@@ -2,18 +2,29 @@
 //!
 //! A status report has `ExecID` 0, so the member applies every copy of it, while it skips the copies
 //! of the order's later reports. Each of those is therefore followed by the order's status after it.
+//! An `OrderCancelReject` has a status and no `ExecID`, and so counts as a status report.
 
 use crate::ReportId;
-use lotus_types::{OrderId, PartitionId, Report, ReportKind, RequestKind, Symbol};
+use lotus_types::{
+    OrderId, PartitionId, Report, ReportKind, ReportLabels, RequestKind, Sequence, Symbol,
+    TargetState,
+};
 use std::collections::BTreeMap;
 
 /// Beyond this, a repeated status counts for every order of its partition.
 const MAX_ORDER_COUNT: usize = 4096;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum OrderKey {
+    Id(OrderId),
+    /// A rejected request can name a live order by an id that it does not have.
+    EntrySequence(Sequence),
+}
+
 /// Each value is the report number of the first repeated status.
 #[derive(Debug, Default)]
 pub(super) struct Restatements {
-    orders: BTreeMap<(Symbol, OrderId), u64>,
+    orders: BTreeMap<(Symbol, OrderKey), u64>,
     /// A list also implies the state of the orders that it omits.
     lists: BTreeMap<PartitionId, u64>,
     /// The partitions that may have further reports to repeat.
@@ -26,15 +37,16 @@ fn insert_minimum<K: Ord>(numbers: &mut BTreeMap<K, u64>, key: K, number: u64) {
 }
 
 impl Restatements {
-    /// Records a repeated report, which answers a request of `request_kind`. Returns whether a
-    /// status report must follow it.
+    /// Records a repeated report. Returns whether a status report must follow it.
     pub fn record_report(
         &mut self,
         partition: PartitionId,
         &Report { number, symbol, kind, .. }: &Report,
-        request_kind: Option<RequestKind>,
+        labels: &ReportLabels,
     ) -> bool {
         use ReportKind::*;
+        let request_kind = labels.request.map(|label| label.kind);
+        let label_key = labels.order.map(|order| OrderKey::EntrySequence(order.entry_sequence));
         let (order_id, new_order_id) = match kind {
             Accepted { order_id, .. } | Executed { order_id, .. } | Canceled { order_id, .. } => {
                 (order_id, order_id)
@@ -43,20 +55,28 @@ impl Restatements {
             OrderStatus { order_id, .. } | Rejected { order_id, .. } => {
                 let is_list = request_kind.is_some_and(RequestKind::is_mass_status);
                 let is_status = request_kind == Some(RequestKind::Status);
-                if is_list || is_status || matches!(kind, OrderStatus { .. }) {
-                    self.insert_status(partition, (!is_list).then_some((symbol, order_id)), number);
+                let named_key = Some(OrderKey::Id(order_id));
+                let key = match request_kind {
+                    Some(RequestKind::Cancel | RequestKind::Replace(_)) => label_key
+                        .or(named_key.filter(|_| labels.target == TargetState::NeverEntered)),
+                    _ => named_key
+                        .filter(|_| is_list || is_status || matches!(kind, OrderStatus { .. })),
+                };
+                if let Some(key) = key {
+                    self.insert_status(partition, (!is_list).then_some((symbol, key)), number);
                     insert_minimum(&mut self.replaying_partitions, partition, number);
                 }
                 return false;
             }
             MassCanceled { .. } | TradeBroken(_) => return false,
         };
-        let status_numbers = [order_id, new_order_id].map(|id| self.orders.get(&(symbol, id)));
+        let keys = [Some(OrderKey::Id(order_id)), Some(OrderKey::Id(new_order_id)), label_key];
+        let status_numbers = keys.map(|key| self.orders.get(&(symbol, key?)));
         let is_outdated =
             (status_numbers.into_iter().chain([self.lists.get(&partition)]).flatten())
                 .any(|&status_number| status_number < number);
         if is_outdated && new_order_id != order_id {
-            self.insert_status(partition, Some((symbol, new_order_id)), number);
+            self.insert_status(partition, Some((symbol, OrderKey::Id(new_order_id))), number);
         }
         is_outdated
     }
@@ -64,7 +84,7 @@ impl Restatements {
     fn insert_status(
         &mut self,
         partition: PartitionId,
-        order: Option<(Symbol, OrderId)>,
+        order: Option<(Symbol, OrderKey)>,
         number: u64,
     ) {
         match order.filter(|_| self.orders.len() < MAX_ORDER_COUNT) {

@@ -39,6 +39,8 @@ pub struct Gateway {
     pub is_cut_off: bool,
     /// Whether reports are of commands that were logged in format 1.
     pub is_format_1: bool,
+    /// The order's label in reports.
+    pub order_label: Option<lotus_types::OrderLabel>,
     /// The most reductions that one call of `run` has taken.
     pub max_reduction_count: u64,
 }
@@ -212,6 +214,7 @@ impl Gateway {
             report: Report { number, timestamp: Timestamp(0), symbol, kind },
             labels: Some(Box::new(ReportLabels {
                 request,
+                order: self.order_label,
                 is_format_1: self.is_format_1,
                 ..Default::default()
             })),

@@ -169,6 +169,41 @@ fn restates_an_order_that_has_changed_since_its_repeated_status() {
 }
 
 #[test]
+fn restates_an_order_that_has_changed_since_its_repeated_cancel_rejection() {
+    let create_label = |sequence| OrderLabel {
+        client_order_id: ClientOrderId::from("a").unwrap(),
+        entry_sequence: Sequence(sequence),
+        price: None,
+        has_executed: false,
+        account: Account::default(),
+        terms: None,
+    };
+    // The order is live under the named id or another one, or is entered only later.
+    for (fields, is_live) in [
+        ("35=G|34=2|41=1|38=1|40=2|44=1", true),
+        ("35=F|34=2|41=9", true),
+        ("35=F|34=2|41=1", false),
+    ] {
+        let mut gateway = Gateway::start();
+        let request = submit_request(&mut gateway, &format!("{fields}|11=c|55=AAPL|54=1"));
+        let (request_id, order_id) = (request.min_request_id, request.action.get_order_id());
+        let kind =
+            ReportKind::Rejected { request_id, order_id, reason: RejectReason::UnknownOrder };
+        gateway.log_on("34=1|141=Y");
+        gateway.order_label = is_live.then(|| create_label(1));
+        gateway.deliver_report((request.symbol, Some(request.label)), 1, kind);
+        gateway.take_messages();
+
+        for order_id in [1, 2] {
+            gateway.order_label = Some(create_label(order_id));
+            deliver_fill(&mut gateway, order_id, order_id + 1);
+        }
+
+        gateway.expect_messages(&["150=F", "150=I|17=0|39=2|14=100|151=0|97=Y", "150=F"]);
+    }
+}
+
+#[test]
 fn repeats_the_summary_of_a_mass_cancel_with_its_id_and_time() {
     let mut gateway = Gateway::start();
     let request = submit_request(&mut gateway, "35=q|34=2|11=m|530=7");
