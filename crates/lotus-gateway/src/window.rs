@@ -24,8 +24,8 @@ const MIN_BACKLOG: u32 = 128;
 const FLOOD_INTERVAL_NS: u64 = 16_000;
 /// It has offered this many requests beyond that rate.
 const FLOOD_EXCESS_COUNT: u64 = 256;
-/// A window without offers for this many order deadlines opens fully, so that one slow burst does
-/// not get the next one refused.
+/// A window opens fully after this many order deadlines in which even a minimal one would have taken
+/// every offer, so that one slow burst does not get the next one refused.
 const RESET_DEADLINE_COUNT: u64 = 4;
 /// The percentages of the order deadline after which a response is slow.
 const SLOW_PERCENT: u64 = 60;
@@ -64,24 +64,35 @@ struct Window {
     limits: [Limit; 2],
     /// When the offered requests would end if each took [`FLOOD_INTERVAL_NS`].
     offer_end_ns: Cell<u64>,
+    /// `offer_end_ns` after the last offer that was part of a flood or found [`MIN_LIMIT`] requests in flight.
+    busy_end_ns: Cell<u64>,
     order_deadline_ns: u64,
 }
 
 impl Window {
     #[inline]
     fn record_offer(&self, now: Time) {
-        if now.0 > self.offer_end_ns.get() + self.order_deadline_ns * RESET_DEADLINE_COUNT {
+        if now.0 > self.busy_end_ns.get() + self.order_deadline_ns * RESET_DEADLINE_COUNT {
             self.limits.iter().for_each(|limit| limit.scaled_limit.set(limit.max_limit * SCALE));
         }
         let max_end_ns = now.0 + 2 * FLOOD_EXCESS_COUNT * FLOOD_INTERVAL_NS;
         self.offer_end_ns.update(|end_ns| (end_ns.max(now.0) + FLOOD_INTERVAL_NS).min(max_end_ns));
+        if self.limits.iter().any(|limit| limit.in_flight_count.get() >= MIN_LIMIT)
+            || self.is_flood(now)
+        {
+            self.busy_end_ns.set(self.offer_end_ns.get());
+        }
+    }
+
+    #[inline]
+    fn is_flood(&self, now: Time) -> bool {
+        self.offer_end_ns.get() > now.0 + FLOOD_EXCESS_COUNT * FLOOD_INTERVAL_NS
     }
 
     #[inline]
     fn is_slow(&self, limit: &Limit, send_time: Time, now: Time) -> bool {
-        let is_flood = self.offer_end_ns.get() > now.0 + FLOOD_EXCESS_COUNT * FLOOD_INTERVAL_NS;
         let deadline_ns = self.order_deadline_ns;
-        let threshold_ns = match is_flood {
+        let threshold_ns = match self.is_flood(now) {
             true => deadline_ns / 100 * FLOOD_SLOW_PERCENT,
             false => (limit.base_latency_ns.get() / 100 * BASE_LATENCY_PERCENT)
                 .clamp(deadline_ns / 100 * SLOW_PERCENT, deadline_ns),
@@ -103,6 +114,7 @@ impl FirmWindows {
                 Limit::new(MIN_CANCEL_LIMIT, options.firm_window * CANCEL_CAPACITY_FACTOR),
             ],
             offer_end_ns: Cell::new(0),
+            busy_end_ns: Cell::new(0),
             order_deadline_ns: options.order_deadline.as_nanos() as u64,
         };
         Self(std::iter::repeat_n(window, 2 * usize::from(partition_count)).collect())
@@ -273,6 +285,23 @@ mod tests {
         });
 
         assert_eq!(limits, [4, 4096]);
+    }
+
+    #[test]
+    fn opens_fully_during_light_use_but_not_while_it_is_full() {
+        let limits = [0, 4].map(|unanswered_count| {
+            let windows = FirmWindows::new(1, &VenueOptions::default());
+            assert_eq!((0..5).map(|_| run_round(&windows, true)).min(), Some(4));
+            let mut unanswered = fill_window(&windows, REPLACE, false);
+            unanswered.truncate(unanswered_count);
+
+            for now in (1..10).map(|index| Time(NOW.0 + index * 5_000_000)) {
+                windows.try_acquire(PartitionId(0), &REPLACE, || None, now);
+            }
+            windows.0[0].limits[0].scaled_limit.get() / SCALE
+        });
+
+        assert_eq!(limits, [4096, 4]);
     }
 
     #[test]
