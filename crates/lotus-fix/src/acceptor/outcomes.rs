@@ -176,7 +176,9 @@ impl Application {
                         response.write_execution_report(writer, &kind);
                     });
                 }
-                if !is_rewound {
+                if is_rewound {
+                    self.collect_rewound_report(sender, request, (report_id, report));
+                } else {
                     self.collect_report(sender, request, (report_id, report), is_resend);
                 }
             }

@@ -9,13 +9,15 @@ use super::responses::{Response, ResponseId};
 use crate::message_type::{EXECUTION_REPORT, ORDER_MASS_CANCEL_REPORT};
 use crate::{ReportId, Writer, tag};
 use lotus_types::{
-    RefuseReason, RejectReason, Report, ReportKind, ReportLabels, RequestKind, RequestLabel,
-    Symbol, Timestamp,
+    PartitionId, RefuseReason, RejectReason, Report, ReportKind, ReportLabels, RequestKind,
+    RequestLabel, Symbol, Timestamp,
 };
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The held summaries that one activation sends.
 const BATCH_LENGTH: usize = 32;
+/// A rewind rebuilds no further summary while this many lack the outcome of some partition.
+const MAX_REWOUND_COUNT: usize = 4096;
 
 /// The partitions' outcomes of one request.
 #[derive(Debug, Default)]
@@ -29,6 +31,14 @@ struct Progress {
     first_reports: Vec<ReportId>,
 }
 
+/// One partition's successful outcome, which a rewind has repeated.
+#[derive(Debug)]
+struct RewoundOutcome {
+    report_number: u64,
+    time: Timestamp,
+    canceled_count: u64,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Summaries {
     /// The requests that some partition has not answered, and whether each is from an earlier
@@ -36,6 +46,9 @@ pub(super) struct Summaries {
     incomplete: BTreeMap<(RequestKey, bool), Progress>,
     /// The frames that wait for the end of a rewind, each with its `PossResend`.
     held: VecDeque<(Box<[u8]>, bool)>,
+    held_ids: BTreeSet<String>,
+    /// The requests of which rewinds have repeated only some outcomes.
+    rewound: BTreeMap<RequestKey, BTreeMap<PartitionId, RewoundOutcome>>,
 }
 
 impl Summaries {
@@ -48,8 +61,15 @@ impl Summaries {
         let message = parse_stored_frame(frame);
         let is_summary = message.get_type() == ORDER_MASS_CANCEL_REPORT
             || message.get_flag(tag::LAST_RPT_REQUESTED) == Ok(true);
-        self.held.extend(is_summary.then(|| (frame.into(), true)));
+        if is_summary {
+            self.hold_frame(frame.into(), true);
+        }
         is_summary
+    }
+
+    fn hold_frame(&mut self, frame: Box<[u8]>, is_resend: bool) {
+        self.held_ids.insert(read_summary_id(&frame));
+        self.held.push_back((frame, is_resend));
     }
 
     /// Lowers `report_numbers` to the start of this connection's incomplete requests, so that the
@@ -65,6 +85,23 @@ impl Summaries {
 /// Returns whether the gateway writes the request's last response.
 pub(super) fn has_summary(kind: RequestKind) -> bool {
     kind == RequestKind::CancelAll || kind.is_mass_status()
+}
+
+/// Returns the number of canceled orders or the refusal, if `kind` is a partition's last report.
+fn find_outcome(kind: ReportKind) -> Option<Result<u64, (RefuseReason, u32)>> {
+    kind.get_request_id().map(|_| match kind {
+        ReportKind::OrderStatus { .. }
+        | ReportKind::Rejected { reason: RejectReason::UnknownOrder, .. } => Ok(0),
+        ReportKind::MassCanceled { canceled_count, .. } => Ok(canceled_count),
+        _ => Err((RefuseReason::Unavailable, 0)),
+    })
+}
+
+fn read_summary_id(frame: &[u8]) -> String {
+    let message = parse_stored_frame(frame);
+    let id =
+        message.get_field(tag::SECONDARY_ORDER_ID).or_else(|_| message.get_field(tag::ORDER_ID));
+    id.unwrap_or("").to_owned()
 }
 
 fn count_parts(kind: RequestKind, partition_count: usize) -> usize {
@@ -87,14 +124,43 @@ impl Application {
         if let Err(index) = first_reports.binary_search_by_key(&id.partition, |id| id.partition) {
             first_reports.insert(index, id);
         }
-        let outcome = match report.kind {
-            kind if kind.get_request_id().is_none() => return,
-            ReportKind::OrderStatus { .. }
-            | ReportKind::Rejected { reason: RejectReason::UnknownOrder, .. } => Ok(0),
-            ReportKind::MassCanceled { canceled_count, .. } => Ok(canceled_count),
-            _ => Err((RefuseReason::Unavailable, 0)),
-        };
-        self.collect_outcome(sender, request, outcome, is_resend);
+        if let Some(outcome) = find_outcome(report.kind) {
+            self.collect_outcome(sender, request, outcome, is_resend);
+        }
+    }
+
+    /// Adds a report that a rewind repeats. The summary follows the last one, unless its stored frame
+    /// is held: those of earlier connections, and old ones, are not stored.
+    pub fn collect_rewound_report(
+        &mut self,
+        sender: &mut Sender,
+        request: &RequestLabel,
+        (id, report): (ReportId, &Report),
+    ) {
+        let Some(Ok(canceled_count)) = find_outcome(report.kind) else { return };
+        let (key, rewound) = (get_request_key(request), &mut self.summaries.rewound);
+        if rewound.len() >= MAX_REWOUND_COUNT && !rewound.contains_key(&key) {
+            return;
+        }
+        let outcomes = rewound.entry(key).or_default();
+        let outcome =
+            RewoundOutcome { report_number: id.number, time: report.timestamp, canceled_count };
+        outcomes.insert(id.partition, outcome);
+        // A second rewind can have gone back before an outcome that the first has repeated.
+        let is_complete = outcomes.len() == count_parts(request.kind, self.partitions.len())
+            && outcomes.iter().all(|(partition, outcome)| {
+                outcome.report_number <= self.report_numbers[usize::from(partition.0)]
+            });
+        if !is_complete {
+            return;
+        }
+        let time = outcomes.values().map(|outcome| outcome.time).fold(report.timestamp, Ord::max);
+        let canceled_count = outcomes.values().map(|outcome| outcome.canceled_count).sum();
+        rewound.remove(&key);
+        let frame = self.create_summary(request, time, canceled_count, None);
+        if !self.summaries.held_ids.contains(&read_summary_id(&frame)) {
+            self.send_summary_frame(sender, &frame, true);
+        }
     }
 
     /// Adds one partition's outcome, and answers the request after the last.
@@ -126,28 +192,43 @@ impl Application {
         if let (Some(refusal), 0) = (refusal, canceled_count) {
             return self.refuse_request(sender, request, refusal, is_resend);
         }
+        let frame = self.create_summary(request, time, canceled_count, refusal);
+        match request.kind.covers_all_partitions() && self.is_rewinding() {
+            true => self.summaries.hold_frame(frame, is_resend),
+            false => self.send_summary_frame(sender, &frame, is_resend),
+        }
+    }
+
+    fn create_summary(
+        &self,
+        request: &RequestLabel,
+        time: Timestamp,
+        canceled_count: u64,
+        refusal: Option<(RefuseReason, u32)>,
+    ) -> Box<[u8]> {
         let id = ResponseId::Request(time.0 / 1000, request.message_number, self.logon.session);
         let (symbol, labels) = (Symbol([0; 8]), &ReportLabels::default());
         let (response, is_list) =
             (Response { id, symbol, time, labels }, request.kind.is_mass_status());
         let message_type = if is_list { EXECUTION_REPORT } else { ORDER_MASS_CANCEL_REPORT };
-        let write_body = |writer: &mut Writer| {
-            if is_list {
-                return response.write_mass_status_end(writer, request);
-            }
+        let writer = &mut Writer::default();
+        writer.start_message(message_type).put_time(tag::SENDING_TIME, time);
+        if is_list {
+            response.write_mass_status_end(writer, request);
+        } else {
             response.write_mass_cancel_report(writer, request, canceled_count, refusal.is_none());
             if let Some((reason, _)) = refusal {
                 writer
                     .put_explanation(format_args!("{reason:?}: orders may remain; send it again"));
             }
-        };
-        if request.kind.covers_all_partitions() && self.is_rewinding() {
-            let mut writer = Writer::default();
-            write_body(writer.start_message(message_type).put_time(tag::SENDING_TIME, time));
-            return self.summaries.held.push_back((writer.finish_message().into(), is_resend));
         }
-        let delivery = Delivery { is_report: false, is_resend };
-        self.send_response(sender, (message_type, delivery), write_body);
+        writer.finish_message().into()
+    }
+
+    fn send_summary_frame(&mut self, sender: &mut Sender, frame: &[u8], is_resend: bool) {
+        let message = parse_stored_frame(frame);
+        let header = (message.get_type(), Delivery { is_report: false, is_resend });
+        self.send_response(sender, header, |writer| copy_body(&message, writer));
     }
 
     /// Sends one batch of the held summaries, if they are due. Returns whether more are due.
@@ -157,9 +238,8 @@ impl Application {
         }
         for _ in 0..BATCH_LENGTH {
             let Some((frame, is_resend)) = self.summaries.held.pop_front() else { break };
-            let message = parse_stored_frame(&frame);
-            let header = (message.get_type(), Delivery { is_report: false, is_resend });
-            self.send_response(sender, header, |writer| copy_body(&message, writer));
+            self.summaries.held_ids.remove(&read_summary_id(&frame));
+            self.send_summary_frame(sender, &frame, is_resend);
         }
         self.summaries.has_held_frames()
     }

@@ -220,3 +220,79 @@ fn repeats_the_summary_of_a_mass_cancel_with_its_id_and_time() {
 
     assert_eq!(read_summary(&mut gateway), original);
 }
+
+#[test]
+fn repeats_the_summary_of_an_earlier_connection_once_in_each_rewind() {
+    for (fields, expected) in [
+        ("35=q|34=2|11=m|530=7", &["35=r|11=m|533=3|97=Y"][..]),
+        ("35=AF|34=2|584=l|585=7", &["584=l|11=1", "584=l|912=Y|97=Y"]),
+    ] {
+        let mut gateway = Gateway::start();
+        let request = submit_request(&mut gateway, fields);
+        let kind =
+            ReportKind::MassCanceled { request_id: request.min_request_id, canceled_count: 3 };
+        let deliver_outcome = |gateway: &mut Gateway| match request.label.kind.is_mass_status() {
+            true => deliver_status(gateway, &request, 1, true),
+            false => gateway.deliver_report((request.symbol, Some(request.label)), 1, kind),
+        };
+        deliver_outcome(&mut gateway);
+        gateway.confirm_position(3);
+        gateway.log_on("34=4");
+        gateway.complete_replay(1);
+
+        gateway.send("35=2|34=5|7=2|16=0");
+        gateway.take_messages();
+        deliver_outcome(&mut gateway);
+        gateway.expect_messages(expected);
+
+        exceed_stored_reports(&mut gateway);
+        gateway.send("35=2|34=6|7=2|16=0");
+        gateway.take_messages();
+        deliver_outcome(&mut gateway);
+        exceed_stored_reports(&mut gateway);
+        let mut messages = gateway.take_messages();
+        messages.retain(|text| text.contains("|35=r|") || text.contains("|912=Y|"));
+        assert_eq!(messages.len(), 1, "{messages:?}");
+    }
+}
+
+/// Delivers so many reports after number 1 that a `ResendRequest` for it needs a rewind.
+fn exceed_stored_reports(gateway: &mut Gateway) {
+    (2..1100).for_each(|number| deliver_fill(gateway, number, number));
+}
+
+#[test]
+fn repeats_a_summary_only_after_every_part_although_a_rewind_restarts() {
+    let mut gateway = Gateway::start_with(2);
+    let complete_replays = |gateway: &mut Gateway, number| {
+        gateway.run(|acceptor, context| {
+            (0..2).for_each(|index| {
+                acceptor.handle_replay_complete(context, PartitionId(index), number)
+            });
+            Ok(())
+        })
+    };
+    complete_replays(&mut gateway, 0);
+    let request = submit_request(&mut gateway, "35=q|34=2|11=m|530=7");
+    let kind = ReportKind::MassCanceled { request_id: request.min_request_id, canceled_count: 3 };
+    let deliver_part = |gateway: &mut Gateway, index| {
+        let symbol = Symbol::create_wildcard(PartitionId(index));
+        gateway.deliver_report((symbol, Some(request.label)), 1, kind);
+    };
+    (0..2).for_each(|index| deliver_part(&mut gateway, index));
+    gateway.confirm_position(3);
+    gateway.log_on("34=4");
+    complete_replays(&mut gateway, 1);
+
+    let first_index = "AAPL".parse::<Symbol>().unwrap().get_partition(2).0;
+    gateway.send("35=2|34=5|7=2|16=0");
+    deliver_part(&mut gateway, first_index);
+    exceed_stored_reports(&mut gateway);
+    gateway.send("35=2|34=6|7=2|16=0");
+    gateway.take_messages();
+
+    deliver_part(&mut gateway, 1 - first_index);
+    gateway.expect_messages(&[]);
+    deliver_part(&mut gateway, first_index);
+    gateway.expect_messages(&["35=r|533=6"]);
+}
