@@ -225,9 +225,12 @@ async def test_waits_for_a_silent_replica_before_it_reports_an_expiry(monkeypatc
         handle_expiry(104)
 
 
-async def test_takes_no_report_of_another_order_as_an_outcome_in_the_first_replay():
+@pytest.mark.parametrize("is_first_replay", [True, False])
+async def test_takes_no_report_of_another_order_as_an_outcome_in_a_replay(is_first_replay):
     ledger, outcome = Ledger(SessionPosition()), asyncio.Future()
     ledger.accept_login(1)
+    if not is_first_replay:
+        ledger.handle_message(create_replay_complete(0))
     ledger.add_request(create_cancel(1, "*0", order_id=2), outcome)
     ledger.begin_login()
 

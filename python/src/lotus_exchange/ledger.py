@@ -97,8 +97,6 @@ class Ledger:
         self.last_report_numbers = list(position.last_report_numbers)
         self.has_attached = False
         self._replayed_partitions: set[int] = set()
-        # Until a partition is in it, its replay can have the reports of an earlier client.
-        self._ever_replayed_partitions: set[int] = set()
         self._has_sent_replace = False
         self._requests: dict[int, _Request] = {}
         self._partial_listings: dict[int, list[OrderStatus]] = {}
@@ -197,12 +195,13 @@ class Ledger:
         listing = self._partial_listings.pop(partition, None)
         request = self._requests.get(request_id)
         # A replayed report with the id of this connection's request is from an earlier client.
+        # Another client can also have used the id of a lost request between any two connections.
         if (
             request is not None
             and request.partition == partition
             and (request.is_in_doubt or partition in self._replayed_partitions)
             and (
-                partition in self._ever_replayed_partitions
+                partition in self._replayed_partitions
                 or _may_have_outcome(request.message, report, self._has_sent_replace)
             )
         ):
@@ -235,7 +234,6 @@ class Ledger:
         if partition >= len(numbers) or message.last_report_number > numbers[partition]:
             raise ProtocolError(f"reports are missing before {message}")
         self._replayed_partitions.add(partition)
-        self._ever_replayed_partitions.add(partition)
         self.last_request_id = max(self.last_request_id, message.highest_request_id)
         for request_id, request in list(self._requests.items()):
             if request.is_in_doubt and request.partition == partition:

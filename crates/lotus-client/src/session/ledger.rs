@@ -21,11 +21,10 @@ pub(super) struct Ledger {
     pub has_attached: bool,
     /// Whether the current login has had its `ReplayComplete`, for each of the venue's partitions.
     is_replayed: Vec<bool>,
-    /// The same for any login. Until then, a replay can have the reports of an earlier client.
-    was_replayed: Vec<bool>,
     has_sent_replace: bool,
-    /// Reports of lower request ids belong to earlier clients of the session.
-    first_request_id: Option<RequestId>,
+    /// The first and last id of each run of assigned ones. Only another client of the session, to
+    /// which the remaining ids belong, ends a run.
+    assigned_ids: Vec<(RequestId, RequestId)>,
 }
 
 impl Ledger {
@@ -40,9 +39,8 @@ impl Ledger {
             outstanding: OutstandingRequests::default(),
             has_attached: false,
             is_replayed: Vec::new(),
-            was_replayed: Vec::new(),
             has_sent_replace: false,
-            first_request_id: None,
+            assigned_ids: Vec::new(),
         }
     }
 
@@ -70,7 +68,6 @@ impl Ledger {
             && (numbers.is_empty() || numbers.len() == usize::from(partition_count));
         if is_valid {
             numbers.resize(partition_count.into(), 0);
-            self.was_replayed.resize(partition_count.into(), false);
             self.is_replayed = vec![false; partition_count.into()];
         }
         is_valid
@@ -89,7 +86,10 @@ impl Ledger {
         let request_id = RequestId(self.position.last_request_id.0.checked_add(1)?);
         let partition = self.get_partition(symbol);
         self.position.last_request_id = request_id;
-        self.first_request_id.get_or_insert(request_id);
+        match self.assigned_ids.last_mut() {
+            Some((_, last_id)) if last_id.0 + 1 == request_id.0 => *last_id = request_id,
+            _ => self.assigned_ids.push((request_id, request_id)),
+        }
         Some((request_id, partition))
     }
 
@@ -190,23 +190,27 @@ impl Ledger {
         let mut is_outcome = false;
         if let Some(request_id) = report.kind.get_request_id() {
             // A report that precedes `ReplayComplete` is older than this connection. If it has the
-            // id of a request of this connection, an earlier client used that id too.
+            // id of a request of this connection, an earlier client used that id too. Another client
+            // can also have used the id of a lost request between any two connections.
             let is_replayed = self.is_replayed[usize::from(partition.0)];
-            let was_replayed = self.was_replayed[usize::from(partition.0)];
             let is_match = |entry: &Entry| {
                 entry.partition == partition
                     && (is_replayed || entry.status == Status::InDoubt)
-                    && (was_replayed || entry.may_have_outcome(&report, self.has_sent_replace))
+                    && (is_replayed || entry.may_have_outcome(&report, self.has_sent_replace))
             };
             is_outcome = self.outstanding.update(request_id, Status::Resolved, is_match).is_some();
-            let is_own_id = self.first_request_id.is_some_and(|first| request_id >= first);
-            if !is_outcome && (is_replayed || is_own_id) {
+            if !is_outcome && (is_replayed || self.has_outcome(request_id)) {
                 let anomaly = SessionAnomaly::UnexpectedResponse { message, request_id };
                 events.push(SessionEvent::Anomaly(anomaly));
             }
         }
         events.push(SessionEvent::Report { partition, report, is_outcome });
         Ok(())
+    }
+
+    fn has_outcome(&self, request_id: RequestId) -> bool {
+        self.assigned_ids.iter().any(|&(first, last)| (first..=last).contains(&request_id))
+            && !self.outstanding.contains(request_id)
     }
 
     fn complete_replay(
@@ -220,7 +224,6 @@ impl Ledger {
             return Err(report_gap(partition, last_number, last_report_number, events));
         }
         self.is_replayed[usize::from(partition.0)] = true;
-        self.was_replayed[usize::from(partition.0)] = true;
         self.outstanding.void(partition, |request_id| {
             events.push(SessionEvent::Voided { partition, request_id });
         });

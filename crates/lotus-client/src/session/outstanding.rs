@@ -84,6 +84,11 @@ impl OutstandingRequests {
         self.entries.iter().filter(|entry| entry.status != Status::Resolved)
     }
 
+    pub fn contains(&self, request_id: RequestId) -> bool {
+        self.find_index(request_id)
+            .is_some_and(|index| self.entries[index].status != Status::Resolved)
+    }
+
     /// Adds a request whose id is above all earlier ones.
     pub fn push(
         &mut self,

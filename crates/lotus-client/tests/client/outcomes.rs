@@ -121,6 +121,43 @@ fn surfaces_a_second_outcome_as_an_anomaly() {
     );
 }
 
+/// Returns the events of a `report` that is replayed after the connection has ended.
+fn replay_report(harness: &mut Harness<SessionState>, report: Report) -> Vec<SessionEvent> {
+    harness.close();
+    harness.wait_for_login();
+    harness.deliver(create_login_accepted(0));
+    harness.take_events();
+    harness.deliver(ServerMessage::Report(report));
+    harness.take_events()
+}
+
+#[test]
+fn takes_no_report_of_a_client_between_two_connections_as_an_outcome_or_anomaly() {
+    for id_distance in [0, 1] {
+        let mut harness = Harness::log_in();
+        let cancel = Action::Cancel { order_id: OrderId(2), side: Side::Buy };
+        let SentRequest { partition, request_id, .. } = harness.send_action(0, cancel);
+        let report = create_report(0, 1, RequestId(request_id.0 + id_distance));
+
+        let events = replay_report(&mut harness, report);
+        harness.deliver(create_replay_complete(0, 1, request_id.0 + id_distance));
+
+        assert_eq!(events, [SessionEvent::Report { partition, report, is_outcome: false }]);
+        assert_eq!(harness.take_events()[0], SessionEvent::Voided { partition, request_id });
+    }
+}
+
+#[test]
+fn surfaces_a_replayed_report_of_a_refused_request_as_an_anomaly() {
+    let mut harness = Harness::log_in();
+    let request_id = harness.send_order(0).request_id;
+    harness.deliver(create_refused(request_id));
+
+    let events = replay_report(&mut harness, create_report(0, 1, request_id));
+
+    assert!(matches!(events[0], SessionEvent::Anomaly(_)), "{events:?}");
+}
+
 #[test]
 fn does_not_take_an_earlier_clients_report_as_an_outcome() {
     let position = Some(SessionPosition::default());
