@@ -296,3 +296,24 @@ fn repeats_a_summary_only_after_every_part_although_a_rewind_restarts() {
     deliver_part(&mut gateway, first_index);
     gateway.expect_messages(&["35=r|533=6"]);
 }
+
+#[test]
+#[should_panic(expected = "the last status is outdated")]
+fn known_issue_duplicate_status_revives_filled_order() {
+    let mut gateway = Gateway::start();
+    let request = submit_request(&mut gateway, "35=H|34=2|11=1|55=AAPL");
+    let deliver_reports = |gateway: &mut Gateway| {
+        deliver_status(gateway, &request, 1, true);
+        deliver_fill(gateway, 1, 2);
+    };
+    deliver_reports(&mut gateway);
+
+    gateway.send("35=2|34=3|7=2|16=0");
+    if gateway.context.effects.contains(&Effect::Rewind(vec![0])) {
+        deliver_reports(&mut gateway);
+    }
+
+    let messages = gateway.take_messages();
+    let status = messages.iter().rfind(|text| text.contains("|150=I|")).unwrap();
+    assert!(status.contains("|39=2|"), "the last status is outdated: {status}");
+}
