@@ -40,8 +40,12 @@ pub(crate) fn find_live_id(
     cancel: &RequestCommand,
     is_live: impl Fn(OrderId) -> bool,
 ) -> Option<OrderId> {
+    // The gateway has hashed the decimal id of a native order like a `ClOrdID`.
+    let native_id = (cancel.label.as_ref())
+        .and_then(|label| OrderId::parse_native_id(&label.original_client_order_id));
     iterate_order_ids(cancel)
         .take(1 + cancel.get_valid_previous_ids().len())
+        .chain(native_id)
         .find(|&id| is_live(id))
 }
 
