@@ -71,9 +71,15 @@ async function checkMembers(page) {
   await clickButton(page, "Cancel", "#search-results");
   await clickButton(page, "Confirm");
   await waitForText(page, "#search-results", "0 of 0 open orders");
-  await page.getByLabel("Order id").fill("2");
+  /** @type {string[]} */
+  const searchedIds = [];
+  page.on("request", (request) => {
+    if (request.url().endsWith("/search")) searchedIds.push(request.postDataJSON().id);
+  });
+  await page.getByLabel("Order id").fill("2 ");
   await page.keyboard.press("Enter");
   await waitForText(page, "#search-results", /Canceled: AAPL, session 1.*7 removed \(operator\)/);
+  assert.deepEqual(searchedIds.filter(Boolean), ["2 ", "2"]);
   await page.getByLabel("Order id").fill("AAPL-1");
   await page.getByLabel("Firm", { exact: true }).fill("0");
   await clickButton(page, "Trace order");

@@ -152,11 +152,24 @@ function createTraceTable({ symbol, session, venue_order_id, state, is_carried, 
   ];
 }
 
+/**
+ * Spaces around an id can belong to a `ClOrdID`, so they are removed only if it finds nothing.
+ * @param {Search} search
+ */
+async function fetchResults(search) {
+  const id = search.id.trim();
+  if (id !== search.id) {
+    const answer = await callApi("search", search).catch(() => undefined);
+    if (answer && answer.total_count !== 0) return answer;
+  }
+  return callApi("search", { ...search, id });
+}
+
 /** @param {Search} search */
 async function runSearch(search) {
   const [searchNumber, results] = [++searchCount, getElement("search-results")];
   results.replaceChildren(createElement("p.empty", "Searching…"));
-  const content = await callApi("search", search).then(
+  const content = await fetchResults(search).then(
     (answer) => {
       if (search.kind === "traces")
         return answer.flatMap((/** @type {Trace} */ trace) => createTraceTable(trace, search));
@@ -173,7 +186,7 @@ async function runSearch(search) {
 
 getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const [firm, session, symbol, id] = ["firm", "session", "symbol", "id"].map((name) =>
+  const [firm, session, symbol] = ["firm", "session", "symbol"].map((name) =>
     getField(`search-${name}`).value.trim(),
   );
   runSearch({
@@ -181,7 +194,7 @@ getElement("search").addEventListener("submit", (event) => {
     firm,
     session,
     symbol,
-    id,
+    id: getField("search-id").value,
   });
 });
 getElement("search-id").addEventListener("keydown", (event) => {
