@@ -442,12 +442,9 @@ impl Transfers {
                 let nodes = header.lacking_nodes | source.into();
                 return self.handle_absent_range(core, retained_index, nodes);
             }
-            // A retiring replica that has lost its disk gets no entries, so it stays empty. That
-            // proves no loss, because its volume may merely be unmounted.
+            // That proves no loss, because the source's volume may merely be unmounted.
             (Purpose::Backfill(_), ChunkContent::Nothing, None)
-                if header.archived_index == 0
-                    && (core.peers.get_retiring_nodes() - core.peers.get_voters())
-                        .contains(source) =>
+                if has_retired_before(core, source, &header, transfer.next_index) =>
             {
                 return self.handle_absent_range(core, None, NodeSet::default());
             }
@@ -533,6 +530,19 @@ impl Transfers {
             self.transfer = None;
         }
     }
+}
+
+/// Returns whether `source` is a retiring replica that gets no further entries, and whose history
+/// is empty or ends before `index`.
+fn has_retired_before(core: &Core, source: NodeId, header: &ChunkHeader, index: u64) -> bool {
+    let ends_earlier = (1..index).contains(&header.commit.index.max(header.archived_index));
+    let is_stalled =
+        core.peers.find_peer(source).is_some_and(|peer| peer.readiness == Readiness::Stalled);
+    core.peers.get_retiring_nodes().contains(source)
+        && match core.peers.get_voters().contains(source) {
+            true => ends_earlier && is_stalled,
+            false => ends_earlier || header.archived_index == 0,
+        }
 }
 
 /// Returns the best source outside `failed_sources`. A standby is preferred, to keep the reads

@@ -137,6 +137,28 @@ fn expires_a_gap_although_a_retiring_replica_is_empty() {
     assert_eq!((status.readiness, status.history.first_index), (Readiness::Ready, 1200));
 }
 
+#[test]
+fn expires_a_gap_that_starts_after_the_log_of_a_retiring_replica_with_a_full_disk() {
+    let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 200);
+    scenario.stop_load();
+    scenario.advance(ELECTION_TIMEOUT);
+    scenario.0.get_running(2).consensus.set_disk_level(lotus_journal::DiskLevel::Full);
+    scenario.advance(ELECTION_TIMEOUT);
+    scenario.0.is_proposing = true;
+    scenario.wait_until(20 * ELECTION_TIMEOUT, |world| world.checker.committed.len() > 1700);
+    scenario.stop_load();
+    scenario.0.expire_entries(0, 1200);
+    scenario.0.get_running(1).consensus.set_retiring_nodes(lotus_types::NodeId(2).into());
+    scenario.0.nodes[1].disk.archive.entries.retain(|&index, _| index >= 1200);
+    scenario.0.report_coverage(1);
+
+    scenario.advance(10 * ELECTION_TIMEOUT);
+
+    let coverage = scenario.0.nodes[1].disk.archive.get_coverage();
+    assert_eq!(coverage.gaps, [scenario.get_status(2).commit_index + 1..=1199]);
+    assert_eq!(scenario.get_status(1).history.missing_entry_count, 0);
+}
+
 /// Returns a group of nodes 0 to 2, all of which lack the entries before 200, and a spare node 3.
 fn start_with_lost_gap() -> Scenario {
     let mut scenario = Scenario::start_with(|parameters| {
