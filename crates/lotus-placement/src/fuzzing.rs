@@ -47,6 +47,7 @@ pub fn create_control_messages() -> Vec<Vec<u8>> {
         Message::Fetch { after_version: 1 },
         Message::Page { after_version: 1, records, is_last: true },
         Message::Report(Report {
+            dependent_groups: vec![1],
             layout_version: 1,
             max_protocol_version: 1,
             disk_level: lotus_journal::DiskLevel::Low,

@@ -4,7 +4,7 @@ use super::handle::Startup;
 use super::planner::{GroupReport, Report};
 use super::{Change, Control, Submission};
 use lotus_journal::DiskLevel;
-use lotus_replication::{Group, Readiness, Replicas};
+use lotus_replication::{Group, GroupStatus, Readiness, Replicas};
 use lotus_runtime::{Supervisor, SupervisorOptions, Time};
 use lotus_transport::{CONTROL_GROUP, GroupId};
 use lotus_types::NodeId;
@@ -180,11 +180,21 @@ impl Hosting {
         };
         let is_stalled = (self.groups.values())
             .any(|hosted| hosted.group.get_status().readiness == Readiness::Stalled);
+        let is_dependent = |group: &&Group| {
+            layout.iterate_retiring_nodes(group.get_id()).next().is_some() && {
+                let GroupStatus { is_serving, readiness, history, .. } = group.get_status();
+                // A replica that has not caught up does not know its gaps yet.
+                !(is_serving || readiness == Readiness::Ready)
+                    || history.missing_entry_count + history.unconfirmed_entry_count > 0
+            }
+        };
+        let groups = self.groups.values().map(|hosted| &hosted.group);
         Report {
             layout_version: self.layout_version.unwrap_or(0),
             max_protocol_version: self.control.0.options.versions.max,
             disk_level: if is_stalled { DiskLevel::Full } else { self.replicas.get_disk_level() },
             groups: self.groups.values().filter_map(create_group_report).collect(),
+            dependent_groups: groups.filter(is_dependent).map(|group| group.get_id().0).collect(),
         }
     }
 }

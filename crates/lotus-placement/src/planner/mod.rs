@@ -73,7 +73,7 @@ impl<'a> Draft<'a> {
                 voters.all(|&node| {
                     view.ready_nodes.contains(node)
                         || (group == CONTROL_GROUP && node != view.leader)
-                })
+                }) && (group == CONTROL_GROUP || !view.needs_retiring_replicas)
             };
             if is_moving && view.is_some_and(|view| view.is_settled && is_replaced(view)) {
                 settled_groups.push(group.0);

@@ -34,6 +34,8 @@ pub(crate) struct Report {
     pub disk_level: DiskLevel,
     /// The groups that the node leads.
     pub groups: Vec<GroupReport>,
+    /// The groups in which the node's replica may need entries of a retiring one.
+    pub dependent_groups: Vec<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +79,8 @@ pub(super) struct GroupView {
     /// The leader reports so, and every host that is up knows the target.
     pub is_settled: bool,
     pub ready_nodes: NodeSet,
+    /// False if every target voter reports that it needs no entry of a retiring replica.
+    pub needs_retiring_replicas: bool,
     /// During [`LOAD_WINDOW`].
     pub load: LoadRange,
     /// During [`APPLIED_LOAD_WINDOW`].
@@ -226,6 +230,9 @@ impl Observer {
                 leader,
                 is_settled: report.is_settled && layout.iterate_hosts(group).all(is_informed),
                 ready_nodes: report.ready_nodes,
+                needs_retiring_replicas: placement.get_voters(group).iter().any(|&node| {
+                    get_report(node).is_none_or(|report| report.dependent_groups.contains(&group.0))
+                }),
                 load: history.compute_load(now, LOAD_WINDOW),
                 applied_load: history.compute_load(now, APPLIED_LOAD_WINDOW),
                 new_nodes,

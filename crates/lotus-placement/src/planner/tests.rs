@@ -79,6 +79,7 @@ impl Model {
                     max_protocol_version: if self.old_nodes.contains(&node.0) { 3 } else { 4 },
                     disk_level: *self.disk_levels.get(&node.0).unwrap_or(&DiskLevel::Normal),
                     groups: groups.filter_map(|id| self.create_group_report(id, node)).collect(),
+                    dependent_groups: Vec::new(),
                 };
                 if is_up {
                     self.observer.record_report(self.now, node, report);

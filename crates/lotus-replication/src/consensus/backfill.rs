@@ -68,6 +68,15 @@ impl Backfill {
             .filter(|gap| !self.is_expired(*gap.start()) && !self.lost_gaps.contains(gap))
     }
 
+    /// Iterates over the expired gaps for which one of `nodes` has not answered, and so may hold.
+    pub fn iterate_unconfirmed_gaps(
+        &self,
+        nodes: NodeSet,
+    ) -> impl Iterator<Item = &RangeInclusive<u64>> {
+        let gaps = self.expired_gaps.iter().filter(move |gap| !(nodes - gap.sources).is_empty());
+        gaps.map(|gap| &gap.indexes)
+    }
+
     /// Returns whether `index` is in an expired gap.
     pub fn is_expired(&self, index: u64) -> bool {
         self.expired_gaps.iter().any(|gap| gap.indexes.contains(&index))

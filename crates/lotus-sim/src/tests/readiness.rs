@@ -1,6 +1,7 @@
 //! An operator who paces disk replacements by the nodes' readiness.
 
 use super::administration::{create_stop, get_control, restart_nodes, run_cluster, write_record};
+use super::retention::{trade_day, wait_for_removal};
 use super::scenarios::{PARTITION, get_status, send_traffic};
 use super::storage::set_small_files;
 use crate::administration::{AdminAction, add_spare_node};
@@ -172,6 +173,57 @@ fn keeps_a_replaced_replica_until_every_voter_has_the_history() {
                 assert_eq!(get_status(simulation, voter).history.missing_entry_count, 0);
             }
             simulation.end_fault(&stop);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn keeps_a_dead_replica_whose_days_only_its_replacement_would_retain() {
+    for (retained_day_count, is_discarded) in [(None, false), (None, true), (Some(0), false)] {
+        let adjust_plan = |plan: &mut Plan| {
+            set_small_files(plan);
+            plan.retention.archive_directory = Some(crate::plan::ARCHIVE_DIRECTORY.into());
+            plan.retention.retained_day_count = retained_day_count;
+            plan.control.heal_delay = std::time::Duration::from_secs(2);
+        };
+        run_cluster((6, 1), adjust_plan, |simulation| {
+            simulation.set_trading(false);
+            let [holder, others @ ..] = get_voters(simulation);
+            simulation.plan.retention.retained_day_count = Some(0);
+            for node in others {
+                restart_nodes(simulation, &[node], None);
+                simulation.wait_until_healthy()?;
+            }
+            simulation.plan.retention.retained_day_count = retained_day_count;
+            send_traffic(simulation, 3000)?;
+            trade_day(simulation, 1)?;
+            wait_for_removal(simulation, &others)?;
+            let stop = create_stop(&[holder], None);
+            simulation.start_fault(&stop);
+
+            simulation.run_for(10 * SECOND)?;
+
+            assert_eq!(is_hosted(simulation, holder), retained_day_count.is_none());
+            assert!(!get_voters(simulation).contains(&holder));
+            if is_discarded {
+                let node = lotus_types::NodeId(holder as u16);
+                let change = Change::Layout(LayoutChange::DiscardRetiringReplicas(node));
+                let _submission = simulation.submit_change(others[0], change);
+                simulation.run_for(SECOND)?;
+                assert!(!is_hosted(simulation, holder));
+            }
+            let replacement = (holder + 3) % 6;
+            simulation.end_fault(&stop);
+            simulation.poll_until(30 * SECOND, MILLISECOND, |simulation| {
+                (!is_hosted(simulation, holder)).then_some(()).ok_or("the replica stays".into())
+            })?;
+            let mut start_index = 0;
+            simulation.nodes[replacement].access_venue(simulation.now, |venue| {
+                let archive = venue.find_partition(PARTITION).unwrap().group.get_archive();
+                start_index = archive.find_consecutive_start(archive.get_last_position().index);
+            });
+            assert_eq!(start_index == 1, retained_day_count.is_none() && !is_discarded);
             Ok(())
         });
     }

@@ -20,13 +20,13 @@ fn set_retention(plan: &mut Plan) {
     plan.retention = RetentionOptions { archive_directory, retained_day_count: Some(1) };
 }
 
-fn trade_day(simulation: &mut Simulation, day_number: u32) -> Verdict {
+pub(super) fn trade_day(simulation: &mut Simulation, day_number: u32) -> Verdict {
     send_traffic(simulation, 500)?;
     execute_request(simulation, MarketRequest::EndDay { day_number })?;
     execute_request(simulation, MarketRequest::SetPhase { phase: TradingPhase::Continuous })
 }
 
-fn wait_for_removal(simulation: &mut Simulation, nodes: &[usize]) -> Verdict {
+pub(super) fn wait_for_removal(simulation: &mut Simulation, nodes: &[usize]) -> Verdict {
     let first_file = format!("{DATA_DIRECTORY}/group-0/entries-000000000001");
     simulation.wait_until(30 * SECOND, |simulation| {
         match nodes.iter().find(|&&node| !list_files(simulation, node, &first_file).is_empty()) {

@@ -382,16 +382,24 @@ fn check_votes_moved(status: &ClusterStatus, node: NodeId) -> Result<()> {
 fn check_backfills(status: &ClusterStatus, node: NodeId) -> Result<()> {
     for group in status.iterate_groups() {
         let is_kept = |replica: &ReplicaSummary| replica.node == node.0 && replica.is_retiring;
-        let has_gap =
-            |replica: &ReplicaSummary| !replica.is_retiring && replica.missing_entry_count > 0;
+        let is_unconfirmed =
+            |replica: &ReplicaSummary| !replica.is_retiring && replica.unconfirmed_entry_count > 0;
+        let has_gap = |replica: &ReplicaSummary| {
+            (!replica.is_retiring && replica.missing_entry_count > 0) || is_unconfirmed(replica)
+        };
         let has_source = group.replicas.iter().any(ReplicaSummary::is_ready);
-        let remark = match has_source {
-            true => String::new(),
-            false => format!(
+        let mut silent_replicas =
+            group.replicas.iter().filter(|replica| replica.is_retiring && replica.lag.is_none());
+        let holder = match group.replicas.iter().any(is_unconfirmed) {
+            true => silent_replicas.next().map(|replica| NodeId(replica.node)),
+            false => (!has_source).then_some(node),
+        };
+        let remark = holder.map_or(String::new(), |node| {
+            format!(
                 "; node {node} may hold the last copy, so start it, or give that history up with \
                  `lotus admin remove {node} --accept-data-loss`"
-            ),
-        };
+            )
+        });
         let is_waiting = group.replicas.iter().any(is_kept) && group.replicas.iter().any(has_gap);
         ensure!(!is_waiting, "{}{remark}", group.describe_group());
     }
