@@ -230,6 +230,37 @@ fn keeps_a_dead_replica_whose_days_only_its_replacement_would_retain() {
 }
 
 #[test]
+fn replaces_a_replica_with_a_hung_disk_after_retention_has_removed_a_day() {
+    let adjust_plan = |plan: &mut Plan| {
+        set_small_files(plan);
+        plan.retention.archive_directory = Some(crate::plan::ARCHIVE_DIRECTORY.into());
+        plan.retention.retained_day_count = Some(0);
+    };
+    run_cluster((6, 1), adjust_plan, |simulation| {
+        simulation.set_trading(false);
+        let voters @ [leader, _, node] = get_voters(simulation);
+        send_traffic(simulation, 3000)?;
+        trade_day(simulation, 1)?;
+        wait_for_removal(simulation, &voters)?;
+        let (hang, duration) = (Fault::HangDisk { node }, 20 * SECOND);
+        simulation.start_fault(&hang);
+        // The reads for a peer's backfill hang too.
+        let queue = lotus_runtime::JobQueue::Bulk;
+        simulation.nodes[node].occupy_job_queue(queue, simulation.now, duration + SECOND);
+        send_traffic(simulation, 10)?;
+
+        simulation.start_admin_action(leader, AdminAction::Drain(node));
+
+        simulation.poll_until(duration, 100 * MILLISECOND, |simulation| {
+            let status = simulation.nodes[(node + 3) % 6].get_status().map(|it| it.partitions);
+            (!is_hosted(simulation, node)).then_some(()).ok_or(format!("replacement: {status:?}"))
+        })?;
+        simulation.end_fault(&hang);
+        Ok(())
+    });
+}
+
+#[test]
 fn regains_history_whose_last_holder_was_drained_while_it_was_unavailable() {
     for is_paused in [false, true] {
         run_cluster((6, 1), set_slow_backfill, |simulation| {

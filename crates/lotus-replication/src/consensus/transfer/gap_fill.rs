@@ -24,11 +24,16 @@ impl GapFill {
     }
 }
 
-/// Returns the peers that must lack a gap for it to expire. A dead retiring node is not awaited,
-/// because its replacement would then never be complete in a group that has removed a day.
+/// Returns the peers that must lack a gap for it to expire. A dead or stalled retiring node is not
+/// awaited, because its replacement would then never be complete in a group that has removed a day.
+/// The layout keeps such a replica while it has not answered for an expired gap.
 fn select_required_sources(core: &Core) -> NodeSet {
     let linked_nodes = core.peers.select_nodes(|peer| peer.view.link.is_some());
-    (core.peers.get_voters() | (core.peers.get_retiring_nodes() & linked_nodes))
+    // A replica that has stalled before it learned of this one reports no readiness to it.
+    let stalled_nodes = core.peers.select_nodes(|peer| peer.readiness <= crate::Readiness::Stalled);
+    let retiring_nodes = core.peers.get_retiring_nodes();
+    (core.peers.get_voters() | (retiring_nodes & linked_nodes))
+        - (retiring_nodes & stalled_nodes)
         - core.env.node.into()
 }
 
