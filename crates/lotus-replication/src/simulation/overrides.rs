@@ -50,27 +50,13 @@ impl World {
             }
         }
         self.run_until(2 * self.parameters.detection_delay + ELECTION_TIMEOUT, |_| false)?;
-        let mut candidates = Vec::new();
-        for &node in survivors {
-            let archive = self.predict_archive(node)?;
-            let last = self.get_survivor(node).get_log().get_last_position();
-            candidates.push((last.max(archive.get_last_position()), node, archive));
-        }
-        let best = candidates.into_iter().max_by_key(|(last, ..)| *last);
-        let (_, best_node, archive) = best.expect("a node survives");
-        // Only a restore helps if that node has no log, or a damaged entry after its newest snapshot.
-        if self.get_survivor(best_node).list_voters().is_empty()
-            || !archive.can_rebuild(archive.get_last_position().index)
-        {
-            return Ok(());
-        }
+        let Some(surviving_count) = self.count_surviving_entries(survivors)? else { return Ok(()) };
 
         let old_entries = self.checker.committed.clone();
         if survivor_count == 1 || survivors.iter().any(|&node| self.nodes[node].has_lost_data) {
-            self.discard_lost_entries(best_node, archive.get_last_position().index);
+            self.checker.committed.truncate(surviving_count);
         }
-        let kept_count = self.checker.committed.len();
-        self.force_survivors(survivors)?;
+        let kept_count = self.force_survivors(survivors)?;
         if let Some((lost_entry, _)) = old_entries.get(kept_count) {
             self.check_forced_range(lost_entry)?;
         }
@@ -103,25 +89,52 @@ impl World {
         Ok(std::mem::replace(&mut self.nodes[node].disk.archive, current))
     }
 
-    /// Makes the checker forget the committed entries after `archived_index` that the log of `node` lacks.
-    fn discard_lost_entries(&mut self, node: usize, archived_index: u64) {
-        let log = self.get_survivor(node).get_log();
+    /// Returns how many committed entries the most recent survivor has, with those of its pending jobs.
+    /// Returns `None` if only a restore helps: it has no log, or a damaged entry after its newest snapshot.
+    fn count_surviving_entries(&mut self, survivors: &[usize]) -> Result<Option<usize>, Failure> {
+        let mut candidates = Vec::new();
+        for &node in survivors {
+            let archive = self.predict_archive(node)?;
+            let last = self.get_survivor(node).get_log().get_last_position();
+            candidates.push((last.max(archive.get_last_position()), node, archive));
+        }
+        let best = candidates.into_iter().max_by_key(|(last, ..)| *last);
+        let (_, node, archive) = best.expect("a node survives");
+        let (replica, archived_index) =
+            (self.get_survivor(node), archive.get_last_position().index);
         let is_kept = |(entry, _): &&(Entry, u64)| {
-            entry.index <= archived_index || log.contains_position(entry.get_position())
+            entry.index <= archived_index
+                || replica.get_log().contains_position(entry.get_position())
         };
-        let kept_count = self.checker.committed.iter().take_while(is_kept).count();
-        self.checker.committed.truncate(kept_count);
+        let can_continue = !replica.list_voters().is_empty() && archive.can_rebuild(archived_index);
+        Ok(can_continue.then(|| self.checker.committed.iter().take_while(is_kept).count()))
+    }
+
+    /// Crashes and starts `node`. If that loses a pending copy of entries beyond its log, returns
+    /// how many committed entries the `survivors` lose with it.
+    fn crash_survivor(&mut self, node: usize, survivors: &[usize]) -> Result<usize, Failure> {
+        let old_count = self.count_surviving_entries(survivors)?;
+        let copy_end = self.predict_archive(node)?.get_last_position();
+        let log_end = self.get_survivor(node).get_log().get_last_position();
+        self.inject_fault(Fault::Crash(node))?;
+        let is_copy_lost =
+            copy_end > log_end.max(self.nodes[node].disk.archive.get_last_position());
+        self.inject_fault(Fault::Start(node))?;
+        let counts = old_count.zip(self.count_surviving_entries(survivors)?);
+        Ok(counts.filter(|_| is_copy_lost).map_or(0, |(old, new)| old.saturating_sub(new)))
     }
 
     /// Forces each survivor that accepts it, as the operator's command does, until all commit again.
-    pub fn force_survivors(&mut self, survivors: &[usize]) -> Result<(), Failure> {
-        let (deadline, old_count) = (self.now + PROGRESS_TIMEOUT, self.checker.committed.len());
-        let has_resumed = |world: &World| {
+    /// Returns how many of the earlier committed entries they had to keep.
+    pub fn force_survivors(&mut self, survivors: &[usize]) -> Result<usize, Failure> {
+        let (deadline, mut kept_count) =
+            (self.now + PROGRESS_TIMEOUT, self.checker.committed.len());
+        let has_resumed = |world: &World, kept_count: usize| {
             world.find_leader().is_some()
                 && survivors.iter().map(|&node| world.get_survivor(node)).all(|replica| {
                     let commit = replica.get_log().get_commit_position();
                     !replica.is_recovering()
-                        && commit.index > old_count as u64
+                        && commit.index > kept_count as u64
                         && commit.term == replica.get_term()
                 })
         };
@@ -137,17 +150,19 @@ impl World {
                 })?;
                 self.summary.override_count += u64::from(is_forced);
                 self.trace(format_args!("node {node}: is_forced = {is_forced}"));
-                // The checker expects the entries of a slow job, which a crash would lose.
-                let may_crash = self.has_damaged_survivors && !self.has_slow_jobs;
-                if is_forced && may_crash && self.random.random_ratio(1, 3) {
+                if is_forced && self.has_damaged_survivors && self.random.random_ratio(1, 3) {
                     let delay = ELECTION_TIMEOUT.mul_f64(self.random.random());
                     self.run_until(delay, |_| false)?;
-                    self.inject_fault(Fault::Crash(node))?;
-                    self.inject_fault(Fault::Start(node))?;
+                    let lost_count = self.crash_survivor(node, survivors)?;
+                    // After a commit of the survivors, no crash may lose an entry.
+                    if self.checker.committed.len() == kept_count {
+                        kept_count -= lost_count;
+                        self.checker.committed.truncate(kept_count);
+                    }
                 }
             }
-            if self.run_until(2 * ELECTION_TIMEOUT, has_resumed)? {
-                return Ok(());
+            if self.run_until(2 * ELECTION_TIMEOUT, |world| has_resumed(world, kept_count))? {
+                return Ok(kept_count);
             }
         }
         Err(self.describe_stall())

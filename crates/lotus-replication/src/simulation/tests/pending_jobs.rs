@@ -68,3 +68,8 @@ fn elects_a_leader_after_an_override_only_once_the_job_of_a_survivor_has_ended()
         assert!(scenario.0.find_leader().is_some() && scenario.get_status(2).commit_index > index);
     }
 }
+
+#[test]
+fn continues_from_the_other_survivor_if_a_crash_loses_the_pending_copy_of_a_forced_one() {
+    assert_eq!(run_seed(7_000_080_644, SimulationOptions::default()).err(), None);
+}
