@@ -8,6 +8,7 @@ Status: open
   reports supply no message numbers, so they cover every request of the next 4 minutes. A second engine, a clock that steps back, and
   [over 8,192 waiting requests](bug-stopped_partition_blocks_fix_session.md) have the same effect, and so have
   [the first 4 minutes after the upgrade](bug-first_reset_after_upgrade_withholds_refusals.md) and
-  [1,024 requests with one `SendingTime`](bug-copy_after_reset_refuses_filled_order.md).
+  [1,024 requests with one `SendingTime`](bug-copy_after_reset_refuses_filled_order.md). So has
+  [a reset in the whole second of an executed request](bug-whole_second_order_after_reset_has_unknown_outcome.md).
 - **No fix was attempted.** This is the cost of [not refusing executed orders](bug-standby_confirmation_refuses_filled_orders.md), which was worse.
-- **Test.** `known_issue_lost_fix_request_gets_no_refusal` in `crates/lotus-fix/tests/acceptor/recovery.rs`.
+- **Test.** `known_issue_lost_fix_request_gets_no_refusal` in `crates/lotus-fix/tests/acceptor/recovery.rs`, and in `copies.rs` for the reset.

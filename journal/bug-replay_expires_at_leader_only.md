@@ -9,7 +9,7 @@
   what all of them lack.
   - An earlier attempt made the protocol page name the leader's retention. That weakened the promise, and was undone.
   - Waiting for a silent replica without a limit was rejected: with one node down, no session with an expired position could enter an order.
-    The leader skips a replica that it has suspected for 4 s, whose [disk has hung](bug-slow_write_expires_retained_reports.md) for as long, or that has no answer after 30 s. Reports that only such a replica retains count as expired.
+    The leader skips a replica that it has suspected for 4 s, whose [disk has hung](bug-slow_write_expires_retained_reports.md) for as long, or that has no answer after 30 s. Reports that only such a replica retains count as expired, which is [an open bug](bug-silent_replica_expires_retained_reports.md).
   - Cost: a replay from an expired position, and that session's orders, wait that long for a replica that [may retain more](bug-standby_crash_blocks_new_logins.md). The peer protocol has one more frame.
 - **Tests.** `replays_the_reports_that_only_the_leader_has_removed` and `replays_the_reports_that_only_a_paused_replica_retains_unless_it_stays_silent` in
   `crates/lotus-sim/src/tests/retention.rs`.

@@ -210,4 +210,29 @@ mod tests {
         assert!(!order.admit_action(set_price(2), create_start(3500, 102)));
         assert!(order.admit_action(set_price(2), create_start(2, 0)));
     }
+
+    /// Asserts that a waiting release, whose clock is `offset_seconds` ahead, does not reverse a kill
+    /// switch that starts 5 s after it.
+    fn check_waiting_release(offset_seconds: u64) {
+        let [release, engage] = [false, true]
+            .map(|is_engaged| OperatorAction::KillSwitch { firm: FirmId(1), is_engaged });
+        let mut order = CommandOrder::default();
+        assert!(order.admit_action(release, create_start(offset_seconds, 100)));
+        assert!(order.admit_action(engage, create_start(5, 95)));
+
+        let is_admitted = order.admit_action(release, create_start(offset_seconds, 100));
+
+        assert!(!is_admitted, "the release reverses the later kill switch");
+    }
+
+    #[test]
+    fn refuses_a_waiting_release_despite_a_small_clock_offset() {
+        check_waiting_release(4);
+    }
+
+    #[test]
+    #[should_panic(expected = "the release reverses the later kill switch")]
+    fn known_issue_operator_clocks_misorder_commands() {
+        check_waiting_release(6);
+    }
 }

@@ -170,3 +170,22 @@ fn refuses_a_lost_status_request_that_repeats_a_replayed_one() {
         gateway.expect_messages(&["45=3|380=4"]);
     }
 }
+
+/// The case of a whole-second reset. `recovery` has another one.
+#[test]
+#[should_panic(expected = "|380=0|")]
+fn known_issue_lost_fix_request_gets_no_refusal() {
+    let (mut gateway, time) = (Gateway::start(), "20270115-08:00:01");
+    gateway.send(&format!("{}|52={time}", create_order(2, "a")));
+    let request = gateway.take_requests()[0];
+    gateway.accept_order(&request, 1);
+    gateway.confirm_position(3);
+    gateway.log_on(&format!("34=1|141=Y|52={time}"));
+    gateway.complete_replay(1);
+    gateway.send(&format!("35=0|34=3|52={time}"));
+    gateway.take_messages();
+
+    gateway.send(&format!("{}|52={time}|43=Y|122={time}", create_order(2, "b")));
+
+    gateway.expect_messages(&["35=j|379=b|380=4"]);
+}

@@ -235,7 +235,8 @@ fn check_replay(
                 (last_number, is_replayed) = (last_report_number, false)
             }
             ServerMessage::ReplayComplete { last_report_number, .. } => {
-                assert_eq!((last_number, is_replayed), (last_report_number, is_replay_expected));
+                assert_eq!(last_number, last_report_number);
+                assert_eq!(is_replayed, is_replay_expected, "whether the first day is replayed");
                 return Ok(());
             }
             _ => {}
@@ -276,6 +277,12 @@ fn replays_the_reports_that_only_a_paused_replica_retains_unless_it_stays_silent
         let select_nodes = |roles: Roles| vec![roles.leader, roles.successor];
         replay_after_removal(select_nodes, seconds * SECOND, is_replay_expected);
     }
+}
+
+#[test]
+#[should_panic(expected = "whether the first day is replayed")]
+fn known_issue_silent_replica_expires_retained_reports() {
+    replay_after_removal(|roles| vec![roles.leader, roles.successor], 5 * SECOND, true);
 }
 
 #[test]
