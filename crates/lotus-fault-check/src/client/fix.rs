@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::fix_codec::{self, Message, format_request, format_time};
-use super::{Context, Credentials, Disconnect, Protocol, REFUSE_REASONS};
+use super::{Context, Credentials, Disconnect, Phase, Protocol, REFUSE_REASONS};
 use crate::record::{Action, ReportHeader, Request, SessionEvent, compute_hash};
 use crate::workload::{Workload, get_request_partition};
 
@@ -23,6 +23,9 @@ pub struct FixSession {
     next_outbound_number: u64,
     next_inbound_number: u64,
     is_logged_in: bool,
+    has_report: bool,
+    /// Whether to leave before confirming the first report, so that every run has a repeated one.
+    needs_repetition: bool,
     last_input_time: Option<u64>,
     stored_requests: VecDeque<StoredRequest>,
     /// Messages that arrived after a gap, by `MsgSeqNum`.
@@ -37,6 +40,8 @@ impl FixSession {
             next_outbound_number: 1,
             next_inbound_number: 1,
             is_logged_in: false,
+            has_report: false,
+            needs_repetition: true,
             last_input_time: None,
             stored_requests: VecDeque::new(),
             queued_messages: BTreeMap::new(),
@@ -150,6 +155,7 @@ impl FixSession {
             }
             _ => {
                 let (report, exec_id) = message.decode_report()?;
+                self.has_report = true;
                 self.workload.handle_report(&report);
                 let is_possible_duplicate = message.has_flag(43) || message.has_flag(97);
                 let header = ReportHeader::Fix {
@@ -209,6 +215,12 @@ impl Protocol for FixSession {
     }
 
     fn write_requests(&mut self, context: &mut Context) -> Result<(), Disconnect> {
+        if context.phase == Phase::Load
+            && self.has_report
+            && std::mem::take(&mut self.needs_repetition)
+        {
+            return Err(Disconnect::Move);
+        }
         while let Some(request) = context.poll_request(&mut self.workload) {
             if self.stored_requests.len() == MAX_STORED_REQUEST_COUNT {
                 self.stored_requests.pop_front();

@@ -36,8 +36,7 @@ fn keeps_every_promise_to_independent_clients_under_faults() {
 
 fn assert_every_rule_holds(summary: &Summary) {
     assert!(!summary.findings.has_violations(), "{summary}");
-    // Whether a FIX report is unconfirmed at a fault, and so repeated, depends on timing.
-    for &(rule, ..) in Rule::ALL.iter().filter(|entry| entry.0 != Rule::FixResend) {
+    for &(rule, ..) in Rule::ALL {
         assert!(summary.findings.get_tally(rule).check_count > 0, "{rule:?}\n{summary}");
     }
 }
