@@ -10,4 +10,4 @@
 complete meanwhile, because it lacks the placeholder.
 
 **Test.** `names_the_breaks_of_several_channels_to_version_1_with_few_logouts` in
-`crates/lotus/tests/members/quickfix/broken_trades.rs`.
+`crates/lotus-sim/src/tests/live_market.rs`.

@@ -45,6 +45,7 @@ fn takes_under_300_bytes_per_order_with_one_level_and_one_branch_each() {
         let limit = 300 * (id as i64 + 1) + (256 << 10);
         assert!(total_bytes < limit, "{total_bytes} bytes for {} orders", id + 1);
     }
+    assert!(total_bytes < 300 * DEEP_ORDER_COUNT as i64, "{total_bytes} bytes for all orders");
 }
 
 #[test]

@@ -121,13 +121,16 @@ async function checkUnknownOutcome(page) {
 /** @param {Page} page */
 async function checkFaults(page) {
   const faults = [
-    ["Kill", "Killed"],
-    ["Pause", "Paused"],
-    ["Cut", "Cut off"],
+    ["Kill", "Killed", "was killed"],
+    ["Pause", "Paused", "is paused"],
+    ["Cut", "Cut off", "is cut off from its peers"],
   ];
-  for (const [node, [button, state]] of faults.entries()) {
+  for (const [node, [button, state, notice]] of faults.entries()) {
     await waitForText(page, "#summary", "Healthy");
     await clickButton(page, button, selectNodeRow(node));
+    // A notice keeps its text when its timer hides it.
+    const hasText = `Node ${node} ${notice}`;
+    await page.locator("#notice", { hasText }).waitFor({ state: "attached" });
     await waitForText(page, selectNodeRow(node), state);
     await waitForText(page, "#timeline", `Node ${node} is suspected`);
     await waitForText(page, "#figures", /Nodes up2 \/ 3Partitions trading3 \/ 3.*p50\d/);

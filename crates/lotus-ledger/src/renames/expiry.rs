@@ -48,8 +48,8 @@ impl Renames {
     }
 
     #[cfg(test)]
-    pub(crate) fn count_links(&self) -> usize {
-        self.links.len()
+    pub(crate) fn count_links(&self, is_removable: bool) -> usize {
+        self.links.values().filter(|link| link.is_removable == is_removable).count()
     }
 
     #[inline(never)]

@@ -348,8 +348,12 @@ fn check_random_cancels(seed: u64, capacity: usize, counts: &mut CancelCounts) {
         model.aliases.retain(|_, alias| model.live_ids.contains(&alias.ids[0]));
         reports.into_iter().for_each(|kind| model.apply_report(kind));
         connection.observe_reports(random.random_range(0..=max_observed_count));
-        let max_link_count = 3 * capacity + connection.in_flight.len();
-        assert!(connection.renames.count_links() <= max_link_count, "seed {seed}, step {step}");
+        let [recent_count, old_count] =
+            [false, true].map(|is_removable| connection.renames.count_links(is_removable));
+        assert!(
+            recent_count <= 2 * capacity + connection.in_flight.len() && old_count <= capacity,
+            "seed {seed}, step {step}: {recent_count} recent and {old_count} old links"
+        );
     }
 }
 

@@ -1,8 +1,8 @@
 //! FIX requests that the simulated member never sends. Messages are text, with `|` as the delimiter.
 
 use super::logins::{
-    ADDED_SESSION, Connection, GATEWAYS, TARGET, add_session, check_messages, describe_messages,
-    run_script_with_plan,
+    ADDED_SESSION, Connection, GATEWAYS, PARTITION_COUNT, TARGET, add_session, check_messages,
+    describe_messages, run_script_with_plan,
 };
 use super::scenarios::{ROUND_TRIP, create_order};
 use crate::clock::WALL_TIME_ORIGIN;
@@ -13,7 +13,7 @@ use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_access::ReferenceChange;
 use lotus_fix::{CompId, Link, Output, VENUE_COMP_ID};
-use lotus_types::{SessionId, Side, Timestamp};
+use lotus_types::{SessionId, Side, Symbol, Timestamp};
 
 const TERMS: &str = "54=2|40=2|44=0.005";
 
@@ -561,7 +561,9 @@ fn repeats_the_rejection_of_an_unlisted_symbol_under_its_id_although_it_is_liste
             first.send_message(simulation, message_type, 2, &request);
             first.expect_message(simulation, rejection)?;
             let id = first.input.split('|').find(|field| field.starts_with(id_prefix)).unwrap();
-            assert!(id.contains("-1-0"), "{id} lacks the report number");
+            let partition = "ADDED".parse::<Symbol>().unwrap().get_partition(PARTITION_COUNT);
+            let expected = format!("{}-1-0", partition.0);
+            assert!(id.split(['=', ';']).any(|value| value == expected), "{id} lacks {expected}");
             simulation.network.close(first.endpoint, simulation.now);
             list_added_instrument(simulation);
             simulation.run_for(3 * ROUND_TRIP)?;

@@ -1,5 +1,6 @@
 //! An operator's interventions and a member's mass status, across a failover and a restart.
 
+use super::logins::Connection;
 use super::scenarios::*;
 use super::trading_day::execute_request;
 use crate::fault::Fault;
@@ -8,6 +9,7 @@ use crate::random::{MICROSECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_node::OperatorCommand;
 use lotus_partition::{BreakSearch, MarketRequest, TradeState};
+use lotus_protocol::ServerMessage;
 use lotus_types::*;
 
 /// The delays of the fault range from before a command's first write until after its commit.
@@ -36,17 +38,19 @@ impl PowerLoss {
     }
 }
 
+/// Leaves only the scripted member, and lets it trade with itself.
+fn allow_self_trades(plan: &mut Plan) {
+    (plan.member_count, plan.market, plan.protection) = Default::default();
+    plan.protection.cancel_on_disconnect = false;
+    plan.market.rules.self_trade_prevention = SelfTradePrevention::Off;
+    plan.instruments[0].lot_size = Quantity(1);
+}
+
 /// Runs `script` with power losses of the leader and of all replicas, and checks each history.
 /// Before it, the scripted member's bid 1 has traded 4 of 10, and its bid 2 rests.
 fn run_with_power_losses(script: impl Fn(&mut Simulation, PowerLoss) -> Verdict) {
-    let adjust_plan = |plan: &mut Plan| {
-        (plan.member_count, plan.market, plan.protection) = Default::default();
-        plan.protection.cancel_on_disconnect = false;
-        plan.market.rules.self_trade_prevention = SelfTradePrevention::Off;
-        plan.instruments[0].lot_size = Quantity(1);
-    };
     for (step, is_restart) in (0..STEP_COUNT).flat_map(|step| [(step, false), (step, true)]) {
-        let violations = find_violations(step % 4, adjust_plan, |simulation, roles| {
+        let violations = find_violations(step % 4, allow_self_trades, |simulation, roles| {
             for (order_id, side, quantity) in
                 [(1, Side::Buy, 10), (2, Side::Buy, 10), (3, Side::Sell, 4)]
             {
@@ -64,11 +68,16 @@ fn select_reports<T>(simulation: &Simulation, select: impl Fn(ReportKind) -> Opt
 }
 
 /// Makes one attempt at the leader, as the admin API does. Succeeds if the trade is broken already.
-fn attempt_break(simulation: &mut Simulation, sequence: Sequence) -> Result<(), String> {
-    let leader = simulation.find_leader(PARTITION).ok_or("the partition has no leader")?;
-    let mut search = BreakSearch::new(simulation.plan.instruments[0].symbol, sequence);
+fn attempt_break(
+    simulation: &mut Simulation,
+    symbol: Symbol,
+    sequence: Sequence,
+) -> Result<(), String> {
+    let partition = symbol.get_partition(simulation.plan.partition_count);
+    let leader = simulation.find_leader(partition).ok_or("the partition has no leader")?;
+    let mut search = BreakSearch::new(symbol, sequence);
     let is_broken = simulation.nodes[leader].access_venue(simulation.now, |node| {
-        let Some(history) = node.capture_history(PARTITION) else { return false };
+        let Some(history) = node.capture_history(partition) else { return false };
         loop {
             match search.run_step(&history).unwrap() {
                 None => {}
@@ -78,8 +87,8 @@ fn attempt_break(simulation: &mut Simulation, sequence: Sequence) -> Result<(), 
                 Some(TradeState::Broken) => return true,
                 Some(TradeState::Standing(command)) => {
                     // An operator's repetition can be logged before the first command is applied.
-                    node.propose_trade_break(PARTITION, command.clone());
-                    node.propose_trade_break(PARTITION, command);
+                    node.propose_trade_break(partition, command.clone());
+                    node.propose_trade_break(partition, command);
                     return false;
                 }
             }
@@ -92,17 +101,19 @@ fn attempt_break(simulation: &mut Simulation, sequence: Sequence) -> Result<(), 
 #[test]
 fn breaks_a_trade_once_across_a_failover_or_restart() {
     run_with_power_losses(|simulation, power_loss| {
+        let symbol = simulation.plan.instruments[0].symbol;
         let sequence = select_reports(simulation, |kind| match kind {
             ReportKind::Executed { sequence, .. } => Some(sequence),
             _ => None,
         })[0];
 
-        attempt_break(simulation, sequence).unwrap_err();
+        attempt_break(simulation, symbol, sequence).unwrap_err();
         power_loss.inject_fault(simulation)?;
-        simulation.wait_until(10 * SECOND, |simulation| attempt_break(simulation, sequence))?;
+        simulation
+            .wait_until(10 * SECOND, |simulation| attempt_break(simulation, symbol, sequence))?;
         PowerLoss::new(&REPLICAS, 0).inject_fault(simulation)?;
 
-        assert_eq!(attempt_break(simulation, sequence), Ok(()));
+        assert_eq!(attempt_break(simulation, symbol, sequence), Ok(()));
         let actual = select_reports(simulation, |kind| match kind {
             ReportKind::TradeBroken(side) => Some((side.order_id.0, side.remaining_quantity.0)),
             _ => None,
@@ -110,6 +121,67 @@ fn breaks_a_trade_once_across_a_failover_or_restart() {
         assert_eq!(actual, [(1, 6), (3, 0)]);
         Ok(())
     });
+}
+
+/// Makes the scripted member trade with itself, breaks that trade, and returns its name.
+fn create_broken_trade(simulation: &mut Simulation, symbol: Symbol) -> Result<String, Vec<String>> {
+    for (order_id, side) in [(1, Side::Buy), (2, Side::Sell)] {
+        simulation.access_member(simulation.plan.member_count, |member, context| {
+            member.send_request(symbol, create_order(order_id, side, 10), context);
+        });
+        simulation.run_for(ROUND_TRIP)?;
+    }
+    let Some(ReportKind::Executed { sequence, .. }) = list_reports(simulation).pop() else {
+        return Err(vec![format!("{symbol} has not traded: {:?}", list_reports(simulation))]);
+    };
+    simulation.wait_until(SECOND, |simulation| attempt_break(simulation, symbol, sequence))?;
+    Ok(format!("{symbol}#{sequence}"))
+}
+
+#[test]
+fn names_the_breaks_of_several_channels_to_version_1_with_few_logouts() {
+    let partitions = [0, 1, 2].map(PartitionId);
+    let symbols = partitions.map(|partition| {
+        let mut symbols = (0..).map(|index| format!("S{index}").parse::<Symbol>().unwrap());
+        symbols.find(|symbol| symbol.get_partition(3) == partition).unwrap()
+    });
+    let adjust_plan = |plan: &mut Plan| {
+        allow_self_trades(plan);
+        (plan.partition_count, plan.probe_symbols) = (3, Symbol::list_probes(3));
+        plan.instruments =
+            symbols.map(|symbol| Instrument { symbol, ..plan.instruments[0] }).into();
+        plan.venue.order_deadline *= 20;
+        // A logout cannot wait for a subscription that has not arrived.
+        plan.network.split_percent = 0;
+    };
+    for seed in 0..4 {
+        let violations = run_script(seed, adjust_plan, |simulation, roles| {
+            // The second break of the last channel makes its replay outlast the others.
+            let names = [0, 1, 2, 2].map(|index| create_broken_trade(simulation, symbols[index]));
+            let mut expected = names.into_iter().collect::<Result<Vec<_>, _>>()?;
+            // The member's host must leave the input of the script's connections unread.
+            simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
+            simulation.run_for(SECOND)?;
+
+            let mut actual = Vec::new();
+            for name_count in [1, 3] {
+                // A logout that waits for the deadline of its notice takes 1.1 s.
+                let messages =
+                    Connection::subscribe_from(simulation, roles.leader, 1, &partitions, 1)
+                        .receive_messages(simulation, 2 * ROUND_TRIP)?;
+                let Some(ServerMessage::Logout { text, .. }) = messages.last() else {
+                    return Err(vec![format!("no logout with {name_count} names: {messages:?}")]);
+                };
+                assert_eq!(text.matches('#').count(), name_count, "{text}");
+                actual.extend(text.split(' ').filter(|word| word.contains('#')).map(str::to_owned));
+            }
+            actual.sort();
+            expected.sort();
+            assert_eq!(actual, expected);
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use super::scenarios::{
 };
 use crate::fault::{Fault, list_two_way_links};
 use crate::plan::Plan;
-use crate::random::{MICROSECOND, MILLISECOND};
+use crate::random::{MICROSECOND, MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_types::{ReportKind, Side};
 
@@ -199,6 +199,8 @@ fn check_orders_across_an_election(
             });
             simulation.run_for(ORDER_INTERVAL)
         };
+        // The writes of the cluster's start would each cost a sync.
+        simulation.run_for(SECOND)?;
         let cut = Fault::Cut { links: Vec::from_iter(cut(roles.leader)) };
         simulation.start_fault(&cut);
         send_order(simulation, 1)?;
@@ -229,7 +231,8 @@ fn check_orders_across_an_election(
 
 #[test]
 fn delays_unsent_orders_by_two_syncs_in_an_election() {
-    check_orders_across_an_election((0, 100 * MICROSECOND), |_| None, 3);
+    (0..20)
+        .for_each(|seed| check_orders_across_an_election((seed, 100 * MICROSECOND), |_| None, 3));
 }
 
 #[test]
@@ -240,12 +243,11 @@ fn holds_unsent_orders_behind_one_that_is_in_doubt() {
     }
 }
 
-/// An order that wins the race is in doubt, and needs the fence's commit before its own. Other writes
-/// share the log, and each can delay a step by one sync (`journal/eager-failover.md`).
+/// An order that wins the race is in doubt, and needs the fence's commit before its own. The control
+/// group's election shares the log, and can cost a fifth sync (`journal/eager-failover.md`).
 #[test]
 fn accepts_an_order_that_races_the_end_of_the_leaders_link_once_and_in_order() {
-    check_orders_across_an_election((0, 0), |_| None, 5);
-    (1..60).for_each(|seed| check_orders_across_an_election((seed, 0), |_| None, 8));
+    (0..60).for_each(|seed| check_orders_across_an_election((seed, 0), |_| None, 5));
 }
 
 fn create_delay(node: usize, milliseconds: u64) -> Fault {

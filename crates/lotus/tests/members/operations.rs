@@ -391,6 +391,40 @@ fn reports_that_no_gateway_accepts_logins() {
 }
 
 #[test]
+fn fails_a_forced_recovery_that_leaves_a_partition_without_a_survivor() {
+    let venue = Venue::start();
+    venue.wait_for_status(|status| {
+        let mut replicas = status.iterate_groups().flat_map(|group| &group.replicas);
+        status.is_replicated() && replicas.all(|replica| replica.lag == Some(0))
+    });
+    venue.cluster.kill_nodes(&[0, 1]).unwrap();
+    venue.wait_for_status(|status| {
+        let node = &status.nodes[2];
+        node.error.is_none() && !node.status.to_string().contains(r#""can_force_sole_voter":false"#)
+    });
+    // The command sees no replica of partition 1.
+    let client = venue.cluster.get_admin_client(2);
+    crate::node_commands::intercept_commands(&venue, 2, move |line| {
+        let path = line.split(' ').nth(1).filter(|path| path.starts_with("/status"))?;
+        let mut status: serde_json::Value = client.get_json(path).unwrap_or_default();
+        if let Some(partitions) = status["partitions"].as_array_mut() {
+            partitions.retain(|partition| partition["partition"] != 1);
+        }
+        Some(status.to_string())
+    });
+
+    // The command has no effect if its first status request times out.
+    let text = lotus_testing::retry_until_ok(|| {
+        let text = venue
+            .run_operator_command("admin force-recovery --majority-lost --accept-data-loss", 1);
+        if text.contains("no selected partition") { Err(text) } else { Ok(text) }
+    });
+
+    assert!(text.contains("Partitions [1] have no replica that can continue alone"), "{text}");
+    assert!(text.contains("the survivors lead, but partitions [1] have not recovered"), "{text}");
+}
+
+#[test]
 fn forces_no_survivor_that_is_only_cut_off_from_an_answering_majority() {
     let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
     venue.wait_for_status(|status| {

@@ -6,7 +6,7 @@ use crate::inspection::run_json;
 use crate::venue::*;
 use lotus_protocol::{ClientMessage, Message, PartitionPosition, ServerMessage};
 use lotus_types::*;
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
 
@@ -306,68 +306,6 @@ fn names_each_break_of_a_replay_to_version_1_once_with_few_logouts() {
             matches!(message, ServerMessage::Heartbeat { client_time: 7, .. })
         });
     }
-}
-
-#[test]
-fn names_the_breaks_of_several_channels_to_version_1_with_few_logouts() {
-    let symbols = Vec::from_iter((0..PARTITION_COUNT).map(|partition| {
-        let mut symbols = (0..).map(|index| format!("S{index}").parse::<Symbol>().unwrap());
-        symbols.find(|symbol| symbol.get_partition(PARTITION_COUNT).0 == partition).unwrap()
-    }));
-    let venue = Venue::start_with(&symbols, |settings| {
-        settings.session_heartbeat_interval = std::time::Duration::from_secs(60)
-    });
-    let mut clients = [0, 1].map(|session| venue.connect_client(session, 0));
-    // The second break of the last channel makes its replay outlast the others.
-    for (symbol, order_id) in [(symbols[0], 1), (symbols[1], 1), (symbols[2], 1), (symbols[2], 2)] {
-        for (client, side) in clients.iter_mut().zip([Side::Buy, Side::Sell]) {
-            lotus_testing::retry_until_ok(|| {
-                match client
-                    .submit(symbol, create_order(order_id, side, 2, "100"), TIMEOUT)
-                    .unwrap()
-                {
-                    lotus_client::Outcome::Report(_) => Ok(()),
-                    outcome => Err(format!("{outcome:?}")),
-                }
-            });
-        }
-        venue.run_operator_command(&format!("admin break-trade {symbol} {}", 4 * order_id - 1), 0);
-    }
-    let lotus_client::Credentials { session, secret } = venue.get_credentials(1);
-    // Returns the last break, or the message that has prevented it.
-    let replay_channels = |protocol_version| {
-        let mut requests =
-            ClientMessage::FeedLogin { protocol_version, session, secret }.encode_frame();
-        for partition in (0..PARTITION_COUNT).map(PartitionId) {
-            ClientMessage::Subscribe { partition, from_number: 1, count: 0 }.encode(&mut requests);
-        }
-        let mut stream =
-            TcpStream::connect(venue.cluster.get_config().nodes[0].feed_address).unwrap();
-        stream.write_all(&requests).unwrap();
-        let break_count = Cell::new(0);
-        exchange_until(&stream, &[], |message| {
-            break_count.set(break_count.get() + u16::from(message.get_broken_trade().is_some()));
-            break_count.get() == 4
-                || matches!(
-                    message,
-                    ServerMessage::Logout { .. } | ServerMessage::SubscribeRejected { .. }
-                )
-        })
-    };
-    lotus_testing::retry_until_ok(|| {
-        let message = replay_channels(2);
-        message.get_broken_trade().ok_or(format!("{message:?}"))
-    });
-
-    let start_time = std::time::Instant::now();
-    let name_counts = [1, 1].map(replay_channels).map(|message| match message {
-        ServerMessage::Logout { text, .. } => text.matches('#').count(),
-        _ => 0,
-    });
-
-    // An election can make the node refuse a login or a subscription, and a pause can expire the notice.
-    let is_disturbed = name_counts.contains(&0) || start_time.elapsed().as_secs() >= 1;
-    assert!(name_counts == [1, 3] || is_disturbed, "{name_counts:?}");
 }
 
 /// Replays each stream from number 1, and then from `from_number` as if the break's logout was lost.
