@@ -45,7 +45,6 @@ entries too, which makes its removal safe. The node now holds the entries and is
 | The audit ignores "the book failed on" | Justified: it needs a poisoned command and a partition that awaits an operator, whose skip record can be lost. Any other panic of a book is a violation by itself. The comparison of replicas ends there. |
 | The deadline check omits the first 100 ms and three fault periods | Never stricter. It measures the state after detection, and bounds no miss before that. |
 | `split_percent = 0` in the test of a resend behind a cancel | Justified: both orders must arrive together. It catches `ResendBehindCancel`. |
-| `FixResend` may be checked zero times in CI | A gap. A resend depends on timing there, so a required count would fail at random. The simulator covers resends [`RefuseResentEarly`]. The tool's other [omissions](../docs/internals/fault-check.md) remain. |
 | The fault check's FIX client accepts 380=1, and a fill without tag 851 | Justified: the manual specifies both. |
 | Proof-of-loss witnesses in one group seed of eight | Never stricter. The other seeds show that Recovery is safe without a witness. |
 | Tests deleted with process links, the earlier attaches and the standby delay | Justified, since the features are gone. `logs_out_a_superseded_connection_that_has_sent_no_request` covers the idle superseded login. The other login tests were not compared one by one. |
@@ -70,3 +69,23 @@ A second review, by a model that wrote none of these changes, judged each of the
 Four tests had never been seen to fail. Each fails with its fix reverted: `follows_a_failed_replace_to_a_native_order_with_a_high_id`,
 `never_denies_an_order_because_the_gateway_lacks_its_listing`, `revokes_a_logon_that_waits_behind_a_native_connection` and
 `copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones`.
+
+## Third review
+
+Its reviewer wrote none of these tests. Each was seen to fail with the fault in the last column, which was planted by hand.
+
+| Check | Now | Fault |
+|---|---|---|
+| The group simulation crashed no forced survivor beside slow jobs, after seed 7,000,080,644 | It does again. The checker was wrong: it expected entries that only an unfinished copy had, whose source was then damaged. It now forgets only what such a copy loses. 300,000 seeds from 7,000,000,000 pass, and only that one needs the rule. | The crash also loses stored entries |
+| `names_the_breaks_of_several_channels_*` accepted any run of over 1 s | Simulated: logouts with 1 and 3 names, each within 40 ms | The stall of 1.1 s; a logout after one channel; no names |
+| 300 bytes per order, plus 256 KiB | The whole book gets no allowance. It takes 292 bytes per order, so 256 cannot return. The manual promises about 300. | 3% more memory |
+| 8 syncs for an order that races the end of a link | 5 in the same 60 seeds, and 3 for unsent orders in 20 seeds instead of one. Of 600 seeds, 5 and 9 exceed those, for [an unknown cause](eager-failover.md#orders-across-an-election). | An election that starts 6 ms later |
+| `FixResend` could be checked zero times | Required. Each FIX client leaves once before it confirms a report. | No 97=Y |
+| The browser test no longer read the notice of a pause | It reads that of each fault | A wrong text |
+| 3 times the capacity of failed replaces, instead of 2 | That is the stated cost of a fix. Recent links are limited to 2 times, and older ones to 1. | One more retained link |
+| Any report id with `-1-0` | The exact id. The earlier check named the wrong partition. | Another partition; no id |
+| The zone test waits 1 simulated second for a replica to stop | Unchanged. It took up to 220 ms, and no time is promised. | The replica keeps running |
+| `expire_first_replace` and `keeps_the_first_id_*` | Unchanged: they reach a link's removal | A removal despite dependents |
+
+With their fixes disabled, the tests of `join_ignores_seed`, `repeated_add_firm_skips_lost_id_check` and `mass_status_rejection_hides_report_number` fail.
+That of `forced_recovery_omits_partition` covered only a helper function, so a second one runs the command.

@@ -2,11 +2,12 @@
 
 use super::handover::set_typical_timing;
 use super::scenarios::{
-    GATEWAY, PARTITION, Roles, create_kill, create_order, find_violations, get_status, list_reports,
+    GATEWAY, PARTITION, Roles, create_kill, create_order, find_violations, get_status,
+    list_reports, wait_for_quiet_links,
 };
 use crate::fault::{Fault, list_two_way_links};
 use crate::plan::Plan;
-use crate::random::{MICROSECOND, MILLISECOND, SECOND};
+use crate::random::{MICROSECOND, MILLISECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_types::{ReportKind, Side};
 
@@ -200,7 +201,7 @@ fn check_orders_across_an_election(
             simulation.run_for(ORDER_INTERVAL)
         };
         // The writes of the cluster's start would each cost a sync.
-        simulation.run_for(SECOND)?;
+        wait_for_quiet_links(simulation)?;
         let cut = Fault::Cut { links: Vec::from_iter(cut(roles.leader)) };
         simulation.start_fault(&cut);
         send_order(simulation, 1)?;
