@@ -89,3 +89,5 @@ Its reviewer wrote none of these tests. Each was seen to fail with the fault in 
 
 With their fixes disabled, the tests of `join_ignores_seed`, `repeated_add_firm_skips_lost_id_check` and `mass_status_rejection_hides_report_number` fail.
 That of `forced_recovery_omits_partition` covered only a helper function, so a second one runs the command.
+
+`detects_a_wrong_or_missing_native_fill` failed once in 12 runs, because a later login got the fill that it had removed again. It now removes every delivery.

@@ -31,6 +31,18 @@ enum Edit {
     InsertAfter,
 }
 
+/// Returns the session and number of the native report in `record`.
+fn get_native_report_id(record: &Record) -> Option<(u32, u64)> {
+    match *record {
+        Record::Session {
+            session,
+            event: SessionEvent::Reported { header: Native { number, .. }, .. },
+            ..
+        } => Some((session, number)),
+        _ => None,
+    }
+}
+
 /// Applies `edit` at the first record for which `change` returns `Some`, with the changed copy.
 #[track_caller]
 fn assert_detected(rule: Rule, edit: Edit, change: impl Fn(&mut Record) -> Option<()>) {
@@ -45,7 +57,11 @@ fn assert_detected(rule: Rule, edit: Edit, change: impl Fn(&mut Record) -> Optio
         assert!(!check_records(records.clone()).has_violations(), "{}", *SUMMARY);
         match edit {
             Edit::Replace => records[index] = changed,
-            Edit::Remove => drop(records.remove(index)),
+            Edit::Remove => match get_native_report_id(&changed) {
+                // A later login can ask for the report again.
+                Some(id) => records.retain(|record| get_native_report_id(record) != Some(id)),
+                None => drop(records.remove(index)),
+            },
             Edit::InsertBefore => records.insert(index, changed),
             Edit::InsertAfter => records.insert(index + 1, changed),
         }
