@@ -452,6 +452,9 @@ impl Transfers {
         }
         // Pieces are lost if the link changes between them.
         if header.content == ChunkContent::Nothing || pieces.len() != header.piece_count {
+            if let Purpose::Backfill(fill) = &mut transfer.purpose {
+                fill.inconclusive_sources = fill.inconclusive_sources | source.into();
+            }
             return self.leave_source(core);
         }
         // No entry replaces the snapshot at which the history starts, so every peer is asked for it.

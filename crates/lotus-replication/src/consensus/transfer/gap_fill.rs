@@ -13,14 +13,22 @@ pub(super) struct GapFill {
     lacking_sources: NodeSet,
     /// The nodes whose archives are known to have the same gap.
     nodes_with_gap: NodeSet,
+    /// The sources that have answered, but neither sent the entries nor shown that they lack them.
+    pub inconclusive_sources: NodeSet,
     /// The lowest index at which the history of a source continues after an expiry of the gap.
     retained_index: Option<u64>,
 }
 
 impl GapFill {
     pub fn new(last_index: u64) -> Self {
-        let (lacking_sources, nodes_with_gap) = Default::default();
-        Self { last_index, lacking_sources, nodes_with_gap, retained_index: None }
+        let (lacking_sources, nodes_with_gap, inconclusive_sources) = Default::default();
+        Self {
+            last_index,
+            lacking_sources,
+            nodes_with_gap,
+            inconclusive_sources,
+            retained_index: None,
+        }
     }
 }
 
@@ -81,11 +89,14 @@ impl Transfers {
 
     /// Handles the end of a transfer in which no source has sent the entry at `first_index`.
     pub(super) fn handle_unfilled_gap(&mut self, core: &mut Core, first_index: u64, fill: GapFill) {
-        let GapFill { last_index, lacking_sources, nodes_with_gap, retained_index } = fill;
+        let GapFill { last_index, lacking_sources, nodes_with_gap, retained_index, .. } = fill;
+        // A stalled retiring replica that still answers may be archiving the entries.
+        let required_sources = select_required_sources(core)
+            | (fill.inconclusive_sources & core.peers.get_retiring_nodes());
         let have_answered = |nodes: NodeSet| (nodes - lacking_sources).is_empty();
         let sources = if retained_index.is_none() { nodes_with_gap } else { NodeSet::default() };
         self.backfill.set_lacking_sources(first_index..=last_index, sources);
-        if retained_index.is_none() || !have_answered(select_required_sources(core)) {
+        if retained_index.is_none() || !have_answered(required_sources) {
             return;
         }
         let (gap, coverage) = (first_index..=last_index, self.backfill.get_coverage());
