@@ -267,6 +267,43 @@ fn values_each_offer_once_although_each_cancel_raises_the_auction_price() {
     assert!(new.1 * 5 < old.1, "format 3 takes {} reductions, and format 2 {}", new.1, old.1);
 }
 
+/// Returns whether the indicative price and quantity of the book for `seed` are those of its uncross.
+fn matches_indication(venue: &mut Venue, mut seed: u64) -> bool {
+    let mut generate_number = |max: u64| {
+        seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        1 + (seed >> 33) % max
+    };
+    venue.apply_commands(create_phase_change(TradingPhase::OpeningAuction));
+    for _ in 0..generate_number(8) {
+        for (session, side) in [(1, Sell), (2, Buy)] {
+            let price = generate_number(9) * Price::SCALE;
+            venue.enter_order(session, (side, price, generate_number(5)));
+        }
+    }
+    venue.set_notional_limit(generate_number(20));
+    venue.apply_commands([Command::Market(MarketCommand::PublishImbalance(0))]);
+    let event = venue.output.feed.last().unwrap().event;
+    let FeedEvent::Imbalance { price, paired_quantity, .. } = event else { panic!("{event:?}") };
+    venue.apply_commands(create_phase_change(TradingPhase::Continuous));
+    let uncross = venue.output.feed.iter().find_map(|message| match message.event {
+        FeedEvent::Uncrossed { price, quantity, .. } => Some((price, quantity)),
+        _ => None,
+    });
+    uncross.unwrap_or_default() == (price, paired_quantity)
+}
+
+#[test]
+fn indicates_the_auction_result_without_the_offers_that_the_uncross_cancels() {
+    let mut has_old_difference = false;
+    for seed in 0..2000 {
+        let [old, new] = run_in_both_formats(|venue| matches_indication(venue, seed));
+
+        assert!(new, "seed {seed}");
+        has_old_difference |= !old;
+    }
+    assert!(has_old_difference);
+}
+
 #[test]
 fn protects_an_order_that_survived_a_disconnect_after_the_next_ordinary_login() {
     let actual = run_in_both_formats(|venue| {
