@@ -8,8 +8,8 @@ use crate::read_json;
 use anyhow::{Context, Result, bail};
 use lotus_access::{RecordKey, ReferenceRecord, get_fingerprint, merge_retired_secrets};
 use lotus_config::{
-    ClusterConfig, Credential, Settings, Transaction, WriteMode, read_firms, read_instruments,
-    read_login_rows, write_file,
+    ClusterConfig, Settings, Transaction, WriteMode, read_firms, read_instruments, read_login_rows,
+    write_file,
 };
 use lotus_journal::ClusterId;
 use lotus_types::SessionId;
@@ -223,14 +223,7 @@ fn remove_superseded_logins(records: &mut Vec<ReferenceRecord>, rows: &Directory
 /// one of the CSV files, or the records of its restore. Of two records with the same key, the first
 /// counts.
 pub fn load_initial_records(config: &ClusterConfig) -> Result<Option<Vec<ReferenceRecord>>> {
-    let mut files = ReferenceFiles::load_without_logins(config)?;
-    // A row without a secret is left to `apply-files`. After a restore it is an error, because
-    // omitting a login of the backup would revoke it and cancel its orders.
-    let is_new = !config.is_restored && !config.path.with_file_name(RESTORED_RECORDS_FILE).exists();
-    files.load_logins(config, |_| is_new.then_some(Credential::ABSENT))?;
-    if let Some(rows) = &mut files.logins {
-        rows.retain(|row| !is_new || row.credential != Credential::ABSENT);
-    }
+    let files = ReferenceFiles::load(config)?;
     if files.instruments.is_none() || files.firms.is_none() || files.logins.is_none() {
         return Ok(None);
     }

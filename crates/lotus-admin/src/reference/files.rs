@@ -77,7 +77,7 @@ impl ReferenceFiles {
         Ok(files)
     }
 
-    pub(super) fn load_logins(
+    fn load_logins(
         &mut self,
         config: &ClusterConfig,
         get_default: impl Fn(SessionId) -> Option<Credential>,

@@ -210,7 +210,7 @@ fn trims_the_name_of_a_new_firm_as_the_firms_file_does() {
 }
 
 #[test]
-fn starts_without_a_login_whose_row_has_no_secret_until_the_files_are_applied() {
+fn imports_no_files_with_a_login_that_has_no_secret() {
     let directory = tempfile::tempdir().unwrap();
     let options = lotus_admin::LocalClusterOptions {
         node_count: 3,
@@ -222,21 +222,10 @@ fn starts_without_a_login_whose_row_has_no_secret_until_the_files_are_applied() 
         },
     };
     let cluster = lotus_admin::LocalCluster::create(directory.path(), &options).unwrap();
-    let cluster = cluster.with_executable(crate::common::LOTUS);
     let config = cluster.get_config();
     fs::write(&config.logins_file, "session,firm,secret\n9,1,\n").unwrap();
-    let has_login = || {
-        let records = lotus_testing::retry_until_ok(|| {
-            lotus_admin::Directory::fetch_with_logins(config).map_err(|error| error.to_string())
-        });
-        records.find_session_firm(lotus_types::SessionId(9)).is_some()
-    };
 
-    cluster.start().unwrap();
-    cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    let error = lotus_admin::load_initial_records(config).map(drop).unwrap_err();
 
-    assert!(!has_login());
-    run_lotus("admin apply-files --confirm --timeout 60", directory.path(), 0);
-    assert!(has_login());
-    assert_eq!(config.load_reference_data().unwrap().logins.len(), 1);
+    assert!(format!("{error:#}").contains("secret: the value is empty"), "{error:#}");
 }

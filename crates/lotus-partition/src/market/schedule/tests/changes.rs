@@ -359,3 +359,56 @@ fn opens_with_a_first_schedule_after_a_close_of_a_first_session_from_an_earlier_
 
     assert_eq!(market.run_at(31), (1, PreOpen));
 }
+
+#[test]
+fn keeps_the_closing_auction_of_a_first_session_from_an_earlier_date_at_a_first_schedule() {
+    let mut market = Market::with_calendar(None);
+    market.run_at(34);
+    market.set_phase(ClosingAuction);
+
+    market.set_calendar(35, Some(REGULAR));
+
+    assert_eq!(market.run_at(35), (1, ClosingAuction));
+}
+
+#[test]
+#[should_panic(expected = "the schedule has not opened the market")]
+fn known_issue_closed_new_venue_misses_first_open() {
+    let mut market = Market::with_calendar(None);
+    market.run_at(1);
+    market.set_phase(Closed);
+
+    market.set_calendar(7, Some(REGULAR));
+
+    assert_eq!(market.run_at(11), (1, Continuous), "the schedule has not opened the market");
+}
+
+#[test]
+#[should_panic(expected = "the schedule has not opened the market")]
+fn known_issue_closing_auction_after_midnight_blocks_open() {
+    let mut market = Market::with_calendar(None);
+    market.run_at(25);
+    market.set_phase(ClosingAuction);
+    market.set_calendar(26, Some(create_calendar([13, 14, 15, 16, 17, 18])));
+    assert_eq!(market.run_at(26), (1, Closed));
+
+    market.set_calendar(31, Some(REGULAR));
+
+    assert_eq!(market.run_at(35), (1, Continuous), "the schedule has not opened the market");
+}
+
+#[test]
+#[should_panic(expected = "the schedule has not opened the market")]
+fn known_issue_upgrade_dates_overnight_session() {
+    let replay = TestLog::with_rules([]).apply_entries(&mut ());
+    let mut market = Market { replay, now: Timestamp(25 * HOUR), ..Market::with_calendar(None) };
+    market.apply_command(Command::StartFormat2);
+    market.apply_command(Command::StartFormat3);
+    market.set_calendar(25, None);
+    assert_eq!(market.run_at(26), (1, Continuous));
+    market.set_phase(Closed);
+
+    market.set_calendar(31, Some(REGULAR));
+
+    assert_eq!(market.run_at(35), (1, Continuous), "the schedule has not opened the market");
+}
