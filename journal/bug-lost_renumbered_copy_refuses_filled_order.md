@@ -7,7 +7,7 @@ Status: open
   the next connection refuses its resend. A retry then enters the order twice.
 - **Cause.** A checkpoint bounds the confirmed requests by number and time. The copy exceeds the number. It is also outside the time bound if the
   confirming `Heartbeat` had the original's `SendingTime`, such as one whole second, or came from a slower clock. It then differs from a lost order only in its id.
-- **Partial fix.** A checkpoint also has the ids of the last 16 executed orders and replaces that the time bound does not cover. A resend with such a `ClOrdID`
+- **Partial fix.** A checkpoint also has the ids of the last 16 executed orders and replaces that the time bound does not cover. A resend with the same 11 and 41
   gets 380=0, unless its 122 is later. That is the rule for replayed reports, and it can only withhold a refusal.
   - Cost: up to about 300 bytes at the end of a checkpoint, which may be absent. A lost order that reuses such a `ClOrdID` in the same second gets no refusal, nor
     does a later one if a native program has raised the session's request ids above the clock.

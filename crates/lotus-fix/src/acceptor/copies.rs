@@ -4,7 +4,7 @@
 
 use super::in_doubt::{RequestIdentity, get_request_identity};
 use super::request_bounds::convert_to_microseconds;
-use lotus_types::{OrderId, ReportKind, RequestId, RequestLabel, Timestamp, charge_reductions};
+use lotus_types::{ReportKind, RequestId, RequestLabel, Timestamp, charge_reductions};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -61,10 +61,16 @@ impl SendingTimeBound {
     }
 }
 
-/// The last orders and replaces that took effect, by new order id and request id. It covers those
-/// that a [`SendingTimeBound`] does not, such as those of its own whole second.
+/// The last orders and replaces that took effect, by [`hash_order_ids`] and request id. It covers
+/// those that a [`SendingTimeBound`] does not, such as those of its own whole second.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct RecentOrders(VecDeque<(OrderId, RequestId)>);
+pub(super) struct RecentOrders(VecDeque<(u64, RequestId)>);
+
+/// Combines `ClOrdID` and `OrigClOrdID`, which a copy keeps. A collision only withholds a refusal.
+fn hash_order_ids(label: &RequestLabel) -> u64 {
+    let ([order_id, original_id], _) = get_request_identity(label);
+    order_id.0 ^ original_id.0.rotate_left(31)
+}
 
 impl RecentOrders {
     pub fn add_report(&mut self, label: &RequestLabel, kind: &ReportKind) {
@@ -73,7 +79,7 @@ impl RecentOrders {
         else {
             return;
         };
-        let entry = (OrderId::from_client_order_id(&label.client_order_id), request_id);
+        let entry = (hash_order_ids(label), request_id);
         if !self.0.contains(&entry) {
             if self.0.len() >= MAX_RECENT_ORDER_COUNT {
                 self.0.pop_front();
@@ -86,11 +92,11 @@ impl RecentOrders {
         self.0.retain(|(_, request_id)| request_id.0 >= convert_to_microseconds(time));
     }
 
-    /// Returns whether one has the `ClOrdID` of `label`, and may have been sent at `original_time`.
+    /// Returns whether one has the ids of `label`, and may have been sent at `original_time`.
     pub fn may_contain_request(&self, label: &RequestLabel, original_time: Timestamp) -> bool {
-        let named_id = OrderId::from_client_order_id(&label.client_order_id);
-        self.0.iter().any(|&(order_id, request_id)| {
-            order_id == named_id && request_id.0 >= convert_to_microseconds(original_time)
+        let label_hash = hash_order_ids(label);
+        self.0.iter().any(|&(hash, request_id)| {
+            hash == label_hash && request_id.0 >= convert_to_microseconds(original_time)
         })
     }
 }

@@ -573,3 +573,24 @@ fn refuses_no_confirmed_order_after_restarts_by_a_slower_clock() {
         gateway.expect_messages(&["379=a|380=0", "379=b|380=4"]);
     }
 }
+
+#[test]
+fn refuses_a_lost_replace_onto_an_earlier_id_but_no_copy_of_an_executed_replace() {
+    let mut gateway = Gateway::start();
+    let order = gateway.enter_order(2, "a", 1);
+    let terms = "35=G|55=AAPL|54=1|38=5|40=2|44=1";
+    gateway.send(&format!("{terms}|34=3|11=b|41=a"));
+    let replace = gateway.take_requests()[0];
+    gateway.accept_order(&lotus_fix::LabeledRequest { action: order.action, ..replace }, 2);
+    gateway.confirm_position(4);
+    gateway.log_on("34=8|52=20270115-08:00:05");
+    assert_eq!(gateway.get_report_number(), 2);
+    gateway.complete_replay(2);
+    gateway.take_messages();
+
+    gateway.resend("35=4|34=4|123=Y|36=6");
+    gateway.resend(&format!("{terms}|34=6|11=b|41=a"));
+    gateway.resend(&format!("{terms}|34=7|11=a|41=b"));
+
+    gateway.expect_messages(&["379=b|380=0", "379=a|380=4"]);
+}
