@@ -65,10 +65,6 @@ pub(super) fn decode_request(
         }
         message_type::ORDER_STATUS_REQUEST => RequestKind::Status,
         message_type::ORDER_MASS_STATUS_REQUEST => {
-            // Ignoring this filter would list orders that the member did not ask for.
-            if message.find_field::<&str>(tag::ACCOUNT)?.is_some() {
-                return Err(FieldError { tag: tag::ACCOUNT, problem: FieldProblem::Unsupported });
-            }
             match message.get_field(tag::MASS_STATUS_REQ_TYPE)? {
                 "1" => RequestKind::ListInstrument,
                 "7" => RequestKind::ListAll,
@@ -104,7 +100,13 @@ pub(super) fn decode_request(
             RequestKind::Status => message.find_field(tag::ORD_STATUS_REQ_ID)?.unwrap_or_default(),
             _ => ClientOrderId::new(),
         },
-        account: message.find_field(tag::ACCOUNT)?.unwrap_or_default(),
+        account: match kind {
+            RequestKind::ListInstrument
+            | RequestKind::ListAll
+            | RequestKind::CancelInstrument
+            | RequestKind::CancelAll => Default::default(),
+            _ => message.find_field(tag::ACCOUNT)?.unwrap_or_default(),
+        },
     };
     let symbol =
         (!kind.covers_all_partitions()).then(|| message.get_field(tag::SYMBOL)).transpose()?;

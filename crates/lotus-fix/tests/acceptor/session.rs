@@ -451,3 +451,17 @@ fn compares_a_logon_of_the_same_whole_second_only_with_the_previous_number() {
         assert!(gateway.take_messages()[0].contains(expected), "Logon {number}");
     }
 }
+
+#[test]
+fn ignores_the_account_of_a_mass_request() {
+    for fields in ["35=AF|584=m|585=7", "35=q|11=m|530=7"] {
+        for account in ["a".to_owned(), "a".repeat(33)] {
+            let mut gateway = Gateway::start();
+
+            gateway.send(&format!("{fields}|34=2|1={account}"));
+
+            gateway.expect_messages(&[]);
+            assert!(gateway.take_requests()[0].label.account.is_empty());
+        }
+    }
+}
