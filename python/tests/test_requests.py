@@ -95,6 +95,24 @@ async def test_sends_a_cancel_after_its_held_order():
         assert gateway.list_request_classes() == [messages.NewOrder, messages.Cancel]
 
 
+async def test_sends_held_requests_above_the_ids_of_a_client_during_the_outage():
+    async with start_session() as (gateway, session):
+        await gateway.start_outage(session)
+        calls = asyncio.gather(
+            session.cancel_order("AAPL", Side.BUY, 1), session.set_kill_switch(True)
+        )
+        await asyncio.sleep(0)
+        other_request_id = time.time_ns() // 1000
+
+        gateway.is_accepting.set()
+        await calls
+        await enter_order(session)
+
+        first_id, second_id, third_id = (request.request_id for request in gateway.requests)
+        assert other_request_id < first_id < second_id < third_id
+        assert session.get_position().last_request_id == third_id
+
+
 async def test_sends_requests_to_all_partitions_before_an_order_that_starts_later():
     async with start_session() as (gateway, session):
         await asyncio.gather(

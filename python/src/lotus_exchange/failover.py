@@ -115,7 +115,7 @@ class FailoverSession(Client[SessionEvent]):
             batch.expiry_ns = time.monotonic_ns() + lifetime_ns
             expiry = max(self._clock.convert_expiry(batch.expiry_ns), 1)
         for symbol in symbols:
-            request_id = self._ledger.last_request_id = self._ledger.last_request_id + 1
+            request_id = self._ledger.assign_request_id()
             request = request_class(request_id=request_id, symbol=symbol, expiry=expiry, **values)
             batch.requests.append((request, asyncio.get_running_loop().create_future()))
         if self._is_logged_in():
@@ -141,13 +141,21 @@ class FailoverSession(Client[SessionEvent]):
             self._attempt.raise_priority()
 
     def _send_held_requests(self) -> None:
-        for batch in self._held.take_batches():
+        batches, now_us = self._held.take_batches(), time.time_ns() // 1000
+        # Another client, which starts at the current time, may have used the session meanwhile.
+        has_outdated_ids = bool(batches) and self._ledger.last_request_id < now_us
+        if has_outdated_ids:
+            self._ledger.last_request_id = now_us
+        for batch in batches:
             expiry = 0
             if batch.expiry_ns is not None:
                 # The upper bound would add the duration of the login to the lifetime.
                 expiry = max(self._clock.convert_deadline(batch.expiry_ns), 1)
             for request, outcome in batch.requests:
-                self._send_request(replace(request, expiry=expiry), outcome)
+                request_id = request.request_id
+                if has_outdated_ids:
+                    request_id = self._ledger.assign_request_id()
+                self._send_request(replace(request, request_id=request_id, expiry=expiry), outcome)
 
     def _is_logged_in(self) -> bool:
         return not (self._monitor is None or self._monitor.is_leaving or self._is_logging_out)

@@ -130,6 +130,11 @@ class Ledger:
                 f"the position has {expected_count} partitions, but the venue {partition_count}"
             )
 
+    def assign_request_id(self) -> int:
+        """Returns the next unused request id."""
+        self.last_request_id += 1
+        return self.last_request_id
+
     def add_request(self, request: Request, outcome: Future[Outcome]) -> None:
         """Records a request that was sent on the current connection."""
         self._has_sent_replace |= isinstance(request, Replace)
