@@ -112,7 +112,8 @@ pub enum DisconnectReason {
     #[error("the node skipped reports")]
     ReportGap,
     /// The venue no longer retains a subscriber's next message, or reports that may answer a
-    /// session's requests in doubt. Those requests get no outcome.
+    /// session's requests in doubt. Those requests get no outcome, so only a new session from the
+    /// same position can continue.
     #[error("the venue no longer retains the messages that are missing from partition {0}")]
     Expired(lotus_types::PartitionId),
     /// A subscriber has messages that a restore or a forced recovery has discarded.

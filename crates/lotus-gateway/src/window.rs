@@ -305,6 +305,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "of 200 orders")]
+    fn known_issue_busy_window_recovers_slowly() {
+        let windows = FirmWindows::new(1, &VenueOptions::default());
+        assert_eq!((0..5).map(|_| run_round(&windows, true)).min(), Some(4));
+        let send_burst = |index: u64, order_count| {
+            let now = Time(NOW.0 + index * 10_000_000);
+            let acquire_permit = |_| windows.try_acquire(PartitionId(0), &REPLACE, || None, now);
+            Vec::from_iter((0..order_count).filter_map(acquire_permit))
+        };
+
+        (1..100).for_each(|index| drop(send_burst(index, 5)));
+
+        let admitted_count = send_burst(100, 200).len();
+        assert!(admitted_count == 200, "the window admits {admitted_count} of 200 orders");
+    }
+
+    #[test]
     fn does_not_shrink_for_a_light_sender_that_sees_slow_responses() {
         let windows = FirmWindows::new(1, &VenueOptions::default());
         for _ in 0..100_000 {

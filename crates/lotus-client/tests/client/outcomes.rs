@@ -159,6 +159,19 @@ fn surfaces_a_replayed_report_of_a_refused_request_as_an_anomaly() {
 }
 
 #[test]
+#[should_panic(expected = "UnexpectedResponse")]
+fn known_issue_reused_refused_id_is_anomaly() {
+    let mut harness = Harness::log_in();
+    let cancel = Action::Cancel { order_id: OrderId(2), side: Side::Buy };
+    let request_id = harness.send_action(0, cancel).request_id;
+    harness.deliver(create_refused(request_id));
+
+    let events = replay_report(&mut harness, create_report(0, 1, request_id));
+
+    assert!(matches!(events[..], [SessionEvent::Report { is_outcome: false, .. }]), "{events:?}");
+}
+
+#[test]
 fn does_not_take_an_earlier_clients_report_as_an_outcome() {
     let position = Some(SessionPosition::default());
     let mut harness = Harness::start_session(create_session_options(), position);

@@ -47,8 +47,9 @@ pub(super) struct Summaries {
     /// The frames that wait for the end of a rewind, each with its `PossResend`.
     held: VecDeque<(Box<[u8]>, bool)>,
     held_ids: BTreeSet<String>,
-    /// The requests of which rewinds have repeated only some outcomes.
-    rewound: BTreeMap<RequestKey, BTreeMap<PartitionId, RewoundOutcome>>,
+    /// The requests of which rewinds have repeated only some outcomes. A key can recur after a reset,
+    /// so each also has the first of its consecutive request ids.
+    rewound: BTreeMap<(RequestKey, u64), BTreeMap<PartitionId, RewoundOutcome>>,
 }
 
 impl Summaries {
@@ -138,7 +139,9 @@ impl Application {
         (id, report): (ReportId, &Report),
     ) {
         let Some(Ok(canceled_count)) = find_outcome(report.kind) else { return };
-        let (key, rewound) = (get_request_key(request), &mut self.summaries.rewound);
+        let Some(request_id) = report.kind.get_request_id() else { return };
+        let key = (get_request_key(request), request_id.0.wrapping_sub(id.partition.0.into()));
+        let rewound = &mut self.summaries.rewound;
         if rewound.len() >= MAX_REWOUND_COUNT && !rewound.contains_key(&key) {
             return;
         }

@@ -261,24 +261,34 @@ fn exceed_stored_reports(gateway: &mut Gateway) {
     (2..1100).for_each(|number| deliver_fill(gateway, number, number));
 }
 
+fn complete_replays(gateway: &mut Gateway, number: u64) {
+    gateway.run(|acceptor, context| {
+        (0..2)
+            .for_each(|index| acceptor.handle_replay_complete(context, PartitionId(index), number));
+        Ok(())
+    });
+}
+
+/// Delivers the outcome of a mass cancel in the partition `index` as its report `number`.
+fn deliver_canceled_count(
+    gateway: &mut Gateway,
+    request: &LabeledRequest,
+    (index, number): (u16, u64),
+    canceled_count: u64,
+) {
+    let request_id = RequestId(request.min_request_id.0 + u64::from(index));
+    let symbol = Symbol::create_wildcard(PartitionId(index));
+    let kind = ReportKind::MassCanceled { request_id, canceled_count };
+    gateway.deliver_report((symbol, Some(request.label)), number, kind);
+}
+
 #[test]
 fn repeats_a_summary_only_after_every_part_although_a_rewind_restarts() {
     let mut gateway = Gateway::start_with(2);
-    let complete_replays = |gateway: &mut Gateway, number| {
-        gateway.run(|acceptor, context| {
-            (0..2).for_each(|index| {
-                acceptor.handle_replay_complete(context, PartitionId(index), number)
-            });
-            Ok(())
-        })
-    };
     complete_replays(&mut gateway, 0);
     let request = submit_request(&mut gateway, "35=q|34=2|11=m|530=7");
-    let kind = ReportKind::MassCanceled { request_id: request.min_request_id, canceled_count: 3 };
-    let deliver_part = |gateway: &mut Gateway, index| {
-        let symbol = Symbol::create_wildcard(PartitionId(index));
-        gateway.deliver_report((symbol, Some(request.label)), 1, kind);
-    };
+    let deliver_part =
+        |gateway: &mut Gateway, index| deliver_canceled_count(gateway, &request, (index, 1), 3);
     (0..2).for_each(|index| deliver_part(&mut gateway, index));
     gateway.confirm_position(3);
     gateway.log_on("34=4");
@@ -316,4 +326,90 @@ fn known_issue_duplicate_status_revives_filled_order() {
     let messages = gateway.take_messages();
     let status = messages.iter().rfind(|text| text.contains("|150=I|")).unwrap();
     assert!(status.contains("|39=2|"), "the last status is outdated: {status}");
+}
+
+#[test]
+fn repeats_separate_summaries_of_mass_cancels_with_equal_ids_and_numbers() {
+    let mut gateway = Gateway::start_with(2);
+    complete_replays(&mut gateway, 0);
+    let first = submit_request(&mut gateway, "35=q|34=2|11=m|530=7");
+    gateway.log_on("34=1|141=Y|52=20270115-08:00:01.000");
+    let second = submit_request(&mut gateway, "35=q|34=2|11=m|530=7");
+    for index in 0..2 {
+        deliver_canceled_count(&mut gateway, &first, (index, 1), 0);
+    }
+    complete_replays(&mut gateway, 1);
+    for index in 0..2 {
+        deliver_canceled_count(&mut gateway, &second, (index, 2), 3);
+    }
+    gateway.confirm_position(3);
+    gateway.log_on("34=4|52=20270115-08:00:02.000");
+    complete_replays(&mut gateway, 2);
+    gateway.send("35=2|34=5|7=2|16=0");
+    gateway.take_messages();
+
+    for index in 0..2 {
+        deliver_canceled_count(&mut gateway, &first, (index, 1), 0);
+        deliver_canceled_count(&mut gateway, &second, (index, 2), 3);
+    }
+
+    gateway.expect_messages(&["35=r|533=0", "35=r|533=6"]);
+}
+
+#[test]
+#[should_panic(expected = "the rewind has no message r")]
+fn known_issue_resend_omits_some_mass_summaries() {
+    let mut gateway = Gateway::start_with(2);
+    complete_replays(&mut gateway, 0);
+    let request = submit_request(&mut gateway, "35=q|34=2|11=m|530=7");
+    gateway.log_on("34=3");
+    deliver_canceled_count(&mut gateway, &request, (0, 1), 3);
+    gateway.run(|acceptor, context| {
+        acceptor.handle_replay_complete(context, PartitionId(0), 1);
+        acceptor.handle_replay_complete(context, PartitionId(1), 0);
+        Ok(())
+    });
+    gateway.take_messages();
+    gateway.resend("35=4|34=1|123=Y|36=2");
+    gateway.resend("35=q|34=2|11=m|530=7");
+    gateway.expect_messages(&["35=r|531=0|533=3"]);
+    gateway.confirm_position(4);
+    gateway.log_on("34=5");
+    assert_eq!(gateway.get_report_number(), 1);
+    gateway.send("35=2|34=6|7=2|16=0");
+
+    deliver_canceled_count(&mut gateway, &request, (0, 1), 3);
+    gateway.run(|acceptor, context| {
+        acceptor.handle_replay_complete(context, PartitionId(0), 1);
+        acceptor.handle_replay_complete(context, PartitionId(1), 0);
+        Ok(())
+    });
+    gateway.advance_time(1);
+
+    let messages = gateway.take_messages();
+    assert!(messages.iter().any(|text| text.contains("|35=r|")), "the rewind has no message r");
+}
+
+#[test]
+#[should_panic(expected = "912=Y follows an incomplete list")]
+fn known_issue_resend_ends_incomplete_mass_status() {
+    let mut gateway = Gateway::start();
+    let request = submit_request(&mut gateway, "35=AF|34=2|584=list|585=7");
+    let deliver_list = |gateway: &mut Gateway, last_number| {
+        for number in last_number + 1..=1100 {
+            deliver_status(gateway, &request, number, number == 1100);
+        }
+        let messages = gateway.take_messages();
+        assert!(messages.iter().any(|text| text.contains("|912=Y|")), "no message has 912=Y");
+        messages.iter().filter(|text| text.contains("|584=list|")).count()
+    };
+    let expected_count = deliver_list(&mut gateway, 0);
+
+    gateway.send("35=2|34=3|7=10|16=0");
+
+    let Some(Effect::Rewind(numbers)) = gateway.context.effects.pop_front() else {
+        panic!("expected Effect::Rewind")
+    };
+    let repeated_count = deliver_list(&mut gateway, numbers[0]);
+    assert_eq!(repeated_count, expected_count, "912=Y follows an incomplete list");
 }
