@@ -83,7 +83,7 @@ pub struct PeerReplay {
 pub enum PeerReplayBody {
     /// Asks for the next reports. The leader repeats it until it has an answer.
     Query {
-        /// The first log index that the leader can replay.
+        /// The first log index that the leader can replay, or `u64::MAX` if its scan is overdue.
         start_index: u64,
     },
     /// Consecutive reports, at most [`REPLAY_CHUNK_LENGTH`].

@@ -67,7 +67,7 @@ impl PlacementProcess {
             let observation = observer.create_observation(context.get_time(), &layout);
             let plan = move || plan_change(&layout, &observation, options.balance_threshold);
             self.planning =
-                Some(context.get_system().spawn_job(JobQueue::Bulk, context.get_waker(), plan));
+                Some(context.get_system().spawn_job(JobQueue::Plan, context.get_waker(), plan));
         }
     }
 

@@ -30,11 +30,13 @@ pub enum JobQueue {
     Export,
     /// Computations that a start waits for, at low CPU priority. The value selects one of four queues.
     Rebuild(u16),
+    /// The planning of the layout, at low CPU priority. No job here may use a disk, which can hang.
+    Plan,
 }
 
 impl JobQueue {
     /// All queues, in the order of their indexes.
-    pub const ALL: [JobQueue; 12] = {
+    pub const ALL: [JobQueue; 13] = {
         use JobQueue::*;
         [
             Write,
@@ -49,6 +51,7 @@ impl JobQueue {
             Export,
             Scan,
             Log,
+            Plan,
         ]
     };
 
@@ -64,6 +67,7 @@ impl JobQueue {
             Self::Export => 9,
             Self::Scan => 10,
             Self::Log => 11,
+            Self::Plan => 12,
         }
     }
 }

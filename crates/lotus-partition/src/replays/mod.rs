@@ -24,7 +24,7 @@ use peer_search::PeerSearch;
 use ring_search::{RingResult, RingSearch};
 use scan_jobs::ScanJobs;
 use sources::ReplaySources;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// A gap of more reports than this is a long replay.
@@ -113,6 +113,8 @@ pub(super) struct Replays {
     long_replay_ends: BTreeMap<SessionId, u64>,
     /// When the queries that wait for other replicas are queued again, in order of time.
     peer_retries: VecDeque<(Time, SessionId)>,
+    /// When the queries that wait for a local scan are sent to the other replicas.
+    hedge_timers: BTreeSet<(Time, QueryKey)>,
     pub sources: ReplaySources,
     is_active: bool,
 }
@@ -189,6 +191,7 @@ impl Replays {
             {}
         }
         streams.flush();
+        let hedge_time = self.hedge_overdue_queries(&state.ledger, partition, streams, now);
         if !self.buffers.discarded.is_empty() {
             drop_in_background(partition, std::mem::take(&mut self.buffers.discarded));
         }
@@ -198,7 +201,7 @@ impl Replays {
                 (!lane.queue.is_empty()).then(|| now.max(lane.next_send_time - SEND_BURST));
         }
         let retry_time = self.peer_retries.front().map(|&(time, _)| time);
-        let deadline = deadlines.into_iter().flatten().chain(retry_time).min();
+        let deadline = deadlines.into_iter().flatten().chain(retry_time).chain(hedge_time).min();
         self.is_active = deadline.is_some();
         Ok(deadline)
     }
@@ -332,7 +335,8 @@ impl Replays {
             }
         }
         let lane_index = self.select_lane(request);
-        self.lanes[lane_index].scans.requests.push(request);
+        self.lanes[lane_index].scans.requests.insert(session, request);
+        self.schedule_hedge(query, search, lane_index, partition.system.get_time());
         Answer::Scanning
     }
 }

@@ -1,11 +1,13 @@
 //! Fetches from the other replicas the reports that the leader no longer retains
-//! (`journal/bug-replay_expires_at_leader_only.md`).
+//! (`journal/bug-replay_expires_at_leader_only.md`), or whose scan is overdue
+//! (`journal/bug-slow_leader_disk_blocks_session.md`).
 //!
 //! A replica answers from its committed log, so every replica of a generation has the same report
 //! under a number. The leader repeats its query, and either side may therefore drop any message.
 
-use super::{QUERY_REDUCTIONS, ReplayQuery, Replays, get_query_keys};
+use super::{OpenQuery, QUERY_REDUCTIONS, ReplayQuery, Replays, get_query_keys};
 use crate::Partition;
+use crate::streams::Streams;
 use lotus_frames::{Downstream, FrameHeader, PeerReplay, PeerReplayBody, send_frame};
 use lotus_ledger::Ledger;
 use lotus_ledger::encoding::Item;
@@ -16,10 +18,16 @@ use std::time::Duration;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest wait for a replica that is reachable, but rebuilds, backfills or scans.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a local scan may take before its queries are hedged: sent to the other replicas too.
+const HEDGE_DELAY: Duration = Duration::from_secs(2);
+const HEDGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The leader's search for the reports of one query.
 #[derive(Default)]
 pub(super) struct PeerSearch {
+    /// The time of the query's entry in `hedge_timers`.
+    hedge_time: Option<Time>,
+    /// `None` until the reports are known to have expired at this replica.
     deadline: Option<Time>,
     next_retry_time: Time,
     /// The replicas that were asked since the last retry.
@@ -55,6 +63,58 @@ impl ReplayQuery {
 }
 
 impl Replays {
+    /// Starts the timer of a gateway's `query` that waits for a scan. `HEDGE_DELAY` counts from the
+    /// start of the lane's step, so the later chunks of a replay do not wait for that step again.
+    pub(super) fn schedule_hedge(
+        &mut self,
+        query: ReplayQuery,
+        search: &mut PeerSearch,
+        lane_index: usize,
+        now: Time,
+    ) {
+        if query.nonce.is_some() && search.hedge_time.is_none() {
+            let start_time = self.lanes[lane_index].scans.first_attempt_time.unwrap_or(now);
+            let time = *search.hedge_time.insert(now.max(start_time + HEDGE_DELAY));
+            self.hedge_timers.insert((time, (query.session, query.gateway)));
+        }
+    }
+
+    /// Sends the queries whose timers are due to the other voters, and returns when to continue.
+    pub(super) fn hedge_overdue_queries(
+        &mut self,
+        ledger: &Ledger,
+        partition: &Partition,
+        streams: &Streams,
+        now: Time,
+    ) -> Option<Time> {
+        let Partition { group, peers, system, .. } = partition;
+        while self.hedge_timers.first()?.0 <= now {
+            let (time, key) = self.hedge_timers.pop_first()?;
+            charge_reductions(QUERY_REDUCTIONS);
+            if let Some(OpenQuery { query, search, .. }) = self.queries.get_mut(&key)
+                && (search.hedge_time, search.deadline) == (Some(time), None)
+                && query
+                    .nonce
+                    .and_then(|nonce| streams.get_gateway_epoch(query.gateway, nonce))
+                    .is_some()
+            {
+                for node in group.get_voters() {
+                    if node != peers.get_local_node() && !peers.is_suspected(node) {
+                        let body = PeerReplayBody::Query { start_index: u64::MAX };
+                        let generation = ledger.generations.get_current_number();
+                        query.send_to_peer(node, body, generation, partition);
+                    }
+                }
+                let time = *search.hedge_time.insert(now + HEDGE_RETRY_INTERVAL);
+                self.hedge_timers.insert((time, key));
+            }
+            if system.should_yield() {
+                break;
+            }
+        }
+        self.hedge_timers.first().map(|&(time, _)| time)
+    }
+
     /// Asks the other replicas for the reports of `query`. Once none remains to wait for, returns the
     /// last report number that all of them lack.
     pub(super) fn poll_peers(
@@ -141,13 +201,23 @@ impl Replays {
                 let mut queries = queries.filter(|open| open.query.after_number == after_number);
                 match answer {
                     PeerReplayBody::Expired(number) => {
+                        // A hedged query still waits for the local scan, which decides about expiry.
+                        let mut queries =
+                            queries.filter(|open| open.search.deadline.is_some()).peekable();
+                        if queries.peek().is_none() {
+                            return;
+                        }
                         queries.for_each(|open| open.search.expiries.push((node, number)))
                     }
                     // A replica that lags has no reports yet, and is asked again.
-                    PeerReplayBody::Reports(reports)
+                    PeerReplayBody::Reports(mut reports)
                         if !reports.is_empty() && queries.next().is_some() =>
                     {
                         charge_reductions(reports.len());
+                        // The sender may have applied more entries, and a gateway's position beyond
+                        // `ledger` would count as proof of a loss.
+                        let Some(request) = query.create_request(ledger) else { return };
+                        reports.truncate(request.count_reports() as usize);
                         self.buffers.replace_reports(session, [reports].into());
                     }
                     _ => return,

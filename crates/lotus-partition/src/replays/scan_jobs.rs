@@ -7,6 +7,8 @@ use crate::history::{
 use crate::state::PartitionState;
 use lotus_frames::REPLAY_TIME_PER_REPORT;
 use lotus_runtime::{ExitReason, Job, JobQueue, Time};
+use lotus_types::SessionId;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// An unused scanner keeps its copies of the partition's state for this long.
@@ -16,8 +18,10 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct ScanJobs {
-    /// The requests that the scanner has not seen yet.
-    pub requests: Vec<ReplayRequest>,
+    /// Each session's last request that the scanner has not seen yet.
+    pub requests: BTreeMap<SessionId, ReplayRequest>,
+    /// The time of the first attempt at a step since the last one that succeeded.
+    pub first_attempt_time: Option<Time>,
     /// `None` during a job, and after the idle timeout.
     pub scanner: Option<ReportScanner>,
     job: Option<Job<(ReportScanner, Result<StepResults, HistoryError>)>>,
@@ -36,7 +40,7 @@ impl ScanJobs {
             let (scanner, result) = result.map_err(ExitReason::from_error)?;
             (self.job, self.scanner, self.next_step_time) = (None, Some(scanner), now);
             match partition.unwrap_history_result(Ok(result))? {
-                Some(results) => self.results = results,
+                Some(results) => (self.results, self.first_attempt_time) = (results, None),
                 None => self.next_step_time += RETRY_DELAY,
             }
         }
@@ -73,6 +77,7 @@ impl ScanJobs {
         if now < self.next_step_time {
             return Some(self.next_step_time);
         }
+        self.first_attempt_time.get_or_insert(now);
         let Some(history) = state.capture_history(partition) else {
             self.next_step_time = now + RETRY_DELAY;
             return Some(self.next_step_time);
@@ -81,7 +86,7 @@ impl ScanJobs {
         let requests = std::mem::take(&mut self.requests);
         self.job =
             Some(partition.system.spawn_job(queue, partition.applier.get_waker(), move || {
-                let result = scanner.run_step(&history, requests);
+                let result = scanner.run_step(&history, requests.into_values().collect());
                 (scanner, result)
             }));
         Some(now + PROBE_INTERVAL)

@@ -1,12 +1,15 @@
-//! The leader of a quiet partition hands over when its disk hangs.
+//! A leader's hung or slow disk blocks neither replays nor healing.
 
+use super::administration::run_cluster;
 use super::logins::Connection;
 use super::scenarios::*;
 use crate::fault::Fault;
 use crate::plan::Plan;
 use crate::random::{MILLISECOND, SECOND};
+use crate::simulation::{Simulation, Verdict};
 use lotus_protocol::{PartitionPosition, ServerMessage};
 use lotus_runtime::JobQueue;
+use lotus_transport::GroupId;
 use lotus_types::Side;
 
 fn adjust_plan(plan: &mut Plan) {
@@ -55,4 +58,74 @@ fn completes_a_replay_during_which_the_disk_of_the_leader_hangs() {
         Ok(())
     });
     assert_eq!(violations, [""; 0]);
+}
+
+/// Replays four chunks to a session, which must end within 3 s and without an election.
+fn check_replay(simulation: &mut Simulation, leader: usize) -> Verdict {
+    simulation.run_for(SECOND)?;
+    simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
+    let last_report_number = simulation.members[0].reports.last().unwrap().number - 4 * 128;
+    let term = get_status(simulation, leader).term;
+    let position = PartitionPosition { partition: PARTITION, last_report_number, is_urgent: true };
+    let mut connection = Connection::log_in_with_positions(simulation, GATEWAY, 1, vec![position]);
+
+    let messages = connection.receive_messages(simulation, 3 * SECOND)?;
+
+    assert!(messages.iter().any(|message| matches!(message, ServerMessage::ReplayComplete { .. })));
+    assert_eq!(simulation.find_leader(PARTITION), Some(leader));
+    assert_eq!(get_status(simulation, leader).term, term);
+    Ok(())
+}
+
+#[test]
+fn replays_from_a_standby_while_the_scan_of_the_leader_is_overdue() {
+    let violations = run_script(0, adjust_plan, |simulation, Roles { leader, .. }| {
+        simulation.run_for(SECOND)?;
+        send_traffic(simulation, 800)?;
+        simulation.nodes[leader].occupy_job_queue(JobQueue::Query, simulation.now, 5 * SECOND);
+        check_replay(simulation, leader)
+    });
+    assert_eq!(violations, [""; 0]);
+}
+
+#[test]
+fn replays_from_a_standby_while_the_archive_of_the_leader_lags() {
+    let allow_backlog = |plan: &mut Plan| {
+        adjust_plan(plan);
+        plan.replica.max_backlog_bytes = 64 << 20;
+    };
+    let violations = run_script(0, allow_backlog, |simulation, Roles { leader, .. }| {
+        simulation.run_for(SECOND)?;
+        let end_time = simulation.now + 30 * SECOND;
+        simulation.nodes[leader].occupy_job_queue(JobQueue::Write, simulation.now, 30 * SECOND);
+        // Exceeds `MAX_TAIL_LENGTH`.
+        let last_index = get_status(simulation, leader).commit_index + (1 << 14);
+        while get_status(simulation, leader).commit_index <= last_index {
+            let load = Fault::Overload { member: 0, request_count: 1 };
+            run_fault(simulation, &load, MILLISECOND / 2)?;
+            assert!(simulation.now + 4 * SECOND < end_time);
+        }
+        check_replay(simulation, leader)?;
+        simulation.run_for(end_time - simulation.now)
+    });
+    assert_eq!(violations, [""; 0]);
+}
+
+#[test]
+fn plans_a_repair_while_a_file_job_of_the_control_leader_hangs() {
+    let shorten_delay =
+        |plan: &mut Plan| plan.control.heal_delay = std::time::Duration::from_secs(1);
+    run_cluster((6, 1), shorten_delay, |simulation| {
+        simulation.set_trading(false);
+        let voter = simulation.layout.placement.get_voters(GroupId(0))[0];
+        for node in &mut simulation.nodes {
+            node.occupy_job_queue(JobQueue::Bulk, simulation.now, 5 * SECOND);
+        }
+        let stop = super::administration::create_stop(&[voter.get_index()], None);
+
+        run_fault(simulation, &stop, 4 * SECOND)?;
+
+        assert!(simulation.refresh_layout().version > 0);
+        simulation.run_for(SECOND)
+    });
 }
