@@ -1,11 +1,14 @@
-# An indicative price counted offers that the uncross cancels
+# An indicative price counts offers that the uncross cancels
+
+Status: open
 
 - **Found by:** the independent test with a record of clients' requests. Release 0.2.0 has it too.
 - **Symptom:** the feed indicated 199,000 at 101, and the unchanged book uncrossed 1,000 at 109.
-- **Cause:** only the uncross applied `max_order_notional` at the auction price.
-- **Fix:** since format 3, an indicative price values the offers as an uncross does, and is chosen again without each one that would be canceled.
-  The checker cancels them in a copy of its reference book. Logs of earlier formats replay unchanged.
-- **Cost:** each indicative price visits the offers below it, in slices, while the partition's later commands wait. 37,000 offers took 3.8 ms
-  in a test build on a busy host. It read only level totals before.
-- **Tests:** `indicates_the_auction_result_without_the_offers_that_the_uncross_cancels` and `pauses_the_check_of_the_offers_below_an_indicative_price`
-  in `lotus-ledger`, and `indicates_the_auction_price_without_the_sales_that_exceed_the_notional_limit` in `lotus-sim`.
+- **Cause:** only the uncross applies `max_order_notional` at the auction price.
+- **Attempt, built and undone:** each indication valued the offers as an uncross does, and chose the price again without each one that would be canceled.
+  It matched the uncross on 100,000 random books. The independent test of that fix then found worse bugs:
+  - With 60,000 such offers, the partition refused 25% of another instrument's orders throughout the auction, and with 180,000 it refused 99%.
+  - A replay repeats every search, so a restart after a 25 s auction took 12.4 s instead of 1.8 s.
+  - The uncross checks the collar before each cancel. The indication did not, and showed a price for an auction that was then extended.
+- **What a fix needs:** the offers indexed by the highest price that their limit allows, so that an indication visits none of them. That is untried.
+- **Test:** `known_issue_imbalance_counts_canceled_offer` in `lotus-ledger`, which is expected to fail.

@@ -1,7 +1,7 @@
 //! Trading phases, and the uncross that ends an auction.
 
 use crate::event::{Event, EventKind, OrderState};
-use crate::{Book, BookHead, ExcludedOffers, OrderPool, Preparation, RestingOrder};
+use crate::{Book, BookHead, OrderPool, Preparation, RestingOrder};
 use lotus_types::{
     Auction, BookControl, CancelReason, FeedEvent, Price, Quantity, Side, TradeBreak, TradingPhase,
 };
@@ -113,9 +113,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
             }
             _ => None,
         };
-        let excluded = ExcludedOffers::default();
-        let uncross =
-            auction.and_then(|auction| Some((auction, self.find_auction_price(&excluded)?)));
+        let uncross = auction.and_then(|auction| Some((auction, self.find_auction_price()?)));
         PhaseChange { phase, uncross, volume: 0 }
     }
 
@@ -125,48 +123,30 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         Cross { price, demand, supply }
     }
 
-    fn measure_remaining_cross(&self, price: Price, excluded: &ExcludedOffers) -> Cross {
-        let cross = self.measure_cross(price);
-        Cross { supply: cross.supply - excluded.sum_quantity(price), ..cross }
-    }
-
     /// Returns the lowest of `prices` from which on `is_reached` holds, or else their end.
-    fn find_lowest_price(
-        &self,
-        prices: &Range<u64>,
-        excluded: &ExcludedOffers,
-        is_reached: impl Fn(Cross) -> bool,
-    ) -> u64 {
-        find_lowest_value(prices.clone(), |price| {
-            is_reached(self.measure_remaining_cross(Price(price), excluded))
-        })
+    fn find_lowest_price(&self, prices: &Range<u64>, is_reached: impl Fn(Cross) -> bool) -> u64 {
+        find_lowest_value(prices.clone(), |price| is_reached(self.measure_cross(Price(price))))
     }
 
-    /// Returns the auction price without the `excluded` offers, if the sides then cross.
-    /// It requires [`Preparation::Auction`].
+    /// Returns the auction price, if the sides cross.
     ///
     /// The rank rises with the price while demand covers supply, and falls after that. So the best
     /// limit prices are among the nearest bid and the nearest offer on each side of that point.
-    pub fn find_auction_price(&self, excluded: &ExcludedOffers) -> Option<Price> {
-        let measure_cross = |price| self.measure_remaining_cross(price, excluded);
-        let mut prices = self.get_best_price(Side::Sell)?.0..self.get_best_price(Side::Buy)?.0 + 1;
-        if excluded.sum_quantity(Price(prices.start)) > 0 {
-            prices.start = self.find_lowest_price(&prices, excluded, |cross| cross.supply > 0);
-        }
+    fn find_auction_price(&self) -> Option<Price> {
+        let prices = self.get_best_price(Side::Sell)?.0..self.get_best_price(Side::Buy)?.0 + 1;
         if prices.is_empty() {
             return None;
         }
-        let turning_price =
-            self.find_lowest_price(&prices, excluded, |cross| cross.supply > cross.demand);
-        let supply = measure_cross(Price(turning_price - 1)).supply;
-        let demand = measure_cross(Price(turning_price)).demand;
+        let turning_price = self.find_lowest_price(&prices, |cross| cross.supply > cross.demand);
+        let supply = self.measure_cross(Price(turning_price - 1)).supply;
+        let demand = self.measure_cross(Price(turning_price)).demand;
         let candidates = [
-            self.find_lowest_price(&prices, excluded, |cross| cross.supply >= supply),
-            self.find_lowest_price(&prices, excluded, |cross| cross.supply > supply),
-            self.find_lowest_price(&prices, excluded, |cross| cross.demand <= demand) - 1,
-            self.find_lowest_price(&prices, excluded, |cross| cross.demand < demand) - 1,
+            self.find_lowest_price(&prices, |cross| cross.supply >= supply),
+            self.find_lowest_price(&prices, |cross| cross.supply > supply),
+            self.find_lowest_price(&prices, |cross| cross.demand <= demand) - 1,
+            self.find_lowest_price(&prices, |cross| cross.demand < demand) - 1,
         ]
-        .map(|price| measure_cross(Price(price.clamp(prices.start, prices.end - 1))));
+        .map(|price| self.measure_cross(Price(price.clamp(prices.start, prices.end - 1))));
         let low = candidates.iter().max_by_key(|cross| (cross.get_rank(), Reverse(cross.price)))?;
         let high = candidates.iter().max_by_key(|cross| (cross.get_rank(), cross.price))?;
         Some(if high.demand > high.supply {
@@ -200,9 +180,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                 let mut change = self.start_phase_change(phase);
                 self.continue_phase_change(&mut change, usize::MAX, events);
             }
-            BookControl::PublishImbalance => {
-                self.publish_imbalance(&ExcludedOffers::default(), events)
-            }
+            BookControl::PublishImbalance => self.publish_imbalance(events),
             BookControl::StartGeneration(generation) => {
                 self.head.state.last_sequence.0 = generation
             }
@@ -269,11 +247,10 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         self.emit_event(EventKind::Public(FeedEvent::PhaseChanged { phase }), events);
     }
 
-    pub(crate) fn publish_imbalance(&mut self, excluded: &ExcludedOffers, events: &mut Vec<Event>) {
+    fn publish_imbalance(&mut self, events: &mut Vec<Event>) {
         let Some(auction) = self.head.state.phase.get_auction() else { return };
-        let Cross { price, demand, supply } = (self.find_auction_price(excluded))
-            .map(|price| self.measure_remaining_cross(price, excluded))
-            .unwrap_or_default();
+        let Cross { price, demand, supply } =
+            self.find_auction_price().map(|price| self.measure_cross(price)).unwrap_or_default();
         let event = FeedEvent::Imbalance {
             auction,
             price,

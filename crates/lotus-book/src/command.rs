@@ -2,9 +2,7 @@
 //! its [`Preparation`] has run.
 
 use crate::fill_check::{FillQuery, MarketPurchase};
-use crate::{
-    Book, BookHead, Event, ExcludedOffers, ExpiryCursor, OrderPool, PhaseChange, SelectedOrder,
-};
+use crate::{Book, BookHead, Event, ExpiryCursor, OrderPool, PhaseChange, SelectedOrder};
 use lotus_types::{
     Action, BookControl, CancelReason, Instrument, Origin, Side, TimeInForce, TradingPhase,
     charge_reductions,
@@ -28,8 +26,6 @@ pub enum BookCommand<'a> {
     Expire(&'a mut ExpiryCursor, usize),
     /// Makes up to this many trades of an uncross, and changes the phase after the last.
     ChangePhase(&'a mut PhaseChange, usize),
-    /// Publishes the indicative price without these offers, after [`Preparation::Auction`].
-    PublishImbalance(&'a ExcludedOffers),
     /// Takes one step of a preparation, which must be completed before any change in the pool.
     Prepare(&'a Preparation),
     /// Fault injection: panics.
@@ -92,7 +88,6 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             BookCommand::ChangePhase(change, max_trade_count) => {
                 is_complete = self.continue_phase_change(change, max_trade_count, events);
             }
-            BookCommand::PublishImbalance(excluded) => self.publish_imbalance(excluded, events),
             BookCommand::Prepare(preparation) => is_complete = self.prepare(preparation),
             BookCommand::Poison => panic!("fault injection: poisoned command"),
         }

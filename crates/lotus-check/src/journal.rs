@@ -188,14 +188,7 @@ impl JournalModel {
         {
             (self.output.generation, self.output.last_feed_number) = (generation, generation);
         }
-        let events = if control == BookControl::PublishImbalance
-            && let Some(remaining) = self.protection.exclude_offers(book)
-        {
-            book.publish_imbalance_of(&remaining)
-        } else {
-            book.apply_control(control)
-        };
-        for event in events {
+        for event in book.apply_control(control) {
             self.output.add_event(timestamp, symbol, event);
         }
     }

@@ -77,50 +77,21 @@ impl ProtectionModel {
         }
     }
 
-    fn get_max_order_notional(&self, firm: FirmId) -> u128 {
-        let limits = self.firms.get(&firm).and_then(|firm| firm.limits);
-        limits.unwrap_or(self.default_limits).max_order_notional.into()
-    }
-
-    /// Returns whether an uncross at `price` must not trade `order`.
-    fn exceeds_limit(&self, order: &ReferenceOrder, price: Price) -> bool {
-        let value = order.traded_value + u128::from(order.open_quantity.0) * u128::from(price.0);
-        order.side == Side::Sell
-            && order.price < price
-            && (1..value.div_ceil(Price::SCALE.into()))
-                .contains(&self.get_max_order_notional(order.firm))
-    }
-
-    /// Returns a copy of `book` without the offers that its indicative price leaves out, if any.
-    pub(crate) fn exclude_offers(&self, book: &ReferenceBook) -> Option<ReferenceBook> {
-        if !book.has_format_3_rules || book.has_format_1_rules() {
-            return None;
-        }
-        let find_cancel = |book: &ReferenceBook| {
-            let price = book.find_uncross_price(TradingPhase::Continuous)?;
-            let offers = book.iterate_orders().filter(|order| self.exceeds_limit(order, price));
-            let first = offers.min_by_key(|order| {
-                let limit = self.get_max_order_notional(order.firm) * u128::from(Price::SCALE);
-                let max_price =
-                    limit.saturating_sub(order.traded_value) / u128::from(order.open_quantity.0);
-                (max_price.max(order.price.0.into()), order.reference)
-            })?;
-            Some(BookControl::CancelOffer(first.session, first.order_id))
-        };
-        let mut remaining = None;
-        while let Some(cancel) = find_cancel(remaining.as_ref().unwrap_or(book)) {
-            remaining.get_or_insert_with(|| book.clone()).apply_control(cancel);
-        }
-        remaining
-    }
-
     /// Returns how `control` violates `max_order_notional`. `book` does not include it yet.
     pub(crate) fn check_control(
         &self,
         control: BookControl,
         book: &ReferenceBook,
     ) -> Option<&'static str> {
-        let exceeds_limit = |order: &ReferenceOrder, price| self.exceeds_limit(order, price);
+        let exceeds_limit = |order: &ReferenceOrder, price: Price| {
+            let limits = self.firms.get(&order.firm).and_then(|firm| firm.limits);
+            let limit = limits.unwrap_or(self.default_limits).max_order_notional;
+            let value =
+                order.traded_value + u128::from(order.open_quantity.0) * u128::from(price.0);
+            order.side == Side::Sell
+                && order.price < price
+                && (1..value.div_ceil(Price::SCALE.into())).contains(&limit.into())
+        };
         match control {
             BookControl::SetPhase(phase) if !book.has_format_1_rules() => {
                 let price = book.find_uncross_price(phase)?;

@@ -6,7 +6,7 @@
 use super::day_end::DayEnd;
 use super::itch::Restatement;
 use super::protection::{MassStatus, Sweep};
-use super::uncross::{Indication, Uncross};
+use super::uncross::Uncross;
 use super::{
     ApplyError, Books, InstrumentIndex, Ledger, MarketCommand, OutputSink, RequestCommand, Step,
 };
@@ -18,7 +18,6 @@ pub(super) enum Continuation {
     Sweep(Sweep),
     MassStatus(MassStatus),
     Uncross(Uncross),
-    Indication(Indication),
     DayEnd(DayEnd),
     /// The start of the ITCH session that follows a skipped day.
     DaySkip(Restatement),
@@ -60,7 +59,6 @@ impl Ledger {
             Continuation::Sweep(sweep) => self.continue_sweep(sweep, step),
             Continuation::MassStatus(status) => self.continue_mass_status(status, step),
             Continuation::Uncross(uncross) => self.continue_uncross(uncross, step),
-            Continuation::Indication(indication) => self.continue_indication(indication, step),
             Continuation::DayEnd(day_end) => self.continue_day_end(day_end, step),
             Continuation::DaySkip(restatement) => self.continue_day_skip(restatement, step),
             Continuation::Match(instrument, request_id) => {

@@ -198,7 +198,7 @@ impl Ledger {
             }
             MarketCommand::Advance(instrument) => self.advance_instrument(instrument, step)?,
             MarketCommand::PublishImbalance(instrument) => {
-                self.start_indication(instrument, step)?;
+                self.apply_control(instrument, BookControl::PublishImbalance, step)?;
             }
             MarketCommand::Halt(instrument) => {
                 self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;

@@ -1,17 +1,14 @@
 //! The end of an auction: the collar, the notional limit of offers, and then the trades.
-//! An indicative price applies the same notional limit.
 
 use crate::market::add_milliseconds;
 use crate::trading_day::AuctionExtension;
 use crate::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
-use lotus_book::{BookCommand, BookReply, ExcludedOffers, PhaseChange, Preparation, RestingOrder};
+use lotus_book::{BookCommand, BookReply, PhaseChange, Preparation, RestingOrder};
 use lotus_types::{
-    Auction, BookControl, OrderId, Price, Quantity, RequestId, Sequence, SessionId, Side,
-    TradingPhase,
+    Auction, BookControl, OrderId, Price, RequestId, Sequence, SessionId, Side, TradingPhase,
 };
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::task::Poll;
 
 /// The most trades in one step. It is part of the journal format.
 const TRADES_PER_STEP: usize = 64;
@@ -27,8 +24,6 @@ struct ValuedOffer {
     reference: Sequence,
     session: SessionId,
     order_id: OrderId,
-    price: Price,
-    open_quantity: Quantity,
 }
 
 /// A change of phase that may include an uncross. Each step after the first takes its own
@@ -47,77 +42,7 @@ pub(super) struct Uncross {
     change: Option<PhaseChange>,
 }
 
-/// The search for an indicative price. It changes no order, so all its steps share one
-/// [`CommandPosition`](crate::CommandPosition).
-pub(super) struct Indication {
-    instrument: InstrumentIndex,
-    /// As in [`Uncross`].
-    next_offer: Option<RestingOrder>,
-    /// As in [`Uncross`].
-    valued_offers: Option<BinaryHeap<Reverse<ValuedOffer>>>,
-    excluded: ExcludedOffers,
-    /// The auction price without `excluded`, if the sides then cross.
-    price: Option<Price>,
-}
-
 impl Ledger {
-    /// Publishes the result that an uncross of the prepared book of `instrument` would have.
-    pub(super) fn start_indication(
-        &mut self,
-        instrument: InstrumentIndex,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<(), ApplyError> {
-        if !self.has_format_3_rules || self.trading_day.rules.is_format_1 {
-            return self.apply_control(instrument, BookControl::PublishImbalance, step);
-        }
-        let excluded = ExcludedOffers::default();
-        let price = step.read_book(instrument, |book| {
-            book.get_phase().get_auction().and_then(|_| book.find_auction_price(&excluded))
-        })?;
-        let mut indication =
-            Indication { instrument, next_offer: None, valued_offers: None, excluded, price };
-        if !self.apply_indication_step(&mut indication, step)? {
-            self.set_continuation(Continuation::Indication(indication));
-        }
-        Ok(())
-    }
-
-    /// Takes the next step, and returns whether the command is complete.
-    pub(super) fn continue_indication(
-        &mut self,
-        indication: &mut Indication,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<bool, ApplyError> {
-        step.position.offset -= 1;
-        let is_complete = self.apply_indication_step(indication, step)?;
-        if is_complete {
-            self.finish_market_command(self.trading_day.get_market_phase(), step);
-        }
-        step.position.offset += 1;
-        Ok(is_complete)
-    }
-
-    fn apply_indication_step(
-        &mut self,
-        Indication { instrument, next_offer, valued_offers, excluded, price }: &mut Indication,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<bool, ApplyError> {
-        let result = price.map_or(Ok(Poll::Ready(None)), |price| {
-            self.poll_excessive_offer(*instrument, next_offer, valued_offers, price, step)
-        });
-        let Poll::Ready(excessive_offer) = result? else { return Ok(false) };
-        if let Some(offer) = excessive_offer {
-            excluded.add_offer(offer.price, offer.open_quantity);
-            *price = step.read_book(*instrument, |book| book.find_auction_price(excluded))?;
-            return Ok(false);
-        }
-        let symbol = self.get_symbol(*instrument, step.position)?;
-        self.send_command(*instrument, BookCommand::PublishImbalance(excluded), step)?;
-        step.sink.handle_control(step.timestamp, symbol, BookControl::PublishImbalance);
-        self.publish_events(symbol, RequestId(0), step);
-        Ok(true)
-    }
-
     /// Moves `instrument` to `phase`, unless the collar extends its auction.
     pub(super) fn start_uncross(
         &mut self,
@@ -268,31 +193,13 @@ impl Ledger {
         price: Price,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
-        let result =
-            self.poll_excessive_offer(*instrument, next_offer, valued_offers, price, step)?;
-        if let Poll::Ready(Some(ValuedOffer { session, order_id, .. })) = result {
-            self.apply_control(*instrument, BookControl::CancelOffer(session, order_id), step)?;
-        }
-        Ok(result == Poll::Ready(None))
-    }
-
-    /// Values the next offers below the auction `price`. After the last of them, it removes and
-    /// returns the one of `valued_offers` that allows the lowest price, if that is below `price`.
-    fn poll_excessive_offer(
-        &self,
-        instrument: InstrumentIndex,
-        next_offer: &mut Option<RestingOrder>,
-        valued_offers: &mut Option<BinaryHeap<Reverse<ValuedOffer>>>,
-        price: Price,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<Poll<Option<ValuedOffer>>, ApplyError> {
         if valued_offers.is_none() {
-            *next_offer = step.read_book(instrument, |book| book.get_first_offer())?;
+            *next_offer = step.read_book(*instrument, |book| book.get_first_offer())?;
         }
         let valued_offers = valued_offers.get_or_insert_default();
         let is_crossing = |offer: &RestingOrder| offer.price < price;
         if next_offer.as_ref().is_some_and(is_crossing) {
-            *next_offer = step.read_book(instrument, |book| {
+            *next_offer = step.read_book(*instrument, |book| {
                 let mut offers = book.iterate_orders_from(*next_offer).peekable();
                 for offer in
                     std::iter::from_fn(|| offers.next_if(is_crossing)).take(OFFERS_PER_STEP)
@@ -306,8 +213,6 @@ impl Ledger {
                             reference,
                             session,
                             order_id,
-                            price: offer.price,
-                            open_quantity: offer.open_quantity,
                         }));
                     }
                 }
@@ -315,9 +220,12 @@ impl Ledger {
             })?;
         }
         if next_offer.as_ref().is_some_and(is_crossing) {
-            return Ok(Poll::Pending);
+            return Ok(false);
         }
-        let is_excessive = valued_offers.peek().is_some_and(|offer| offer.0.max_price < price);
-        Ok(Poll::Ready(is_excessive.then(|| valued_offers.pop()).flatten().map(|offer| offer.0)))
+        let lowest = valued_offers.peek().filter(|offer| offer.0.max_price < price);
+        let Some(&Reverse(ValuedOffer { session, order_id, .. })) = lowest else { return Ok(true) };
+        valued_offers.pop();
+        self.apply_control(*instrument, BookControl::CancelOffer(session, order_id), step)?;
+        Ok(false)
     }
 }

@@ -35,7 +35,7 @@ impl ReferenceBook {
         match control {
             BookControl::SetRules(rules) => self.rules = rules,
             BookControl::SetPhase(phase) => self.set_phase(phase),
-            BookControl::PublishImbalance => self.publish_imbalance(self.find_auction_result()),
+            BookControl::PublishImbalance => self.publish_imbalance(),
             BookControl::StartGeneration(generation) => self.last_sequence.0 = generation,
             BookControl::EndDay => {
                 let event = FeedEvent::DayEnded { closing_price: self.last_price };
@@ -123,16 +123,9 @@ impl ReferenceBook {
         self.emit_event(FeedEvent::PhaseChanged { phase }, [None, None]);
     }
 
-    /// Publishes the indicative price of `remaining`, a copy without some offers, and returns the events.
-    pub(crate) fn publish_imbalance_of(&mut self, remaining: &Self) -> &[ReferenceEvent] {
-        self.events.clear();
-        self.publish_imbalance(remaining.find_auction_result());
-        &self.events
-    }
-
-    fn publish_imbalance(&mut self, result: Option<Candidate>) {
+    fn publish_imbalance(&mut self) {
         let Some(auction) = self.phase.get_auction() else { return };
-        let result = result.unwrap_or_default();
+        let result = self.find_auction_result().unwrap_or_default();
         let event = FeedEvent::Imbalance {
             auction,
             price: result.price,

@@ -163,29 +163,6 @@ fn pauses_the_check_of_the_offers_below_an_auction_price() {
 }
 
 #[test]
-fn pauses_the_check_of_the_offers_below_an_indicative_price() {
-    let mut replay = create_venue(1);
-    let bid =
-        create_new(1, (Side::Buy, 101, ORDER_COUNT + 1), TimeInForce::Day, OrderOptions::NONE);
-    let rules = Command::Market(MarketCommand::SetRules(TradingRules::default()));
-    let setup = ([Command::StartFormat3, rules].into_iter())
-        .chain(create_phase_change(TradingPhase::OpeningAuction))
-        .chain(create_offers(20, 0..ORDER_COUNT, |_| 100))
-        .chain([create_request(10, 0, bid)]);
-    apply_commands(&mut replay, setup);
-    let command_count = replay.ledger.trading_day.command_count;
-
-    let commands = vec![Command::Market(MarketCommand::PublishImbalance(0)); 2];
-    let (output, reduction_count) = measure_commands(&mut replay, commands);
-
-    assert_eq!(
-        (output.feed.len(), replay.ledger.trading_day.command_count - command_count),
-        (2, 2)
-    );
-    assert!((2 * ORDER_COUNT..3 * ORDER_COUNT).contains(&reduction_count), "{reduction_count}");
-}
-
-#[test]
 fn pauses_new_rules_for_many_instruments() {
     let (mut replay, rules) = (create_venue(10_000), TradingRules::default());
     measure_commands(&mut replay, [Command::Market(MarketCommand::SetRules(rules))]);

@@ -168,24 +168,6 @@ fn cancels_each_sale_that_exceeds_the_notional_limit_at_the_auction_price() {
 }
 
 #[test]
-fn indicates_the_auction_price_without_the_sales_that_exceed_the_notional_limit() {
-    assert_correct(0, set_limits_only, |simulation, _| {
-        set_phase(simulation, OpeningAuction)?;
-        send_orders(simulation, &[(1, Sell, 10_000, 199_000), (2, Sell, 10_800, 1000)])?;
-        send_orders(simulation, &[(3, Buy, 10_900, 150_000), (4, Buy, 10_100, 100_000)])?;
-        simulation.run_for(2 * SECOND)?;
-
-        let symbol = simulation.plan.instruments[0].symbol;
-        let event = list_feed(simulation).iter().rfind(|it| it.symbol == symbol).unwrap().event;
-        let FeedEvent::Imbalance { price, paired_quantity, .. } = event else {
-            panic!("{event:?}")
-        };
-        assert_eq!((price, paired_quantity), (Price(10_900 * CENT), Quantity(1000)));
-        Ok(())
-    });
-}
-
-#[test]
 fn values_a_market_purchase_at_the_highest_offer_that_it_reaches() {
     assert_correct(0, set_limits_only, |simulation, _| {
         let offers = [(1, Sell, 1, 1), (2, Sell, 20_000, 100_000), (3, Sell, 20_000, 100_000)];
