@@ -102,12 +102,17 @@ impl World {
         let (_, node, archive) = best.expect("a node survives");
         let (replica, archived_index) =
             (self.get_survivor(node), archive.get_last_position().index);
-        let is_kept = |(entry, _): &&(Entry, u64)| {
-            entry.index <= archived_index
-                || replica.get_log().contains_position(entry.get_position())
-        };
         let can_continue = !replica.list_voters().is_empty() && archive.can_rebuild(archived_index);
-        Ok(can_continue.then(|| self.checker.committed.iter().take_while(is_kept).count()))
+        Ok(can_continue.then(|| self.count_stored_entries(node, archived_index)))
+    }
+
+    /// Returns how many committed entries `node` has, with an archive that ends at `archived_index`.
+    fn count_stored_entries(&self, node: usize, archived_index: u64) -> usize {
+        let log = self.get_survivor(node).get_log();
+        let is_kept = |(entry, _): &&(Entry, u64)| {
+            entry.index <= archived_index || log.contains_position(entry.get_position())
+        };
+        self.checker.committed.iter().take_while(is_kept).count()
     }
 
     /// Crashes and starts `node`. If that loses a pending copy of entries beyond its log, returns
@@ -116,12 +121,16 @@ impl World {
         let old_count = self.count_surviving_entries(survivors)?;
         let copy_end = self.predict_archive(node)?.get_last_position();
         let log_end = self.get_survivor(node).get_log().get_last_position();
+        let archived_index = self.nodes[node].disk.archive.get_last_position().index;
+        let stored_count = self.count_stored_entries(node, archived_index);
         self.inject_fault(Fault::Crash(node))?;
         let is_copy_lost =
             copy_end > log_end.max(self.nodes[node].disk.archive.get_last_position());
         self.inject_fault(Fault::Start(node))?;
         let counts = old_count.zip(self.count_surviving_entries(survivors)?);
-        Ok(counts.filter(|_| is_copy_lost).map_or(0, |(old, new)| old.saturating_sub(new)))
+        Ok(counts
+            .filter(|_| is_copy_lost)
+            .map_or(0, |(old, new)| old.saturating_sub(new.max(stored_count))))
     }
 
     /// Forces each survivor that accepts it, as the operator's command does, until all commit again.

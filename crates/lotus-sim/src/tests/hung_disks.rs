@@ -62,16 +62,31 @@ fn completes_a_replay_during_which_the_disk_of_the_leader_hangs() {
 
 /// Replays four chunks to a session, which must end within 3 s and without an election.
 fn check_replay(simulation: &mut Simulation, leader: usize) -> Verdict {
+    replay_reports(simulation, leader, 4 * 128, 3 * SECOND)
+}
+
+/// Replays a session's last `report_count` reports, which must end within `timeout`.
+fn replay_reports(
+    simulation: &mut Simulation,
+    leader: usize,
+    report_count: u64,
+    timeout: u64,
+) -> Verdict {
     simulation.run_for(SECOND)?;
     simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
-    let last_report_number = simulation.members[0].reports.last().unwrap().number - 4 * 128;
+    let last_report_number =
+        simulation.members[0].reports.last().unwrap().number.saturating_sub(report_count);
     let term = get_status(simulation, leader).term;
     let position = PartitionPosition { partition: PARTITION, last_report_number, is_urgent: true };
     let mut connection = Connection::log_in_with_positions(simulation, GATEWAY, 1, vec![position]);
 
-    let messages = connection.receive_messages(simulation, 3 * SECOND)?;
+    let messages = connection.receive_messages(simulation, timeout)?;
 
-    assert!(messages.iter().any(|message| matches!(message, ServerMessage::ReplayComplete { .. })));
+    assert!(
+        messages.iter().any(|message| matches!(message, ServerMessage::ReplayComplete { .. })),
+        "the replay is incomplete after {} messages",
+        messages.len()
+    );
     assert_eq!(simulation.find_leader(PARTITION), Some(leader));
     assert_eq!(get_status(simulation, leader).term, term);
     Ok(())
@@ -84,6 +99,33 @@ fn replays_from_a_standby_while_the_scan_of_the_leader_is_overdue() {
         send_traffic(simulation, 800)?;
         simulation.nodes[leader].occupy_job_queue(JobQueue::Query, simulation.now, 5 * SECOND);
         check_replay(simulation, leader)
+    });
+    assert_eq!(violations, [""; 0]);
+}
+
+#[test]
+fn replays_the_whole_history_from_a_standby_while_the_scan_of_the_leader_is_blocked() {
+    let violations = run_script(0, adjust_plan, |simulation, Roles { leader, .. }| {
+        simulation.run_for(SECOND)?;
+        send_traffic(simulation, 800)?;
+        simulation.nodes[leader].occupy_job_queue(JobQueue::Query, simulation.now, 7 * SECOND);
+        replay_reports(simulation, leader, u64::MAX, 5 * SECOND)
+    });
+    assert_eq!(violations, [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "the replay is incomplete")]
+fn known_issue_short_scan_steps_evade_hedge() {
+    let violations = run_script(0, adjust_plan, |simulation, Roles { leader, .. }| {
+        simulation.run_for(SECOND)?;
+        send_traffic(simulation, 800)?;
+        simulation.nodes[leader].occupy_job_queue(
+            JobQueue::Query,
+            simulation.now,
+            2800 * MILLISECOND,
+        );
+        replay_reports(simulation, leader, 4 * 128, SECOND)
     });
     assert_eq!(violations, [""; 0]);
 }
