@@ -135,9 +135,6 @@ fn query_partitions<T: DeserializeOwned + Send>(
             Replicas::find(config, partition, replica_timeout).with_context(|| {
                 format!("partition {partition} has no replica that follows a leader")
             })?;
-        if name.ends_with("traces") {
-            replicas.prefer_longest_history(partition);
-        }
         replicas.post_json((partition, name), query, answer_timeout)
     };
     for batch in partitions.chunks(CONCURRENT_PARTITION_COUNT) {

@@ -27,7 +27,7 @@ impl Replicas {
 
     /// Selects for the next query the replica that retains most, among those that reach the index of the most
     /// current one within [`CATCH_UP_TIMEOUT`]. Each node has its own retention.
-    pub fn prefer_longest_history(&mut self, partition: PartitionId) {
+    fn prefer_longest_history(&mut self, partition: PartitionId) {
         let Some(&(min_index, _)) = self.0.last() else { return };
         let path = format!("/partitions/{partition}/traces");
         let mut starts =
@@ -57,11 +57,50 @@ impl Replicas {
         timeout: Duration,
     ) -> Result<T> {
         loop {
+            if resource.1.ends_with("traces") {
+                self.prefer_longest_history(resource.0);
+            }
             let (_, client) = self.0.last().context("no node answers")?;
             match client.clone().with_timeout(timeout).post_to_replica(resource, query) {
                 Err(_) if self.0.len() > 1 => _ = self.0.pop(),
                 result => return result,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::{BufRead, BufReader, Read, Write};
+    use std::net::TcpListener;
+
+    /// Starts a replica at applied index 100 that answers a trace with `start_index`, or fails if that is 1.
+    fn start_replica(start_index: u64) -> (u64, AdminClient) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        std::thread::spawn(move || {
+            for stream in listener.incoming().flatten() {
+                let mut reader = BufReader::new(&stream);
+                let lines = reader.by_ref().lines().map_while(Result::ok);
+                let request = String::from_iter(lines.take_while(|line| !line.is_empty()));
+                let is_query = request.starts_with("POST");
+                reader.read_exact(&mut [0][..usize::from(is_query)]).unwrap();
+                let status = if is_query && start_index == 1 { 503 } else { 200 };
+                let body = if request.contains("/traces") { start_index } else { 100 };
+                _ = write!(&stream, "HTTP/1.1 {status} OK\r\nContent-Length: 3\r\n\r\n{body:3}");
+            }
+        });
+        (100, AdminClient::new(address, lotus_types::Secret([0; 32]), Default::default()))
+    }
+
+    #[test]
+    fn traces_on_the_next_longest_history_if_the_longest_fails() {
+        let mut replicas = Replicas([2, 1, 50].map(start_replica).into());
+
+        let answer =
+            replicas.post_json::<u64>((PartitionId(0), "traces"), &0, Duration::from_secs(60));
+
+        assert_eq!(answer.unwrap(), 2);
     }
 }

@@ -42,9 +42,7 @@ pub(super) fn link_old_archive(
 ) -> Vec<String> {
     let paths = old_path.zip(resolve_relative_archive(config));
     let mut notices = Vec::from_iter(paths.and_then(|(old, new)| link_archives(&old, &new)));
-    if let Some(path) = &config.settings.archive_directory
-        && copies.iter().any(|copy| copy.get_archive().get_coverage().first_index > 1)
-    {
+    if let Some(path) = &config.settings.archive_directory {
         let name = ClusterId(config.cluster_id).to_string();
         let directory = config.path.with_file_name(path).join(name);
         let result = link_with_timeout(directory.clone(), copies);
@@ -69,11 +67,12 @@ fn link_archives(source: &Path, target: &Path) -> Option<String> {
         for entry in fs::read_dir(source)? {
             names.push(entry?.file_name());
         }
-        names.retain(|name| !target.join(name).exists());
-        for name in &names {
+        for name in names.iter().filter(|name| !target.join(name).exists()) {
             fs::create_dir_all(target)?;
             symlink(resolve_path(&source.join(name)), target.join(name))?;
         }
+        // A killed restore may have created some of the links.
+        names.retain(|name| source != target && target.join(name).is_symlink());
         std::io::Result::Ok(names.len())
     };
     let (source, target) = (source.display(), target.display());
@@ -90,15 +89,19 @@ fn link_archives(source: &Path, target: &Path) -> Option<String> {
 fn link_with_timeout(directory: PathBuf, copies: Vec<JournalCopy>) -> Result<Vec<String>> {
     let histories =
         Vec::from_iter(copies.iter().map(|copy| (copy.name.partition, copy.get_archive())));
+    let needs_links = copies.iter().any(|copy| copy.get_archive().get_coverage().first_index > 1);
     let old_directory = directory.with_file_name(copies[0].cluster_id.to_string());
     let journals = Copies { finished: copies, ..Copies::default() }.into_journals();
     let mut first_day_number = u32::MAX;
-    for (partition, _) in &histories {
+    for (partition, _) in histories.iter().filter(|_| needs_links) {
         first_day_number = first_day_number.min(journals.load_start_position(*partition)?.period.0);
     }
     let (sender, receiver) = channel();
     let thread = std::thread::spawn(move || {
         remove_links(&directory)?;
+        if !needs_links {
+            return Ok(Vec::new());
+        }
         let periods = ArchivedPeriods::find(&old_directory, first_day_number)?;
         let (mut notices, mut incomplete_partitions) = (Vec::new(), Vec::new());
         for history @ (partition, _) in histories {

@@ -80,7 +80,10 @@ fn replay_reports(
     let position = PartitionPosition { partition: PARTITION, last_report_number, is_urgent: true };
     let mut connection = Connection::log_in_with_positions(simulation, GATEWAY, 1, vec![position]);
 
-    let messages = connection.receive_messages(simulation, timeout)?;
+    let mut messages = Vec::new();
+    for _ in 0..timeout / (10 * MILLISECOND) {
+        messages.extend(connection.receive_messages(simulation, 10 * MILLISECOND)?);
+    }
 
     assert!(
         messages.iter().any(|message| matches!(message, ServerMessage::ReplayComplete { .. })),
@@ -147,7 +150,7 @@ fn replays_from_a_standby_while_the_archive_of_the_leader_lags() {
             run_fault(simulation, &load, MILLISECOND / 2)?;
             assert!(simulation.now + 4 * SECOND < end_time);
         }
-        check_replay(simulation, leader)?;
+        replay_reports(simulation, leader, u64::MAX, 3 * SECOND)?;
         simulation.run_for(end_time - simulation.now)
     });
     assert_eq!(violations, [""; 0]);

@@ -166,3 +166,39 @@ fn continues_a_linked_piece_with_the_new_clusters_piece_of_the_same_day() {
     opened.replay_later_directories(PartitionId(0), visit).unwrap_err();
     assert!(has_later_message);
 }
+
+#[test]
+fn removes_the_links_of_a_killed_restore_for_a_backup_that_needs_none() {
+    let [root, backup, cluster] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let archive_directory = Some(root.path().to_owned());
+    let options = crate::LocalClusterOptions {
+        node_count: 3,
+        partition_count: Some(1),
+        settings: lotus_config::Settings { archive_directory, ..Default::default() },
+        reference_data: Default::default(),
+    };
+    let config =
+        crate::LocalCluster::create(cluster.path(), &options).unwrap().get_config().clone();
+    let period = root.path().join(ClusterId(config.cluster_id).to_string()).join("day-000001");
+    fs::create_dir_all(&period).unwrap();
+    symlink("discarded", period.join(COPY_NAME)).unwrap();
+    write_copy(backup.path(), 1, 1..=5, 0);
+    let mut copies = Copies::default();
+    copies.read_directory(backup.path(), |_| true).unwrap();
+
+    let notices = link_old_archive(&config, None, copies.finished);
+
+    assert_eq!((notices, period.exists()), (vec![], false));
+}
+
+#[test]
+fn names_the_old_archive_again_if_a_killed_restore_has_linked_it() {
+    let [source, target] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    fs::create_dir(get_cluster_directory(source.path(), 1)).unwrap();
+
+    let notices = [(); 2].map(|()| link_archives(source.path(), target.path()));
+
+    assert!(notices[0].as_ref().unwrap().ends_with("keep them"));
+    assert_eq!(notices[1], notices[0]);
+    assert_eq!(link_archives(target.path(), target.path()), None);
+}
