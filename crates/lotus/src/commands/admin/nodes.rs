@@ -388,10 +388,11 @@ fn check_backfills(status: &ClusterStatus, node: NodeId) -> Result<()> {
             (!replica.is_retiring && replica.missing_entry_count > 0) || is_unconfirmed(replica)
         };
         let has_source = group.replicas.iter().any(ReplicaSummary::is_ready);
-        let mut silent_replicas =
-            group.replicas.iter().filter(|replica| replica.is_retiring && replica.lag.is_none());
+        // An unreachable replica comes first. One with a hung disk still reports a `lag`.
+        let retiring_replicas = group.replicas.iter().filter(|replica| replica.is_retiring);
+        let silent_replica = retiring_replicas.min_by_key(|replica| replica.lag.is_some());
         let holder = match group.replicas.iter().any(is_unconfirmed) {
-            true => silent_replicas.next().map(|replica| NodeId(replica.node)),
+            true => silent_replica.map(|replica| NodeId(replica.node)),
             false => (!has_source).then_some(node),
         };
         let remark = holder.map_or(String::new(), |node| {
