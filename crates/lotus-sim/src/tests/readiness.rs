@@ -3,7 +3,7 @@
 use super::administration::{create_stop, get_control, restart_nodes, run_cluster, write_record};
 use super::retention::{trade_day, wait_for_removal};
 use super::scenarios::{PARTITION, get_status, send_traffic};
-use super::storage::set_small_files;
+use super::storage::{list_files, set_small_files};
 use crate::administration::{AdminAction, add_spare_node};
 use crate::fault::Fault;
 use crate::node::Damage;
@@ -178,27 +178,64 @@ fn keeps_a_replaced_replica_until_every_voter_has_the_history() {
     }
 }
 
+fn set_archiving_and_healing(plan: &mut Plan) {
+    set_small_files(plan);
+    plan.retention.archive_directory = Some(crate::plan::ARCHIVE_DIRECTORY.into());
+    plan.retention.retained_day_count = None;
+    plan.control.heal_delay = std::time::Duration::from_secs(2);
+}
+
+/// Restarts each of `nodes` with `retained_day_count`. Later starts use the plan's setting.
+fn restart_with_retention(
+    simulation: &mut Simulation,
+    nodes: &[usize],
+    retained_day_count: Option<u32>,
+) -> Verdict {
+    let planned_count =
+        std::mem::replace(&mut simulation.plan.retention.retained_day_count, retained_day_count);
+    for &node in nodes {
+        restart_nodes(simulation, &[node], None);
+        simulation.wait_until_healthy()?;
+    }
+    simulation.plan.retention.retained_day_count = planned_count;
+    Ok(())
+}
+
+/// Trades day 1, and makes only `nodes` remove it.
+fn remove_first_day(simulation: &mut Simulation, nodes: &[usize]) -> Verdict {
+    simulation.set_trading(false);
+    restart_with_retention(simulation, nodes, Some(0))?;
+    send_traffic(simulation, 3000)?;
+    trade_day(simulation, 1)?;
+    wait_for_removal(simulation, nodes)
+}
+
+fn wait_for_release(simulation: &mut Simulation, node: usize) -> Verdict {
+    simulation.poll_until(30 * SECOND, MILLISECOND, |simulation| {
+        (!is_hosted(simulation, node)).then_some(()).ok_or("the replica stays".into())
+    })
+}
+
+/// Returns the index from which the archive of `node` has no gap.
+fn find_history_start(simulation: &mut Simulation, node: usize) -> u64 {
+    let mut start_index = 0;
+    simulation.nodes[node].access_venue(simulation.now, |venue| {
+        let archive = venue.find_partition(PARTITION).unwrap().group.get_archive();
+        start_index = archive.find_consecutive_start(archive.get_last_position().index);
+    });
+    start_index
+}
+
 #[test]
 fn keeps_a_dead_replica_whose_days_only_its_replacement_would_retain() {
     for (retained_day_count, is_discarded) in [(None, false), (None, true), (Some(0), false)] {
         let adjust_plan = |plan: &mut Plan| {
-            set_small_files(plan);
-            plan.retention.archive_directory = Some(crate::plan::ARCHIVE_DIRECTORY.into());
+            set_archiving_and_healing(plan);
             plan.retention.retained_day_count = retained_day_count;
-            plan.control.heal_delay = std::time::Duration::from_secs(2);
         };
         run_cluster((6, 1), adjust_plan, |simulation| {
-            simulation.set_trading(false);
             let [holder, others @ ..] = get_voters(simulation);
-            simulation.plan.retention.retained_day_count = Some(0);
-            for node in others {
-                restart_nodes(simulation, &[node], None);
-                simulation.wait_until_healthy()?;
-            }
-            simulation.plan.retention.retained_day_count = retained_day_count;
-            send_traffic(simulation, 3000)?;
-            trade_day(simulation, 1)?;
-            wait_for_removal(simulation, &others)?;
+            remove_first_day(simulation, &others)?;
             let stop = create_stop(&[holder], None);
             simulation.start_fault(&stop);
 
@@ -213,20 +250,93 @@ fn keeps_a_dead_replica_whose_days_only_its_replacement_would_retain() {
                 simulation.run_for(SECOND)?;
                 assert!(!is_hosted(simulation, holder));
             }
-            let replacement = (holder + 3) % 6;
             simulation.end_fault(&stop);
-            simulation.poll_until(30 * SECOND, MILLISECOND, |simulation| {
-                (!is_hosted(simulation, holder)).then_some(()).ok_or("the replica stays".into())
-            })?;
-            let mut start_index = 0;
-            simulation.nodes[replacement].access_venue(simulation.now, |venue| {
-                let archive = venue.find_partition(PARTITION).unwrap().group.get_archive();
-                start_index = archive.find_consecutive_start(archive.get_last_position().index);
-            });
+            wait_for_release(simulation, holder)?;
+            let start_index = find_history_start(simulation, (holder + 3) % 6);
             assert_eq!(start_index == 1, retained_day_count.is_none() && !is_discarded);
             Ok(())
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "the replacement lacks day 1")]
+fn known_issue_unmounted_retiring_node_loses_retained_days() {
+    run_cluster((6, 1), set_archiving_and_healing, |simulation| {
+        let [holder, others @ ..] = get_voters(simulation);
+        remove_first_day(simulation, &others)?;
+        let stop = create_stop(&[holder], None);
+        simulation.start_fault(&stop);
+        simulation.run_for(10 * SECOND)?;
+        let volume = simulation.nodes[holder].copy_disk();
+
+        simulation.nodes[holder].damage_disk(Damage::Wipe);
+        simulation.end_fault(&stop);
+        simulation.run_for(10 * SECOND)?;
+        simulation.start_fault(&stop);
+        simulation.nodes[holder].install_disk(volume);
+        simulation.end_fault(&stop);
+
+        wait_for_release(simulation, holder)?;
+        let start_index = find_history_start(simulation, (holder + 3) % 6);
+        assert_eq!(start_index, 1, "the replacement lacks day 1");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the replica stays")]
+fn known_issue_raised_retention_blocks_dead_node_removal() {
+    run_cluster((6, 1), set_archiving_and_healing, |simulation| {
+        let voters @ [node, ..] = get_voters(simulation);
+        remove_first_day(simulation, &voters)?;
+        restart_with_retention(simulation, &voters, None)?;
+        let stop = create_stop(&[node], None);
+
+        simulation.start_fault(&stop);
+
+        wait_for_release(simulation, node)?;
+        simulation.end_fault(&stop);
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the replacement has not archived day 2")]
+fn known_issue_backfilled_day_is_not_archived() {
+    run_cluster((6, 1), set_archiving_and_healing, |simulation| {
+        let [holder, others @ ..] = get_voters(simulation);
+        remove_first_day(simulation, &others)?;
+        send_traffic(simulation, 100)?;
+        simulation.run_for(SECOND)?;
+        let stop = create_stop(&[holder], None);
+        simulation.start_fault(&stop);
+        // The replacement must not receive day 2 before `others` have removed it.
+        let replacement = (holder + 3) % 6;
+        let replacement_stop = create_stop(&[replacement], None);
+        simulation.start_fault(&replacement_stop);
+        simulation.run_for(2 * SECOND)?;
+        send_traffic(simulation, 3000)?;
+        trade_day(simulation, 2)?;
+        simulation.run_for(5 * SECOND)?;
+        simulation.end_fault(&replacement_stop);
+        simulation.run_for(10 * SECOND)?;
+        assert!(get_status(simulation, replacement).history.unconfirmed_entry_count > 0);
+
+        simulation.end_fault(&stop);
+        wait_for_release(simulation, holder)?;
+        simulation.run_for(10 * SECOND)?;
+
+        let has_copy = |simulation: &Simulation| {
+            !list_files(simulation, replacement, "incomplete-day-000002").is_empty()
+        };
+        let was_archived = has_copy(simulation);
+        restart_nodes(simulation, &[replacement], None);
+        simulation.run_for(10 * SECOND)?;
+        assert!(has_copy(simulation), "the restart has written no copy");
+        assert!(was_archived, "the replacement has not archived day 2 before its restart");
+        Ok(())
+    });
 }
 
 #[test]
