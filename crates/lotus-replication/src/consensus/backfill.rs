@@ -23,6 +23,8 @@ struct ExpiredGap {
     indexes: RangeInclusive<u64>,
     /// The peers that have answered that they lack `indexes`.
     sources: NodeSet,
+    /// Those of `sources` that may hold `indexes` on an unmounted volume.
+    empty_sources: NodeSet,
 }
 
 struct UnfilledGap {
@@ -68,12 +70,15 @@ impl Backfill {
             .filter(|gap| !self.is_expired(*gap.start()) && !self.lost_gaps.contains(gap))
     }
 
-    /// Iterates over the expired gaps for which one of `nodes` has not answered, and so may hold.
+    /// Iterates over the expired gaps that one of `nodes` may hold, because it is silent or empty.
     pub fn iterate_unconfirmed_gaps(
         &self,
         nodes: NodeSet,
     ) -> impl Iterator<Item = &RangeInclusive<u64>> {
-        let gaps = self.expired_gaps.iter().filter(move |gap| !(nodes - gap.sources).is_empty());
+        let gaps = self
+            .expired_gaps
+            .iter()
+            .filter(move |gap| !(nodes - (gap.sources - gap.empty_sources)).is_empty());
         gaps.map(|gap| &gap.indexes)
     }
 
@@ -83,11 +88,16 @@ impl Backfill {
     }
 
     /// Records that `sources` lack `indexes`, unless those are only a part of a gap.
-    pub fn record_expiry(&mut self, indexes: RangeInclusive<u64>, sources: NodeSet) {
+    pub fn record_expiry(
+        &mut self,
+        indexes: RangeInclusive<u64>,
+        sources: NodeSet,
+        empty_sources: NodeSet,
+    ) {
         if let Some(gap) = self.expired_gaps.iter_mut().find(|gap| gap.indexes == indexes) {
-            gap.sources = sources;
+            (gap.sources, gap.empty_sources) = (sources, empty_sources);
         } else if self.coverage.gaps.contains(&indexes) {
-            self.expired_gaps.push(ExpiredGap { indexes, sources });
+            self.expired_gaps.push(ExpiredGap { indexes, sources, empty_sources });
             self.has_expiry_changed = true;
         }
     }

@@ -446,6 +446,12 @@ impl Transfers {
             (Purpose::Backfill(_), ChunkContent::Nothing, None)
                 if has_retired_before(core, source, &header, transfer.next_index) =>
             {
+                if let Purpose::Backfill(fill) = &mut transfer.purpose
+                    && !(1..transfer.next_index)
+                        .contains(&header.commit.index.max(header.archived_index))
+                {
+                    fill.empty_sources = fill.empty_sources | source.into();
+                }
                 return self.handle_absent_range(core, None, NodeSet::default());
             }
             _ => {}

@@ -260,8 +260,7 @@ fn keeps_a_dead_replica_whose_days_only_its_replacement_would_retain() {
 }
 
 #[test]
-#[should_panic(expected = "the replacement lacks day 1")]
-fn known_issue_unmounted_retiring_node_loses_retained_days() {
+fn keeps_retained_days_although_a_retiring_node_starts_without_its_volume() {
     run_cluster((6, 1), set_archiving_and_healing, |simulation| {
         let [holder, others @ ..] = get_voters(simulation);
         remove_first_day(simulation, &others)?;

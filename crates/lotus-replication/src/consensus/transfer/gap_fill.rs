@@ -11,6 +11,8 @@ pub(super) struct GapFill {
     pub last_index: u64,
     /// The sources that have answered that they lack the requested entry.
     lacking_sources: NodeSet,
+    /// Those of `lacking_sources` that have no entries at all, so their volume may be unmounted.
+    pub empty_sources: NodeSet,
     /// The nodes whose archives are known to have the same gap.
     nodes_with_gap: NodeSet,
     /// The sources that have answered, but neither sent the entries nor shown that they lack them.
@@ -25,6 +27,7 @@ impl GapFill {
         Self {
             last_index,
             lacking_sources,
+            empty_sources: NodeSet::default(),
             nodes_with_gap,
             inconclusive_sources,
             retained_index: None,
@@ -106,10 +109,11 @@ impl Transfers {
             && retained_index == Some(last_index + 1)
             && self.backfill.snapshots.contains(&(last_index + 1))
             && have_answered(core.peers.get_retiring_nodes())
+            && fill.empty_sources.is_empty()
         {
             self.update_archive(core, ArchiveUpdate::SetFirstIndex(last_index + 1));
         } else {
-            self.backfill.record_expiry(gap, lacking_sources);
+            self.backfill.record_expiry(gap, lacking_sources, fill.empty_sources);
         }
     }
 

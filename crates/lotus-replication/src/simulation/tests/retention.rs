@@ -134,6 +134,14 @@ fn expires_a_gap_although_a_retiring_replica_is_empty() {
     scenario.advance(10 * ELECTION_TIMEOUT);
 
     let status = scenario.get_status(1);
+    assert_eq!((status.readiness, status.history.first_index), (Readiness::Ready, 1));
+    assert_eq!(status.history.missing_entry_count, 0);
+    assert_eq!(status.history.unconfirmed_entry_count, 1199);
+
+    scenario.0.get_running(1).consensus.set_retiring_nodes(Default::default());
+    scenario.advance(20 * ELECTION_TIMEOUT);
+
+    let status = scenario.get_status(1);
     assert_eq!((status.readiness, status.history.first_index), (Readiness::Ready, 1200));
 }
 
