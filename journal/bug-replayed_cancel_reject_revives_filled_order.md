@@ -6,3 +6,5 @@
 - **Fix.** It counts as a status report if its order is live or was never entered. A live order is identified by its 37, because the request can name an earlier
   `ClOrdID` or that of a failed replace. Cost: a status report after each later repeated report of that order.
 - **Test.** `restates_an_order_that_has_changed_since_its_repeated_cancel_rejection` in `crates/lotus-fix/tests/acceptor/rewinds.rs`.
+- **The fault check** then failed at times, because its FIX client took such a status report for a protocol violation and reconnected for ever. It now accepts
+  one with 97=Y and 17=0, as the manual requires of members. It does not check that report's content.

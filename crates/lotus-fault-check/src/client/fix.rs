@@ -153,6 +153,7 @@ impl FixSession {
                     SessionEvent::Refused { request_id, reason },
                 );
             }
+            "8" if message.is_restatement() => {}
             _ => {
                 let (report, exec_id) = message.decode_report()?;
                 self.has_report = true;

@@ -96,6 +96,11 @@ impl<'a> Message<'a> {
         self.get_text(tag) == Some("Y")
     }
 
+    /// Returns whether this is the status that a replay adds after an order's repeated messages.
+    pub fn is_restatement(&self) -> bool {
+        self.get_text(150) == Some("I") && self.get_text(17) == Some("0") && self.has_flag(97)
+    }
+
     pub fn get_integer(&self, tag: u32) -> Option<u64> {
         self.get_text(tag)?.parse().ok()
     }
@@ -214,5 +219,20 @@ impl<'a> Message<'a> {
             is_post_only: self.get_text(18) == Some("6"),
             self_trade_prevention: SelfTradePrevention::Default,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_only_a_flagged_status_without_an_exec_id_as_a_restatement() {
+        let texts = ["150=I|17=0|97=Y|", "150=I|17=0|", "150=I|17=5|97=Y|", "150=F|17=0|97=Y|"];
+
+        let actual =
+            texts.map(|text| Message::parse(&text.replace('|', "\x01")).unwrap().is_restatement());
+
+        assert_eq!(actual, [true, false, false, false]);
     }
 }

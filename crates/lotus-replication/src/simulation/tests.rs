@@ -588,6 +588,14 @@ fn copies_a_long_log_in_small_chunks_to_a_learner_in_time() {
 }
 
 #[test]
+#[should_panic(expected = "NoProgress")]
+fn known_issue_backfilling_survivor_blocks_catch_up() {
+    for seed in [9_520_235_153, 9_520_594_174] {
+        assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
+    }
+}
+
+#[test]
 fn copies_no_committed_entries_of_its_own_log_in_a_catch_up() {
     let mut scenario = Scenario::start_with(|parameters| {
         parameters.options.archive_batch_bytes = 800 * ENTRY_BYTES;

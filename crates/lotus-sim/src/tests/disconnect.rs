@@ -457,3 +457,11 @@ fn cancels_an_order_that_commits_long_after_its_sessions_lease_has_expired() {
         assert_canceled(simulation, &[2], simulation.now, 0..4000)
     });
 }
+
+#[test]
+#[should_panic(expected = "after an attach")]
+fn known_issue_cancel_on_disconnect_follows_attach() {
+    for seed in [95_102_229, 95_100_389] {
+        assert_eq!(crate::runner::simulate_cluster(seed, false).violations, [""; 0], "seed {seed}");
+    }
+}

@@ -135,6 +135,10 @@ fn known_issue_short_scan_steps_evade_hedge() {
 
 #[test]
 fn replays_from_a_standby_while_the_archive_of_the_leader_lags() {
+    [4 * 128, u64::MAX].into_iter().for_each(check_replay_with_lagging_archive);
+}
+
+fn check_replay_with_lagging_archive(report_count: u64) {
     let allow_backlog = |plan: &mut Plan| {
         adjust_plan(plan);
         plan.replica.max_backlog_bytes = 64 << 20;
@@ -150,7 +154,7 @@ fn replays_from_a_standby_while_the_archive_of_the_leader_lags() {
             run_fault(simulation, &load, MILLISECOND / 2)?;
             assert!(simulation.now + 4 * SECOND < end_time);
         }
-        replay_reports(simulation, leader, u64::MAX, 3 * SECOND)?;
+        replay_reports(simulation, leader, report_count, 3 * SECOND)?;
         simulation.run_for(end_time - simulation.now)
     });
     assert_eq!(violations, [""; 0]);
