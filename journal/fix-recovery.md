@@ -63,11 +63,11 @@ any with a confirmed report. Against an earlier numbering it has a later time. T
 two oldest, so the newest stay exact.
 
 **Assumptions.** A resend has the original's number and time; a restart also adds the set's times under every number, for
-engines that renumber, whose other copies have [their own checks](bug-resent_copy_refuses_filled_order.md).
+engines that renumber, whose other copies have [their own checks](bugs/resent_copy_refuses_filled_order.md).
 Gateways' clocks differ by under 2 minutes. Release 0.2.0 kept no set and chose lower ids, so
-reading its checkpoint adds every number, unless it confirms no report ([why](bug-upgrade_refuses_filled_order_of_primary.md)).
+reading its checkpoint adds every number, unless it confirms no report ([why](bugs/upgrade_refuses_filled_order_of_primary.md)).
 That bound, and every later one from a report, reaches at least 4 minutes beyond a time by which
-[that release had stopped](bug-first_reset_after_upgrade_withholds_refusals.md).
+[that release had stopped](bugs/first_reset_after_upgrade_withholds_refusals.md).
 
 ## Text order ids
 

@@ -39,7 +39,7 @@ A changed cluster id was the first idea. It misses a restore into a copy of the 
 says nothing about a forced recovery. A flag on the forced replica is lost in a crash, and another replica may lead.
 The term has neither fault: it is durable, and every later leader has one at least as high. Its upper 32 bits now count
 the overrides, and a leader whose ledger has seen fewer logs a generation before it serves. A forced recovery later came to
-[set them to the time](bug-returning_gateway_diverges_all_replicas.md).
+[set them to the time](bugs/returning_gateway_diverges_all_replicas.md).
 
 Starting a generation visits every session and order. Instead of a continuation, whose half-finished state every reader
 would have to handle, the live applier declines the command and rebuilds in the background. That also resets its rings and
@@ -89,7 +89,7 @@ returns as the only survivor. The entry then keeps numbers that others had. Any 
 A second override before the generation was logged replaced the first one's range, whose entries then kept their numbers. The log cannot
 merge the ranges, because it does not know whether a generation lies between them. The leader's job follows each range to the entry
 before its end, and continues while that entry's fork count is above the ledger's. A survivor that has committed a part of the
-first range and lacks the entry after it needs [another rule](bug-second_override_keeps_numbers.md).
+first range and lacks the entry after it needs [another rule](bugs/second_override_keeps_numbers.md).
 
 ## Evidence of loss
 

@@ -27,7 +27,7 @@ and 6.2% in a cluster of 16, at nearly the same number of wakeups (about 530 aga
 A longer sleep was not tried: when the statistics are rejected a request is aged by the whole sleep,
 which must leave room for a commit within 5 ms.
 
-The long sleep was [later removed](bug-order_accepted_late.md), because its late dates break the order deadline.
+The long sleep was [later removed](bugs/order_accepted_late.md), because its late dates break the order deadline.
 
 ## Spinning
 

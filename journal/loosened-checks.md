@@ -40,7 +40,7 @@ entries too, which makes its removal safe. The node now holds the entries and is
 
 | Check | Verdict |
 |---|---|
-| The book's memory: reuse instead of return, and 300 bytes per order instead of 256 | Weaker. The old test is restored as [an open bug](bug-order_pool_keeps_peak_memory.md). The limit stays at the 300 bytes that the manual states. |
+| The book's memory: reuse instead of return, and 300 bytes per order instead of 256 | Weaker. The old test is restored as [an open bug](bugs/order_pool_keeps_peak_memory.md). The limit stays at the 300 bytes that the manual states. |
 | The plan with a slow archive that once stalled | Restored: such plans run again. That one archived 15 KB/s per group, less than its members wrote, so backpressure could not end. It was not reproduced. `MIN_CATCH_UP_BYTES_PER_SECOND` matches the stated condition that a standby copies faster than the log grows. |
 | The audit ignores "the book failed on" | Justified: it needs a poisoned command and a partition that awaits an operator, whose skip record can be lost. Any other panic of a book is a violation by itself. The comparison of replicas ends there. |
 | The deadline check omits the first 100 ms and three fault periods | Never stricter. It measures the state after detection, and bounds no miss before that. |
@@ -64,7 +64,7 @@ A second review, by a model that wrote none of these changes, judged each of the
 | Snapshots are evicted newest first | The memory limit is unchanged, and the test still names the one victim. |
 | An order that races the end of its leader's link may take 5 syncs, or 8 at other seeds, instead of 3 | Wider, for an order in doubt, which needs a fence. Unsent orders keep the bound of 3. |
 | A subscription after a stall may start in the new day instead of being rejected | As strict: it asserts that day's first number, and that nothing else arrives. |
-| `cancels_after_the_last_request_id_and_starts_again_at_the_next_login` no longer expects a restart | It hid [a new bug](bug-session_runs_out_of_request_ids.md). |
+| `cancels_after_the_last_request_id_and_starts_again_at_the_next_login` no longer expects a restart | It hid [a new bug](bugs/session_runs_out_of_request_ids.md). |
 
 Four tests had never been seen to fail. Each fails with its fix reverted: `follows_a_failed_replace_to_a_native_order_with_a_high_id`,
 `never_denies_an_order_because_the_gateway_lacks_its_listing`, `revokes_a_logon_that_waits_behind_a_native_connection` and

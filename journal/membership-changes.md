@@ -47,7 +47,7 @@ Counterexamples that shaped these rules, found by reasoning:
 
 ## Joint configurations
 
-Single steps [did not survive a zone's failure](bug-zone_failure_during_replica_move.md), so a replacement of O by N beside the voters K now takes
+Single steps [did not survive a zone's failure](bugs/zone_failure_during_replica_move.md), so a replacement of O by N beside the voters K now takes
 K + O with the nonvoter N, then the joint J, then K + N with the nonvoter O. A quorum of J is a majority of both K + O and K + N. J is symmetric, so it may also
 return to K + O with the nonvoter N. The rule for a step is unchanged.
 

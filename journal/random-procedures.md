@@ -14,7 +14,7 @@ Real processes would also cover the commands, but take about 10 s for each force
 
 ## Results
 
-It found two new bugs: `bug-backup_before_generation_reuses_numbers.md` and `bug-emptied_leader_renumbers_committed_trades.md`. Both need a deposed leader as
+It found two new bugs: `bugs/backup_before_generation_reuses_numbers.md` and `bugs/emptied_leader_renumbers_committed_trades.md`. Both need a deposed leader as
 the survivor, which the first version lacked. After their fixes 350 seeds pass. The eight default seeds fail if a generation uses the previous
 override's range, if retention does not wait for the generation, or if a copy lacks its amendments.
 

@@ -30,4 +30,4 @@ earlier one.
 ## Not covered
 
 Two replicas with fast clocks confirmed each other, so the bound is now the median of all members
-(`bug-two_fast_clocks_end_day.md`). A majority of wrong clocks, as on one machine, still prevails.
+(`bugs/two_fast_clocks_end_day.md`). A majority of wrong clocks, as on one machine, still prevails.

@@ -1,4 +1,4 @@
-//! Bounds the memory of failed replaces (`journal/bug-expired_duplicate_replace_redirects_cancel.md`).
+//! Bounds the memory of failed replaces (`journal/bugs/expired_duplicate_replace_redirects_cancel.md`).
 //!
 //! The gateway does not know the live ids, so a chain never skips an id that may be live. A link
 //! stays beyond its expiry while another request depends on it. If too many do, the oldest is evicted

@@ -1,5 +1,5 @@
 //! Tells whether an id without a link may be the new id of a removed one
-//! (`journal/bug-replace_of_forgotten_id_misses_cancel.md`).
+//! (`journal/bugs/replace_of_forgotten_id_misses_cancel.md`).
 //!
 //! A Bloom filter has the removed ids. It can fill up, so the ids that orders have recently had are
 //! kept exactly, and override it. An error of either only causes a refusal.

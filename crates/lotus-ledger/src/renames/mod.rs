@@ -1,5 +1,5 @@
 //! Finds the order of a cancel that names the new id of a failed replace
-//! (`journal/bug-rejected_replace_aliases_live_order_id.md`).
+//! (`journal/bugs/rejected_replace_aliases_live_order_id.md`).
 //!
 //! Every replace is a link from its new id to its old one, until a report shows that the new id has
 //! named an order since the replace. A gateway applies the session's reports to its [`Renames`], and

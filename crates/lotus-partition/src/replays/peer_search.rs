@@ -1,6 +1,6 @@
 //! Fetches from the other replicas the reports that the leader no longer retains
-//! (`journal/bug-replay_expires_at_leader_only.md`), or whose scan is overdue
-//! (`journal/bug-slow_leader_disk_blocks_session.md`).
+//! (`journal/bugs/replay_expires_at_leader_only.md`), or whose scan is overdue
+//! (`journal/bugs/slow_leader_disk_blocks_session.md`).
 //!
 //! A replica answers from its committed log, so every replica of a generation has the same report
 //! under a number. The leader repeats its query, and either side may therefore drop any message.

@@ -1,5 +1,5 @@
 //! Tracks which replicas may replay entries that the leader has removed, so that a session waits for
-//! no other replica (`journal/bug-standby_crash_blocks_new_logins.md`).
+//! no other replica (`journal/bugs/standby_crash_blocks_new_logins.md`).
 
 use crate::Partition;
 use lotus_frames::{FrameHeader, send_frame};

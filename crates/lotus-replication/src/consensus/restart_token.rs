@@ -11,7 +11,7 @@
 //!    has every committed configuration. A holder drops the token when an entry gives it or the
 //!    replica no vote. So any round without the token has needed that holder's answer.
 //!
-//! `journal/bug-restart_beside_dead_replica_waits.md` has the argument.
+//! `journal/bugs/restart_beside_dead_replica_waits.md` has the argument.
 
 use lotus_journal::{LogPosition, StoredGroup};
 use lotus_transport::NodeSet;

@@ -1,14 +1,0 @@
-# A lost FIX request can get neither a report nor a refusal
-
-Status: open
-
-- **Found by** the review of the manual against the promises of 0.2.0.
-- **Symptom.** A resent request whose original was never journaled gets 380=0, so the member must not retry it. The manual promises a refusal.
-- **Cause.** A [refusal needs proof](fix-recovery.md#when-a-resent-request-is-refused) that no omitted report is the request's own. Expired or void
-  reports supply no message numbers, so they cover every request of the next 4 minutes. A second engine, a clock that steps back, and
-  [over 8,192 waiting requests](bug-stopped_partition_blocks_fix_session.md) have the same effect, and so have
-  [the first 4 minutes after the upgrade](bug-first_reset_after_upgrade_withholds_refusals.md) and
-  [1,024 requests with one `SendingTime`](bug-copy_after_reset_refuses_filled_order.md). So has
-  [a reset in the whole second of an executed request](bug-whole_second_order_after_reset_has_unknown_outcome.md).
-- **No fix was attempted.** This is the cost of [not refusing executed orders](bug-standby_confirmation_refuses_filled_orders.md), which was worse.
-- **Test.** `known_issue_lost_fix_request_gets_no_refusal` in `crates/lotus-fix/tests/acceptor/recovery.rs`, and in `copies.rs` for the reset.
