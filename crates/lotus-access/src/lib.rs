@@ -16,7 +16,7 @@ pub use connection::{
 pub use idle_timer::IdleTimer;
 pub use logins::{Grant, LOGIN_PAGE_COUNT, LoginRecord, LoginTable, Logins, SecretHashes};
 pub use reference::{
-    AffectedLogins, ChangeRequest, FirmLimits, FirmRecord, Importer, ListingRecord, LoggedSecrets,
+    AffectedLogins, ChangeRequest, FirmLimits, FirmRecord, Importer, ListingRecord,
     PartitionChanges, PreparedChange, RecordKey, Reference, ReferenceChange, ReferenceError,
-    ReferenceEvent, ReferenceRecord, StoredRecords, get_fingerprint, merge_retired_secrets,
+    ReferenceEvent, ReferenceRecord, StoredRecords,
 };

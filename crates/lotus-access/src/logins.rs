@@ -34,6 +34,14 @@ pub struct SecretHashes {
 }
 
 impl SecretHashes {
+    /// No secret has these hashes. A locked login keeps its orders, unlike a revoked one.
+    pub const LOCKED: Self = Self::create_marker(0xFF);
+
+    const fn create_marker(byte: u8) -> Self {
+        let hash = blake3::Hash::from_bytes([byte; 32]);
+        Self { secret: hash, soup_password: hash }
+    }
+
     /// Hashes `secret`.
     pub fn compute(secret: &Secret) -> Self {
         let soup_password = hash_secret(Password::derive(secret).expose_bytes());
@@ -71,6 +79,20 @@ pub struct LoginRecord {
     pub firm: FirmId,
     /// `None` once the login is revoked.
     pub hashes: Option<SecretHashes>,
+}
+
+impl LoginRecord {
+    /// Returns whether the login is refused until it gets a new secret, because two sources of
+    /// unknown age disagreed about the current one.
+    pub fn is_locked(&self) -> bool {
+        self.hashes == Some(SecretHashes::LOCKED)
+    }
+
+    /// Returns whether importing this record would give the existing login `current` another
+    /// secret. That is never allowed, because nothing shows which of the two is newer.
+    pub fn changes_secret_of(&self, current: &Self) -> bool {
+        self.hashes.is_some() && self.hashes != current.hashes
+    }
 }
 
 /// Stands for the credentials with which a connection logged in.

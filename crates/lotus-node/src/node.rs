@@ -164,15 +164,8 @@ impl Node {
         );
         let dispatcher =
             Rc::new(Dispatcher { partitions, gateway, presence, reference: reference.clone() });
-        let follower = Follower::start(
-            root,
-            reference.clone(),
-            dispatcher.clone(),
-            outages,
-            days,
-            importer,
-            store,
-        );
+        let follower =
+            Follower::start(root, reference.clone(), dispatcher.clone(), outages, days, importer);
         peers.register(Service::Application, dispatcher.clone());
         let node = Self {
             root: root.clone(),

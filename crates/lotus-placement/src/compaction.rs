@@ -73,29 +73,6 @@ pub(super) fn read_archive(
     Ok(ArchiveContent::Snapshot(index, records))
 }
 
-/// Returns every readable record of a replica's newest snapshot and later entries, including those
-/// that are overwritten since. `unarchived_entries` follow `archive`. Blocks.
-pub fn read_logged_records(
-    archive: &Archive,
-    unarchived_entries: Vec<lotus_journal::Entry>,
-) -> Vec<(String, super::Record)> {
-    let (mut records, mut entries) = (RecordList::new(), unarchived_entries);
-    let (mut index, last_index) = (0, archive.get_last_position().index);
-    while index < last_index {
-        match read_archive(archive, (index + 1, last_index), 0, usize::MAX) {
-            Ok(ArchiveContent::Snapshot(end_index, list)) => (index, records) = (end_index, list),
-            Ok(ArchiveContent::Entries(list)) => {
-                index = list.last().map_or(last_index, |entry| entry.index);
-                entries.extend(list);
-            }
-            Err(_) => break,
-        }
-    }
-    let lists = entries.iter().filter_map(|entry| decode_value::<RecordList>(&entry.data));
-    records.extend(lists.flatten());
-    records
-}
-
 pub(super) enum ArchiveContent {
     Entries(Vec<lotus_journal::Entry>),
     /// The index of a snapshot, and its records above the requested version.

@@ -28,7 +28,6 @@ mod synchronization;
 mod voter;
 
 pub use change::{Change, ChangeError, MAX_CHANGE_LENGTH, RecordWrite};
-pub use compaction::read_logged_records;
 pub use founding::{FoundingError, check_founding, check_founding_record, record_founding};
 pub use handle::{Control, ControlOptions, ControlStatus};
 pub use hosting::GroupHost;

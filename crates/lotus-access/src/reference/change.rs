@@ -1,6 +1,6 @@
 //! Changes to the reference data, and the rules that they must keep.
 
-use super::event::{MAX_EVENT_LENGTH, merge_retired_secrets};
+use super::event::MAX_EVENT_LENGTH;
 use super::{
     BATCH_LENGTH, FirmLimits, FirmRecord, ListingRecord, RecordKey, Reference, ReferenceRecord,
 };
@@ -45,7 +45,7 @@ pub enum ReferenceChange {
         /// The new text.
         settings: String,
     },
-    /// Writes a whole record.
+    /// Writes a whole record. It can revoke an existing login, but gives it no secret.
     Import(ReferenceRecord),
 }
 
@@ -67,7 +67,7 @@ impl ReferenceChange {
 
     /// Returns the record that replaces `current`.
     fn create_record(self, current: Option<ReferenceRecord>) -> Result<ReferenceRecord, String> {
-        use ReferenceRecord::{Firm, Listing, Login, RetiredSecrets, Settings};
+        use ReferenceRecord::{Firm, Listing, Login, Settings};
         let key = self.get_key();
         Ok(match (self, current) {
             (
@@ -114,8 +114,12 @@ impl ReferenceChange {
             (Self::Import(Login(_, new)), Some(Login(_, current))) if new.firm != current.firm => {
                 return Err(format!("{key} belongs to firm {}", current.firm));
             }
-            (Self::Import(RetiredSecrets(session, new)), Some(RetiredSecrets(_, current))) => {
-                merge_retired_secrets(session, current, new)
+            (Self::Import(Login(_, new)), Some(Login(_, current)))
+                if new.changes_secret_of(&current) =>
+            {
+                return Err(format!(
+                    "only `lotus admin replace-secret` changes the secret of {key}"
+                ));
             }
             (Self::Import(record), _) => record.upgrade_format(),
             _ => return Err(format!("{key} does not exist")),
@@ -183,7 +187,6 @@ impl Reference {
             self.validate_record(&record, current.as_ref(), &instrument_counts)
                 .map_err(ReferenceError)?;
             writes.extend(self.prepare_event(current.as_ref(), &record));
-            writes.extend(self.retire_secret(current.as_ref(), &record).map_err(ReferenceError)?);
             Ok(record)
         };
         // A commit has one kind of record, so a login is validated after its firm is applied.
@@ -302,7 +305,6 @@ impl Reference {
                     return Err(format!("firm {firm} does not exist"));
                 }
             }
-            ReferenceRecord::RetiredSecrets(..) => {}
             ReferenceRecord::Settings(ref text) => drop(self.parser.parse_rules(text)?),
         }
         Ok(())

@@ -4,7 +4,7 @@
 //! can miss a state entirely. Each event therefore has a record of its own, whose version is that
 //! of its last occurrence.
 
-use super::{RecordKey, Reference, ReferenceRecord, decode_value};
+use super::{Reference, ReferenceRecord, decode_value};
 use lotus_placement::{Record, RecordWrite};
 use lotus_types::{FirmId, SessionId, SettingsChange, Symbol, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -15,10 +15,8 @@ pub(super) const EVENT_KEY_PREFIX: &str = "reference/event/";
 const SCHEDULE_CHANGES_KEY: &str = "schedule-changes";
 /// The bytes that one page and the settings may take together. Overflow starts the next page.
 const MAX_SCHEDULE_CHANGES_LENGTH: usize = 56 << 10;
-/// The secrets that are remembered for one login.
-pub(super) const RETIRED_SECRET_COUNT: usize = 512;
 /// The most bytes that the change of one login adds to a commit.
-pub(super) const MAX_EVENT_LENGTH: usize = 8 * RETIRED_SECRET_COUNT + 512;
+pub(super) const MAX_EVENT_LENGTH: usize = 512;
 
 /// One such change. The order of the variants is part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,9 +46,7 @@ impl ReferenceEvent {
             ReferenceRecord::Listing(listing) => {
                 listing.is_delisted.then_some(Self::Delisted(listing.instrument.symbol))
             }
-            ReferenceRecord::Instrument(_)
-            | ReferenceRecord::Settings(_)
-            | ReferenceRecord::RetiredSecrets(..) => None,
+            ReferenceRecord::Instrument(_) | ReferenceRecord::Settings(_) => None,
         }
     }
 
@@ -60,42 +56,6 @@ impl ReferenceEvent {
             Self::SecretReplaced(session) => format!("{EVENT_KEY_PREFIX}secret/{session}"),
             Self::FirmRevoked(firm) => format!("{EVENT_KEY_PREFIX}firm/{firm}"),
             Self::Delisted(symbol) => format!("{EVENT_KEY_PREFIX}instrument/{symbol}"),
-        }
-    }
-}
-
-/// Returns the record with the fingerprints of both lists, without the oldest if it is full.
-pub fn merge_retired_secrets(
-    session: SessionId,
-    mut newer: Vec<[u8; 8]>,
-    mut older: Vec<[u8; 8]>,
-) -> ReferenceRecord {
-    older.truncate(RETIRED_SECRET_COUNT);
-    older.retain(|fingerprint| !newer.contains(fingerprint));
-    newer.extend(older);
-    newer.truncate(RETIRED_SECRET_COUNT);
-    ReferenceRecord::RetiredSecrets(session, newer)
-}
-
-/// Returns what a list of retired secrets would hold for `record`, if it is a login with a secret.
-pub fn get_fingerprint(record: &ReferenceRecord) -> Option<[u8; 8]> {
-    let ReferenceRecord::Login(_, login) = record else { return None };
-    login.hashes?.to_bytes().first_chunk().copied()
-}
-
-impl ReferenceRecord {
-    /// Returns whether this is a list of retired secrets that has the secret of `login`.
-    pub fn has_retired_secret_of(&self, login: &Self) -> bool {
-        matches!(self, Self::RetiredSecrets(_, fingerprints)
-            if get_fingerprint(login).is_some_and(|secret| fingerprints.contains(&secret)))
-    }
-
-    /// Fails if [this has the secret of](Self::has_retired_secret_of) `login`.
-    pub fn check_new_secret(&self, login: &Self) -> Result<(), String> {
-        let key = login.get_key();
-        match self.has_retired_secret_of(login) {
-            true => Err(format!("the new secret of {key} was replaced or revoked earlier")),
-            false => Ok(()),
         }
     }
 }
@@ -178,30 +138,5 @@ impl Reference {
         }
         let event = ReferenceEvent::from_records(current, new)?;
         Some(self.create_write(event.format_stored_key(), &event))
-    }
-
-    /// Returns the write that remembers the secret of `current`, if `new` ends it. Fails if a retired
-    /// secret would replace it or end a revocation, as from an outdated logins file.
-    pub(super) fn retire_secret(
-        &self,
-        current: Option<&ReferenceRecord>,
-        new: &ReferenceRecord,
-    ) -> Result<Option<RecordWrite>, String> {
-        let RecordKey::Login(session) = new.get_key() else { return Ok(None) };
-        let current_secret = current.and_then(get_fingerprint);
-        // A restore can leave a list without a login. A refusal would stop the initial import.
-        if current_secret == get_fingerprint(new) || current.is_none() && !self.is_imported() {
-            return Ok(None);
-        }
-        let key = RecordKey::RetiredSecrets(session);
-        let list = self.find_record(key);
-        list.as_ref().map_or(Ok(()), |list| list.check_new_secret(new))?;
-        let retired_secrets = match list {
-            Some(ReferenceRecord::RetiredSecrets(_, fingerprints)) => fingerprints,
-            _ => Vec::new(),
-        };
-        let Some(ended_secret) = current_secret else { return Ok(None) };
-        let record = merge_retired_secrets(session, vec![ended_secret], retired_secrets);
-        Ok(Some(self.create_write(key.format_stored_key(), &record)))
     }
 }

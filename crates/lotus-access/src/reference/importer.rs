@@ -3,8 +3,7 @@
 //! It writes only records that do not exist, so the changes that a format 1 cluster has stored stay
 //! in effect, and another node can continue an interrupted import. The settings go last and end it.
 
-use super::event::get_fingerprint;
-use super::{RecordKey, Reference, ReferenceChange, ReferenceError, ReferenceRecord};
+use super::{Reference, ReferenceChange, ReferenceError, ReferenceRecord};
 use lotus_placement::{Change, Submission};
 use lotus_runtime::Time;
 use std::time::Duration;
@@ -48,10 +47,10 @@ impl Importer {
             return Ok(());
         }
         let candidates = self.records[self.next_index..].iter().take(SKIP_LENGTH);
-        self.next_index +=
-            candidates.take_while(|row| self.find_missing_record(reference, row).is_none()).count();
+        let is_stored = |row: &&ReferenceRecord| reference.find_record(row.get_key()).is_some();
+        self.next_index += candidates.take_while(is_stored).count();
         let rows = self.records[self.next_index..].iter();
-        let missing = rows.map_while(|row| self.find_missing_record(reference, row));
+        let missing = rows.take_while(|row| !is_stored(row)).cloned();
         let mut writes =
             reference.prepare_changes(missing.map(ReferenceChange::Import), |_| false)?.writes;
         if !writes.is_empty() {
@@ -59,24 +58,6 @@ impl Importer {
             self.submission = Some(reference.control.submit(Change::WriteRecords(writes)));
         }
         Ok(())
-    }
-
-    /// Returns what remains to be written for `row`: itself or, if a stored login overrides its
-    /// secret, the record that retires that secret.
-    fn find_missing_record(
-        &self,
-        reference: &Reference,
-        row: &ReferenceRecord,
-    ) -> Option<ReferenceRecord> {
-        let Some(stored) = reference.find_record(row.get_key()) else { return Some(row.clone()) };
-        let RecordKey::Login(session) = row.get_key() else { return None };
-        let secret = get_fingerprint(row).filter(|&own| Some(own) != get_fingerprint(&stored))?;
-        let key = RecordKey::RetiredSecrets(session);
-        // The list of a backup comes later in `records`, and a stored one would suppress it.
-        let get_order = |record: &ReferenceRecord| record.get_key().get_commit_order();
-        let has_list = reference.find_record(key).is_some()
-            || self.records.binary_search_by_key(&key.get_commit_order(), get_order).is_ok();
-        (!has_list).then(|| ReferenceRecord::RetiredSecrets(session, vec![secret]))
     }
 
     fn check_turn(&mut self, reference: &Reference, now: Time) -> bool {

@@ -7,14 +7,12 @@
 mod change;
 mod event;
 mod importer;
-mod logged_secrets;
 mod record;
 mod request;
 
 pub use change::{PreparedChange, ReferenceChange, ReferenceError};
-pub use event::{ReferenceEvent, get_fingerprint, merge_retired_secrets};
+pub use event::ReferenceEvent;
 pub use importer::Importer;
-pub use logged_secrets::LoggedSecrets;
 pub use record::{
     FirmLimits, FirmRecord, ListingRecord, RecordKey, ReferenceRecord, StoredRecords,
 };
@@ -238,7 +236,6 @@ impl Reference {
                 affected.sessions.extend(self.logins.replace_page(index, page));
                 return Ok(());
             }
-            ReferenceRecord::RetiredSecrets(..) => {}
             ReferenceRecord::Settings(ref text) => {
                 let protection = self.parser.parse_rules(text)?.protection;
                 let previous = self.protection.replace(protection);

@@ -10,6 +10,7 @@ use std::fmt;
 
 const KEY_PREFIX: &str = "reference/";
 const PAGE_KEY_PREFIX: &str = "reference/login-page/";
+/// Format 3 has lists of replaced secrets under these keys. Nothing reads them.
 const RETIRED_KEY_PREFIX: &str = "reference/retired/";
 
 /// The limits of a firm that does not have the default ones.
@@ -60,8 +61,6 @@ pub enum ReferenceRecord {
     Listing(ListingRecord),
     /// The text of the venue settings.
     Settings(String),
-    /// The fingerprints of a login's replaced and revoked secrets, newest first.
-    RetiredSecrets(SessionId, Vec<[u8; 8]>),
 }
 
 impl From<Instrument> for ReferenceRecord {
@@ -80,7 +79,6 @@ impl ReferenceRecord {
             Self::Firm(firm, _) => RecordKey::Firm(firm),
             Self::Login(session, _) => RecordKey::Login(session),
             Self::Settings(_) => RecordKey::Settings,
-            Self::RetiredSecrets(session, _) => RecordKey::RetiredSecrets(session),
         }
     }
 
@@ -101,8 +99,6 @@ pub enum RecordKey {
     Login(SessionId),
     /// The venue settings.
     Settings,
-    /// A login's earlier secrets.
-    RetiredSecrets(SessionId),
 }
 
 impl RecordKey {
@@ -112,7 +108,6 @@ impl RecordKey {
         match self {
             Self::Instrument(_) | Self::Firm(_) => (0, self),
             Self::Login(session) => (get_page_index(session), self),
-            Self::RetiredSecrets(_) => (u16::MAX - 1, self),
             Self::Settings => (u16::MAX, self),
         }
     }
@@ -123,7 +118,6 @@ impl RecordKey {
             Self::Instrument(symbol) => format!("{KEY_PREFIX}instrument/{symbol}"),
             Self::Firm(firm) => format!("{KEY_PREFIX}firm/{firm}"),
             Self::Login(session) => format!("{PAGE_KEY_PREFIX}{}", get_page_index(session)),
-            Self::RetiredSecrets(session) => format!("{RETIRED_KEY_PREFIX}{session}"),
             Self::Settings => format!("{KEY_PREFIX}settings"),
         }
     }
@@ -135,9 +129,6 @@ impl fmt::Display for RecordKey {
             Self::Instrument(symbol) => write!(formatter, "instrument {symbol}"),
             Self::Firm(firm) => write!(formatter, "firm {firm}"),
             Self::Login(session) => write!(formatter, "session {session}"),
-            Self::RetiredSecrets(session) => {
-                write!(formatter, "the retired secrets of session {session}")
-            }
             Self::Settings => formatter.write_str("the settings"),
         }
     }
@@ -165,7 +156,10 @@ pub struct StoredRecords {
 
 impl StoredRecords {
     pub(super) fn into_values(self) -> impl Iterator<Item = StoredValue> {
-        let records = self.records.into_iter().filter(|(key, _)| key.starts_with(KEY_PREFIX));
+        let records = self
+            .records
+            .into_iter()
+            .filter(|(key, _)| key.starts_with(KEY_PREFIX) && !key.starts_with(RETIRED_KEY_PREFIX));
         records.map(|(key, record)| match key.strip_prefix(PAGE_KEY_PREFIX) {
             Some(index) => StoredValue::LoginPage(index.parse().expect("a page index"), record),
             None if key.starts_with(EVENT_KEY_PREFIX) => {
@@ -176,9 +170,7 @@ impl StoredRecords {
     }
 
     pub(super) fn remove_login_pages(&mut self) {
-        self.records.retain(|(key, _)| {
-            !key.starts_with(PAGE_KEY_PREFIX) && !key.starts_with(RETIRED_KEY_PREFIX)
-        });
+        self.records.retain(|(key, _)| !key.starts_with(PAGE_KEY_PREFIX));
     }
 
     /// Returns the records. Of two with the same key, the later one is in effect.

@@ -33,10 +33,7 @@ impl ReferenceChange {
     fn can_overwrite(&self) -> bool {
         !matches!(
             self,
-            Self::DelistInstrument(_)
-                | Self::SetFirmRevoked(_, true)
-                | Self::SetSecret(_, None)
-                | Self::Import(super::ReferenceRecord::RetiredSecrets(..))
+            Self::DelistInstrument(_) | Self::SetFirmRevoked(_, true) | Self::SetSecret(_, None)
         )
     }
 }

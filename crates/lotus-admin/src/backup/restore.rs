@@ -45,11 +45,16 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
     if Transaction::run(directory, |_| anyhow::Ok(LocalCluster::exists(directory)))? {
         return Transaction::run(directory, |transaction| {
             let config = transaction.load_cluster_config()?;
-            restore(&config, &copies, transaction)?;
+            let reference_notices = restore(&config, &copies, transaction)?;
             transaction.track_files(&[&config.path])?;
             config.mark_restored()?;
             let notices = restore_venue_settings(&config, &settings)?;
-            Ok([notices, link_old_archive(&config, description.archive_path, copies)].concat())
+            Ok([
+                reference_notices,
+                notices,
+                link_old_archive(&config, description.archive_path, copies),
+            ]
+            .concat())
         });
     }
     let destinations = settings.remove_unreachable_destinations(Ipv4Addr::LOCALHOST.into());
@@ -59,10 +64,10 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
         settings,
         reference_data: ReferenceData::default(),
     };
-    let mut archive_notices = Vec::new();
+    let mut notices = Vec::new();
     let cluster = LocalCluster::create_with(directory, &options, |config, transaction| {
-        restore(config, &copies, transaction)?;
-        archive_notices = link_old_archive(config, description.archive_path, copies);
+        notices = restore(config, &copies, transaction)?;
+        notices.extend(link_old_archive(config, description.archive_path, copies));
         Ok(())
     })?;
     cluster.get_config().mark_restored()?;
@@ -71,7 +76,7 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
             "the MoldUDP64 destination {address} is removed, because a local cluster cannot reach it"
         )
     };
-    Ok(destinations.into_iter().map(describe).chain(archive_notices).collect())
+    Ok(destinations.into_iter().map(describe).chain(notices).collect())
 }
 
 fn restore_venue_settings(

@@ -1,9 +1,6 @@
 //! Commits changes of the reference data once, through any node that can reach the control group.
 
-use super::{
-    ChangeResponse, Directory, MAX_CHANGE_COUNT, ReferenceFiles, ReferenceVersions,
-    list_reference_nodes,
-};
+use super::{ChangeResponse, Directory, MAX_CHANGE_COUNT, ReferenceFiles, list_reference_nodes};
 use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_access::{ChangeRequest, ReferenceChange, ReferenceRecord};
@@ -88,52 +85,6 @@ pub fn commit_reference_changes(
     timeout: Duration,
 ) -> Result<(u64, Vec<ReferenceRecord>)> {
     commit_changes_since(config, fetch_reference_version(config, timeout)?, changes, timeout)
-}
-
-/// Fails while the lists of retired secrets may lack one that the control group's log has.
-fn check_secrets_retired(config: &ClusterConfig) -> Result<()> {
-    let mut answers = call_all_nodes(config, NODE_TIMEOUT, |client| {
-        client.get_json::<ReferenceVersions>("/reference/versions")
-    })?;
-    let is_connected = answers.values().any(|answer| !answer.is_isolated);
-    let newest_version = answers.values().map(|answer| answer.node_version).max();
-    answers.retain(|_, answer| {
-        answer.is_retiring_secrets
-            && (!answer.is_isolated || Some(answer.node_version) == newest_version)
-    });
-    let nodes = Vec::from_iter(answers.keys());
-    ensure!(nodes.is_empty(), "nodes {nodes:?} are still retiring replaced secrets");
-    ensure!(is_connected, "every node that answers is cut off from its peers");
-    Ok(())
-}
-
-/// Like [`commit_changes_since`], for `changes` from a file, which can have a replaced secret. While
-/// a node retires such secrets, it commits the other changes first, so that no revocation waits.
-pub fn commit_file_changes(
-    config: &ClusterConfig,
-    base_version: u64,
-    changes: &[ReferenceChange],
-    timeout: Duration,
-) -> Result<(u64, Vec<ReferenceRecord>)> {
-    let can_replace_secret = |change: &ReferenceChange| match change {
-        ReferenceChange::SetSecret(_, hashes) => hashes.is_some(),
-        ReferenceChange::Import(ReferenceRecord::Login(_, login)) => login.hashes.is_some(),
-        _ => false,
-    };
-    let commit_changes = |changes| commit_changes_since(config, base_version, changes, timeout);
-    if !changes.iter().any(can_replace_secret) || check_secrets_retired(config).is_ok() {
-        return commit_changes(changes);
-    }
-    let (secret_changes, other_changes): (Vec<_>, Vec<_>) =
-        changes.iter().cloned().partition(can_replace_secret);
-    let (_, mut records) = commit_changes(&other_changes)?;
-    let (version, logins) = retry_until(timeout, || check_secrets_retired(config))
-        .and_then(|()| commit_changes(&secret_changes))
-        .with_context(|| {
-            format!("{} changes that replace no secret are committed", records.len())
-        })?;
-    records.extend(logins);
-    Ok((version, records))
 }
 
 /// Commits `changes` in order. Returns the last version and the record that results from each.

@@ -58,7 +58,6 @@ impl Directory {
                 login.hashes.is_some() && firm.is_none_or(|firm| self.is_active(firm))
             }
             ReferenceRecord::Instrument(_) | ReferenceRecord::Settings(_) => true,
-            ReferenceRecord::RetiredSecrets(..) => false,
         }
     }
 

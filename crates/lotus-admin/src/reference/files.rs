@@ -37,7 +37,7 @@ pub struct Difference {
     pub change: Result<ReferenceChange, String>,
 }
 
-fn compute_hashes(credential: Credential) -> SecretHashes {
+pub(super) fn compute_hashes(credential: Credential) -> SecretHashes {
     match credential {
         Credential::Secret(secret) => SecretHashes::compute(&secret),
         Credential::Hashes(bytes) => SecretHashes::from_bytes(bytes),
@@ -141,7 +141,7 @@ impl ReferenceFiles {
             RecordKey::Instrument(_) => self.instruments.is_some(),
             RecordKey::Firm(_) => self.firms.is_some(),
             RecordKey::Login(_) => self.logins.is_some(),
-            RecordKey::Settings | RecordKey::RetiredSecrets(_) => false,
+            RecordKey::Settings => false,
         }
     }
 
@@ -197,8 +197,8 @@ impl ReferenceFiles {
         }
         for record in directory.iterate_records() {
             let key = record.get_key();
-            let needs_row =
-                self.has_file(key) && !is_probe(key) && find_restore_command(record).is_none();
+            let needs_row = self.has_file(key)
+                && deactivate_record(record.clone()).is_some_and(|inactive| inactive != *record);
             if needs_row && !keys.contains(&key) {
                 differences.extend(describe_missing_row(key));
             }
@@ -378,8 +378,8 @@ fn is_probe(key: RecordKey) -> bool {
     matches!(key, RecordKey::Instrument(symbol) if symbol.is_reserved())
 }
 
-/// Returns the state of a delisted or revoked record, and the command that ends it. The login of a
-/// revoked firm has none of its own, because `restore-firm` activates it.
+/// Returns the state of a delisted, revoked or locked record, and the command that ends it. The login
+/// of a revoked firm has none of its own, because `restore-firm` activates it.
 fn find_restore_command(record: &ReferenceRecord) -> Option<(&'static str, &'static str)> {
     match record {
         ReferenceRecord::Listing(listing) if listing.is_delisted => {
@@ -389,8 +389,21 @@ fn find_restore_command(record: &ReferenceRecord) -> Option<(&'static str, &'sta
         ReferenceRecord::Login(_, login) if login.hashes.is_none() => {
             Some(("revoked", "replace-secret"))
         }
+        ReferenceRecord::Login(_, login) if login.is_locked() => Some(("locked", "replace-secret")),
         _ => None,
     }
+}
+
+/// Returns `record` as revoked or delisted, or `None` if it needs no row.
+pub(super) fn deactivate_record(mut record: ReferenceRecord) -> Option<ReferenceRecord> {
+    let needs_row = !is_probe(record.get_key());
+    match &mut record {
+        ReferenceRecord::Listing(listing) if needs_row => listing.is_delisted = true,
+        ReferenceRecord::Firm(_, firm) => firm.is_revoked = true,
+        ReferenceRecord::Login(_, login) => login.hashes = None,
+        _ => return None,
+    }
+    Some(record)
 }
 
 /// Keeps the order of `rows`.
@@ -434,11 +447,14 @@ fn compare_row(directory: &Directory, row: ReferenceRecord) -> Option<Difference
                 format!("{key} belongs to firm {} permanently; use a new session id", old.firm);
             (format!("firm {}", new.firm), format!("firm {}", old.firm), Err(cause))
         }
-        (Login(session, new), Some(Login(_, old))) if new != *old && old.hashes.is_some() => {
-            let change = ReferenceChange::SetSecret(session, new.hashes);
-            let list = directory.find_record(RecordKey::RetiredSecrets(session));
-            let result = list.map_or(Ok(()), |list| list.check_new_secret(&row));
-            ("one secret".to_owned(), "another".to_owned(), result.map(|()| change))
+        (Login(session, new), Some(current @ Login(_, old)))
+            if new.changes_secret_of(old) && find_restore_command(current).is_none() =>
+        {
+            let cause = format!(
+                "no file changes the secret of {key}; use `lotus admin replace-secret {session}`, \
+                 or empty the secret in its row to keep the one in effect"
+            );
+            ("one secret".to_owned(), "another".to_owned(), Err(cause))
         }
         _ => return None,
     };
@@ -462,7 +478,7 @@ fn describe_missing_row(key: RecordKey) -> Option<Difference> {
         RecordKey::Instrument(symbol) => ReferenceChange::DelistInstrument(symbol),
         RecordKey::Firm(firm) => ReferenceChange::SetFirmRevoked(firm, true),
         RecordKey::Login(session) => ReferenceChange::SetSecret(session, None),
-        RecordKey::Settings | RecordKey::RetiredSecrets(_) => return None,
+        RecordKey::Settings => return None,
     };
     let description = format!("{key} is not in the file, but active in the venue");
     Some(Difference { description, change: Ok(change) })

@@ -4,15 +4,19 @@ mod backup;
 mod commit;
 mod directory;
 mod files;
+mod first_start;
+mod samples;
 
 pub(crate) use backup::{BACKUP_FILES, BackupReference, back_up_reference};
-pub use backup::{BACKUP_RECORDS_FILE, load_initial_records};
+pub use backup::{BACKUP_RECORDS_FILE, read_reference_records};
 pub use commit::{
-    check_firm_unused, check_login_firms, commit_changes_since, commit_file_changes,
-    commit_reference_changes, fetch_reference_version, is_new_firm,
+    check_firm_unused, check_login_firms, commit_changes_since, commit_reference_changes,
+    fetch_reference_version, is_new_firm,
 };
 pub use directory::Directory;
 pub use files::{Difference, ReferenceFiles};
+pub use first_start::load_initial_records;
+pub use samples::record_sample_files;
 
 use crate::AdminClient;
 use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
@@ -39,9 +43,6 @@ pub struct ReferenceVersions {
     pub is_isolated: bool,
     /// Whether some of its connections do not reflect it yet.
     pub is_updating_sessions: bool,
-    /// Whether its control log may have a replaced secret that is not retired yet.
-    #[serde(default)]
-    pub is_retiring_secrets: bool,
     /// What the partitions that it leads have committed.
     pub partition_versions: Vec<(PartitionId, u64)>,
 }

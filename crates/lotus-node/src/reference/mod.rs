@@ -13,15 +13,12 @@ use crate::Node;
 use crate::dispatch::Dispatcher;
 use crate::options::RecordLoader;
 use lotus_access::{
-    AffectedLogins, ChangeRequest, Importer, LoggedSecrets, PreparedChange, Reference,
-    ReferenceError,
+    AffectedLogins, ChangeRequest, Importer, PreparedChange, Reference, ReferenceError,
 };
-use lotus_placement::read_logged_records;
 use lotus_runtime::{
     Address, Class, Context, ExitReason, JobQueue, Outcome, Process, ProcessOptions, Restart,
     Supervisor, Waker,
 };
-use lotus_transport::CONTROL_GROUP;
 use lotus_types::{FirmId, PartitionId, SessionId};
 use partitions::PartitionUpdater;
 use sessions::SessionUpdater;
@@ -41,7 +38,6 @@ pub(crate) struct Follower {
     dispatcher: Rc<Dispatcher>,
     /// It outlives a restart of the process, which cannot read the files again.
     importer: Rc<RefCell<Option<Importer>>>,
-    logged_secrets: Rc<RefCell<LoggedSecrets>>,
     sessions: SessionUpdater,
     partitions: PartitionUpdater,
     outages: Rc<OutageTracker>,
@@ -56,25 +52,16 @@ impl Follower {
         outages: Rc<OutageTracker>,
         days: DayUpdater,
         importer: Option<Importer>,
-        store: &lotus_journal::StoreContents,
     ) -> Address<Self> {
         let system = parent.get_system();
         let partition_count = outages.peers.get_placement().get_group_count() as u16;
         let (importer, days) = (Rc::new(RefCell::new(importer)), Rc::new(RefCell::new(days)));
-        let log = (store.list_groups().contains(&CONTROL_GROUP))
-            .then(|| (store.get_archive(CONTROL_GROUP), store.get_group(CONTROL_GROUP).entries));
-        let read_records = || {
-            log.map_or_else(Vec::new, |(archive, entries)| read_logged_records(&archive, entries))
-        };
-        let logged_secrets =
-            Rc::new(RefCell::new(LoggedSecrets::start_search(system, read_records)));
         let options = ProcessOptions::with_class(Class::Background);
         let address = system.create_address("reference", options);
         parent.start_child(&address, Restart::Permanent, move || Self {
             reference: reference.clone(),
             dispatcher: dispatcher.clone(),
             importer: importer.clone(),
-            logged_secrets: logged_secrets.clone(),
             sessions: SessionUpdater::new(),
             partitions: PartitionUpdater::new(partition_count),
             outages: outages.clone(),
@@ -112,9 +99,6 @@ impl Follower {
                 gateway.as_deref(),
                 context.get_system(),
             );
-        if !has_work {
-            self.logged_secrets.borrow_mut().retire_secrets(reference);
-        }
         Ok(if has_work { Duration::ZERO } else { delay })
     }
 }
@@ -206,13 +190,6 @@ impl Node {
     /// Returns whether some connections do not yet reflect the applied reference data.
     pub fn is_updating_sessions(&self) -> bool {
         self.follower.call(|follower, _| follower.sessions.has_work()) != Ok(false)
-    }
-
-    /// Returns whether the node's control log may have a replaced secret that is not retired yet.
-    pub fn is_retiring_secrets(&self) -> bool {
-        self.follower
-            .call(|follower, _| follower.logged_secrets.borrow().has_work(&follower.reference))
-            != Ok(false)
     }
 
     /// Returns the versions of the reference data that are in effect in the partitions which it leads.

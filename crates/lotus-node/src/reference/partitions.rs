@@ -250,9 +250,7 @@ impl PartitionUpdater {
                     let (changes, _) = reference.list_schedule_changes(change_time);
                     add_command(ProtectionCommand::ChangeSettings(text.into(), changes));
                 }
-                ReferenceRecord::Instrument(_)
-                | ReferenceRecord::Login(..)
-                | ReferenceRecord::RetiredSecrets(..) => {}
+                ReferenceRecord::Instrument(_) | ReferenceRecord::Login(..) => {}
             }
         }
         for sessions in revoked_sessions.chunks(SESSION_BATCH_LENGTH) {

@@ -67,6 +67,11 @@ impl CreationArguments {
         Ok(options)
     }
 
+    /// Returns whether the instruments, the firms and the logins are samples.
+    pub fn list_sample_flags(&self) -> [bool; 3] {
+        [&self.instruments, &self.firms, &self.logins].map(Option::is_none)
+    }
+
     pub fn apply_settings(&self, mut settings: Settings) -> Result<Settings> {
         let previous = settings.clone();
         settings.fault_injection |= self.enable_faults;
@@ -79,7 +84,7 @@ impl CreationArguments {
     /// that the cluster directory no longer has differs from any.
     pub fn find_changed_file(&self, config: &ClusterConfig) -> Result<Option<&'static str>> {
         const GENERATED: Secret = Secret([0; 32]);
-        if [&self.instruments, &self.firms, &self.logins].iter().all(|path| path.is_none()) {
+        if self.list_sample_flags() == [true; 3] {
             return Ok(None);
         }
         let existing = lotus_admin::ReferenceFiles::load(config)?.create_reference_data();

@@ -39,7 +39,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let config =
         create_cluster(&arguments.directory, &addresses, &options, |config, transaction| {
             transaction.track_files(&[config.get_login_hashes_file()])?;
-            lotus_admin::ReferenceFiles::load(config)?.write_login_hashes(config)?;
+            let files = lotus_admin::ReferenceFiles::load(config)?;
+            files.write_login_hashes(config)?;
+            let are_samples = arguments.creation.list_sample_flags();
+            lotus_admin::record_sample_files(config, &files, are_samples, transaction)?;
             for (node, host) in config.nodes.iter().zip(&arguments.hosts) {
                 // Members' software may verify the name instead of the address.
                 if host.trim().parse::<IpAddr>().is_err()

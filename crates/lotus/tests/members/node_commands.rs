@@ -395,45 +395,6 @@ fn resumes_a_replacement_of_a_secret_that_was_committed_but_not_in_effect() {
 }
 
 #[test]
-fn revokes_but_applies_no_secret_of_a_file_while_a_node_retires_logged_secrets() {
-    use lotus_access::{RecordKey, get_fingerprint};
-    let venue = start_venue(|_| {});
-    let (config, client) = (venue.cluster.get_config(), venue.cluster.get_admin_client(2));
-    let fetch_fingerprint = |session| {
-        let directory = lotus_testing::retry_until_ok(|| {
-            lotus_admin::Directory::fetch_with_logins(config).map_err(|error| error.to_string())
-        });
-        get_fingerprint(directory.find_record(RecordKey::Login(lotus_types::SessionId(session)))?)
-    };
-    let mut versions = client.get_json::<serde_json::Value>("/reference/versions").unwrap();
-    versions["is_imported"] = true.into();
-    versions["is_retiring_secrets"] = true.into();
-    let (old_fingerprint, is_retiring) = (fetch_fingerprint(1), Arc::new(AtomicBool::new(true)));
-    for node in 0..3 {
-        let (flag, answer) = (is_retiring.clone(), versions.to_string());
-        intercept_commands(&venue, node, move |line| {
-            (flag.load(Ordering::Relaxed) && line.contains("/reference/versions"))
-                .then(|| answer.clone())
-        });
-    }
-    let mut rows = config.load_login_rows(None, |_| None).unwrap();
-    rows.retain(|row| row.session.0 != 0);
-    rows.iter_mut().find(|row| row.session.0 == 1).unwrap().credential =
-        lotus_config::Credential::Secret(lotus_config::generate_secret());
-    std::fs::write(&config.logins_file, lotus_config::format_login_rows(&rows)).unwrap();
-
-    wait_until(|| {
-        let output = venue.run_operator_command("admin apply-files --confirm --timeout 0.5", 1);
-        assert_eq!(fetch_fingerprint(1), old_fingerprint, "{output}");
-        output.contains("are still retiring") && fetch_fingerprint(0).is_none()
-    });
-
-    is_retiring.store(false, Ordering::Relaxed);
-    venue.run_operator_command("admin apply-files --confirm", 0);
-    assert_ne!(fetch_fingerprint(1), old_fingerprint);
-}
-
-#[test]
 fn verifies_a_journal_whose_gap_has_expired_on_the_peers() {
     let set_retention = |settings: &mut Settings| {
         (settings.retained_days, settings.discard_unarchived_days) = (Some(0), true);

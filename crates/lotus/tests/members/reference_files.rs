@@ -148,8 +148,8 @@ fn refuses_a_replaced_secret_from_an_export_for_a_revoked_login() {
 
     venue.assert_output(
         &format!("admin import-reference {directory}/export.json"),
-        1,
-        "replaced or revoked earlier",
+        0,
+        "another secret for session 3, which was not imported",
     );
 
     venue.assert_output("admin logins", 0, "\n3,3,revoked\n");
@@ -181,22 +181,31 @@ fn adds_the_missing_row_of_a_new_logins_firm() {
 }
 
 #[test]
-fn imports_retired_secrets_that_an_earlier_commit_of_the_import_has_changed() {
-    use lotus_access::{ReferenceChange, ReferenceRecord, SecretHashes};
-    let (venue, session) = (Venue::start(), lotus_types::SessionId(1));
-    let hashes = SecretHashes::compute(&lotus_config::generate_secret());
-    // Each kind of record has its own commit.
-    let changes = [
-        ReferenceChange::SetSecret(session, Some(hashes)),
-        ReferenceChange::AddFirm(lotus_types::FirmId(7), "Seven".to_owned()),
-        ReferenceChange::Import(ReferenceRecord::RetiredSecrets(session, vec![[7; 8]])),
-    ];
+fn rejects_an_imported_record_that_changes_a_secret() {
+    use lotus_access::{LoginRecord, ReferenceChange, ReferenceRecord, SecretHashes};
+    let venue = Venue::start();
+    let hashes = Some(SecretHashes::compute(&lotus_config::generate_secret()));
+    let login = LoginRecord { firm: lotus_types::FirmId(1), hashes };
+    let change = ReferenceChange::Import(ReferenceRecord::Login(lotus_types::SessionId(1), login));
 
-    let (_, records) =
-        lotus_admin::commit_reference_changes(venue.cluster.get_config(), &changes, TIMEOUT)
-            .unwrap();
+    let result =
+        lotus_admin::commit_reference_changes(venue.cluster.get_config(), &[change], TIMEOUT);
 
-    assert!(matches!(&records[2], ReferenceRecord::RetiredSecrets(_, list) if list.len() == 2));
+    assert!(result.unwrap_err().to_string().contains("only `lotus admin replace-secret`"));
+    venue.connect_client(1, 0);
+}
+
+#[test]
+fn imports_an_export_of_format_3_with_replaced_secrets() {
+    let venue = Venue::start();
+    let path = venue.directory.path().join("export.json");
+    let records = r#"[{"retired_secrets": [1, [[1, 2, 3, 4, 5, 6, 7, 8]]]},
+        {"firm": [7, {"name": "Seven", "is_revoked": false, "limits": null}]}]"#;
+    fs::write(&path, records).unwrap();
+
+    venue.run_command(&format!("admin import-reference {}", path.display()), 0);
+
+    venue.assert_output("admin firms", 0, "\n7,Seven,active,");
 }
 
 #[test]

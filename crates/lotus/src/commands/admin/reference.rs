@@ -9,8 +9,8 @@ use lotus_access::{
 };
 use lotus_admin::{
     Directory, ReferenceFiles, UnconfirmedCommand, check_firm_unused, check_login_firms,
-    commit_changes_since, commit_file_changes, fetch_reference_version, has_traded, is_new_firm,
-    read_json, wait_for_reference_version,
+    commit_changes_since, fetch_reference_version, has_traded, is_new_firm, read_reference_records,
+    wait_for_reference_version,
 };
 use lotus_config::{ClusterConfig, generate_secret, read_secret, write_secret};
 use lotus_types::{FirmId, Instrument, Price, Quantity, Secret, SessionId, Symbol};
@@ -84,7 +84,7 @@ pub enum Command {
     RevokeLogin(LoginArguments),
     /// Print all instruments, firms and logins as JSON, with hashes of the secrets
     ExportReference(Target),
-    /// Add or replace the records that export-reference printed
+    /// Add or replace the records that export-reference printed; an existing login keeps its secret
     ImportReference {
         /// The exported file
         file: PathBuf,
@@ -219,14 +219,31 @@ pub fn run(command: Command) -> Result<()> {
             records.retain(|record| record.get_key() != RecordKey::Settings);
             return Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&records)?)?);
         }
-        Command::ImportReference { file, target } => {
-            let mut records: Vec<ReferenceRecord> = read_json(&file)?;
-            records.sort_by_cached_key(|record| record.get_key().get_commit_order());
-            let changes = Vec::from_iter(records.into_iter().map(ReferenceChange::Import));
-            return apply_changes(&target, None, &changes, None, None);
-        }
+        Command::ImportReference { file, target } => return import_reference(&target, &file),
     };
     apply_changes(&target, base_version, &[change], new_secret, notice)
+}
+
+fn import_reference(target: &Target, file: &Path) -> Result<()> {
+    use ReferenceRecord::Login;
+    let mut records = read_reference_records(file)?;
+    let base_version = fetch_start_version(target)?;
+    let directory = Directory::fetch_with_logins(&target.load_config()?)?;
+    let skipped_logins = records.extract_if(.., |record| {
+        matches!((&*record, directory.find_record(record.get_key())), (Login(_, new), Some(Login(_, current)))
+            if new.firm == current.firm && new.changes_secret_of(current))
+    });
+    let skipped_keys = Vec::from_iter(skipped_logins.map(|record| record.get_key().to_string()));
+    let notice = (!skipped_keys.is_empty()).then(|| {
+        format!(
+            "The file has another secret for {}, which was not imported. Only `lotus admin \
+             replace-secret` changes a secret.",
+            skipped_keys.join(", ")
+        )
+    });
+    records.sort_by_cached_key(|record| record.get_key().get_commit_order());
+    let changes = Vec::from_iter(records.into_iter().map(ReferenceChange::Import));
+    apply_changes(target, Some(base_version), &changes, None, notice)
 }
 
 fn add_firm(target: &Target, firm: FirmId, name: String) -> Result<()> {
@@ -337,7 +354,7 @@ fn apply_changes(
     let base_version = base_version.map_or_else(|| fetch_start_version(target), Ok)?;
     let lock = (!keeps_files).then(|| target.lock_directory()).transpose()?;
     let config = target.load_config()?;
-    let (version, records) = commit_file_changes(&config, base_version, changes, target.timeout)?;
+    let (version, records) = commit_changes_since(&config, base_version, changes, target.timeout)?;
     if let Some(_lock) = lock {
         warn_of_stale_files(ReferenceFiles::store_records(&config, &records, new_secret));
     }

@@ -8,8 +8,8 @@ use crate::output::{open_text_output, print_result};
 use anyhow::{Result, anyhow};
 use lotus_access::{ReferenceChange, ReferenceRecord};
 use lotus_admin::{
-    Difference, Directory, ReferenceFiles, commit_changes_since, commit_file_changes,
-    commit_reference_changes, fetch_reference_version, prepare_settings_change,
+    Difference, Directory, ReferenceFiles, commit_changes_since, commit_reference_changes,
+    fetch_reference_version, prepare_settings_change,
 };
 use lotus_config::{ClusterConfig, SettingOverride, Settings, update_settings};
 use serde_json::json;
@@ -156,7 +156,7 @@ fn apply_files(target: &Target, is_confirmed: bool) -> Result<()> {
     if changes.is_empty() {
         return print_result(text, summary);
     }
-    let (version, _) = commit_file_changes(&config, directory.version, &changes, target.timeout)?;
+    let (version, _) = commit_changes_since(&config, directory.version, &changes, target.timeout)?;
     drop(lock);
     report_change(target, &config, (version, &changes), None)
 }

@@ -477,7 +477,7 @@ fn imports_no_restored_records_of_another_cluster() {
 }
 
 #[test]
-fn follows_a_newer_logins_file_at_the_first_start_after_a_restore() {
+fn locks_or_revokes_what_a_newer_logins_file_changes_at_the_first_start_after_a_restore() {
     let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
     let replace_secret = |session: u32, name: &str| {
         let path = venue.directory.path().join(name);
@@ -494,11 +494,15 @@ fn follows_a_newer_logins_file_at_the_first_start_after_a_restore() {
 
     fs::write(restored.path().join("logins.csv"), String::from_iter(rows)).unwrap();
 
-    Venue::open(restored).assert_output("admin apply-files", 0, "The files agree with the venue");
+    Venue::open(restored).assert_output(
+        "admin logins",
+        0,
+        "\n0,0,revoked\n1,1,locked\n2,2,active\n",
+    );
 }
 
 #[test]
-fn retires_the_secrets_of_a_backup_that_a_newer_logins_file_replaces_or_omits() {
+fn refuses_the_secrets_of_a_backup_that_a_newer_logins_file_replaces_or_omits() {
     let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
     restore_backup(&venue.write_backup("backup"), restored.path(), 0);
     let read_logins = || fs::read_to_string(&venue.cluster.get_config().logins_file).unwrap();
@@ -515,7 +519,7 @@ fn retires_the_secrets_of_a_backup_that_a_newer_logins_file_replaces_or_omits() 
     let venue = Venue::open(restored);
 
     for (prefix, status, expected) in [
-        ("1,", 1, "was replaced or revoked earlier"),
+        ("1,", 0, "session 1 is in the file, but locked in the venue"),
         ("0,", 0, "session 0 is in the file, but revoked in the venue"),
     ] {
         let outdated_row = outdated_text.lines().find(|row| row.starts_with(prefix)).unwrap();
@@ -538,7 +542,7 @@ fn retires_the_secrets_of_a_backup_that_a_newer_logins_file_replaces_or_omits() 
     let outdated_row = outdated_text.lines().find(|row| row.starts_with("0,")).unwrap();
     fs::write(&path, text + outdated_row).unwrap();
     let output = venue.run_operator_command("admin apply-files --confirm", 1);
-    assert!(output.contains("session 0 was replaced or revoked earlier"), "{output}");
+    assert!(output.contains("no file changes the secret of session 0"), "{output}");
 }
 
 #[test]
@@ -553,8 +557,84 @@ fn keeps_a_replaced_secret_out_of_the_first_start_after_a_restore() {
 
     fs::write(restored.path().join("logins.csv"), outdated_file).unwrap();
 
-    let output = Venue::open(restored).run_operator_command("admin apply-files --confirm", 1);
-    assert!(output.contains("session 1 was replaced or revoked earlier"), "{output}");
+    let venue = Venue::open(restored);
+    venue.assert_output("admin apply-files --confirm", 0, "session 1 is in the file, but locked");
+    venue.assert_output("order status AAPL 1 --session 1", 1, "the secret is wrong");
+}
+
+/// Returns a backup after which session 1 got a new secret and session 2 was revoked.
+fn change_logins_after_backup(venue: &Venue) -> std::path::PathBuf {
+    let directory = venue.directory.path();
+    for session in [1, 2] {
+        let path = directory.join(format!("old-{session}.secret"));
+        lotus_config::write_secret(&path, &venue.get_credentials(session).secret).unwrap();
+    }
+    venue.run_command(&format!("order new buy AAPL 10 99 --order-id 1 --session 1 {RETRIES}"), 0);
+    let backup = venue.write_backup("backup");
+    let secret_file = directory.join("new.secret");
+    venue
+        .run_command(&format!("admin replace-secret 1 --secret-file {}", secret_file.display()), 0);
+    for command in ["revoke-login 2", "add-firm 7 Seven", "write-files"] {
+        venue.run_command(&format!("admin {command}"), 0);
+    }
+    backup
+}
+
+#[test]
+fn locks_a_login_that_the_original_logins_file_has_changed_since_the_backup() {
+    let (original, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    let backup = change_logins_after_backup(&original);
+    let directory = original.directory.path().display();
+
+    let output = restore_backup(&backup, restored.path(), 0);
+
+    assert!(output.contains("session 1, session 2: locked"), "{output}");
+    let venue = Venue::open(restored);
+    for (session, name) in [(1, "old-1"), (1, "new"), (2, "old-2")] {
+        let login = format!("--session {session} --secret-file {directory}/{name}.secret");
+        venue.assert_output(&format!("order status AAPL 1 {login}"), 1, "the secret is wrong");
+    }
+    let secret_file = format!("--secret-file {directory}/third.secret");
+    venue.run_command(&format!("admin replace-secret 1 {secret_file}"), 0);
+    venue.assert_output(&format!("order status AAPL 1 --session 1 {secret_file}"), 0, "10 open");
+}
+
+#[test]
+fn keeps_the_files_that_the_operator_gave_to_init_and_names_their_differences() {
+    let venue = Venue::start();
+    let backup = change_logins_after_backup(&venue);
+    let (directory, restored) = (venue.directory.path().display(), backup.with_file_name("new"));
+    run_lotus(
+        &format!("{INIT} --firms {directory}/firms.csv --logins {directory}/logins.csv"),
+        &restored,
+        0,
+    );
+    fs::remove_file(&venue.cluster.get_config().logins_file).unwrap();
+    let config = lotus_admin::load_cluster_config(&restored).unwrap();
+    let read_files =
+        || [&config.firms_file, &config.logins_file].map(|path| fs::read(path).unwrap());
+    let expected_files = read_files();
+
+    let output = restore_backup(&backup, &restored, 0);
+
+    for expected in ["session 1: locked", "session 2: revoked", "firm 7: added"] {
+        assert!(output.contains(expected), "{output}");
+    }
+    assert!(read_files() == expected_files && !output.contains("instrument"), "{output}");
+    let records = lotus_admin::load_initial_records(&config).unwrap().unwrap();
+    assert_eq!(find_hashes(&records, [1, 2]), [Some(Some(SecretHashes::LOCKED)), Some(None)]);
+}
+
+fn find_hashes(
+    records: &[ReferenceRecord],
+    sessions: [u32; 2],
+) -> [Option<Option<SecretHashes>>; 2] {
+    sessions.map(|expected| {
+        records.iter().find_map(|record| match record {
+            ReferenceRecord::Login(session, login) if session.0 == expected => Some(login.hashes),
+            _ => None,
+        })
+    })
 }
 
 #[test]
@@ -580,7 +660,6 @@ fn revokes_or_delists_the_rows_that_the_files_omit_after_a_restore() {
     directory.extend(records.into_iter().rev());
     let inactive = directory.iterate_records().filter(|record| !directory.is_active(record));
     let mut inactive_keys = Vec::from_iter(inactive.map(|record| record.get_key().to_string()));
-    inactive_keys.retain(|key| !key.contains("retired secrets"));
     inactive_keys.sort();
     keys.sort();
     assert_eq!(inactive_keys, keys);
@@ -596,7 +675,7 @@ fn edit_logins(directory: &Path, edit: impl FnOnce(&mut Vec<LoginRow>)) -> Clust
 }
 
 #[test]
-fn follows_the_logins_file_for_the_sessions_of_a_revoked_firm_after_a_restore() {
+fn compares_the_logins_file_for_the_sessions_of_a_revoked_firm_after_a_restore() {
     let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
     for session in [1, 2] {
         let path = venue.directory.path().join(format!("{session}.secret"));
@@ -613,13 +692,7 @@ fn follows_the_logins_file_for_the_sessions_of_a_revoked_firm_after_a_restore() 
 
     let records = lotus_admin::load_initial_records(&config).unwrap().unwrap();
 
-    let hashes = [1, 2].map(|expected| {
-        records.iter().find_map(|record| match record {
-            ReferenceRecord::Login(session, login) if session.0 == expected => Some(login.hashes),
-            _ => None,
-        })
-    });
-    assert_eq!(hashes, [Some(None), Some(Some(SecretHashes::compute(&secret)))]);
+    assert_eq!(find_hashes(&records, [1, 2]), [Some(None), Some(Some(SecretHashes::LOCKED))]);
 }
 
 #[test]

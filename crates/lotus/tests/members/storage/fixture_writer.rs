@@ -165,7 +165,11 @@ pub fn write_fixture(path: &Path) {
     reference_data.logins.iter_mut().for_each(|login| login.secret = TEST_SECRET);
     let paths = [&config.instruments_file, &config.firms_file, &config.logins_file];
     reference_data.write_files(paths).unwrap();
-    venue.run_command("admin apply-files --confirm", 0);
+    let hashes = Some(lotus_access::SecretHashes::compute(&TEST_SECRET));
+    let sessions = [0, 1, 2, 70].map(SessionId);
+    let changes = sessions.map(|session| lotus_access::ReferenceChange::SetSecret(session, hashes));
+    let (version, _) = lotus_admin::commit_reference_changes(config, &changes, TIMEOUT).unwrap();
+    lotus_admin::wait_for_reference_version(config, version, TIMEOUT).unwrap();
     venue.run_operator_command(&format!("backup --to {}/backup", directory.display()), 0);
     lotus_testing::wait_until(|| {
         config.nodes.iter().all(|node| node.data_directory.join("committed-positions").exists())

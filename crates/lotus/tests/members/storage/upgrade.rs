@@ -173,37 +173,27 @@ fn refuses_the_secret_in_a_row_that_release_0_1_0_had_overridden() {
 
     let text = venue.run_operator_command("admin apply-files --confirm", 1);
 
-    assert!(text.contains("session 3 was replaced or revoked earlier"), "{text}");
+    assert!(text.contains("no file changes the secret of session 3"), "{text}");
 }
 
 /// Release 0.2.0 replaced the secret of session 1 three times.
 #[test]
-fn retires_the_replaced_secrets_in_the_control_log_of_release_0_2_0() {
-    use lotus_access::{RecordKey, ReferenceRecord};
+fn refuses_a_secret_that_release_0_2_0_replaced() {
     let path = "crates/lotus/tests/histories/format-2-replaced-secrets.tar.gz";
     let venue = Venue::open(extract_cluster(path));
-    retry_until_ok(|| {
-        let directory = lotus_admin::Directory::fetch_with_logins(venue.cluster.get_config())
-            .map_err(|error| error.to_string())?;
-        match directory.find_record(RecordKey::RetiredSecrets(lotus_types::SessionId(1))) {
-            Some(ReferenceRecord::RetiredSecrets(_, list)) if list.len() == 3 => Ok(()),
-            record => Err(format!("the retired secrets are {record:?}")),
-        }
-    });
     let rows = [1, 2].map(|id| format!("{id},{id},{}000{id}\n", "a".repeat(60))).concat();
     fs::write(venue.directory.path().join("logins.csv"), format!("session,firm,secret\n{rows}"))
         .unwrap();
 
     retry_until_ok(|| {
         let text = venue.run_operator_command("admin apply-files --confirm", 1);
-        text.contains("session 1 was replaced or revoked earlier").then_some(()).ok_or(text)
+        text.contains("no file changes the secret of session 1").then_some(()).ok_or(text)
     });
 }
 
 /// At the upgrade, no row has the secret of session 3 that release 0.1.0 replaced.
 #[test]
-#[should_panic(expected = "the replaced secret is in effect again")]
-fn known_issue_upgrade_forgets_replaced_secret() {
+fn refuses_a_secret_that_release_0_1_0_replaced_and_never_logged() {
     let venue =
         Venue::open(extract_cluster("crates/lotus/tests/histories/format-1-deleted-rows.tar.gz"));
     let path = venue.directory.path().join("logins.csv");
@@ -216,7 +206,7 @@ fn known_issue_upgrade_forgets_replaced_secret() {
         let mut command = create_command("admin apply-files --confirm");
         let output = command.arg("--dir").arg(venue.directory.path()).output().unwrap();
         let error = String::from_utf8_lossy(&output.stderr);
-        let is_refused = error.contains("session 3 was replaced or revoked earlier");
+        let is_refused = error.contains("no file changes the secret of session 3");
         if is_refused || output.status.success() { Ok(is_refused) } else { Err(error.into_owned()) }
     });
 

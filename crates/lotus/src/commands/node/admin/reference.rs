@@ -79,7 +79,6 @@ async fn get_versions(State(api): State<Api>) -> Answer<ReferenceVersions> {
         is_imported: node.get_reference().is_imported(),
         is_isolated: node.get_control().is_isolated(),
         is_updating_sessions: node.is_updating_sessions(),
-        is_retiring_secrets: node.is_retiring_secrets(),
         partition_versions: node.list_reference_versions(),
     };
     api.execute(get_versions).await.map(Json)
