@@ -40,6 +40,11 @@ impl AlignedBuffer {
         self.capacity
     }
 
+    #[cfg(target_os = "linux")]
+    fn get_alignment(&self) -> usize {
+        self.storage.len() - self.capacity
+    }
+
     /// Sets the length and returns the bytes, whose values are unspecified.
     pub fn resize(&mut self, length: usize) -> &mut [u8] {
         self.length = length;
