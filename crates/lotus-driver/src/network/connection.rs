@@ -55,6 +55,8 @@ pub(super) struct Connection {
     pub dual_path: Option<Box<DualPath>>,
     /// The remote end has closed or reset the connection.
     pub is_hung_up: bool,
+    /// The remote end has sent TCP urgent data at some time.
+    pub has_urgent_data: bool,
     pub is_send_buffer_full: bool,
     /// The process has dropped its socket.
     pub is_closing: bool,
@@ -80,6 +82,7 @@ impl Connection {
             write_time: Time::MAX,
             dual_path: None,
             is_hung_up: false,
+            has_urgent_data: false,
             is_send_buffer_full: false,
             is_closing: false,
             linger: None,
@@ -101,7 +104,10 @@ impl Connection {
         // Reno does not pace and is always allowed. A failure only costs that time.
         #[cfg(target_os = "linux")]
         let _ = rustix::net::sockopt::set_tcp_congestion(&stream, "reno");
-        registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+        let interests = Interest::READABLE | Interest::WRITABLE;
+        #[cfg(target_os = "linux")]
+        let interests = interests | Interest::PRIORITY;
+        registry.register(&mut stream, token, interests)?;
         self.stream =
             Some(Stream { socket: stream, session: None, dual_path: self.dual_path.take() });
         self.has_socket = true;
@@ -194,8 +200,11 @@ impl Connection {
 
     /// A short read has emptied the kernel's buffer (see epoll(7)), which saves a second call.
     /// After a hang-up no further event comes, so reading continues to the end of the stream.
+    /// A read also stops at an urgent byte (see sockatmark(3)), which `EPOLLPRI` announces.
     pub fn may_have_more_input(&self, read_count: usize, read_size: usize) -> bool {
-        read_count == read_size || (self.is_hung_up && read_count > 0)
+        read_count == read_size
+            || (self.is_hung_up && read_count > 0)
+            || (self.has_urgent_data && self.stream.as_ref().is_some_and(Stream::has_input))
     }
 
     fn complete_connect(&mut self) -> ReadResult {

@@ -154,6 +154,7 @@ impl OsNetwork {
         }
         let Some(connection) = self.connections.get_mut(key) else { return };
         connection.is_hung_up |= event.is_read_closed() || event.is_error();
+        connection.has_urgent_data |= event.is_priority();
         let is_writable = event.is_writable() || connection.is_hung_up;
         let was_full = is_writable && std::mem::take(&mut connection.is_send_buffer_full);
         let is_closing = connection.is_closing;

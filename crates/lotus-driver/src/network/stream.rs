@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use lotus_runtime::Time;
 use lotus_tls::TlsSession;
 use mio::net::TcpStream;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
 
 use super::dual_path::DualPath;
@@ -44,6 +45,12 @@ impl Stream {
             None => decrypt(&buffer[..count])?,
         }
         Ok(count)
+    }
+
+    /// Asks the kernel whether a read would make progress.
+    #[cold]
+    pub fn has_input(&self) -> bool {
+        poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
     }
 
     /// Passes the plaintext that `datagram` completes to `deliver`.

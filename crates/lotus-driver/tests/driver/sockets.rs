@@ -264,3 +264,18 @@ fn reads_a_peer_at_once_and_keeps_input_old_when_one_poll_cannot_report_every_so
     fixture.run_until(|| clients.iter().all(|(_, socket)| socket.get_input_length() == 1));
     assert!(clients.iter().all(|(_, socket)| socket.get_arrival_time() <= send_time));
 }
+
+#[test]
+fn reads_the_input_that_follows_an_urgent_byte() {
+    let mut fixture = Fixture::new();
+    let (mut remote, socket) = fixture.connect_client();
+    for _ in 0..2 {
+        remote.write_all(b"before ").unwrap();
+        rustix::net::send(&remote, b"!", rustix::net::SendFlags::OOB).unwrap();
+        remote.write_all(b"after").unwrap();
+
+        fixture.run_until(|| socket.get_input_length() >= 12);
+
+        assert_eq!(read_all(&socket), b"before after");
+    }
+}
