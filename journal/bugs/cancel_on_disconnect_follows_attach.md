@@ -1,10 +1,13 @@
 # Cancel on disconnect fires less than a grace period after an attach
 
-Status: open
+Status: fixed
 
-- **Found by:** seeds 95102229 and 95100389 of `lotus sim --mode cluster`, 2 of 10,000. It was not shown on real processes.
-- **Symptom:** under overlapping faults, a partition cancels a session's orders 80 and 23 ms after it has logged that session's attach. The grace period is 300 ms.
-- **Cause:** not determined. In the first seed the member had been paused for 665 ms, and an election had just ended, so the attach may merely have been logged late
-  and the check be wrong. The second, a FIX session that reconnects often, is unexplained. The check is unchanged.
-- **Attempt:** none.
-- **Test:** `known_issue_cancel_on_disconnect_follows_attach` in `lotus-sim`, which is expected to fail.
+- **Found by:** seeds 95102229 and 95100389 of `lotus sim --mode cluster`, 2 of 10,000.
+- **Symptom:** under overlapping faults, a partition canceled a session's orders 80 and 23 ms after it had logged that session's attach. The grace period was 300 ms.
+- **Cause:** the checker was wrong. The promise counts from the end of the last connection, and the checker took the attach's log time as a lower bound of that end.
+  In both seeds the partition had been unavailable, and logged the attach only after its connection had closed.
+- **Fix:** the simulator's members record the intervals in which they have no socket at all. Only an attach that is logged inside one counts from that interval's start.
+  Every other cancel is checked as before, so the check accepts nothing new but cancels that follow a whole grace period without a connection.
+  Intervals between logins would be too lenient: a FIX logon attaches before its client learns of it.
+- **Tests:** `counts_a_grace_period_from_the_close_only_for_an_attach_that_is_logged_while_offline` plants early cancels, and
+  `counts_the_grace_period_from_a_close_that_precedes_its_logged_attach` runs the two seeds.

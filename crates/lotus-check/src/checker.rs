@@ -73,11 +73,15 @@ impl PartitionChecker {
         let mut sessions = FxHashMap::default();
         let mut subscribers = Subscribers::default();
         let mut drop_copies = DropCopies::default();
+        let mut model = JournalModel::default();
         let result = recording.visit_events(|event| match event {
             Event::Session(session, event) => sessions
                 .entry(session)
                 .or_insert_with(|| SessionHistory::new(session))
                 .load_event(event, &mut violations),
+            Event::Offline(session, interval) => {
+                model.protection.offline_intervals.entry(session).or_default().push(interval);
+            }
             Event::DropCopy(firm, copy) => drop_copies.load_copy(firm, copy),
             Event::Subscriber(subscriber, event) => {
                 subscribers.load_event(subscriber, event, &mut violations);
@@ -87,7 +91,6 @@ impl PartitionChecker {
             add_violation!(violations, "the recording is malformed: {error}");
         }
         sessions.values_mut().for_each(SessionHistory::link_requests);
-        let model = JournalModel::default();
         Self { options, model, sessions, drop_copies, subscribers, request_count: 0, violations }
     }
 

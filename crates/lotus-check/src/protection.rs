@@ -39,6 +39,8 @@ pub(crate) struct ProtectionModel {
     sessions: FxHashMap<SessionId, SessionModel>,
     /// For each session whose last logins were auxiliary, the orders that those entered.
     auxiliary_orders: FxHashMap<SessionId, FxHashSet<(Symbol, OrderId)>>,
+    /// When each recorded session had no open socket.
+    pub offline_intervals: FxHashMap<SessionId, Vec<std::ops::Range<Timestamp>>>,
     /// The sessions of an incomplete batch of `SessionEnded` events.
     ended_sessions: FxHashSet<SessionId>,
 }
@@ -311,7 +313,12 @@ impl JournalModel {
             ProtectionEvent::SessionEnded { session, is_revoked, is_last } => {
                 let SessionModel { policy, attach_time, .. } =
                     model.sessions.get(&session).copied().unwrap_or_default();
-                let elapsed = Duration::from_nanos(timestamp.0.saturating_sub(attach_time.0));
+                // The grace period starts when the connection ends. That is after its attach, unless
+                // the attach was logged while the session had no socket.
+                let mut intervals = model.offline_intervals.get(&session).into_iter().flatten();
+                let interval = intervals.find(|interval| interval.contains(&attach_time));
+                let start_time = interval.map_or(attach_time, |interval| interval.start);
+                let elapsed = Duration::from_nanos(timestamp.0.saturating_sub(start_time.0));
                 let is_due = match policy {
                     // The offsets and drift of clocks shorten log time slightly.
                     DisconnectPolicy::CancelOrders(timeouts) => {

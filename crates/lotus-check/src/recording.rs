@@ -9,6 +9,7 @@ use lotus_types::{
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// A request that a session wrote to a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +106,7 @@ pub(crate) enum Event {
     Session(SessionId, SessionEvent),
     Subscriber(SubscriberId, SubscriberEvent),
     DropCopy(FirmId, DropCopy),
+    Offline(SessionId, Range<Timestamp>),
 }
 
 /// The events of any number of clients in one partition, about 90 bytes per answered request.
@@ -176,6 +178,13 @@ impl Recording {
     /// Returns the shard of `partition`, for recording.
     pub fn get_partition_mut(&mut self, partition: PartitionId) -> &mut PartitionRecording {
         &mut self.partitions[usize::from(partition.0)]
+    }
+
+    /// Records in every partition that `session` had no open socket during `interval`.
+    pub fn record_offline_interval(&mut self, session: SessionId, interval: Range<Timestamp>) {
+        for partition in &mut self.partitions {
+            encode_value(&Event::Offline(session, interval.clone()), &mut partition.bytes);
+        }
     }
 
     /// Records [`SessionEvent::CaughtUp`] in every partition.

@@ -98,6 +98,39 @@ fn detects_a_cancel_on_disconnect_that_is_early_or_unrequested() {
 }
 
 #[test]
+fn counts_a_grace_period_from_the_close_only_for_an_attach_that_is_logged_while_offline() {
+    let mut history = create_history(create_policy(1));
+    let convert_time = |ms: u64| Timestamp(LOG_TIME.0 + ms * 1_000_000);
+    let (session, firm, policy) = (SessionId(9), FirmId(9), create_policy(1));
+    history.journal.extend(
+        [
+            (2000, ProtectionEvent::Attached { session, firm, policy }),
+            (2050, ProtectionEvent::SessionEnded { session, is_revoked: false, is_last: true }),
+        ]
+        .map(|(ms, event)| JournalRecord::Protection(convert_time(ms), event)),
+    );
+    for (close_ms, reconnect_ms, expected_count) in
+        [(1000, 3000, 0), (1500, 3000, 1), (500, 1900, 1)]
+    {
+        let mut recording = lotus_check::Recording::new(1);
+        recording
+            .record_offline_interval(session, convert_time(close_ms)..convert_time(reconnect_ms));
+        let options = lotus_check::CheckOptions { has_unrecorded_history: true, ..history.options };
+        let partition = PartitionId(0);
+        let mut checker = lotus_check::PartitionChecker::new(
+            partition,
+            recording.get_partition(partition),
+            options,
+        );
+
+        history.journal.iter().for_each(|record| checker.check_record(record));
+
+        let violations = checker.finish().violations;
+        assert_eq!(violations.len(), expected_count, "close at {close_ms} ms: {violations:?}");
+    }
+}
+
+#[test]
 fn detects_a_cancel_on_disconnect_that_an_auxiliary_login_has_changed() {
     let cancel_orders = |order_ids: &[u64]| {
         let mut history = create_history(create_policy(0));

@@ -206,6 +206,13 @@ impl Member {
             garbler.is_enabled = self.driver.machine.is_logged_in();
         }
         self.driver.flush(context.network, now);
+        if let Some(interval) =
+            self.driver.offline_interval.take().filter(|interval| interval.start > 0)
+        {
+            let [start, end] =
+                [interval.start, interval.end].map(|time| Timestamp(WALL_TIME_ORIGIN + time));
+            context.recording.record_offline_interval(self.session, start..end);
+        }
     }
 
     fn handle_event(&mut self, event: SessionEvent, context: &mut ClientContext<'_>) {

@@ -20,6 +20,7 @@ use lotus_check::Recording;
 use lotus_client::{Command, ConnectionId, DisconnectReason, StateMachine};
 use lotus_protocol::LogoutReason;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// What a client can touch while it runs.
 pub(crate) struct ClientContext<'a> {
@@ -41,18 +42,30 @@ struct Driver<M> {
     machine: M,
     garbler: Option<Garbler>,
     connections: BTreeMap<ConnectionId, Connection>,
+    /// When a connection was last closed, or its close arrived.
+    close_time: u64,
+    /// The latest interval without a connection that has ended.
+    offline_interval: Option<Range<u64>>,
 }
 
 impl<M: StateMachine> Driver<M> {
     fn new(host: HostIndex, machine: M) -> Self {
-        Self { host, machine, garbler: None, connections: BTreeMap::new() }
+        Self {
+            host,
+            machine,
+            garbler: None,
+            connections: BTreeMap::new(),
+            close_time: 0,
+            offline_interval: None,
+        }
     }
 
     /// Delivers the input that has arrived, fires the timer and returns the machine's events.
     fn poll_events(&mut self, network: &mut Network, now: u64) -> Vec<M::Event> {
         let mut events = Vec::new();
         self.connections.retain(|&id, Connection { endpoint, input, .. }| {
-            while let Some((_, segment)) = network.receive(*endpoint, now, || usize::MAX) {
+            while let Some((arrival_time, segment)) = network.receive(*endpoint, now, || usize::MAX)
+            {
                 match segment {
                     Segment::Connected => {}
                     Segment::Data(mut bytes) => {
@@ -66,6 +79,7 @@ impl<M: StateMachine> Driver<M> {
                     Segment::Closed => {
                         self.machine.handle_close(now, id, &mut events);
                         network.close(*endpoint, now);
+                        self.close_time = self.close_time.max(arrival_time);
                         return false;
                     }
                 }
@@ -78,9 +92,12 @@ impl<M: StateMachine> Driver<M> {
 
     /// Executes the machine's commands and schedules the next wakeup.
     fn flush(&mut self, network: &mut Network, now: u64) {
-        let Self { host, machine, garbler, connections } = self;
+        let Self { host, machine, garbler, connections, close_time, offline_interval } = self;
         machine.drain_commands(|command| match command {
             Command::Connect(id, address) => {
+                if connections.is_empty() {
+                    *offline_interval = Some(*close_time..now);
+                }
                 let endpoint = network.connect(*host, address, now);
                 connections.insert(id, Connection { endpoint, input: vec![], output: vec![] });
             }
@@ -91,6 +108,7 @@ impl<M: StateMachine> Driver<M> {
                 if let Some(Connection { endpoint, output, .. }) = connections.remove(&id) {
                     network.send(endpoint, &output, now);
                     network.close(endpoint, now);
+                    *close_time = now;
                 }
             }
         });

@@ -459,8 +459,7 @@ fn cancels_an_order_that_commits_long_after_its_sessions_lease_has_expired() {
 }
 
 #[test]
-#[should_panic(expected = "after an attach")]
-fn known_issue_cancel_on_disconnect_follows_attach() {
+fn counts_the_grace_period_from_a_close_that_precedes_its_logged_attach() {
     for seed in [95_102_229, 95_100_389] {
         assert_eq!(crate::runner::simulate_cluster(seed, false).violations, [""; 0], "seed {seed}");
     }
