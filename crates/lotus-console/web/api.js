@@ -20,6 +20,7 @@
  * @property {number} id
  * @property {number | null} leader
  * @property {boolean} is_trading
+ * @property {boolean} is_unknown
  * @property {number} term
  * @property {number} commit_index
  * @property {Replica[]} replicas

@@ -17,9 +17,12 @@ function isHealthy({ state }) {
  * @returns {[string, string]} A tone and a label.
  */
 function describeCluster({ nodes, partitions, control }) {
-  const stoppedCount = partitions.filter((partition) => !partition.is_trading).length;
+  const unknownCount = partitions.filter((partition) => partition.is_unknown).length;
+  const stoppedCount = partitions.filter(({ is_trading }) => !is_trading).length - unknownCount;
   if (stoppedCount > 0)
     return ["bad", `${stoppedCount} of ${partitions.length} partitions not trading`];
+  if (unknownCount > 0)
+    return ["bad", `${unknownCount} of ${partitions.length} partitions unknown from here`];
   const isReplicated = [...partitions, control].every(({ replicas }) => replicas.every(isHealthy));
   const isComplete = nodes.every((node) => !node.error && !node.is_isolated);
   if (!isReplicated || !isComplete) return ["warning", "Reduced redundancy"];

@@ -17,6 +17,8 @@ use lotus_transport::{CONTROL_GROUP, NodeState};
 use lotus_types::NodeId;
 use partition::summarize_group;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -64,6 +66,9 @@ pub struct NodeReport {
     pub warnings: Vec<String>,
     /// Why it did not answer.
     pub error: Option<String>,
+    /// Whether its admin port refuses connections, and no node that answered has a link to it. Any
+    /// other node with an `error` may be running.
+    pub is_down: bool,
     /// The complete answer, including the fields of a later version, or null.
     pub status: serde_json::Value,
     /// The fields of `status` that this version knows.
@@ -116,9 +121,14 @@ impl ClusterStatus {
         let layout = fetch_layout(config, versions.collect(), timeout);
         let node_configs = merge_nodes(config, &layout);
         answers.extend(map_concurrently(&node_configs[config.nodes.len()..], fetch_node));
+        let links = answers.iter().flatten().flat_map(|(view, _)| &view.status.membership.links);
+        let linked_nodes = BTreeSet::from_iter(
+            links.filter(|link| link.is_connected && !link.is_suspected).map(|link| link.node.0),
+        );
         let mut nodes = Vec::new();
         for (node, answer) in node_configs.iter().zip(answers) {
             let error = answer.as_ref().err().map(|error| format!("{error:#}"));
+            let is_refused = answer.as_ref().is_err_and(is_connection_refused);
             let (view, status) = answer.ok().unzip();
             nodes.push(NodeReport {
                 id: node.id,
@@ -141,6 +151,7 @@ impl ClusterStatus {
                     }),
                 warnings: view.as_ref().map_or(Vec::new(), list_warnings),
                 error,
+                is_down: (is_refused || node.removed) && !linked_nodes.contains(&node.id),
                 status: status.unwrap_or_default(),
                 parsed_status: view.map(|view| view.status),
             });
@@ -256,6 +267,10 @@ impl ClusterStatus {
             group.leader.is_some() && group.replicas.iter().all(ReplicaSummary::is_ready)
         })
     }
+}
+
+fn is_connection_refused(error: &anyhow::Error) -> bool {
+    error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::ConnectionRefused)
 }
 
 const DIVERGENCE_WARNING: &str = "it stores entries that a forced recovery discarded; stop it, move \

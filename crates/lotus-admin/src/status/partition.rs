@@ -18,6 +18,8 @@ pub struct PartitionSummary {
     pub leader: Option<u16>,
     /// Whether it has a leader, and enough working disks with free space to accept orders.
     pub is_trading: bool,
+    /// Whether no leader answered, but a quorum may follow one whose admin port is out of reach.
+    pub is_unknown: bool,
     /// Whether a replica has won the election of `term`. It need not accept orders yet.
     #[serde(skip)]
     is_elected: bool,
@@ -100,14 +102,20 @@ impl PartitionSummary {
         Ok(())
     }
 
+    /// Returns the nodes of the replicas that did not answer, in ascending order.
+    pub fn list_unreachable_nodes(&self) -> Vec<u16> {
+        let replicas = self.replicas.iter().filter(|replica| replica.state == "unreachable");
+        let mut nodes = Vec::from_iter(replicas.map(|replica| replica.node));
+        nodes.sort();
+        nodes
+    }
+
     /// Returns what a partition that is not trading waits for, such as `an election`.
     pub fn describe_wait(&self) -> String {
         let list_replicas = |state: &str| {
             self.replicas.iter().filter(|replica| replica.state == state).collect::<Vec<_>>()
         };
-        let mut unreachable: Vec<_> =
-            list_replicas("unreachable").iter().map(|replica| replica.node).collect();
-        unreachable.sort();
+        let unreachable = self.list_unreachable_nodes();
         let sort_nodes = |replica: &ReplicaSummary| {
             let mut nodes = replica.waiting_for.clone();
             nodes.sort();
@@ -281,11 +289,23 @@ pub(super) fn summarize_group(
         }),
         can_force_recovery: view.is_some_and(|view| view.replica.can_force_recovery),
     };
+    let may_be_running = |node: u16| {
+        nodes.get(usize::from(node)).is_some_and(|node| node.error.is_some() && !node.is_down)
+    };
+    let possible_followers = voters.iter().filter(|&&(node, view)| {
+        may_be_running(node)
+            || view
+                .and_then(|view| view.replica.leader)
+                .is_some_and(|leader| may_be_running(leader.0))
+    });
+    let is_unknown = leader.is_none()
+        && 2 * possible_followers.count() > layout.placement.get_voters(group).len();
     let replicas = voters.iter().map(summarize_replica).collect();
     PartitionSummary {
         id: PartitionId(group.0),
         leader,
         is_trading,
+        is_unknown,
         is_elected: views().any(|(_, ReplicaView { phase, replica })| {
             phase == PartitionPhase::Standby && replica.is_serving && replica.term == term
         }),
@@ -317,6 +337,7 @@ mod tests {
             id: PartitionId(0),
             leader: None,
             is_trading: false,
+            is_unknown: false,
             is_elected: false,
             term: 1,
             commit_index: 1,

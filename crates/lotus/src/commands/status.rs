@@ -41,9 +41,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 writeln!(output, "No gateway accepts logins, among the nodes that answer.")?;
             }
             if !status.is_replicated() {
+                let state =
+                    match status.nodes.iter().any(|node| node.error.is_some() && !node.is_down) {
+                        true => "known to be ready",
+                        false => "ready",
+                    };
                 writeln!(
                     output,
-                    "Not every replica is ready: restart no node and replace no disk."
+                    "Not every replica is {state}: restart no node and replace no disk."
                 )?;
             }
             write_waits(&mut output, status.partitions.iter())?;
@@ -77,7 +82,8 @@ fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()
     for node in status.nodes.iter().filter(|node| node.state != NodeState::Removed) {
         let NodeReport { id, zone, order_address, feed_address, .. } = node;
         if let Some(error) = &node.error {
-            writeln!(output, "{id:>4}  {zone:>4}  down   {error}")?;
+            let state = if node.is_down { "down" } else { "unknown" };
+            writeln!(output, "{id:>4}  {zone:>4}  {state:<5}  {error}")?;
             continue;
         }
         let has_gateway =
@@ -114,7 +120,11 @@ fn write_partitions(output: &mut impl Write, status: &ClusterStatus) -> io::Resu
     let (control, version) = (status.control.describe_replicas(), status.layout.protocol_version);
     writeln!(output, "\nControl group (protocol version {version}): {control}")?;
     let trading_count = status.partitions.iter().filter(|partition| partition.is_trading).count();
-    writeln!(output, "\n{trading_count} of {} partitions are trading.", status.partitions.len())
+    let state = match status.partitions.iter().any(|partition| partition.is_unknown) {
+        true => "known to be trading",
+        false => "trading",
+    };
+    writeln!(output, "\n{trading_count} of {} partitions are {state}.", status.partitions.len())
 }
 
 /// Writes one line for each cause for which some of `partitions` are not trading.
@@ -124,11 +134,16 @@ pub(super) fn write_waits<'a>(
 ) -> io::Result<()> {
     let mut waits = BTreeMap::<_, Vec<_>>::new();
     for partition in partitions.filter(|partition| !partition.is_trading) {
-        waits.entry(partition.describe_wait()).or_default().push(partition.id.0);
+        let cause = match partition.is_unknown {
+            true => format!(
+                "are unknown from here, because the admin ports of nodes {:?} do not answer",
+                partition.list_unreachable_nodes()
+            ),
+            false => format!("wait for {}", partition.describe_wait()),
+        };
+        waits.entry(cause).or_default().push(partition.id.0);
     }
-    waits
-        .iter()
-        .try_for_each(|(cause, ids)| writeln!(output, "Partitions {ids:?} wait for {cause}."))
+    waits.iter().try_for_each(|(cause, ids)| writeln!(output, "Partitions {ids:?} {cause}."))
 }
 
 fn format_optional(value: Option<impl ToString>) -> String {
