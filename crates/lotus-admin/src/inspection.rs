@@ -50,6 +50,9 @@ pub struct InstrumentQuery {
     /// Trades up to this feed number are omitted.
     #[serde(default)]
     pub after_feed_number: u64,
+    /// Whether to recompute the trades from the log, instead of reading them from memory.
+    #[serde(default)]
+    pub replays_log: bool,
 }
 
 /// The answer to `POST /instrument`. Prices and quantities are decimal text.
@@ -69,18 +72,24 @@ pub struct InstrumentView {
     pub bids: Vec<(String, String)>,
     /// Like `bids`.
     pub offers: Vec<(String, String)>,
-    /// The latest trades that the node has in memory, newest first.
+    /// The latest trades, newest first.
     pub trades: Vec<TradeView>,
     /// The trades that were broken after the query's `after_feed_number`.
     pub broken_sequences: Vec<lotus_types::Sequence>,
     /// Whether the node has every message after `after_feed_number` in memory. Otherwise a break or
     /// a new generation may have voided an earlier trade.
     pub is_contiguous: bool,
+    /// Whether the node lacks recent messages, as after its restart, so `replays_log` may find more.
+    pub needs_replay: bool,
 }
 
 /// Returns whether the newest replica that answers has a trade in `symbol`.
 pub fn has_traded(config: &ClusterConfig, symbol: Symbol) -> bool {
-    let query = InstrumentQuery { symbol: symbol.to_string(), after_feed_number: u64::MAX };
+    let query = InstrumentQuery {
+        symbol: symbol.to_string(),
+        after_feed_number: u64::MAX,
+        replays_log: false,
+    };
     let views =
         call_all_nodes(config, NODE_TIMEOUT, |client| client.post_json("/instrument", &query));
     let newest = views

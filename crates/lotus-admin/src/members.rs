@@ -3,7 +3,8 @@
 use crate::broadcast::call_all_nodes;
 use crate::replicas::Replicas;
 use crate::{
-    check_action, discover_nodes, execute_operator_action, fetch_market_status, map_concurrently,
+    Directory, check_action, discover_nodes, execute_operator_action, fetch_market_status,
+    map_concurrently,
 };
 use anyhow::{Context, Result, ensure};
 use lotus_config::ClusterConfig;
@@ -151,23 +152,41 @@ pub fn fetch_open_orders(
     query: OrderQuery,
     timeouts: impl Into<QueryTimeouts>,
 ) -> Result<OrderList> {
-    let mut list = OrderList::default();
-    query_partitions(
-        config,
-        query.symbol,
-        ("orders", &query),
-        timeouts.into(),
-        |answer: OrderList| {
-            list.total_count += answer.total_count;
-            list.orders.extend(answer.orders);
-            list.orders.truncate(query.max_count);
-        },
-    )?;
+    let (mut list, timeouts) = (OrderList::default(), timeouts.into());
+    query_partitions(config, query.symbol, ("orders", &query), timeouts, |answer: OrderList| {
+        list.total_count += answer.total_count;
+        list.orders.extend(answer.orders);
+        list.orders.truncate(query.max_count);
+    })?;
     if list.total_count == 0 {
-        let OrderQuery { firm, session, symbol, .. } = query;
+        let OrderQuery { firm, session, .. } = query;
+        let symbol = query.symbol.map(|symbol| resolve_symbol(config, symbol));
+        if symbol != query.symbol {
+            return fetch_open_orders(config, OrderQuery { symbol, ..query }, timeouts);
+        }
         check_action(config, OperatorAction::MassCancel { firm, session, symbol })?;
     }
     Ok(list)
+}
+
+/// Corrects the letter case of `symbol`.
+fn resolve_symbol(config: &ClusterConfig, symbol: Symbol) -> Symbol {
+    let action = OperatorAction::MassCancel { firm: None, session: None, symbol: Some(symbol) };
+    match check_action(config, action) {
+        Ok(()) => symbol,
+        Err(_) => Directory::fetch(config).map_or(symbol, |venue| venue.resolve_symbol(symbol)),
+    }
+}
+
+/// Turns `#9` into `9`, and `aapl-17` into `AAPL-17`.
+fn resolve_id(config: &ClusterConfig, id: &str) -> String {
+    let is_number = |text: &str| text.parse::<u64>().is_ok();
+    if let Some((symbol, number)) = id.rsplit_once('-').filter(|parts| is_number(parts.1))
+        && let Ok(symbol) = symbol.parse()
+    {
+        return format!("{}-{number}", resolve_symbol(config, symbol));
+    }
+    id.strip_prefix('#').filter(|number| is_number(number)).unwrap_or(id).to_owned()
 }
 
 /// Searches from `first_day_number`, by default the previous day. Fails if it finds no order.
@@ -197,6 +216,18 @@ pub fn fetch_traces(
         }
         result => result?,
     };
+    if traces.is_empty() {
+        let TraceFilter { id, symbol, session } = query.filter.clone();
+        let resolved_symbol = symbol.map(|symbol| resolve_symbol(config, symbol));
+        // A `ClOrdID` can be any text, so the id is first searched as it was typed.
+        let resolved_id =
+            if resolved_symbol == symbol { resolve_id(config, &id) } else { id.clone() };
+        if (resolved_symbol, &resolved_id) != (symbol, &id) {
+            let filter = TraceFilter { id: resolved_id, symbol: resolved_symbol, session };
+            return fetch_traces(config, filter, Some(first_day_number), timeouts);
+        }
+        check_action(config, OperatorAction::MassCancel { firm: None, session, symbol })?;
+    }
     ensure!(
         !traces.is_empty(),
         "the retained journal has no order {:?} since day {first_day_number}; \

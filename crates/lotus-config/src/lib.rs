@@ -35,8 +35,8 @@ pub use logins::{
 };
 pub use nodes::{ClusterFiles, write_cluster_files};
 pub use reference::{
-    Firm, ReferenceData, ReferencePrices, check_totals_row, escape_cell, read_firms,
-    read_instruments, update_firms, update_instruments,
+    Firm, ReferenceData, ReferencePrices, check_totals_row, describe_ignored_columns, escape_cell,
+    read_firms, read_instruments, update_firms, update_instruments,
 };
 pub use schedule::Schedule;
 pub use setting_keys::{SettingError, SettingOverride};

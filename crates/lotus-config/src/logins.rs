@@ -8,7 +8,7 @@ use lotus_types::{FirmId, Secret, SessionId};
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
-const COLUMNS: [&str; 4] = ["session", "firm", "secret", "secret_hash"];
+pub(crate) const COLUMNS: [&str; 4] = ["session", "firm", "secret", "secret_hash"];
 
 /// The credentials of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

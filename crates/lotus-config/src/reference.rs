@@ -145,6 +145,19 @@ fn format_firm(Firm { id, name }: &Firm) -> [String; 2] {
     [id.to_string(), escape_cell(name)]
 }
 
+/// Returns a warning for each of the instruments, firms and logins files, in that order, that has
+/// columns without an effect. Reading an invalid file reports its error.
+pub fn describe_ignored_columns(paths: [Option<&Path>; 3]) -> Vec<String> {
+    let tables: [(&[_], _); 3] =
+        [(&INSTRUMENT_COLUMNS, 3), (&FIRM_COLUMNS, 2), (&crate::logins::COLUMNS, 2)];
+    let warnings = paths.into_iter().zip(tables).filter_map(|(path, (columns, required_count))| {
+        TableReader::open_with_optional(path?, columns, required_count)
+            .ok()?
+            .describe_ignored_columns()
+    });
+    warnings.collect()
+}
+
 /// Reads all rows. `parse_row` returns each with its key, the value of the first of `columns`.
 pub(crate) fn read_unique_rows<Key: Copy + Display + Eq + Hash, Value>(
     path: &Path,

@@ -9,8 +9,15 @@ use std::time::{Duration, Instant};
 /// Just under the browsers' polling interval.
 const MAX_AGE: Duration = Duration::from_millis(800);
 
-/// A failure is kept like a value, so that it is not retried any sooner.
-type Entry<V> = Arc<Mutex<Option<(Instant, Result<V, String>)>>>;
+struct Answer<V> {
+    time: Instant,
+    /// A failure is kept like a value, so that it is not retried any sooner.
+    result: Result<V, String>,
+    /// The last value before a failure.
+    last_value: Option<V>,
+}
+
+type Entry<V> = Arc<Mutex<Option<Answer<V>>>>;
 
 /// Fetches at most `CAPACITY` values per [`MAX_AGE`], and refuses further keys.
 pub(crate) struct Cache<K, V, const CAPACITY: usize>(Mutex<BTreeMap<K, Entry<V>>>);
@@ -23,7 +30,7 @@ impl<K, V, const CAPACITY: usize> Default for Cache<K, V, CAPACITY> {
 
 impl<K: Ord, V: Clone, const CAPACITY: usize> Cache<K, V, CAPACITY> {
     /// Returns the value of `key` if it is recent at `now`, or else that of `fetch`, which receives
-    /// the outdated one. Concurrent callers with the same key wait for one fetch.
+    /// the last one. Concurrent callers with the same key wait for one fetch.
     pub fn get_or_fetch(
         &self,
         key: K,
@@ -33,13 +40,14 @@ impl<K: Ord, V: Clone, const CAPACITY: usize> Cache<K, V, CAPACITY> {
         let entry = self.reserve_entry(key, now)?;
         let mut slot = lock_mutex(&entry);
         let answer = match slot.take() {
-            Some(answer) if now - answer.0 < MAX_AGE => answer,
+            Some(answer) if now - answer.time < MAX_AGE => answer,
             outdated => {
-                let result = fetch(outdated.and_then(|(_, result)| result.ok()));
-                (now, result.map_err(|error| format!("{error:#}")))
+                let last_value = outdated.and_then(|old| old.result.ok().or(old.last_value));
+                let result = fetch(last_value.clone()).map_err(|error| format!("{error:#}"));
+                Answer { time: now, last_value: last_value.filter(|_| result.is_err()), result }
             }
         };
-        slot.insert(answer).1.clone().map_err(|message| anyhow!(message))
+        slot.insert(answer).result.clone().map_err(|message| anyhow!(message))
     }
 
     fn reserve_entry(&self, key: K, now: Instant) -> Result<Entry<V>> {
@@ -47,7 +55,7 @@ impl<K: Ord, V: Clone, const CAPACITY: usize> Cache<K, V, CAPACITY> {
         if entries.len() == CAPACITY && !entries.contains_key(&key) {
             entries.retain(|_, entry| {
                 Arc::strong_count(entry) > 1
-                    || lock_mutex(entry).as_ref().is_some_and(|answer| now - answer.0 < MAX_AGE)
+                    || lock_mutex(entry).as_ref().is_some_and(|answer| now - answer.time < MAX_AGE)
             });
             ensure!(entries.len() < CAPACITY, "more than {CAPACITY} different views are open");
         }
@@ -58,6 +66,17 @@ impl<K: Ord, V: Clone, const CAPACITY: usize> Cache<K, V, CAPACITY> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn passes_the_last_value_to_the_fetch_after_a_failure() {
+        let (cache, start) = (Cache::<u8, u8, 2>::default(), Instant::now());
+        cache.get_or_fetch(1, start, |_| Ok(10)).unwrap();
+        cache.get_or_fetch(1, start + MAX_AGE, |_| Err(anyhow!("down"))).unwrap_err();
+
+        let result = cache.get_or_fetch(1, start + 2 * MAX_AGE, |old| Ok(old.unwrap_or(0)));
+
+        assert_eq!(result.unwrap(), 10);
+    }
 
     #[test]
     fn fetches_each_key_once_per_period_and_refuses_keys_beyond_its_capacity() {

@@ -13,7 +13,10 @@ use lotus_runtime::{ChildPage, ChildQuery};
 use lotus_types::Symbol;
 use serde::Deserialize;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+/// After this, the book is shown with only the trades that the node has in memory.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct QueryCaches {
@@ -84,8 +87,17 @@ fn fetch_instrument(
 ) -> Result<InstrumentView> {
     let (after_feed_number, mut old_trades) =
         previous.map(|view| (view.feed_number, view.trades)).unwrap_or_default();
-    let query = InstrumentQuery { symbol: symbol.to_string(), after_feed_number };
+    let query =
+        InstrumentQuery { symbol: symbol.to_string(), after_feed_number, replays_log: false };
     let mut view: InstrumentView = client.post_json("/instrument", &query)?;
+    if view.needs_replay {
+        let query = InstrumentQuery { replays_log: true, ..query };
+        view = client
+            .clone()
+            .with_timeout(REPLAY_TIMEOUT)
+            .post_json("/instrument", &query)
+            .unwrap_or(view);
+    }
     // A replica that is behind the previous one will report these again.
     old_trades.retain(|trade| view.is_contiguous && trade.feed_number <= view.feed_number);
     old_trades.retain(|trade| !view.broken_sequences.contains(&trade.sequence));

@@ -142,8 +142,8 @@ impl FeedServer {
         let Some(live) = stream.get_live() else { return RecentTrades::default() };
         let positions = live.log.get_positions().rev().filter(|number| numbers.contains(number));
         let frames = positions.filter_map(|number| live.log.get_message(number));
-        let is_contiguous = live.log.get_positions().start <= *numbers.start();
-        RecentTrades { is_contiguous, ..RecentTrades::collect(frames, symbol, max_count) }
+        let first_number = Some(live.log.get_positions().start);
+        RecentTrades { first_number, ..RecentTrades::collect(frames, symbol, max_count) }
     }
 
     /// Starts a process from `create_process` for each connection to `address`.

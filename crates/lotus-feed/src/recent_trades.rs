@@ -1,4 +1,4 @@
-//! The latest trades of an instrument, from the feed messages in memory.
+//! The latest trades of an instrument, from its feed messages.
 
 use lotus_protocol::ServerMessage;
 use lotus_types::{FeedEvent, FeedMessage, Price, Quantity, Sequence, Side, Symbol};
@@ -25,8 +25,8 @@ pub struct RecentTrades {
     pub trades: Vec<RecentTrade>,
     /// The trades that these messages break, which can be older than the range.
     pub broken_sequences: Vec<Sequence>,
-    /// Whether the start of the range is in memory.
-    pub is_contiguous: bool,
+    /// The first feed number that was available, if any was.
+    pub first_number: Option<u64>,
 }
 
 impl RecentTrades {
@@ -40,6 +40,11 @@ impl RecentTrades {
             (ServerMessage::Feed(message), _) if message.symbol == symbol => Some(message),
             _ => None,
         });
+        Self::from_messages(messages, max_count)
+    }
+
+    /// Reads the `messages` of one instrument, newest first, until it has `max_count` trades.
+    pub fn from_messages(messages: impl Iterator<Item = FeedMessage>, max_count: usize) -> Self {
         let mut result = Self::default();
         for FeedMessage { number: feed_number, timestamp, sequence, event, .. } in messages {
             match event {

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, bail};
 use lotus_access::{FirmRecord, RecordKey, ReferenceChange, ReferenceRecord};
-use lotus_config::{ClusterConfig, Settings};
-use lotus_types::FirmId;
+use lotus_config::{ClusterConfig, SettingOverride, Settings};
+use lotus_types::{FirmId, Symbol};
 use std::collections::BTreeMap;
 
 /// The venue's settings, instruments, firms and logins.
@@ -71,6 +71,27 @@ impl Directory {
     /// Returns the venue settings in effect, together with the node settings of `file_settings`.
     pub fn resolve_settings(&self, file_settings: &Settings) -> Result<Settings> {
         Ok(file_settings.with_venue_settings(self.get_settings_text()?)?)
+    }
+
+    /// Applies `overrides` to the venue settings. Returns the change and the new settings.
+    pub fn prepare_settings_change(
+        &self,
+        config: &ClusterConfig,
+        overrides: &[SettingOverride],
+    ) -> Result<(ReferenceChange, Settings)> {
+        let mut settings = self.resolve_settings(&config.settings)?;
+        settings.apply_overrides(overrides)?;
+        Ok((self.create_settings_change(config, &settings)?, settings))
+    }
+
+    /// Returns the only instrument whose symbol equals `symbol` apart from letter case, or else
+    /// `symbol` itself.
+    pub fn resolve_symbol(&self, symbol: Symbol) -> Symbol {
+        let matches = Vec::from_iter(self.records.keys().filter_map(|key| match *key {
+            RecordKey::Instrument(other) if other.0.eq_ignore_ascii_case(&symbol.0) => Some(other),
+            _ => None,
+        }));
+        if let [only] = matches[..] { only } else { symbol }
     }
 
     /// Validates `settings`, and returns the change that puts their venue settings into effect.

@@ -77,6 +77,13 @@ impl ReferenceFiles {
         Ok(files)
     }
 
+    /// Returns a warning for each of the files that has columns without an effect.
+    pub fn describe_ignored_columns(config: &ClusterConfig) -> Vec<String> {
+        lotus_config::describe_ignored_columns(
+            list_paths(config).each_ref().map(|path| Some(&**path)),
+        )
+    }
+
     fn load_logins(
         &mut self,
         config: &ClusterConfig,

@@ -131,15 +131,12 @@ impl Directory {
     }
 }
 
-/// Applies `overrides` to the venue settings in effect. Returns the change and the new settings.
+/// Calls [`Directory::prepare_settings_change`] on what is in effect.
 pub fn prepare_settings_change(
     config: &ClusterConfig,
     overrides: &[SettingOverride],
 ) -> Result<(ReferenceChange, Settings)> {
-    let directory = Directory::fetch(config)?;
-    let mut settings = directory.resolve_settings(&config.settings)?;
-    settings.apply_overrides(overrides)?;
-    Ok((directory.create_settings_change(config, &settings)?, settings))
+    Directory::fetch(config)?.prepare_settings_change(config, overrides)
 }
 
 /// Waits until `version` is in effect in every partition and on every connected node. Returns the

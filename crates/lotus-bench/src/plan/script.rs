@@ -134,6 +134,9 @@ impl Script {
     fn read(path: &Path) -> Result<Self, ConfigError> {
         let columns = [&SCRIPT_COLUMNS[..], &["sequence"]].concat();
         let mut reader = TableReader::open_with_optional(path, &columns, SCRIPT_COLUMNS.len())?;
+        if let Some(warning) = reader.describe_ignored_columns() {
+            eprintln!("warning: {warning}");
+        }
         if reader.has_column(SEQUENCE) {
             return Self::read_export(path, reader);
         }

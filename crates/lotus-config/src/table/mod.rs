@@ -1,8 +1,8 @@
 //! A streaming reader for CSV files as people and spreadsheets save them.
 //!
 //! It accepts a byte-order mark; LF, CRLF or CR; commas, semicolons, tabs or `|`; title rows above
-//! the header; header names in any case, spacing and order; extra columns; and empty rows. Memory
-//! is constant, and reading a row of plain values does not allocate.
+//! the header; header names in any case, spacing and order; extra columns, which the caller should
+//! name; and empty rows. Memory is constant, and reading a row of plain values does not allocate.
 
 mod number;
 mod records;
@@ -41,12 +41,15 @@ pub struct TableReader {
     header: Header,
 }
 
+#[derive(Default)]
 struct Header {
     delimiter: u8,
     line: u64,
     field_count: usize,
     /// The requested columns that were found, each with its field index.
     columns: Vec<(&'static str, usize)>,
+    /// The names of the other columns.
+    ignored_names: Vec<String>,
 }
 
 impl TableReader {
@@ -83,6 +86,17 @@ impl TableReader {
     /// Returns whether the header has the optional `column`.
     pub fn has_column(&self, column: usize) -> bool {
         self.header.columns[column].1 != ABSENT_INDEX
+    }
+
+    /// Returns a warning that names the columns which were not requested, if there are any. One may
+    /// be a misspelling of an optional column, or a setting that its author expects to apply.
+    pub fn describe_ignored_columns(&self) -> Option<String> {
+        let Header { ignored_names, columns, line, .. } = &self.header;
+        let known_names = Vec::from_iter(columns.iter().map(|&(name, _)| name)).join(", ");
+        let cause =
+            format!("ignoring the columns {ignored_names:?}; only {known_names} have an effect");
+        let warning = ConfigError::new(&self.path, cause).with_line(*line);
+        (!ignored_names.is_empty()).then(|| warning.to_string())
     }
 
     /// Returns the next row that is not empty, or `None` at the end of the file.
@@ -213,7 +227,7 @@ fn find_header(
     required_count: usize,
 ) -> Result<Header, ConfigError> {
     let (columns, optional_columns) = columns.split_at(required_count);
-    let mut closest = Header { delimiter: b',', line: 1, field_count: 0, columns: Vec::new() };
+    let mut closest = Header { delimiter: b',', line: 1, ..Header::default() };
     for delimiter in DELIMITERS {
         let mut records = RecordReader::new(prefix, delimiter);
         while records.read_record() == Ok(true) {
@@ -226,7 +240,8 @@ fn find_header(
                 Some((column, names.iter().position(|name| *name == expected_name)?))
             };
             let found: Vec<_> = columns.iter().filter_map(find_column).collect();
-            let mut header = Header { delimiter, line, field_count, columns: found };
+            let mut header =
+                Header { delimiter, line, field_count, columns: found, ignored_names: Vec::new() };
             if header.columns.len() == columns.len() {
                 let find_optional = |column| find_column(column).unwrap_or((column, ABSENT_INDEX));
                 header.columns.extend(optional_columns.iter().map(find_optional));
@@ -237,6 +252,13 @@ fn find_header(
                     let cause = format!("the header has the column {column} twice");
                     return Err(ConfigError::new(path, cause).with_line(line));
                 }
+                header.ignored_names = (0..field_count)
+                    .filter(|&index| header.columns.iter().all(|column| column.1 != index))
+                    .map(|index| {
+                        String::from_utf8_lossy(records.record.get_field(index)).into_owned()
+                    })
+                    .filter(|name| !name.is_empty())
+                    .collect();
                 return Ok(header);
             } else if header.columns.len() > closest.columns.len() {
                 closest = header;

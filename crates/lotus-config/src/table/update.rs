@@ -17,7 +17,7 @@ pub(crate) fn update_table<Value, const COLUMN_COUNT: usize>(
     values: &[Value],
     format_row: impl Fn(&Value, u8) -> [String; COLUMN_COUNT],
 ) -> Result<(), ConfigError> {
-    let Header { delimiter, line: header_line, mut field_count, mut columns } =
+    let Header { delimiter, line: header_line, mut field_count, mut columns, .. } =
         TableReader::open_with_optional(path, &columns, required_count)?.header;
     let rows = Vec::from_iter(values.iter().map(|value| format_row(value, delimiter)));
     let mut added_names = Vec::new();

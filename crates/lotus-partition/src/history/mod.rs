@@ -14,6 +14,7 @@ mod log_view;
 mod order_queries;
 mod queries;
 mod rebuild;
+mod recent_feed;
 mod replay;
 mod report_scans;
 mod ring;

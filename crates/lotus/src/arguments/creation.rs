@@ -117,6 +117,8 @@ impl CreationArguments {
         mut data: ReferenceData,
         create_secret: fn() -> Secret,
     ) -> Result<ReferenceData> {
+        let paths = [&self.instruments, &self.firms, &self.logins].map(Option::as_deref);
+        crate::output::print_warnings(lotus_config::describe_ignored_columns(paths));
         if let Some(path) = &self.instruments {
             let existing = std::mem::take(&mut data.instruments);
             let is_known = |symbol| existing.iter().any(|instrument| instrument.symbol == symbol);

@@ -2,13 +2,15 @@
 
 use super::UsageError;
 use crate::arguments::{CreationArguments, START_TIMEOUT};
-use crate::output::{open_text_output, print_json, run_with_progress};
+use crate::output::{
+    open_text_output, print_diagnostic, print_json, print_warnings, run_with_progress,
+};
 use anyhow::{Result, ensure};
 use lotus_access::{ListingRecord, ReferenceRecord};
 use lotus_admin::{Interrupt, LocalCluster, NodeAdministration, ReferenceFiles};
 use lotus_config::{ClusterConfig, MAX_NODE_COUNT, SettingOverride};
 use serde_json::json;
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -41,20 +43,23 @@ pub fn run(arguments: Arguments) -> Result<()> {
             arguments.creation.create_options(arguments.nodes.unwrap_or(DEFAULT_NODE_COUNT))?;
         LocalCluster::create(&arguments.directory, &options)?
     };
+    print_warnings(ReferenceFiles::describe_ignored_columns(cluster.get_config()));
     cluster.start()?;
     let status = run_with_progress("Starting the cluster", || {
         cluster.wait_until_trading(START_TIMEOUT, || interrupt.check())
     })?;
     if is_restart {
-        NodeAdministration { config: cluster.get_config().clone(), status }
-            .store_missing_removals()?;
+        let mut nodes = NodeAdministration { config: cluster.get_config().clone(), status };
+        let error = nodes.store_missing_removals().err();
+        print_warnings(
+            error.map(|error| format!("the cluster file lists removed nodes: {error:#}")),
+        );
+        // This alone stops a cluster that trades, which must not keep settings that were overridden.
         change_venue_settings(cluster.get_config(), &arguments.creation)?;
     }
     // The file has any setting that was just changed.
     let config = ClusterConfig::load(&cluster.get_config().path)?;
-    if let Some(warning) = super::doctor::find_deadline_warning(&config) {
-        writeln!(io::stderr(), "warning: {warning}")?;
-    }
+    print_warnings(super::doctor::find_deadline_warning(&config));
     if arguments.detach {
         cluster.detach()?;
         return print_usage(&config, &arguments);
@@ -111,7 +116,8 @@ fn change_venue_settings(config: &ClusterConfig, creation: &CreationArguments) -
     if creation.settings.iter().any(SettingOverride::is_venue_setting) {
         let lock = ReferenceFiles::lock_directory(config, START_TIMEOUT)?;
         let config = &ClusterConfig::load(&config.path)?;
-        let (change, _) = lotus_admin::prepare_settings_change(config, &creation.settings)?;
+        let venue = lotus_admin::Directory::fetch_with_timeout(config, START_TIMEOUT)?;
+        let (change, _) = venue.prepare_settings_change(config, &creation.settings)?;
         let (version, _) = lotus_admin::commit_reference_changes(config, &[change], START_TIMEOUT)?;
         lotus_config::update_settings(config, &creation.apply_settings(config.settings.clone())?)?;
         drop(lock);
@@ -122,8 +128,13 @@ fn change_venue_settings(config: &ClusterConfig, creation: &CreationArguments) -
 
 fn print_usage(config: &ClusterConfig, arguments: &Arguments) -> Result<()> {
     let directory = arguments.directory.display();
-    let venue = lotus_admin::Directory::fetch(config)?;
-    let instruments = Vec::from_iter(venue.iterate_records().filter_map(|record| match record {
+    // The instruments only improve the hints, so a stall of the nodes must not fail the start.
+    let venue = lotus_admin::Directory::fetch(config);
+    print_warnings(
+        venue.as_ref().err().map(|error| format!("cannot list the instruments: {error:#}")),
+    );
+    let records = venue.iter().flat_map(lotus_admin::Directory::iterate_records);
+    let instruments = Vec::from_iter(records.filter_map(|record| match record {
         ReferenceRecord::Listing(ListingRecord { instrument, is_delisted: false, .. }) => {
             Some(instrument).filter(|instrument| !instrument.symbol.is_reserved())
         }
@@ -133,10 +144,10 @@ fn print_usage(config: &ClusterConfig, arguments: &Arguments) -> Result<()> {
     let mut output = open_text_output();
     writeln!(
         output,
-        "The cluster in {directory} is trading: {} nodes, {} partitions, {} instruments.",
+        "The cluster in {directory} is trading: {} nodes, {} partitions{}.",
         config.iterate_members().count(),
         config.partition_count,
-        instruments.len(),
+        venue.as_ref().map(|_| format!(", {} instruments", instruments.len())).unwrap_or_default(),
     )?;
     if let Some(address) = config.list_fix_addresses().first() {
         writeln!(output, "FIX 4.4 is at {address}; `lotus status` lists every gateway.")?;
@@ -165,7 +176,7 @@ fn monitor_nodes(cluster: &LocalCluster, interrupt: &Interrupt) -> Result<()> {
         let nodes = cluster.list_running_nodes()?;
         let exited_nodes = previous_nodes.iter().filter(|node| !nodes.contains(node));
         for error in exited_nodes.filter_map(|&node| cluster.check_running(node).err()) {
-            writeln!(io::stderr(), "{error}")?;
+            print_diagnostic(error);
         }
         if nodes.is_empty() || interrupt.check().is_err() {
             return Ok(());

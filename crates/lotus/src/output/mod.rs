@@ -44,6 +44,11 @@ pub fn print_diagnostic(text: impl Display) {
     let _ = writeln!(io::stderr(), "{text}");
 }
 
+/// Prints each of `warnings` with [`print_diagnostic`].
+pub fn print_warnings(warnings: impl IntoIterator<Item = String>) {
+    warnings.into_iter().for_each(|warning| print_diagnostic(format_args!("warning: {warning}")));
+}
+
 /// Returns the stream for instructions to the user, which `--json` moves to standard error.
 pub fn open_text_output() -> Box<dyn Write> {
     if IS_JSON.load(Ordering::Relaxed) { Box::new(io::stderr()) } else { Box::new(io::stdout()) }

@@ -87,7 +87,7 @@ fn searches_open_orders_by_every_field_and_names_a_mistyped_one() {
     let list = console.run_search("orders", ["", "AAPL", "2"]).unwrap();
 
     assert_eq!((&list["total_count"], &list["orders"][0]["order_id"]), (&1.into(), &"2".into()));
-    assert!(console.run_search("orders", ["", "aapl", ""]).unwrap_err().contains("is not listed"));
+    assert!(console.run_search("orders", ["", "APPL", ""]).unwrap_err().contains("is not listed"));
     for kind in ["orders", "connections"] {
         assert!(
             console.run_search(kind, ["99", "", ""]).unwrap_err().contains("99 does not exist")
@@ -257,4 +257,40 @@ fn cancels_a_listed_order_but_not_a_later_one_with_its_id() {
     assert!(console.call_api("action", stale_cancel).unwrap_err().contains("Nothing was canceled"));
 
     assert_eq!(console.call_api("action", current_cancel).unwrap(), "The order is canceled.");
+}
+
+#[test]
+fn shows_the_recent_trades_after_every_replica_has_restarted() {
+    let venue = Venue::start();
+    for order in ["sell AAPL 12 9 --session 1", "buy AAPL 5 9", "buy AAPL 7 9"] {
+        venue.run_command(&format!("order new {order} {RETRIES}"), 0);
+    }
+    venue.run_operator_command("admin break-trade AAPL 3", 0);
+    let console = Console::start(&venue);
+    console.wait_for_trades(&["7"]);
+
+    for node in 0..3 {
+        venue.wait_until_replicated();
+        venue.cluster.stop_nodes(&[node]).unwrap();
+        venue.cluster.start_node(node).unwrap();
+    }
+
+    venue.wait_until_replicated();
+    console.wait_for_trades(&["7"]);
+    Console::start(&venue).wait_for_trades(&["7"]);
+}
+
+#[test]
+fn finds_an_order_by_a_symbol_in_another_letter_case_or_a_number_sign() {
+    let venue = Venue::start();
+    venue.run_command(&format!("order new buy AAPL 5 9 --order-id 9 {RETRIES}"), 0);
+    let console = Console::start(&venue);
+
+    for fields in [["", "aapl", "9"], ["", "", "#9"], ["", "aapl", "#9"], ["", "", "aapl-1"]] {
+        let traces = retry_until_ok(|| console.run_search("traces", fields));
+        assert_eq!(traces[0]["venue_order_id"], "AAPL-1", "{fields:?}");
+    }
+    assert_eq!(retry_until_ok(|| console.run_search("orders", ["", "aapl", ""]))["total_count"], 1);
+    let error = console.run_search("traces", ["", "MISSING", "9"]).unwrap_err();
+    assert!(error.contains("MISSING is not listed"), "{error}");
 }

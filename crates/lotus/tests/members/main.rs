@@ -34,4 +34,5 @@ mod soup;
 mod storage;
 mod tls_failover;
 mod trading_day;
+mod unreachable_admin;
 mod venue;

@@ -115,6 +115,7 @@ fn apply_files(target: &Target, is_confirmed: bool) -> Result<()> {
     let config = target.load_config()?;
     let directory = Directory::fetch_with_logins(&config)?;
     let files = ReferenceFiles::load_with_new_secrets(&config, &directory)?;
+    crate::output::print_warnings(ReferenceFiles::describe_ignored_columns(&config));
     if let Err(error) = config.check_logins_link() {
         eprintln!("warning: {error}");
     }

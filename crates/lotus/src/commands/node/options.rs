@@ -85,6 +85,9 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
         },
         feed_addresses: config.nodes.iter().map(|node| node.feed_address).collect(),
         load_initial_records: Rc::new(move || {
+            for warning in lotus_admin::ReferenceFiles::describe_ignored_columns(&loader_config) {
+                tracing::warn!("{warning}");
+            }
             let records = lotus_admin::load_initial_records(&loader_config);
             if loader_config.is_restored && matches!(records, Ok(None)) {
                 tracing::warn!(

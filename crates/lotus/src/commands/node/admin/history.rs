@@ -37,13 +37,16 @@ pub(super) fn create_routes() -> Router<Api> {
 }
 
 impl Api {
-    async fn capture_history(&self, partition: PartitionId) -> Result<History, ApiError> {
+    pub(super) async fn capture_history(
+        &self,
+        partition: PartitionId,
+    ) -> Result<History, ApiError> {
         let history = self.execute(move |running| running.node.capture_history(partition)).await?;
         let message = format!("the node has no current replica of partition {partition}");
         history.ok_or((StatusCode::SERVICE_UNAVAILABLE, message))
     }
 
-    async fn run_scan<R: Send + 'static>(
+    pub(super) async fn run_scan<R: Send + 'static>(
         &self,
         scan: impl FnOnce() -> Result<R, HistoryError> + Send + 'static,
     ) -> Result<R, ApiError> {

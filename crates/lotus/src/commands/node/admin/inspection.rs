@@ -9,6 +9,7 @@ use axum::{Json, Router};
 use lotus_admin::{InstrumentQuery, InstrumentView, MAX_RECENT_TRADE_COUNT, TradeView};
 use lotus_admin::{NodeSample, SampleCursor};
 use lotus_feed::RecentTrade;
+use lotus_feed::RecentTrades;
 use lotus_node::ConnectionView;
 use lotus_runtime::{ChildPage, ChildQuery};
 use lotus_types::{PartitionId, Price};
@@ -121,21 +122,35 @@ async fn list_symbols(State(api): State<Api>, Path(id): Path<u16>) -> Answer<Vec
     }
 }
 
+/// The feed messages of a partition that a replay searches for trades. A node that has been running
+/// has more in memory, so it needs no replay.
+const RECENT_MESSAGE_COUNT: u64 = 30_000;
+
 async fn read_instrument(
     State(api): State<Api>,
-    Json(InstrumentQuery { symbol, after_feed_number }): Json<InstrumentQuery>,
+    Json(InstrumentQuery { symbol, after_feed_number, replays_log }): Json<InstrumentQuery>,
     partition_count: u16,
 ) -> Answer<InstrumentView> {
     let symbol = super::faults::parse_symbol(&symbol)?;
     let id = symbol.get_partition(partition_count);
     let depth = api.execute(move |running| running.node.read_depth(id, symbol)).await?;
     let depth = depth.ok_or_else(|| create_not_found("book"))?;
-    let numbers = after_feed_number.saturating_add(1)..=depth.feed_number;
-    let lotus_feed::RecentTrades { trades, broken_sequences, is_contiguous } = api
-        .execute_on_feed(move |feed| {
-            feed.server.list_trades(symbol, numbers, MAX_RECENT_TRADE_COUNT)
+    let (start, end) = (after_feed_number.saturating_add(1), depth.feed_number);
+    let recent_start = start.max(end.saturating_sub(RECENT_MESSAGE_COUNT));
+    let RecentTrades { trades, broken_sequences, first_number } = if replays_log {
+        let history = api.capture_history(id).await?;
+        let scan = move || history.find_instrument_messages(symbol, recent_start..=end);
+        let (first_number, messages) = api.run_scan(scan).await?;
+        let trades =
+            RecentTrades::from_messages(messages.into_iter().rev(), MAX_RECENT_TRADE_COUNT);
+        RecentTrades { first_number: Some(first_number), ..trades }
+    } else {
+        api.execute_on_feed(move |feed| {
+            feed.server.list_trades(symbol, start..=end, MAX_RECENT_TRADE_COUNT)
         })
-        .await?;
+        .await?
+    };
+    let first_number = first_number.unwrap_or(end + 1);
     let format_level =
         |(price, quantity): (Price, u128)| (price.format_decimal(), quantity.to_string());
     let [bids, offers] = depth.levels.map(|levels| levels.into_iter().map(format_level).collect());
@@ -149,7 +164,8 @@ async fn read_instrument(
         offers,
         trades: trades.into_iter().map(format_trade).collect(),
         broken_sequences,
-        is_contiguous,
+        is_contiguous: first_number <= start,
+        needs_replay: first_number > recent_start,
     }))
 }
 

@@ -1,0 +1,45 @@
+//! What the commands do with a healthy cluster whose admin API does not answer.
+
+use crate::common::{ChildGuard, create_command, wait_for_line};
+use crate::node_commands::intercept_commands;
+use crate::reference_data::edit_file;
+use crate::venue::*;
+use std::process::Stdio;
+
+#[test]
+fn reports_partitions_as_unknown_if_only_the_admin_ports_are_unreachable() {
+    let venue = Venue::start();
+    venue.wait_for_status(|status| {
+        status.is_replicated()
+            && status.partitions.iter().any(|partition| partition.leader != Some(2))
+    });
+    let (closed_addresses, _reservation) = lotus_admin::reserve_addresses().unwrap();
+    for (node, address) in venue.cluster.get_config().nodes[..2].iter().zip(closed_addresses) {
+        edit_file(&venue, "cluster.toml", |text| {
+            text.replace(&node.admin_address.to_string(), &address.to_string())
+        });
+    }
+
+    let output = venue.run_operator_command("status", 0);
+
+    let expected = "are unknown from here, because the admin ports of nodes [0, 1] do not answer";
+    assert!(output.contains(expected), "{output}");
+    assert!(!output.contains("quorum") && !output.contains(" down "), "{output}");
+}
+
+#[test]
+fn keeps_the_cluster_running_if_up_cannot_read_the_instruments() {
+    let venue = Venue::start();
+    for node in 0..3 {
+        intercept_commands(&venue, node, |line| {
+            line.contains("/reference/").then(|| "?".to_owned())
+        });
+    }
+
+    let output = venue.run_operator_command("up --detach", 0);
+
+    assert!(output.contains("is trading: 3 nodes, 3 partitions."), "{output}");
+    let mut command = create_command("up --dir");
+    let command = command.arg(venue.directory.path()).stdout(Stdio::piped());
+    wait_for_line(&mut ChildGuard(command.spawn().unwrap()).0.stdout, "Press Ctrl-C");
+}
