@@ -30,7 +30,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// The version of the description and of the set of files.
-const BACKUP_FORMAT_VERSION: u16 = 3;
+const BACKUP_FORMAT_VERSION: u16 = 4;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const PARTITION_TIMEOUT: Duration = Duration::from_hours(12);
 

@@ -155,7 +155,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
             low.price
         } else if let Some(reference_price) = self.head.state.reference_price {
             let tick_size = self.head.state.instrument.tick_size.0;
-            let step = if self.store.pool.has_format_3_rules { tick_size.max(1) } else { 1 };
+            let step = if self.store.pool.rules_version >= 3 { tick_size.max(1) } else { 1 };
             Price((reference_price.0 + (step - 1) / 2) / step * step).clamp(low.price, high.price)
         } else {
             let half = (high.price.0 - low.price.0) / 2;

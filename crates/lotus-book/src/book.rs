@@ -192,9 +192,9 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
 }
 
 impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
-    /// Makes every book of the pool follow the rules of format 3.
-    pub fn start_format_3(&mut self) {
-        self.store.pool.has_format_3_rules = true;
+    /// Makes every book of the pool follow the rules of `version`.
+    pub fn set_rules_version(&mut self, version: u16) {
+        self.store.pool.rules_version = version;
     }
 
     /// Changes the tick and lot size for later requests. Resting orders stay as they are.

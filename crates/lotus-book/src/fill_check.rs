@@ -182,7 +182,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
 
     /// Returns whether the offers that `purchase` cancels can decide if it exceeds its `max_price`.
     fn needs_own_offers(&self, purchase: MarketPurchase) -> bool {
-        self.store.pool.has_format_3_rules
+        self.store.pool.rules_version >= 3
             && self.get_prevention(purchase.options) == SelfTradePrevention::CancelResting
             && self.sum_allowed_offers(purchase.max_price, None).is_some()
     }

@@ -20,8 +20,8 @@ pub type BookIndex = u32;
 /// Stores the orders and price levels of any number of books. They can be changed only through the
 /// [`BookHead`](crate::BookHead) of their book. Vacated memory serves any book of the pool.
 pub struct OrderPool {
-    /// Whether the books follow the rules of format 3. A book's encoding does not include it.
-    pub has_format_3_rules: bool,
+    /// The rules version that the books follow. A book's encoding does not include it.
+    pub rules_version: u16,
     pub(crate) orders: Arena<QueuedOrder>,
     pub(crate) extensions: Arena<Extension>,
     pub(crate) index: HashIndex,
@@ -117,7 +117,7 @@ impl OrderPool {
     /// unpredictable to them. It has no effect on events or on the encoding.
     pub fn new(hash_seed: u64) -> Self {
         Self {
-            has_format_3_rules: false,
+            rules_version: 0,
             orders: Arena::new(),
             extensions: Arena::new(),
             index: HashIndex::new(hash_seed),

@@ -38,8 +38,8 @@ impl BookPair {
     fn new() -> Self {
         let (book, reference) = (Book::new(INSTRUMENT, 1), ReferenceBook::new(INSTRUMENT));
         let mut pair = Self { book, reference, timestamp: 0 };
-        pair.book.start_format_3();
-        pair.reference.has_format_3_rules = true;
+        pair.book.set_rules_version(u16::MAX);
+        pair.reference.rules_version = u16::MAX;
         let rules = TradingRules { has_extended_range: true, ..TradingRules::default() };
         pair.run_step(Step::Control(BookControl::SetRules(rules)));
         pair
@@ -72,7 +72,7 @@ impl BookPair {
                 let (mut bytes, mut restored_bytes) = (Vec::new(), Vec::new());
                 self.book.encode(&mut bytes);
                 self.book = Book::decode(&bytes, lotus_book::SNAPSHOT_VERSION, hash_seed).unwrap();
-                self.book.start_format_3();
+                self.book.set_rules_version(u16::MAX);
                 self.book.encode(&mut restored_bytes);
                 assert_eq!(restored_bytes, bytes);
             }

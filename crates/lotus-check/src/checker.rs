@@ -133,7 +133,7 @@ impl PartitionChecker {
                     add_violation!(self.violations, "a command was skipped in {symbol}");
                 }
             }
-            JournalRecord::Format3Started => self.model.start_format_3(),
+            JournalRecord::RulesVersion(version) => self.model.set_rules_version(*version),
             JournalRecord::MarketPhase(_, phase) => self.model.day.market_phase = *phase,
             JournalRecord::DayEnded(boundary) => {
                 self.model.check_day_boundary(boundary, &mut self.violations);

@@ -21,7 +21,7 @@ pub(crate) struct JournalModel {
     pub(crate) books: FxHashMap<Symbol, ReferenceBook>,
     /// Log timestamp of the last request.
     last_timestamp: Timestamp,
-    has_format_3_rules: bool,
+    rules_version: u16,
     pub(crate) protection: ProtectionModel,
     pub(crate) day: DayModel,
     pub(crate) breaks: BreakModel,
@@ -90,12 +90,12 @@ impl JournalModel {
                 self.protection.symbols.push(instrument.symbol);
                 ReferenceBook::new(instrument)
             })
-            .has_format_3_rules = self.has_format_3_rules;
+            .rules_version = self.rules_version;
     }
 
-    pub(crate) fn start_format_3(&mut self) {
-        self.has_format_3_rules = true;
-        self.books.values_mut().for_each(|book| book.has_format_3_rules = true);
+    pub(crate) fn set_rules_version(&mut self, version: u16) {
+        self.rules_version = version;
+        self.books.values_mut().for_each(|book| book.rules_version = version);
     }
 
     pub(crate) fn check_request(&mut self, applied: &AppliedRequest, violations: &mut Violations) {

@@ -50,7 +50,7 @@ impl DayModel {
         };
         let is_outside_collar = |phase| {
             let price = book.find_uncross_price(phase);
-            let is_closing = phase == TradingPhase::Closed && book.has_format_3_rules;
+            let is_closing = phase == TradingPhase::Closed && book.rules_version >= 3;
             let extension_count = if is_closing { extension_count.min(2) } else { extension_count };
             price.is_some_and(|price| book.is_outside_collar(price, extension_count, is_closing))
         };

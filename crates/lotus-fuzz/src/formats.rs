@@ -201,6 +201,7 @@ pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
     let setup = [
         Command::StartFormat2,
         Command::StartFormat3,
+        Command::SetRules(lotus_ledger::RULES_VERSION),
         Command::List(Listing { instrument, partition_count: 1 }),
         Command::Fence { gateway, nonce: 7 },
         Command::Attach(gateway, create_attach().into()),

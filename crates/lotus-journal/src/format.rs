@@ -47,7 +47,7 @@ use crate::{
 };
 
 /// The version of all formats in this module. Files of every earlier version are read too.
-pub const FORMAT_VERSION: u16 = 3;
+pub const FORMAT_VERSION: u16 = 4;
 /// Size of a file header.
 pub const FILE_HEADER_SIZE: usize = 64;
 /// Size of a frame header.

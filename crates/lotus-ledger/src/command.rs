@@ -61,7 +61,7 @@ pub enum Command {
     Market(MarketCommand),
     /// Has no effect. Only format 1 logs it.
     Format1ClusterId([u8; 16]),
-    /// Later commands follow the rules of format 2, and earlier ones those of format 1.
+    /// `SetRules(2)`, as formats 2 and 3 log it.
     StartFormat2,
     /// Follows a restore or a forced recovery.
     StartGeneration(GenerationStart),
@@ -69,7 +69,7 @@ pub enum Command {
     Attach(NodeId, AttachBatch),
     /// Tells the gateway whether a report exists. It changes nothing.
     CheckClaim(NodeId, ReportClaim),
-    /// Later commands follow the rules of format 3. It follows [`Command::StartFormat2`].
+    /// `SetRules(3)`, as format 3 logs it.
     StartFormat3,
     /// Follows a [`Command::StartGeneration`] in its entry. If that starts a generation, the member
     /// requests in the entries at these indexes have no effect.
@@ -77,6 +77,8 @@ pub enum Command {
     /// Rejects a FIX request for its symbol, so that every later connection finds that outcome. The
     /// request has no `instrument` and no earlier ids.
     RejectUnlisted(Symbol, RequestCommand),
+    /// Later commands follow this [rules version](crate::RULES_VERSION), unless a higher one is set.
+    SetRules(u16),
 }
 
 /// Lists an instrument if a locate code is left, or changes its tick and lot size.

@@ -91,7 +91,7 @@ impl Ledger {
                 return Ok(false);
             }
         }
-        if self.has_format_3_rules && !self.pending_skips.contains(&step.position) {
+        if self.rules_version >= 3 && !self.pending_skips.contains(&step.position) {
             self.charge_scan(
                 origin.session,
                 step.read_book(instrument, |book| book.get_scan_length())?,

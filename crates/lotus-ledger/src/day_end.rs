@@ -89,7 +89,7 @@ impl Ledger {
             step.read_book(instrument, |book| {
                 restatement.apply_step(&mut self.itch, book, step.timestamp)
             })?;
-        } else if self.has_format_3_rules && self.itch.sessions.is_behind(day_number) {
+        } else if self.rules_version >= 3 && self.itch.sessions.is_behind(day_number) {
             *restatement = self.itch.start_next_session(step.timestamp);
         } else {
             return Ok(true);

@@ -129,7 +129,7 @@ impl Ledger {
             |header| match header {
                 EntryHeader::Commands { timestamp } => {
                     self.log_time = self.log_time.max(timestamp);
-                    if self.has_format_2_rules {
+                    if self.rules_version >= 2 {
                         self.event_accounts.advance_time(timestamp);
                     }
                 }

@@ -81,7 +81,7 @@ impl Ledger {
 
     /// Charges `count` events to the firm of `session`.
     pub(crate) fn charge_events(&mut self, session: SessionId, count: usize) {
-        if !self.has_format_2_rules || count == 0 {
+        if self.rules_version < 2 || count == 0 {
             return;
         }
         let EventAccounts { time, debt_end, full_times, .. } = &mut self.event_accounts;

@@ -16,7 +16,6 @@ mod event_allowance;
 mod exempt_orders;
 mod firm_sessions;
 mod format1;
-mod format2;
 mod generation;
 mod itch;
 mod labels;
@@ -26,6 +25,7 @@ mod output;
 pub mod packing;
 mod protection;
 mod renames;
+mod rules_version;
 mod session_map;
 mod sessions;
 mod snapshot;
@@ -33,6 +33,7 @@ mod snapshot;
 mod tests;
 mod trading_day;
 mod uncross;
+mod versioned;
 
 pub use attach::{Attach, AttachBatch, AttachError, AttachReply, Attached, ReportClaim};
 pub use books::{Books, PlainBooks};
@@ -49,6 +50,7 @@ pub use market::{EXPIRIES_PER_COMMAND, MAX_UNCROSS_DELAY_MS, MarketCommand};
 pub use output::{GatewayState, OutputSink, RoutedReport};
 pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
 pub use renames::{ChainState, Renames};
+pub use rules_version::RULES_VERSION;
 pub use sessions::SessionRecord;
 pub use snapshot::Replay;
 pub use trading_day::{InstrumentStep, TradingDay};
@@ -65,6 +67,7 @@ use lotus_types::{
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sessions::SessionTable;
+use versioned::AddedIn;
 
 /// One for the change of the book, and one for the reports and the feed message.
 const REDUCTIONS_PER_EVENT: usize = 2;
@@ -96,8 +99,8 @@ pub struct Ledger {
     /// The highest entry timestamp so far. Output carries it, so log time never decreases when a
     /// wall clock steps back or the next leader's clock is behind.
     log_time: Timestamp,
-    has_format_2_rules: bool,
-    has_format_3_rules: bool,
+    #[serde(deserialize_with = "rules_version::deserialize")]
+    rules_version: u16,
     /// Number of the last feed message.
     pub feed_number: u64,
     /// The restores and forced recoveries of this history.
@@ -113,8 +116,10 @@ pub struct Ledger {
     /// Rules, phases and closed days.
     pub trading_day: TradingDay,
     event_accounts: EventAccounts,
+    #[serde(deserialize_with = "AddedIn::<3>::deserialize")]
     breaks: protection::BreakState,
     /// The instruments whose reference price an operator has set since their listed one was.
+    #[serde(deserialize_with = "AddedIn::<3>::deserialize")]
     operator_priced_instruments: std::collections::BTreeSet<InstrumentIndex>,
     #[serde(skip)]
     continuation: Option<Box<Continuation>>,
@@ -127,6 +132,7 @@ pub struct Ledger {
     #[serde(skip)]
     instrument_indexes: FxHashMap<Symbol, InstrumentIndex>,
     /// The entries without effective requests, of the generations whose numbers have started.
+    #[serde(deserialize_with = "AddedIn::<3>::deserialize")]
     discarded_requests: Vec<DiscardedRequests>,
     /// Commands that were skipped.
     skipped: Vec<CommandPosition>,
@@ -143,21 +149,7 @@ impl Ledger {
         self.instrument_indexes =
             self.instruments.iter().map(|instrument| instrument.symbol).zip(0..).collect();
         self.trading_day.instruments.resize_with(self.instruments.len(), Default::default);
-        self.sessions.labels.has_format_3_rules = self.has_format_3_rules;
-    }
-
-    /// Returns whether [`Command::StartFormat2`] has been applied. Until then, every command must
-    /// have the outcome that it had in format 1.
-    #[inline]
-    pub fn has_format_2_rules(&self) -> bool {
-        self.has_format_2_rules
-    }
-
-    /// Returns whether [`Command::StartFormat3`] has been applied. Until then, every command must
-    /// have the outcome that it had in its format, and state that format 3 adds keeps its default.
-    #[inline]
-    pub fn has_format_3_rules(&self) -> bool {
-        self.has_format_3_rules
+        self.sessions.labels.rules_version = self.rules_version;
     }
 
     /// Returns the listed instruments, by [`InstrumentIndex`].
@@ -228,16 +220,9 @@ impl Ledger {
                 let state = self.sessions.apply_fence(gateway);
                 step.sink.handle_fence(gateway, nonce, state);
             }
-            Command::StartFormat2 => {
-                self.has_format_2_rules = true;
-                self.sessions.labels.has_format_2_rules = true;
-            }
-            Command::StartFormat3 => {
-                self.has_format_3_rules = true;
-                self.sessions.labels.has_format_3_rules = true;
-                step.books.get_pool().has_format_3_rules = true;
-                step.sink.handle_format_3_start();
-            }
+            Command::StartFormat2 => self.set_rules_version(2, step)?,
+            Command::StartFormat3 => self.set_rules_version(3, step)?,
+            Command::SetRules(version) => self.set_rules_version(version, step)?,
             Command::CheckClaim(gateway, claim) => {
                 let result = self.check_report_number(claim.session, claim.number);
                 step.sink.handle_claim(gateway, claim, result);
@@ -290,11 +275,11 @@ impl Ledger {
             return self.announce_listing(index, None, step);
         }
         let generation = self.generations.get_current_number();
-        if self.has_format_3_rules && generation != 0 {
+        if self.rules_version >= 3 && generation != 0 {
             // The lost history may have listed and traded it.
             self.apply_control(index, BookControl::StartGeneration(generation), step)?;
         }
-        let phase = match self.has_format_3_rules && !instrument.symbol.is_reserved() {
+        let phase = match self.rules_version >= 3 && !instrument.symbol.is_reserved() {
             true => self.trading_day.get_market_phase(),
             false => TradingPhase::Continuous,
         };

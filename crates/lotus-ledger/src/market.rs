@@ -411,7 +411,7 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         let symbol = self.get_symbol(instrument, step.position)?;
         charge_reductions(2);
-        if self.has_format_3_rules
+        if self.rules_version >= 3
             && matches!(
                 control,
                 BookControl::SetReferencePrice(_) | BookControl::RemoveReferencePrice
@@ -467,7 +467,7 @@ impl Ledger {
 
     fn record_scheduled_phase(&mut self, command: MarketCommand, now: Timestamp) {
         let day = &mut self.trading_day;
-        if self.has_format_3_rules
+        if self.rules_version >= 3
             && let MarketCommand::SetPhase { phase, scheduled_time: None } = command
         {
             // A close keeps the date of its session, which can have opened before midnight.
@@ -483,7 +483,7 @@ impl Ledger {
                 _ => Some(now),
             };
         }
-        if self.has_format_3_rules && command.get_scheduled_time() > day.last_scheduled_time {
+        if self.rules_version >= 3 && command.get_scheduled_time() > day.last_scheduled_time {
             day.schedule.has_ended_day =
                 matches!(command, MarketCommand::EndDay { .. } | MarketCommand::SkipDay(_));
             day.schedule.phase = match command {
@@ -514,7 +514,7 @@ impl Ledger {
             day.ending = Some(DayEnding {
                 day_number,
                 abandons_auctions: scheduled_time.is_some()
-                    && (self.has_format_3_rules || phase != TradingPhase::Closed),
+                    && (self.rules_version >= 3 || phase != TradingPhase::Closed),
                 next_instrument: 0,
                 cursor: ExpiryCursor::default(),
             });
@@ -532,7 +532,7 @@ impl Ledger {
                 let end_time = day.last_scheduled_time.unwrap_or_default();
                 let is_late = step.timestamp > add_milliseconds(end_time, MAX_UNCROSS_DELAY_MS);
                 if day.ending.is_some_and(|ending| ending.abandons_auctions)
-                    && (is_late || !self.has_format_3_rules)
+                    && (is_late || self.rules_version < 3)
                     && day.instruments[instrument as usize].phase.get_auction().is_some()
                 {
                     self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;

@@ -17,8 +17,8 @@ pub trait OutputSink {
     }
     /// Every stream continues at `generation + 1`.
     fn handle_generation(&mut self, _generation: u64) {}
-    /// Later commands follow the rules of format 3.
-    fn handle_format_3_start(&mut self) {}
+    /// Later commands follow this rules version.
+    fn handle_rules_version(&mut self, _version: u16) {}
     /// An instrument was listed or changed.
     fn handle_listing(&mut self, _instrument: Instrument) {}
     /// A member request was applied or rejected.

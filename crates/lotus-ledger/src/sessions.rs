@@ -271,7 +271,7 @@ impl SessionTable {
         if !record.is_auxiliary {
             self.exempt_orders.remove_session(session);
             // The last cancel on disconnect may have left day orders that were exempt.
-            record.has_new_orders |= self.labels.has_format_3_rules && record.open_order_count > 0;
+            record.has_new_orders |= self.labels.rules_version >= 3 && record.open_order_count > 0;
         }
         *record =
             SessionRecord { firm, gateway, login, epoch: record.epoch.wrapping_add(1), ..*record };
@@ -304,7 +304,7 @@ impl SessionTable {
             return self.admit_first_request(command);
         };
         let gateway = Self::get_gateway_mut(&mut self.gateways, record.gateway);
-        let is_session_current = match self.labels.has_format_2_rules {
+        let is_session_current = match self.labels.rules_version >= 2 {
             true => record.accepts_token && record.login.token == command.login_token,
             false => record.has_format_1_epoch(command.login_token),
         };
@@ -313,7 +313,7 @@ impl SessionTable {
             return None;
         }
         if command.request_id > record.highest_request_id {
-            if command.request_id < FIRST_EXHAUSTED_REQUEST_ID || !self.labels.has_format_3_rules {
+            if command.request_id < FIRST_EXHAUSTED_REQUEST_ID || self.labels.rules_version < 3 {
                 record.highest_request_id = command.request_id;
             }
         } else if (self.initial_positions.get(command.session))
@@ -372,7 +372,7 @@ impl SessionTable {
                 if record.is_auxiliary {
                     self.exempt_orders.handle_report(record, symbol, &routed.report.kind);
                 }
-                if self.labels.has_format_3_rules {
+                if self.labels.rules_version >= 3 {
                     self.id_history.append_report(routed);
                 }
                 self.labels.handle_report(routed);

@@ -1,7 +1,7 @@
 //! A partition's whole state as one value, and its snapshot format.
 
 use crate::encoding::append_encoded;
-use crate::{Ledger, PlainBooks, format1, format2};
+use crate::{Ledger, PlainBooks, format1, versioned};
 use lotus_book::{BookHead, OrderPool, SNAPSHOT_VERSION};
 
 /// The state after some prefix of the log.
@@ -57,9 +57,8 @@ impl Replay {
         let decoded = match version {
             1 => postcard::take_from_bytes::<format1::Ledger>(remaining)
                 .map(|(ledger, remaining)| (ledger.into(), remaining)),
-            2 => postcard::take_from_bytes::<format2::Ledger>(remaining)
-                .map(|(ledger, remaining)| (ledger.into(), remaining)),
-            SNAPSHOT_VERSION => postcard::take_from_bytes::<(Ledger, _)>(remaining).map(
+            2 => versioned::take_value(version, remaining),
+            3..=SNAPSHOT_VERSION => versioned::take_value::<(Ledger, _)>(version, remaining).map(
                 |((mut ledger, id_history), remaining)| {
                     ledger.sessions.id_history = id_history;
                     (ledger, remaining)
@@ -79,7 +78,7 @@ impl Replay {
         let (version, mut ledger, mut remaining) = Self::split_snapshot(bytes)?;
         ledger.rebuild_indexes();
         let mut books = PlainBooks { heads: Vec::new(), pool: OrderPool::new(hash_seed) };
-        books.pool.has_format_3_rules = ledger.has_format_3_rules;
+        books.pool.rules_version = ledger.rules_version;
         for _ in ledger.get_instruments() {
             let book_bytes: &[u8];
             (book_bytes, remaining) =

@@ -195,7 +195,7 @@ fn cancels_the_remainder_and_halts_when_a_step_of_a_match_is_skipped() {
 #[test]
 fn accepts_the_skips_that_a_discard_makes_unreachable() {
     let mut replay = create_empty_book();
-    apply_commands(&mut replay, [Command::StartFormat2, Command::StartFormat3]);
+    apply_commands(&mut replay, [Command::SetRules(crate::RULES_VERSION)]);
     let index = replay.ledger.applied_index + 1;
     let start = GenerationStart { fork_count: 1, wall_time_us: 1000, first_index: Some(index) };
     // A discarded request, and a step that a later command took only because of discarded orders.

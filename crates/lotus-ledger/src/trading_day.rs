@@ -6,6 +6,7 @@
 //! effect, and a new leader continues where the log ends without knowing what was in flight.
 
 use super::InstrumentIndex;
+use crate::versioned::AddedIn;
 use lotus_book::{ExpiryCursor, format1};
 use lotus_types::{
     DayBoundary, Price, SettingsChange, Symbol, Timestamp, TradingPhase, TradingRules,
@@ -32,8 +33,10 @@ pub struct TradingDay {
     /// By [`InstrumentIndex`].
     pub instruments: Vec<InstrumentDay>,
     /// The schedule's progress, apart from `last_scheduled_time`.
+    #[serde(deserialize_with = "AddedIn::<3>::deserialize")]
     pub schedule: ScheduleState,
     /// The indexes into `journal_cuts` that only complete the cut before them.
+    #[serde(deserialize_with = "AddedIn::<3>::deserialize")]
     pub uncounted_cuts: Vec<u32>,
     /// Counts market commands, so that the leader knows when those that it proposed are applied.
     #[serde(skip)]

@@ -128,7 +128,7 @@ impl Ledger {
         let mut state = self.trading_day.instruments[instrument as usize];
         let count = state.extension.map_or(0, |extension| extension.count);
         // A close can take over a reopening that has had more extensions.
-        let is_closing = auction == Auction::Closing && self.has_format_3_rules;
+        let is_closing = auction == Auction::Closing && self.rules_version >= 3;
         let count = if is_closing { count.min(MAX_CLOSING_EXTENSION_COUNT) } else { count };
         if !step.read_book(instrument, |book| book.is_outside_collar(price, count, is_closing))? {
             return Ok(false);
@@ -161,7 +161,7 @@ impl Ledger {
         price: Price,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
-        if self.has_format_3_rules {
+        if self.rules_version >= 3 {
             return self.check_offers_once(uncross, price, step);
         }
         let excessive_offer = step.read_book(uncross.instrument, |book| {

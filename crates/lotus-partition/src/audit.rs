@@ -449,8 +449,8 @@ fn replay_replica(
 struct RecordSink<F>(F);
 
 impl<F: FnMut(JournalRecord)> OutputSink for RecordSink<F> {
-    fn handle_format_3_start(&mut self) {
-        self.0(JournalRecord::Format3Started);
+    fn handle_rules_version(&mut self, version: u16) {
+        self.0(JournalRecord::RulesVersion(version));
     }
 
     fn handle_listing(&mut self, instrument: Instrument) {

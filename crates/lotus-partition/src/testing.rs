@@ -27,7 +27,7 @@ pub(crate) struct TestLog {
 
 impl TestLog {
     pub fn new() -> Self {
-        Self::with_rules([Command::StartFormat2, Command::StartFormat3])
+        Self::with_rules([Command::SetRules(lotus_ledger::RULES_VERSION)])
     }
 
     fn create_empty() -> Self {

@@ -53,6 +53,6 @@ pub enum JournalRecord {
     DayEnded(DayBoundary),
     /// The protection state changed at this log timestamp. The resulting cancels follow.
     Protection(Timestamp, ProtectionEvent),
-    /// Later records follow the rules of format 3.
-    Format3Started,
+    /// Later records follow this rules version.
+    RulesVersion(u16),
 }

@@ -74,7 +74,7 @@ fn reads_a_day_beside_a_damaged_copy_and_fails_its_verification() {
 
         let (opened, mut is_complete) = (open_journal_copies(directory.path()).unwrap(), false);
         let visit =
-            |record| is_complete |= matches!(record, lotus_types::JournalRecord::Format3Started);
+            |record| is_complete |= matches!(record, lotus_types::JournalRecord::RulesVersion(3));
         opened.journals.replay_partition(partition, visit).unwrap();
 
         assert!(is_complete, "{path:?}");

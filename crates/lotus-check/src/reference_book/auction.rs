@@ -170,7 +170,7 @@ impl ReferenceBook {
             low
         } else {
             let round_price = |price: Price| match price.0 % tick_size {
-                _ if !self.has_format_3_rules => price,
+                _ if self.rules_version < 3 => price,
                 excess if 2 * excess > tick_size => Price(price.0 - excess + tick_size),
                 excess => Price(price.0 - excess),
             };

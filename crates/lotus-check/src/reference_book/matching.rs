@@ -41,7 +41,7 @@ impl ReferenceBook {
     ) -> Option<Price> {
         let prevention = options.self_trade_prevention.unwrap_or(self.rules.self_trade_prevention);
         let skips_own_offers =
-            self.has_format_3_rules && prevention == SelfTradePrevention::CancelResting;
+            self.rules_version >= 3 && prevention == SelfTradePrevention::CancelResting;
         let limit = self.iterate_market_limits(Side::Buy).min().unwrap_or(Price::MAX);
         let (mut remaining_quantity, mut price) = (quantity.0, None);
         for offer in self.offers.values().filter(|offer| !skips_own_offers || offer.firm != firm) {

@@ -95,8 +95,8 @@ fn get_priority(order: &ReferenceOrder) -> Priority {
 /// The book of one instrument.
 #[derive(Clone, Debug)]
 pub struct ReferenceBook {
-    /// Whether it follows the rules of format 3.
-    pub has_format_3_rules: bool,
+    /// The rules version that it follows.
+    pub rules_version: u16,
     instrument: Instrument,
     rules: TradingRules,
     phase: TradingPhase,
@@ -118,7 +118,7 @@ impl ReferenceBook {
     pub fn new(instrument: Instrument) -> Self {
         Self {
             instrument,
-            has_format_3_rules: false,
+            rules_version: 0,
             rules: TradingRules::default(),
             phase: TradingPhase::Continuous,
             last_price: None,

@@ -3,7 +3,7 @@
 //! Never change a layout here. After a change of a current type, adjust its conversion so that it
 //! gives exactly the state that replaying the same log gives. Replicas that start from different
 //! snapshots would otherwise diverge. So state that a format 1 snapshot cannot supply must keep its
-//! initial value until [`has_format_2_rules`](crate::Ledger::has_format_2_rules).
+//! initial value until rules version 2.
 //!
 //! Types that logged commands also contain need no copy, because their encoding cannot change.
 //! [`lotus_book::format1`] has the layouts of a book.

@@ -18,7 +18,7 @@ fn converts_each_snapshot_to_the_state_that_its_log_gives() {
 
         let actual = Replay::upgrade_snapshot(snapshot.to_vec()).unwrap();
 
-        assert_eq!((snapshot[0], actual[0]), (1, 3));
+        assert_eq!((snapshot[0], actual[0].into()), (1, lotus_book::SNAPSHOT_VERSION));
         assert!(actual == replay.encode_snapshot(), "the states differ after entry {index}");
     }
     assert_eq!(replay.ledger.trading_day.get_day_number(), 2);
@@ -28,7 +28,7 @@ fn converts_each_snapshot_to_the_state_that_its_log_gives() {
 fn starts_later_rules_at_the_logged_command_and_keeps_them_in_snapshots() {
     let (_, snapshot) = list_entries_and_snapshots()[0];
     let (mut replay, mut entry) = (Replay::decode_snapshot(snapshot, 1).unwrap(), Vec::new());
-    assert!(!replay.ledger.has_format_2_rules() && !replay.ledger.has_format_3_rules());
+    assert_eq!(replay.ledger.get_rules_version(), 0);
     append_encoded(&mut entry, &EntryHeader::Commands { timestamp: Timestamp(1) });
     Command::StartFormat2.append_to(&mut entry);
     Command::StartFormat3.append_to(&mut entry);
@@ -36,7 +36,7 @@ fn starts_later_rules_at_the_logged_command_and_keeps_them_in_snapshots() {
     replay.ledger.apply_entry(2, &entry, &mut replay.books, &mut ()).unwrap();
 
     let restored = Replay::decode_snapshot(&replay.encode_snapshot(), 2).unwrap();
-    assert!(restored.ledger.has_format_2_rules() && restored.ledger.has_format_3_rules());
+    assert_eq!(restored.ledger.get_rules_version(), 3);
 }
 
 /// Collects the `is_format_1` of each report.

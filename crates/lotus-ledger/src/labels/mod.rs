@@ -2,6 +2,7 @@
 
 mod recent_orders;
 
+use crate::versioned::RemovedIn;
 use crate::{RequestCommand, RoutedReport};
 use lotus_types::{
     Account, Action, OrderId, OrderLabel, ProtectionAction, RejectReason, Report, ReportKind,
@@ -27,10 +28,10 @@ pub(crate) struct LabelTable {
     pub(crate) request: Option<PendingRequest>,
     /// Has each session that has sent a label in format 2.
     pub(crate) recent_orders: RecentOrderTable,
-    pub(crate) has_format_2_rules: bool,
-    /// A copy of the ledger's field.
+    pub(crate) _has_format_2_rules: RemovedIn<4, bool>,
+    /// A copy of [`Ledger::get_rules_version`](crate::Ledger::get_rules_version).
     #[serde(skip)]
-    pub(crate) has_format_3_rules: bool,
+    pub(crate) rules_version: u16,
 }
 
 pub(crate) struct PendingRequest {
@@ -74,7 +75,7 @@ impl LabelTable {
     #[cold]
     pub fn resolve_native_id(&self, command: &RequestCommand, symbol: Symbol) -> Option<Action> {
         let (label, mut action) =
-            (command.label.as_ref().filter(|_| self.has_format_3_rules)?, command.action);
+            (command.label.as_ref().filter(|_| self.rules_version >= 3)?, command.action);
         let (order_id, name) = match &mut action {
             Action::Cancel { order_id, .. } | Action::Replace { order_id, .. } => {
                 (order_id, &label.original_client_order_id)
@@ -102,7 +103,7 @@ impl LabelTable {
         let [ref later_ids @ .., hashed_id, native_id] = *command.previous_order_ids else {
             return None;
         };
-        (self.has_format_3_rules && native_id.hash_decimal_name() == Some(hashed_id)).then(|| {
+        (self.rules_version >= 3 && native_id.hash_decimal_name() == Some(hashed_id)).then(|| {
             let has_fix_order = self.has_order(command.session, hashed_id, symbol);
             let order_ids = [later_ids, &[if has_fix_order { hashed_id } else { native_id }]];
             RequestCommand { previous_order_ids: order_ids.concat().into(), ..command.clone() }
@@ -129,7 +130,7 @@ impl LabelTable {
     pub fn handle_report(&mut self, routed: &mut RoutedReport) {
         let (index, bit) = Self::get_filter_position(routed.session);
         let has_labels = self.session_filter.get(index).is_some_and(|&word| word & bit != 0);
-        if has_labels || !self.has_format_2_rules {
+        if has_labels || self.rules_version < 2 {
             self.set_labels(routed);
         }
     }
@@ -147,7 +148,7 @@ impl LabelTable {
             .or(self.request.as_ref().filter(|request| is_status && request.key.0 == session));
         let request = request.map(|request| request.label);
         let replaced_name = match (report.kind, request) {
-            (ReportKind::Replaced { order_id, .. }, None) if self.has_format_3_rules => self
+            (ReportKind::Replaced { order_id, .. }, None) if self.rules_version >= 3 => self
                 .orders
                 .get(&(session, order_id, report.symbol))
                 .map(|order| order.client_order_id),
@@ -158,13 +159,13 @@ impl LabelTable {
             request,
             order,
             replaced_name,
-            is_format_1: !self.has_format_2_rules,
+            is_format_1: self.rules_version < 2,
             ..Default::default()
         };
         let has_recent_orders = match request {
-            Some(_) if self.has_format_2_rules => {
+            Some(_) if self.rules_version >= 2 => {
                 let is_first =
-                    report.number == 1 || self.has_format_3_rules && routed.previous_position == 0;
+                    report.number == 1 || self.rules_version >= 3 && routed.previous_position == 0;
                 self.recent_orders.insert_session(session, is_first);
                 true
             }
@@ -187,7 +188,7 @@ impl LabelTable {
             }
             _ => {
                 let alias = request.and_then(|request| self.find_alias(session, report, &request));
-                let capacity = recent_orders::get_capacity(self.has_format_3_rules);
+                let capacity = recent_orders::get_capacity(self.rules_version);
                 self.recent_orders.handle_report(
                     session,
                     report,
@@ -208,7 +209,7 @@ impl LabelTable {
         report: &Report,
         request: &RequestLabel,
     ) -> Option<OrderId> {
-        let ends_order = self.has_format_3_rules
+        let ends_order = self.rules_version >= 3
             && matches!(report.kind, ReportKind::Canceled { .. })
             && matches!(request.kind, RequestKind::Cancel | RequestKind::Replace(_));
         let alias = ends_order.then(|| OrderId::from_client_order_id(&request.client_order_id));
@@ -262,7 +263,7 @@ impl LabelTable {
                 let previous = self.orders.remove(&get_key(order_id));
                 if let Some(previous) = previous {
                     (terms, account) = (previous.terms, previous.account);
-                    if self.has_format_3_rules && name.is_none() {
+                    if self.rules_version >= 3 && name.is_none() {
                         name = new_order_id.0.to_string().parse().ok();
                     }
                 }
@@ -280,7 +281,7 @@ impl LabelTable {
             ReportKind::MassCanceled { .. } | ReportKind::TradeBroken(_) => return None,
             // The live order with the id of a rejected new order is another one.
             ReportKind::Rejected { .. }
-                if self.has_format_3_rules
+                if self.rules_version >= 3
                     && request
                         .is_some_and(|request| matches!(request.kind, RequestKind::New(_))) =>
             {

@@ -13,8 +13,8 @@ const CAPACITY: usize = 128;
 const PARTITION_CAPACITY: usize = 1 << 18;
 
 /// Returns the entries that a session may have. In format 3 a canceled order takes two.
-pub(super) fn get_capacity(has_format_3_rules: bool) -> usize {
-    if has_format_3_rules { 2 * CAPACITY } else { CAPACITY }
+pub(super) fn get_capacity(rules_version: u16) -> usize {
+    if rules_version >= 3 { 2 * CAPACITY } else { CAPACITY }
 }
 
 /// What became of an order id.

@@ -265,7 +265,7 @@ impl Ledger {
             }
             OperatorAction::SetReferencePrice { symbol, price } => {
                 let is_set = self.set_reference_price(symbol, price, step)?;
-                if is_set && self.has_format_3_rules {
+                if is_set && self.rules_version >= 3 {
                     self.operator_priced_instruments.extend(self.find_instrument(symbol));
                 }
                 self.complete_request(requester, is_set.into(), step);

@@ -187,7 +187,7 @@ impl Ledger {
         &mut self,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        if self.has_format_3_rules {
+        if self.rules_version >= 3 {
             self.breaks.original_sequences = (0..self.instruments.len() as InstrumentIndex)
                 .map(|instrument| self.get_original_sequence(instrument, step))
                 .collect::<Result<_, _>>()?;

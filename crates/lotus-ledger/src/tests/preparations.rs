@@ -20,7 +20,7 @@ fn create_snapshot(side: Side, own_count: u64, time_in_force: TimeInForce) -> Ve
     });
     let reports = apply_commands(&mut replay, orders).reports;
     assert_eq!(replay.books.get_book(0).get_order_count(), reports.len());
-    apply_commands(&mut replay, [Command::StartFormat2, Command::StartFormat3, set_limits]);
+    apply_commands(&mut replay, [Command::SetRules(crate::RULES_VERSION), set_limits]);
     let (session, login) = (SessionId(22), Login { epoch: 1, token: 1 });
     let attach = Attach {
         session,

@@ -78,7 +78,8 @@ impl Applier {
         let fork_count = self.get_ledger().map_or(0, |ledger| ledger.generations.fork_count);
         let mut term_starts = self.partition.group.list_term_starts();
         // A snapshot of an earlier format could not record the discarded requests.
-        term_starts.retain(|_| self.get_ledger().is_some_and(Ledger::has_format_3_rules));
+        term_starts
+            .retain(|_| self.get_ledger().is_some_and(|ledger| ledger.get_rules_version() >= 3));
         let search = move || {
             let Some(index) = log.find_first_forced_index(range, fork_count)? else {
                 return Ok(ForcedEntries::default());

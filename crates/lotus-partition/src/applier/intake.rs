@@ -210,7 +210,7 @@ impl Applier {
         // A FIX request can be resent, and must then get the same outcome.
         let is_journaled = || {
             command.label.is_some()
-                && self.get_ledger().is_some_and(|ledger| ledger.has_format_3_rules())
+                && self.get_ledger().is_some_and(|ledger| ledger.get_rules_version() >= 3)
         };
         if instrument.is_none() && !is_journaled() {
             return decline_request(DeclineReason::Invalid(RejectReason::UnknownSymbol));

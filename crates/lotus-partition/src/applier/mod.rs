@@ -16,7 +16,9 @@ use crate::history::{
 };
 use crate::status::PartitionPhase;
 use lotus_book::{BookHead, BookRef};
-use lotus_ledger::{ApplyError, Command, CommandPosition, InstrumentIndex, ItchSessions, Ledger};
+use lotus_ledger::{
+    ApplyError, Command, CommandPosition, InstrumentIndex, ItchSessions, Ledger, RULES_VERSION,
+};
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
 use lotus_types::{NodeId, Symbol};
 use std::rc::Rc;
@@ -255,11 +257,8 @@ impl Applier {
         {
             self.call_sequencer(|sequencer| {
                 sequencer.set_term(term);
-                if !ledger.has_format_2_rules() {
-                    sequencer.append_command(&Command::StartFormat2);
-                }
-                if !ledger.has_format_3_rules() {
-                    sequencer.append_command(&Command::StartFormat3);
+                if ledger.get_rules_version() < RULES_VERSION {
+                    sequencer.append_command(&Command::SetRules(RULES_VERSION));
                 }
             });
             self.streams.generation = ledger.generations.get_current_number();

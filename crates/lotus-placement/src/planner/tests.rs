@@ -76,7 +76,7 @@ impl Model {
                 let groups = self.layout.iterate_hosted_groups(node);
                 let report = Report {
                     layout_version: self.layout.version,
-                    max_protocol_version: if self.old_nodes.contains(&node.0) { 3 } else { 4 },
+                    max_protocol_version: if self.old_nodes.contains(&node.0) { 4 } else { 5 },
                     disk_level: *self.disk_levels.get(&node.0).unwrap_or(&DiskLevel::Normal),
                     groups: groups.filter_map(|id| self.create_group_report(id, node)).collect(),
                     dependent_groups: Vec::new(),
@@ -394,10 +394,10 @@ fn raises_the_protocol_version_only_when_every_member_supports_it() {
     model.run_for(2);
     model.down_nodes = std::mem::take(&mut model.old_nodes);
     model.run_for(20);
-    assert_eq!(model.layout.protocol_version, 3);
+    assert_eq!(model.layout.protocol_version, 4);
     model.down_nodes.clear();
     model.run_for(1);
-    assert_eq!(model.layout.protocol_version, 4);
+    assert_eq!(model.layout.protocol_version, 5);
 }
 
 #[test]

@@ -222,26 +222,26 @@ fn raises_the_protocol_version_after_a_rolling_upgrade_and_then_refuses_the_old_
         (3, 2),
         |_| {},
         |simulation| {
-            simulation.plan.control.versions = VersionRange { min: 3, max: 4 };
+            simulation.plan.control.versions = VersionRange { min: 4, max: 5 };
             for node in 0..3 {
-                assert_eq!(simulation.refresh_layout().protocol_version, 3);
+                assert_eq!(simulation.refresh_layout().protocol_version, 4);
                 restart_nodes(simulation, &[node], None);
                 simulation.run_for(2 * SECOND)?;
                 simulation.wait_until_healthy()?;
             }
-            assert_eq!(simulation.refresh_layout().protocol_version, 4);
+            assert_eq!(simulation.refresh_layout().protocol_version, 5);
 
-            simulation.plan.control.versions.max = 3;
+            simulation.plan.control.versions.max = 4;
             restart_nodes(simulation, &[0], None);
             let violations = simulation.run_for(SECOND).unwrap_err();
-            assert!(violations[0].contains("uses protocol version 4"), "{violations:?}");
+            assert!(violations[0].contains("uses protocol version 5"), "{violations:?}");
             restart_nodes(simulation, &[0], Some(Damage::Wipe));
             simulation.run_for(SECOND)?;
             let membership = simulation.nodes[1].get_status().unwrap().membership;
-            assert!(membership.last_refusal.unwrap().contains("versions 3 to 3"));
+            assert!(membership.last_refusal.unwrap().contains("versions 4 to 4"));
             assert!(!membership.links[0].is_connected);
 
-            simulation.plan.control.versions.max = 4;
+            simulation.plan.control.versions.max = 5;
             restart_nodes(simulation, &[0], None);
             Ok(())
         },

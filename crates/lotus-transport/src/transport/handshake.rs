@@ -17,7 +17,7 @@ pub const FORMAT_VERSION: u16 = 1;
 /// The protocol versions of this release. They cover everything that nodes send to each other after
 /// the handshake, including log entries. A node uses what a version adds only once
 /// `Layout::protocol_version` has reached it.
-pub const SUPPORTED_VERSIONS: VersionRange = VersionRange { min: 3, max: 3 };
+pub const SUPPORTED_VERSIONS: VersionRange = VersionRange { min: 4, max: 4 };
 
 /// An inclusive range of protocol versions. Two nodes connect if their ranges overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// The releases that write an earlier file format cannot connect to this one.
-const FIRST_COMPATIBLE_FORMAT_VERSION: u16 = 3;
+const FIRST_COMPATIBLE_FORMAT_VERSION: u16 = 4;
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
 

@@ -135,8 +135,8 @@ fn refuses_a_backup_with_a_flipped_bit_in_its_description() {
     for (original, damaged) in [
         (": 54321", ": 14321"),
         ("\"node_count\": 3", "\"node_count\": 7"),
-        ("\"format_version\": 3", "\"format_version\": 2"),
-        ("\"format_version\": 3", "\"format_version\": 1"),
+        ("\"format_version\": 4", "\"format_version\": 2"),
+        ("\"format_version\": 4", "\"format_version\": 1"),
         ("\"fingerprints\"", "\"gingerprints\""),
         ("\"logins_file\"", "\"mogins_file\""),
         ("\"checksum\"", "\"bhecksum\""),
