@@ -40,34 +40,51 @@ second of reports, and a gateway with 3,750 active sessions 38 s, or 4,096 messa
 
 ## When a resent request is refused
 
-Four fixes inferred from the member's numbers and clocks which engine had sent a request, and each missed a case. The
-present rule describes the reports instead, and makes no assumption about engines, numberings or clock offsets.
+Four fixes inferred from the member's numbers and clocks which engine had sent a request, and each missed a case. Release
+0.3.0 described the reports instead, and refused a request that exceeded *either* of two bounds, in order to refuse every lost
+request. A copy under a new number exceeds one, so it needed four pairs of bounds, a second time bound and the ids of the last 16
+orders. It still refused a filled order at the 17th, and had eight exceptions to its promise. The present rule needs *both*.
 
-**Invariant.** A checkpoint's `omitted_requests` contain the number and `SendingTime` of every request that has a report
-within its confirmed report numbers. A resent request is refused only if it is outside that set, its partition has
-replayed without skipping a report, and that replay had no report of it.
+**Invariant.** A checkpoint's time bound is at least the `SendingTime` of every request that has a report within its
+confirmed report numbers. A resent request is refused only if its 122 exceeds that bound, its partition has replayed without
+skipping a report, and no replayed report has its ids.
 
-**Proof.** The set is empty while the report numbers are 0, and nothing removes an element: a restart keeps the set, and
-merging two bounds enlarges it. The report numbers rise only at a confirmation, which adds the connection's own set as it
+**Proof.** The bound never falls. The report numbers rise only at a confirmation, which adds the connection's own bound as it
 was when those numbers were noted. Both are stored in one write. The connection's numbers advance in two ways:
 
-1. It sends a report. The label has the request's number. The request id is at least its `SendingTime` in microseconds,
-   because the executing connection chose it so. The report thus supplies both bounds, whoever reads it.
+1. It sends a report. The request id is at least its `SendingTime` in microseconds, because the executing connection chose it so.
 2. It skips reports that have expired or are void. Their requests have arrived, and were accepted only with a
-   `SendingTime` within 2 minutes of a gateway's clock. It adds every number, up to 4 minutes from now.
+   `SendingTime` within 2 minutes of a gateway's clock. The bound rises to 4 minutes from now.
 
-So an executed request outside the set has its reports in the replay, and no earlier connection can add one later.
+So an executed request above the bound has its report in the replay, and no earlier connection can add one later.
 
-**A single engine keeps its refusals.** Within one numbering, a request that it can still resend has a higher number than
-any with a confirmed report. Against an earlier numbering it has a later time. The set keeps four bounds and merges the
-two oldest, so the newest stay exact.
+**Assumptions.** A resend has the original's time, and gateways' clocks differ by under 2 minutes. The number bound is a second
+defence, against an engine that keeps 34 and sends a wrong 122. A restart clears it, and a report from before the restart does not
+raise it: that would withhold every refusal until the new numbers had passed the old ones. Formats 1 and 2 kept no bound and chose
+lower ids, so reading their checkpoint sets it to 4 minutes from now. A checkpoint of format 3 yields the maximum of its bounds.
 
-**Assumptions.** A resend has the original's number and time; a restart also adds the set's times under every number, for
-engines that renumber, whose other copies have [their own checks](bugs/resent_copy_refuses_filled_order.md).
-Gateways' clocks differ by under 2 minutes. Release 0.2.0 kept no set and chose lower ids, so
-reading its checkpoint adds every number, unless it confirms no report ([why](bugs/upgrade_refuses_filled_order_of_primary.md)).
-That bound, and every later one from a report, reaches at least 4 minutes beyond a time by which
-[that release had stopped](bugs/first_reset_after_upgrade_withholds_refusals.md).
+## What a dropped copy is told
+
+Every other copy gets 380=0 with the partition's last report number: the original had no effect unless a report up to that one
+says so. That is true whatever the engine did, so a conservative bound costs the member nothing. Three things were missing from the first design:
+
+- **The original can be in flight on the same connection**, for a copy with 97=Y or a new number. Its report would follow the cited
+  number, so the answer also waits for the connection's earlier requests.
+- **A member cannot count its reports.** Some have no FIX message, such as the parts of a mass cancel. The answer therefore
+  follows the cited reports in the sequence, also after a rewind, which repeats other responses first.
+- **A skipped range outlives its connection.** The member can confirm the `News` and resend later, so the checkpoint stores the
+  ranges. A later restart of the numbers drops them, and an older request is then told that any report may be skipped.
+
+Storing the id of every confirmed request would allow a refusal in all these cases, but has no bound.
+
+## Repeated status reports and summaries
+
+Status reports had 17=0, as the FIX specification suggests, so members applied every copy. They now have their report id, which
+removed the restatements after a status or a list. A restatement has a new id too; with 17=0 its own duplicate needed another one.
+Message 9 has no `ExecID` and keeps its restatement. Rewriting 39 in its duplicate would have been simpler, but a duplicate would
+then differ from its original.
+
+A rewind rebuilt summaries from the partitions' outcomes, which cannot work for a part that was refused. It now says `NotRepeated`.
 
 ## Text order ids
 

@@ -7,7 +7,7 @@
   - One whose type and ids have a replayed report under another number, unless that request is known to be older.
   - One whose number is above that of the last confirming `Heartbeat`, and whose 122 precedes both it and every later `Logon`.
   - One that an earlier connection has dropped as a copy. That adds it to `omitted_requests`, which are stored with any confirmation of the original.
-- **Limit.** One case is [an open bug](lost_renumbered_copy_refuses_filled_order.md).
+- **Limit.** One case was [another bug](lost_renumbered_copy_refuses_filled_order.md).
 - **Cost.** About 15 bytes at the end of a checkpoint, which may be absent. During recovery, one entry per replayed request, up to 262,144; beyond that, resends get 380=0.
   So does a lost request whose clock has stepped back behind the last confirmation.
 - **Tests.** `refuses_no_resent_copy_whose_original_has_a_replayed_report` and `refuses_no_resent_copy_whose_original_has_a_confirmed_report` in `lotus-fix`.

@@ -79,6 +79,7 @@ pub const MASS_STATUS_REQ_TYPE: u32 = 585;
 pub const NEXT_EXPECTED_MSG_SEQ_NUM: u32 = 789;
 pub const ORD_STATUS_REQ_ID: u32 = 790;
 pub const LAST_LIQUIDITY_IND: u32 = 851;
+pub const TOT_NUM_REPORTS: u32 = 911;
 pub const LAST_RPT_REQUESTED: u32 = 912;
 /// User-defined, in a `Logon`: Y or N.
 pub const CANCEL_ON_DISCONNECT: u32 = 9001;

@@ -81,8 +81,6 @@ pub struct Gateway {
     break_log: lotus_access::BreakLog,
     /// The position at which each route last opened.
     fence_positions: Box<[Cell<lotus_frames::StreamPosition>]>,
-    /// When every route had opened once. Since then, no partition has had a leader of release 0.2.0.
-    all_opened_time: Cell<Option<lotus_runtime::Time>>,
     /// Indexed by partition.
     routes: Box<[Cell<Route>]>,
     /// The current connection of each session that is logged in.
@@ -134,7 +132,6 @@ impl Gateway {
             system: system.clone(),
             break_log: Default::default(),
             fence_positions: (0..partition_count).map(|_| Cell::default()).collect(),
-            all_opened_time: Cell::default(),
             routes: (0..partition_count).map(|_| Cell::default()).collect(),
             metrics: metrics::GatewayMetrics::new(system.get_metrics()),
             directory: RefCell::default(),

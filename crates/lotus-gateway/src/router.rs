@@ -166,12 +166,6 @@ impl Router {
     }
 
     fn handle_open(&self, partition: PartitionId, is_complete: bool) {
-        let Gateway { all_opened_time, routes, system, .. } = &*self.gateway;
-        if all_opened_time.get().is_none()
-            && routes.iter().all(|route| route.get().received.is_some())
-        {
-            all_opened_time.set(Some(system.get_time()));
-        }
         let _ = (self.gateway.attacher)
             .call(|attacher, context| attacher.handle_open(partition, is_complete, context));
         self.gateway.announce_open_route(partition);

@@ -1,6 +1,7 @@
 //! One connection of a FIX session.
 
 use super::ledger::Ledger;
+use super::messages::read_reason;
 use crate::machine::convert_to_ns;
 use crate::retry::Timeout;
 use crate::{ConnectionId, DisconnectReason, SessionEvent, SessionOptions};
@@ -111,11 +112,11 @@ impl Connection {
                         return Ok(Some(create_logout(LogoutReason::InvalidReportNumber, text)));
                     }
                 }
-                BUSINESS_MESSAGE_REJECT
-                    if message.get_field(tag::BUSINESS_REJECT_REASON) != Ok("1") =>
-                {
-                    ledger.handle_refusal(message, events)?
-                }
+                BUSINESS_MESSAGE_REJECT => match message.get_field(tag::BUSINESS_REJECT_REASON)? {
+                    "0" => ledger.handle_dropped_copy(message, events)?,
+                    "1" => ledger.handle_report(message, events)?,
+                    _ => ledger.handle_refusal(message, read_reason(message)?, events)?,
+                },
                 _ => ledger.handle_report(message, events)?,
             }
             Ok(None)

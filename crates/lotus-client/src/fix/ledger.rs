@@ -5,8 +5,8 @@ use super::messages::{
     read_text_value, write_request,
 };
 use crate::{SendError, SentRequest, SessionAnomaly, SessionEvent};
-use lotus_fix::{FieldError, Link, Message, Output, ReportId, message_type, tag};
-use lotus_types::{OrderId, PartitionId, Report, Request, Timestamp};
+use lotus_fix::{FieldError, FieldProblem, Link, Message, Output, ReportId, message_type, tag};
+use lotus_types::{OrderId, PartitionId, RefuseReason, Report, Request, Timestamp};
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -149,13 +149,34 @@ impl Ledger {
         })
     }
 
-    pub fn handle_refusal(
+    /// Refuses a request that none of the reports cited by `message` has answered. Fails if the
+    /// session lacks one of those, because the request then has no known outcome.
+    pub fn handle_dropped_copy(
         &mut self,
         message: &Message,
         events: &mut Vec<SessionEvent>,
     ) -> Result<(), FieldError> {
-        let (reason, text) = (read_reason(message)?, message.get_field::<&str>(tag::TEXT)?);
-        let delay = text.rsplit_once('=').and_then(|(_, digits)| digits.parse().ok());
+        let index = self.find_by_number(message.get_field(tag::REF_SEQ_NUM)?);
+        if index.is_none_or(|index| self.entries[index].outcome.is_some()) {
+            return Ok(());
+        }
+        let partition: u32 = read_text_value(message, "partition=")?;
+        let last_number: u64 = read_text_value(message, "last_report=")?;
+        let lacks_report = (self.report_numbers.get(partition as usize))
+            .is_none_or(|number| (1..last_number).contains(number));
+        if lacks_report || read_text_value::<&str>(message, "skipped=").is_ok() {
+            return Err(FieldError { tag: tag::TEXT, problem: FieldProblem::OutOfRange });
+        }
+        self.handle_refusal(message, RefuseReason::DeadlineExpired, events)
+    }
+
+    pub fn handle_refusal(
+        &mut self,
+        message: &Message,
+        reason: RefuseReason,
+        events: &mut Vec<SessionEvent>,
+    ) -> Result<(), FieldError> {
+        let delay = read_text_value(message, "retry_after_us=");
         if let Some(index) = self.find_by_number(message.get_field(tag::REF_SEQ_NUM)?)
             && let Some((Request { request_id, .. }, partition)) =
                 self.resolve_request(index, Outcome::Declined, events)

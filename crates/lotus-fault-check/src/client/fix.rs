@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::fix_claims::ClaimChecker;
 use super::fix_codec::{self, Message, format_request, format_time};
 use super::{Context, Credentials, Disconnect, Phase, Protocol, REFUSE_REASONS};
 use crate::record::{Action, ReportHeader, Request, SessionEvent, compute_hash};
@@ -30,6 +31,7 @@ pub struct FixSession {
     stored_requests: VecDeque<StoredRequest>,
     /// Messages that arrived after a gap, by `MsgSeqNum`.
     queued_messages: BTreeMap<u64, String>,
+    claims: ClaimChecker,
 }
 
 impl FixSession {
@@ -45,6 +47,7 @@ impl FixSession {
             last_input_time: None,
             stored_requests: VecDeque::new(),
             queued_messages: BTreeMap::new(),
+            claims: ClaimChecker::default(),
         }
     }
 
@@ -138,11 +141,18 @@ impl FixSession {
             "A" | "0" | "2" => {}
             "1" => self.write_message("0", &format!("112={}|", message.get_text(112)?), context),
             "4" => {
+                self.claims.handle_gap_fill();
                 self.next_inbound_number =
                     message.get_integer(36).filter(|&number| number >= self.next_inbound_number)?
             }
-            "j" if message.get_integer(380)? == 4 => {
-                let (request_id, name) = (message.get_integer(379)?, message.get_reason()?);
+            "j" if message.get_integer(380)? != 1 => {
+                let (request_id, name) = (self.find_named_request(message)?, message.get_reason()?);
+                match message.get_integer(380)? {
+                    0 if !self.claims.check_dropped_copy(message)? => return Some(()),
+                    // The checker fails if such a request has a report or is in the journal.
+                    0 | 4 => {}
+                    _ => return None,
+                }
                 let mut reasons = REFUSE_REASONS.into_iter().map(|reason| reason.1);
                 let reason = reasons.find(|&reason| reason == name).unwrap_or("voided by a login");
                 self.workload.handle_refusal(request_id);
@@ -153,9 +163,10 @@ impl FixSession {
                     SessionEvent::Refused { request_id, reason },
                 );
             }
-            "8" if message.is_restatement() => {}
+            "8" if message.is_restatement() => self.claims.check_restatement(message)?,
             _ => {
                 let (report, exec_id) = message.decode_report()?;
+                self.claims.add_report(message, exec_id, report.request_id)?;
                 self.has_report = true;
                 self.workload.handle_report(&report);
                 let is_possible_duplicate = message.has_flag(43) || message.has_flag(97);
@@ -172,6 +183,21 @@ impl FixSession {
         Some(())
     }
 
+    /// Returns the id of the request that message j answers, if its number, type and id agree.
+    fn find_named_request(&self, message: &Message) -> Option<u64> {
+        let (number, request_id) = (message.get_integer(45)?, message.get_integer(379)?);
+        let is_valid =
+            match self.stored_requests.binary_search_by_key(&number, |stored| stored.number) {
+                Ok(index) => {
+                    let request = &self.stored_requests[index].request;
+                    request.id == request_id
+                        && format_request(request, 0).0 == message.get_text(372)?
+                }
+                Err(index) => index == 0 && self.stored_requests.len() == MAX_STORED_REQUEST_COUNT,
+            };
+        is_valid.then_some(request_id)
+    }
+
     fn create_error(&self, text: &str) -> Disconnect {
         let (number, text) = (self.next_inbound_number, text.replace('\x01', "|"));
         Disconnect::ProtocolError(format!(
@@ -184,6 +210,7 @@ impl Protocol for FixSession {
     fn write_login(&mut self, context: &mut Context) {
         self.is_logged_in = false;
         self.queued_messages.clear();
+        self.claims.start_connection();
         let fields = format!("98=0|108=10|554={}|", hex::encode(self.credentials.secret));
         self.write_message("A", &fields, context);
     }
@@ -223,8 +250,10 @@ impl Protocol for FixSession {
             return Err(Disconnect::Move);
         }
         while let Some(request) = context.poll_request(&mut self.workload) {
-            if self.stored_requests.len() == MAX_STORED_REQUEST_COUNT {
-                self.stored_requests.pop_front();
+            if self.stored_requests.len() == MAX_STORED_REQUEST_COUNT
+                && let Some(oldest) = self.stored_requests.pop_front()
+            {
+                self.claims.remove_request(oldest.request.id);
             }
             let (number, send_time) = (self.next_outbound_number, context.now);
             self.stored_requests.push_back(StoredRequest { number, send_time, request });

@@ -98,7 +98,12 @@ impl<'a> Message<'a> {
 
     /// Returns whether this is the status that a replay adds after an order's repeated messages.
     pub fn is_restatement(&self) -> bool {
-        self.get_text(150) == Some("I") && self.get_text(17) == Some("0") && self.has_flag(97)
+        self.get_text(150) == Some("I") && self.get_text(198).is_none() && self.has_flag(97)
+    }
+
+    /// Returns the value of a `; name=value` part of `Text`.
+    pub fn get_text_value(&self, name: &str) -> Option<&'a str> {
+        self.get_text(58)?.split("; ").find_map(|part| part.strip_prefix(name)?.strip_prefix('='))
     }
 
     pub fn get_integer(&self, tag: u32) -> Option<u64> {
@@ -125,8 +130,7 @@ impl<'a> Message<'a> {
             "9" => (self.get_integer(11)?, self.get_text(198)?),
             // The same rejection, when the venue no longer retains the order's final state.
             "j" if self.get_integer(380)? == 1 => {
-                let mut parts = self.get_text(58)?.split("; ");
-                (self.get_integer(379)?, parts.find_map(|part| part.strip_prefix("id="))?)
+                (self.get_integer(379)?, self.get_text_value("id")?)
             }
             _ => return None,
         };
@@ -227,8 +231,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn accepts_only_a_flagged_status_without_an_exec_id_as_a_restatement() {
-        let texts = ["150=I|17=0|97=Y|", "150=I|17=0|", "150=I|17=5|97=Y|", "150=F|17=0|97=Y|"];
+    fn accepts_only_a_flagged_status_without_a_report_id_as_a_restatement() {
+        let texts = ["150=I|97=Y|", "150=I|", "150=I|198=5|97=Y|", "150=F|97=Y|"];
 
         let actual =
             texts.map(|text| Message::parse(&text.replace('|', "\x01")).unwrap().is_restatement());

@@ -3,6 +3,7 @@
 mod connection;
 pub mod feed;
 pub mod fix;
+mod fix_claims;
 mod fix_codec;
 pub mod itch;
 pub mod native;

@@ -1,7 +1,8 @@
 //! The state of a connection above its [`Link`](crate::Link), and the messages that it receives.
 
 use super::checkpoint::{Checkpoint, Confirmation};
-use super::copies::{SendingTimeBound, SubmittedRequests};
+use super::copies::SubmittedRequests;
+use super::held_responses::HeldResponses;
 use super::in_doubt::{InDoubt, ResentRequest};
 use super::member_clock::{MIN_ORDER_LIFETIME, MemberClock};
 use super::report_log::ReportLog;
@@ -16,9 +17,7 @@ use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, TEST_REQUEST,
 };
 use crate::{Disconnect, FieldError, Output, Received, SECOND, Writer, tag};
-use lotus_types::{
-    OrderId, PartitionId, RefuseReason, Request, RequestId, RequestLabel, Symbol, Timestamp,
-};
+use lotus_types::{OrderId, PartitionId, RefuseReason, Request, RequestId, Symbol, Timestamp};
 use std::ops::Range;
 
 /// Starts the `TestReqID` of a probe of the member's clock.
@@ -66,10 +65,11 @@ pub(super) struct Application {
     pub report_numbers: Vec<u64>,
     pub partitions: Vec<PartitionProgress>,
     pub is_replay_awaited: bool,
-    /// Whether a replayed report's request may have a `SendingTime` as high as that of `logon`.
-    pub has_replayed_late_request: bool,
+    /// Bounds the `SendingTime`, in microseconds, of the requests with a replayed report.
+    pub replayed_request_time: u64,
     pub in_doubt: InDoubt,
     pub summaries: Summaries,
+    pub held_responses: HeldResponses,
     pub restatements: Restatements,
     pub report_log: ReportLog,
     pub stored_reports: StoreLink,
@@ -87,18 +87,15 @@ pub(super) struct Application {
 
 impl Application {
     pub fn new(logon: Logon, mut checkpoint: Checkpoint, output: &Output) -> Self {
-        let Checkpoint { epochs, message_order, .. } = &mut checkpoint;
         // A lower number can be that of a delayed `Logon` from a faster clock, whose requests have
         // been resent and refused.
-        let awaits_reply = epochs.highest_login >= logon.epoch
-            || logon.may_precede(epochs.highest_login)
-            || logon.number < message_order.highest_logon_number;
-        epochs.highest_login = logon.epoch.max(epochs.highest_login.saturating_add(1));
-        epochs.logon_number = if logon.is_reset { 0 } else { logon.number };
-        message_order.highest_logon_number = logon.number.max(message_order.highest_logon_number);
-        // This engine's clock can be slower than that of the one which confirmed.
-        let min_time = &mut message_order.time_bound.min_time;
-        *min_time = logon.sending_time.min(*min_time);
+        let awaits_reply = checkpoint.highest_login_epoch >= logon.epoch
+            || logon.may_precede(checkpoint.highest_login_epoch)
+            || logon.number < checkpoint.highest_logon_number;
+        checkpoint.highest_login_epoch =
+            logon.epoch.max(checkpoint.highest_login_epoch.saturating_add(1));
+        checkpoint.logon_number = if logon.is_reset { 0 } else { logon.number };
+        checkpoint.highest_logon_number = logon.number.max(checkpoint.highest_logon_number);
         let logon_age = output.wall_time.0.saturating_sub(logon.read_time.0);
         let confirmed = &checkpoint.confirmed;
         let create_progress =
@@ -116,9 +113,10 @@ impl Application {
             report_numbers: confirmed.report_numbers.clone(),
             partitions: confirmed.report_numbers.iter().map(create_progress).collect(),
             is_replay_awaited: false,
-            has_replayed_late_request: false,
+            replayed_request_time: 0,
             in_doubt: InDoubt::new(confirmed.inbound_number..logon.number),
             summaries: Summaries::default(),
+            held_responses: HeldResponses::default(),
             restatements: Restatements::default(),
             report_log: ReportLog::new(checkpoint.next_outbound),
             stored_reports: StoreLink::default(),
@@ -215,14 +213,8 @@ impl Application {
                 if let Some(position) = candidate.take_if(|next| Some(next.outbound_number) == id) {
                     self.report_log.drop_entries_before(position.outbound_number);
                     self.confirmed_number = position.outbound_number;
-                    let omitted_requests = &mut self.checkpoint.epochs.omitted_requests;
-                    omitted_requests.add_all(&self.confirmation.candidate_requests);
+                    self.checkpoint.omitted_requests.raise_to(self.confirmation.candidate_requests);
                     (self.checkpoint.confirmed, self.has_new_position) = (position, true);
-                    let min_time =
-                        message.get_field(tag::ORIG_SENDING_TIME).unwrap_or(sending_time);
-                    self.checkpoint.message_order.time_bound =
-                        SendingTimeBound { number: received.number, min_time };
-                    self.checkpoint.recent_orders.remove_sent_before(min_time);
                 }
             }
             TEST_REQUEST => match message.get_field(tag::TEST_REQ_ID)? {
@@ -260,7 +252,7 @@ impl Application {
     pub fn is_caught_up(&self) -> bool {
         self.resend_queue.is_empty()
             && self.in_doubt.resume_time.is_none()
-            && !self.summaries.has_held_frames()
+            && self.held_responses.is_empty()
             && self.is_replayed(None)
             && !self.is_rewinding()
     }
@@ -289,31 +281,12 @@ impl Application {
         send_time.min(now.saturating_sub(min_age))
     }
 
-    /// Answers `resent` as soon as its `partitions` are replayed.
-    fn answer_resend(
-        &mut self,
-        sender: &mut Sender,
-        resent: ResentRequest,
-        partitions: impl Iterator<Item = PartitionId>,
-    ) {
-        if self.is_replayed(resent.partition) || self.in_doubt.is_full() {
-            self.resolve_in_doubt(sender, &resent);
-        } else {
-            self.in_doubt.add_waiting(resent, sender.output.now);
-            sender.effects.extend(partitions.map(Effect::Attach));
-        }
-    }
-
-    /// Answers a copy under a new number, and records it for the connections that request it again.
-    fn drop_copy(
-        &mut self,
-        sender: &mut Sender,
-        label: &RequestLabel,
-        original_time: Timestamp,
-        text: &str,
-    ) {
-        self.checkpoint.epochs.omitted_requests.add_copy(label.message_number, original_time);
-        self.reject_without_outcome(sender, label, text);
+    /// Returns `partition`, or else all partitions.
+    pub fn iterate_partitions(
+        &self,
+        partition: Option<PartitionId>,
+    ) -> impl Iterator<Item = PartitionId> + use<> {
+        partition.map_or(0..self.partitions.len() as u16, |id| id.0..id.0 + 1).map(PartitionId)
     }
 
     fn handle_request(
@@ -335,9 +308,7 @@ impl Application {
             });
             return Ok(());
         };
-        let partition_count = self.partitions.len() as u16;
-        let partition = symbol.map(|symbol| symbol.get_partition(partition_count));
-        let partitions = partition.map_or(0..partition_count, |id| id.0..id.0 + 1).map(PartitionId);
+        let partition = symbol.map(|symbol| symbol.get_partition(self.partitions.len() as u16));
         let is_duplicate = message.get_flag(tag::POSS_DUP_FLAG)?;
         let original_time =
             if is_duplicate { message.get_field(tag::ORIG_SENDING_TIME)? } else { sending_time };
@@ -346,23 +317,22 @@ impl Application {
         }
         let native_id = OrderId::parse_native_id(&label.original_client_order_id);
         let refusal = symbol.map(|symbol| Effect::RecordRefusal(symbol, action, native_id));
-        let create_resent = |application: &Self, recorded| {
-            let Checkpoint { epochs, message_order, recent_orders, .. } = &application.checkpoint;
-            let may_precede_replay = epochs.omitted_requests.contains(number, original_time)
-                || message_order.time_bound.is_renumbered(number, original_time)
-                || (action.get_created_order_id().is_some()
-                    && recent_orders.may_contain_request(&label, original_time));
-            ResentRequest { label, original_time, may_precede_replay, partition, recorded }
+        let is_possible_resend = message.get_flag(tag::POSS_RESEND)?;
+        let omitted_requests = self.checkpoint.omitted_requests;
+        let create_resent = |may_be_in_flight: bool, recorded| ResentRequest {
+            label,
+            original_time,
+            // A message with `PossResend` has neither the number nor the time of its original.
+            may_be_omitted: is_possible_resend
+                || may_be_in_flight
+                || omitted_requests.may_contain(number, original_time),
+            may_be_in_flight,
+            partition,
+            recorded,
         };
-        let may_precede_reset = is_duplicate && self.logon.may_renumber(original_time);
         let is_expired = is_withdrawn || (arrival_time == 0 && !action.is_cancel());
-        if message.get_flag(tag::POSS_RESEND)? && !action.is_cancel() {
-            // Finished orders are not kept, so only the member can know whether this is a copy.
-            self.reject_without_outcome(
-                sender,
-                &label,
-                "an order with PossResend is never entered",
-            );
+        if is_possible_resend && !action.is_cancel() {
+            self.answer_resend(sender, create_resent(true, None));
         } else if number < self.logon.number {
             let request_id = RequestId(number.into());
             let recorded = symbol.filter(|_| !action.is_cancel()).map(|symbol| Request {
@@ -371,35 +341,16 @@ impl Application {
                 action,
             });
             sender.effects.extend(recorded.map(|request| Effect::RecordResend(request, native_id)));
-            self.answer_resend(sender, create_resent(self, recorded), partitions);
+            self.answer_resend(sender, create_resent(false, recorded));
         } else if is_duplicate
-            && original_time >= self.logon.sending_time
-            && match may_precede_reset || is_expired {
-                true => self.submitted_requests.may_contain_request(&label, original_time),
-                false => {
-                    action.get_created_order_id().is_some()
-                        && self.submitted_requests.is_renumbered(&label, original_time)
-                }
-            }
+            && (is_expired
+                || self.logon.may_follow(original_time)
+                || (action.get_created_order_id().is_some()
+                    && self.submitted_requests.is_renumbered(&label, original_time)))
         {
-            self.drop_copy(
-                sender,
-                &label,
-                original_time,
-                "this request may have had another number",
-            );
-            sender.effects.extend(refusal);
-        } else if may_precede_reset {
-            self.answer_resend(sender, create_resent(self, None), partitions);
-            sender.effects.extend(refusal);
-        } else if is_duplicate && original_time < self.logon.sending_time {
-            // Its original had another number, so the replay cannot tell whether it was journaled.
-            self.drop_copy(
-                sender,
-                &label,
-                original_time,
-                "this request was first sent before the Logon",
-            );
+            let may_be_in_flight =
+                self.submitted_requests.may_contain_request(&label, original_time);
+            self.answer_resend(sender, create_resent(may_be_in_flight, None));
             sender.effects.extend(refusal);
         } else if is_expired {
             self.refuse_request(sender, &label, (RefuseReason::DeadlineExpired, 0), false);
@@ -412,7 +363,7 @@ impl Application {
             };
             self.submitted_requests.add_request(&label, original_time);
             let min_request_id = self.request_ids.get_id(number);
-            sender.effects.extend(partitions.map(|partition| {
+            sender.effects.extend(self.iterate_partitions(partition).map(|partition| {
                 let symbol = symbol.unwrap_or_else(|| Symbol::create_wildcard(partition));
                 Effect::Submit(LabeledRequest {
                     symbol,

@@ -1,13 +1,16 @@
 //! What a session keeps between connections, and how it advances. `journal/fix-recovery.md` has the
 //! reasons.
 
-use super::Logon;
-use super::copies::{RecentOrders, SendingTimeBound};
-use super::request_bounds::{MAX_MEMBER_SKEW, RequestBounds};
+use super::request_bounds::{
+    MAX_MEMBER_SKEW, RequestBounds, SkippedReports, convert_to_microseconds,
+};
+use super::{Logon, legacy_checkpoint};
 use crate::{Disconnect, MILLISECOND, SECOND};
 use serde::{Deserialize, Serialize};
 
 const DAY: u64 = 24 * 60 * 60 * SECOND;
+/// Starts an encoded checkpoint. Earlier formats start with `next_outbound`, which is never 0.
+const FORMAT_PREFIX: [u8; 2] = [0, 4];
 /// A checkpoint reserves this many outbound numbers, so they jump by at most this after a failure.
 pub(super) const RESERVED_NUMBER_COUNT: u32 = 100_000;
 /// A confirmation starts this long after the first message that it will cover.
@@ -48,34 +51,18 @@ pub(super) struct Checkpoint {
     /// The report numbers at that time.
     pub start_report_numbers: Vec<u64>,
     pub confirmed: Position,
-    #[serde(skip)]
-    pub epochs: Epochs,
-    #[serde(skip)]
-    pub message_order: MessageOrder,
-    /// It is optional after a stored `message_order`.
-    #[serde(skip)]
-    pub recent_orders: RecentOrders,
-}
-
-/// Detects messages whose numbers contradict their times. It is optional after a stored [`Epochs`].
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct MessageOrder {
+    /// The `SendingTime`, in microseconds, of the `Logon` that restarted the numbers, or 0.
+    pub restart_time: u64,
+    /// The highest login epoch that is known to have held the session, in any protocol.
+    pub highest_login_epoch: u64,
+    /// The `MsgSeqNum` of the previous `Logon`, or 0 if it had `ResetSeqNumFlag` or precedes a restart.
+    pub logon_number: u32,
     /// The highest `MsgSeqNum` of a `Logon`. A restart clears it only if its `SendingTime` is above
     /// that of any `Logon` that the previous one can have overtaken.
     pub highest_logon_number: u32,
-    /// From the `Heartbeat` of the last confirmation, which follows every confirmed request.
-    pub time_bound: SendingTimeBound,
-}
-
-/// Follows the other fields of a stored checkpoint since format 3.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Epochs {
-    /// The highest login epoch that is known to have held the session, in any protocol.
-    pub highest_login: u64,
-    /// The `MsgSeqNum` of the previous `Logon`, or 0 if it had `ResetSeqNumFlag` or precedes a restart.
-    pub logon_number: u32,
-    /// Contains every request with a report within the confirmed `report_numbers`.
+    /// Covers every request with a report within the confirmed `report_numbers`, and every dropped copy.
     pub omitted_requests: RequestBounds,
+    pub skipped_reports: SkippedReports,
 }
 
 impl Checkpoint {
@@ -87,12 +74,13 @@ impl Checkpoint {
     ) -> Result<Self, Disconnect> {
         // An engine restarts its numbers by its own clock.
         let today = logon.sending_time.0 / DAY;
-        let checkpoint = match bytes {
-            [] => Self::new(today, vec![0; partition_count.into()]),
-            _ => Self::decode_fields(bytes, logon).map_err(|error| {
-                Disconnect::Violation(format!("unreadable checkpoint: {error}"))
-            })?,
+        let checkpoint = match bytes.strip_prefix(&FORMAT_PREFIX) {
+            Some(fields) => postcard::from_bytes(fields),
+            None if bytes.is_empty() => Ok(Self::new(today, vec![0; partition_count.into()])),
+            None => legacy_checkpoint::decode_checkpoint(bytes, logon.read_time),
         };
+        let checkpoint: Self = checkpoint
+            .map_err(|error| Disconnect::Violation(format!("unreadable checkpoint: {error}")))?;
         // Engines start each day at 1 without saying so, and failed attempts use the first numbers.
         let is_first_of_day = login_epoch / (DAY / 1000) < today;
         let is_restart = logon.is_reset
@@ -101,42 +89,25 @@ impl Checkpoint {
         if !is_restart {
             return Ok(checkpoint);
         }
-        let mut restarted = Self::new(today, checkpoint.confirmed.report_numbers);
-        restarted.epochs = Epochs { logon_number: 0, ..checkpoint.epochs };
-        restarted.epochs.omitted_requests.add_renumbered_copies(logon.sending_time);
+        let restart_time = convert_to_microseconds(logon.sending_time);
+        let sending_time =
+            checkpoint.omitted_requests.sending_time.max(restart_time.saturating_sub(1));
+        let mut restarted = Self {
+            restart_time,
+            highest_login_epoch: checkpoint.highest_login_epoch,
+            omitted_requests: RequestBounds { number: 0, sending_time },
+            skipped_reports: checkpoint.skipped_reports,
+            ..Self::new(today, checkpoint.confirmed.report_numbers)
+        };
+        restarted.skipped_reports.drop_ranges_before(restart_time);
         if logon.epoch.saturating_sub(login_epoch) <= (MAX_MEMBER_SKEW + SECOND) / 1000 {
-            restarted.message_order.highest_logon_number =
-                checkpoint.message_order.highest_logon_number;
+            restarted.highest_logon_number = checkpoint.highest_logon_number;
         }
         Ok(restarted)
     }
 
-    fn decode_fields(bytes: &[u8], logon: &Logon) -> postcard::Result<Self> {
-        let (mut checkpoint, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
-        if rest.is_empty() {
-            checkpoint.epochs.omitted_requests = RequestBounds::from_legacy_reports(
-                &checkpoint.confirmed.report_numbers,
-                logon.legacy_end_time,
-            );
-        } else {
-            let (epochs, rest) = postcard::take_from_bytes(rest)?;
-            checkpoint.epochs = epochs;
-            match rest {
-                [] => checkpoint.message_order.highest_logon_number = epochs.logon_number,
-                _ => {
-                    let (message_order, rest) = postcard::take_from_bytes(rest)?;
-                    checkpoint.message_order = message_order;
-                    if !rest.is_empty() {
-                        checkpoint.recent_orders = postcard::from_bytes(rest)?;
-                    }
-                }
-            }
-        }
-        Ok(checkpoint)
-    }
-
     pub fn encode(&self) -> Option<Vec<u8>> {
-        postcard::to_stdvec(&(self, self.epochs, self.message_order, &self.recent_orders)).ok()
+        postcard::to_stdvec(&(FORMAT_PREFIX, self)).ok()
     }
 
     /// Withdraws every confirmation of messages and reports. The requests stay answered.
@@ -146,12 +117,15 @@ impl Checkpoint {
     }
 
     /// Starts both directions at 1, with the reports after `report_numbers` still to be sent.
-    fn new(start_day: u64, report_numbers: Vec<u64>) -> Self {
+    pub fn new(start_day: u64, report_numbers: Vec<u64>) -> Self {
         Self {
             next_outbound: 1,
-            epochs: Epochs::default(),
-            message_order: MessageOrder::default(),
-            recent_orders: RecentOrders::default(),
+            restart_time: 0,
+            highest_login_epoch: 0,
+            logon_number: 0,
+            highest_logon_number: 0,
+            omitted_requests: RequestBounds::default(),
+            skipped_reports: SkippedReports::default(),
             start_day,
             start_report_numbers: report_numbers.clone(),
             confirmed: Position { inbound_number: 1, outbound_number: 1, report_numbers },
@@ -169,7 +143,7 @@ pub(super) struct Confirmation {
     /// Its `outbound_number` is that of its first `TestRequest`, or 0 before there is one.
     pub candidate: Option<Position>,
     test_request_time: u64,
-    /// Contains the request of every report that the connection has sent or skipped.
+    /// Covers the request of every report that the connection has sent or skipped.
     pub reported_requests: RequestBounds,
     /// `reported_requests` when `candidate` was noted.
     pub candidate_requests: RequestBounds,

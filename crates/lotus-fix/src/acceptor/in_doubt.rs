@@ -1,16 +1,16 @@
-//! Requests that were first sent before this connection's `Logon`.
+//! Copies of requests that are not executed, and what the replay shows about their originals.
 //!
-//! They are never executed. Once a partition has attached this connection, no earlier one can add
-//! to its log. Unless the checkpoint's `omitted_requests` contain such a request, it then either has
-//! a report in the replay, or has had no effect and never will.
+//! Once a partition has attached this connection, no earlier one can add to its log. Unless the
+//! checkpoint's `omitted_requests` cover a request from before the `Logon`, it then either has a
+//! report in the replay, or has had no effect and never will.
 
 use super::requests::get_message_type;
 use crate::SECOND;
 use lotus_types::{
     CancelReason, Liquidity, OrderId, PartitionId, Quantity, Report, ReportKind, Request,
-    RequestId, RequestKind, RequestLabel, Symbol, Timestamp,
+    RequestKind, RequestLabel, Symbol, Timestamp,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 /// At this count, the connection's input is left unread for up to `MAX_BLOCKED_TIME`. After that,
@@ -42,8 +42,10 @@ pub(super) struct ResentRequest {
     pub label: RequestLabel,
     /// The `SendingTime` of its original.
     pub original_time: Timestamp,
-    /// Whether its report may be from before the start of the replay.
-    pub may_precede_replay: bool,
+    /// Whether its original may have a report that is not in the replay.
+    pub may_be_omitted: bool,
+    /// Whether its original may be a request of this connection that has no outcome yet.
+    pub may_be_in_flight: bool,
     /// `None` for a request in all instruments.
     pub partition: Option<PartitionId>,
     /// What [`Effect::RecordResend`](super::Effect::RecordResend) has recorded.
@@ -67,18 +69,17 @@ pub(super) struct InDoubt {
     /// Whether each request with a report has succeeded, and the number of that report, or
     /// 0 for a summary.
     journaled: BTreeMap<RequestKey, (bool, u64)>,
-    /// The highest request id of each identity in the replay, with its message number.
-    replayed_requests: BTreeMap<RequestIdentity, (RequestId, u32)>,
+    replayed_requests: BTreeSet<RequestIdentity>,
     /// By order id and report number.
     id_changes: BTreeMap<(Symbol, OrderId, u64), IdChange>,
     /// The highest of `numbers` whose request has had a report in each partition's replay so far.
     highest_numbers: BTreeMap<PartitionId, u32>,
-    /// The partitions whose replay has omitted reports.
-    pub incomplete_partitions: BTreeSet<PartitionId>,
     /// When input is read again, while `waiting` is full.
     overflow_time: Option<u64>,
     /// The resent requests that wait for a replay, in order.
     waiting: Vec<ResentRequest>,
+    /// Those that first wait for the outcomes of the earlier requests, in order.
+    blocked: VecDeque<ResentRequest>,
     /// When to continue, if more of them may be resolvable than one batch.
     pub resume_time: Option<u64>,
 }
@@ -101,23 +102,21 @@ impl InDoubt {
         }
     }
 
-    pub fn record_replayed_request(&mut self, label: &RequestLabel, request_id: RequestId) {
+    pub fn record_replayed_request(&mut self, label: &RequestLabel) {
         // A status request repeats its ids by design, and has no effect that a refusal could deny.
         let is_status = label.kind == RequestKind::Status || label.kind.is_mass_status();
         if !is_status
             && !self.numbers.is_empty()
             && self.replayed_requests.len() < MAX_JOURNALED_COUNT
         {
-            let added = (request_id, label.message_number);
-            let entry = self.replayed_requests.entry(get_request_identity(label)).or_insert(added);
-            *entry = added.max(*entry);
+            self.replayed_requests.insert(get_request_identity(label));
         }
     }
 
-    /// Returns the id of the last replayed request with the identity of `label`, if its number differs.
-    pub fn find_renumbered_request(&self, label: &RequestLabel) -> Option<RequestId> {
-        let &(request_id, number) = self.replayed_requests.get(&get_request_identity(label))?;
-        (number != label.message_number).then_some(request_id)
+    /// Returns whether a replayed request may have the type and ids of `label`.
+    pub fn may_have_replayed(&self, label: &RequestLabel) -> bool {
+        self.journaled.len().max(self.replayed_requests.len()) == MAX_JOURNALED_COUNT
+            || self.replayed_requests.contains(&get_request_identity(label))
     }
 
     /// Records the ids that a replayed report changes. `label` is that of its request.
@@ -180,24 +179,31 @@ impl InDoubt {
         (is_later || !change.is_loss).then_some(change.is_loss)
     }
 
-    /// Returns whether an outcome in `partition`, or in any partition, may be unrecorded.
-    pub fn is_incomplete(&self, partition: Option<PartitionId>) -> bool {
-        self.journaled.len() == MAX_JOURNALED_COUNT
-            || self.replayed_requests.len() == MAX_JOURNALED_COUNT
-            || match partition {
-                Some(partition) => self.incomplete_partitions.contains(&partition),
-                None => !self.incomplete_partitions.is_empty(),
-            }
-    }
-
     /// Returns whether the request has succeeded, if it has a report.
     pub fn find_outcome(&self, label: &RequestLabel) -> Option<bool> {
         self.journaled.get(&get_request_key(label)).map(|&(has_succeeded, _)| has_succeeded)
     }
 
     pub fn add_waiting(&mut self, request: ResentRequest, now: u64) {
-        self.waiting.push(request);
+        match request.may_be_in_flight {
+            true => self.blocked.push_back(request),
+            false => self.waiting.push(request),
+        }
         self.overflow_time = self.is_full().then_some(now + MAX_BLOCKED_TIME);
+    }
+
+    /// Ends the wait of the copies below `oldest_number`, the first request without an outcome.
+    pub fn release_copies(&mut self, oldest_number: Option<u32>, now: u64) {
+        let end_number = oldest_number.unwrap_or(u32::MAX);
+        let count = self.blocked.partition_point(|copy| copy.label.message_number < end_number);
+        if count > 0 {
+            let copies = self.blocked.drain(..count);
+            self.waiting
+                .extend(copies.map(|copy| ResentRequest { may_be_in_flight: false, ..copy }));
+            self.waiting.sort_by_key(|request| request.label.message_number);
+            lotus_types::charge_reductions(self.waiting.len() / 16);
+            self.resume_time = Some(now);
+        }
     }
 
     /// Returns when input may be read again, unless it may be now.
@@ -222,10 +228,11 @@ impl InDoubt {
     }
 
     pub fn get_oldest_number(&self) -> Option<u32> {
-        self.waiting.first().map(|request| request.label.message_number)
+        let requests = self.waiting.first().into_iter().chain(self.blocked.front());
+        requests.map(|request| request.label.message_number).min()
     }
 
     pub fn is_full(&self) -> bool {
-        self.waiting.len() >= MAX_WAITING_COUNT
+        self.waiting.len() + self.blocked.len() >= MAX_WAITING_COUNT
     }
 }

@@ -30,9 +30,6 @@ pub struct Logon {
     pub cancel_on_disconnect: bool,
     /// `DisconnectGracePeriod`.
     pub grace_period: Option<Duration>,
-    /// A Unix time by which every request that release 0.2.0 has journaled had arrived. It is the
-    /// time at which the gateway read the `Logon`, unless the gateway sets an earlier one.
-    pub legacy_end_time: Timestamp,
     pub(super) comp_id: CompId,
     pub(super) number: u32,
     pub(super) arrival_time: u64,
@@ -101,7 +98,6 @@ impl Logon {
             arrival_time,
             sending_time: message.get_field(tag::SENDING_TIME)?,
             read_time: wall_time,
-            legacy_end_time: wall_time,
             heartbeat_seconds,
             cancel_on_disconnect: message.find_field(tag::CANCEL_ON_DISCONNECT)?.unwrap_or(true),
             grace_period,
@@ -117,16 +113,16 @@ impl Logon {
     /// If `SendingTime` is the whole second of the previous `Logon`, `MsgSeqNum` must order the two,
     /// and `epoch` is raised to match.
     pub fn check(&mut self, stored: StoredState) -> Result<(), Disconnect> {
-        let Checkpoint { confirmed, next_outbound, epochs, .. } =
+        let Checkpoint { confirmed, next_outbound, logon_number, .. } =
             Checkpoint::decode(stored, self, 0)?;
         let second = self.sending_time.0 / 1000..(self.sending_time.0 + SECOND) / 1000;
         if self.has_whole_seconds && second.contains(&stored.login_epoch) {
-            if !(1..self.number).contains(&epochs.logon_number) {
+            if !(1..self.number).contains(&logon_number) {
                 let text = "a Logon in the same second as the previous one needs a higher MsgSeqNum, and neither may reset the numbers";
                 return Err(Disconnect::Violation(text.to_owned()));
             }
             // This step keeps the request ids above those of the previous connection.
-            let epoch = stored.login_epoch + u64::from(self.number - epochs.logon_number);
+            let epoch = stored.login_epoch + u64::from(self.number - logon_number);
             self.epoch = epoch.clamp(self.epoch, second.end - 1);
         }
         if let Some(expected) = self.next_expected.filter(|&expected| expected > next_outbound) {
@@ -143,9 +139,10 @@ impl Logon {
         self.has_whole_seconds && (self.sending_time.0 / 1000..self.epoch).contains(&login_epoch)
     }
 
-    /// Returns whether a message whose `SendingTime` was `time` can be from either side of this reset.
-    pub(super) fn may_renumber(&self, time: Timestamp) -> bool {
-        time == self.sending_time && self.is_reset && time.0.is_multiple_of(SECOND)
+    /// Returns whether a message whose `SendingTime` was `time` can have been sent before it.
+    pub(super) fn may_follow(&self, time: Timestamp) -> bool {
+        time < self.sending_time
+            || (time == self.sending_time && self.is_reset && time.0.is_multiple_of(SECOND))
     }
 
     /// Returns whether `message` is a `Logon` that restarts the sequence numbers.

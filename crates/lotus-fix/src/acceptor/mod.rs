@@ -3,7 +3,9 @@
 mod application;
 mod checkpoint;
 mod copies;
+mod held_responses;
 mod in_doubt;
+mod legacy_checkpoint;
 mod logon;
 mod member_clock;
 mod outcomes;
@@ -12,6 +14,7 @@ mod request_bounds;
 mod request_ids;
 mod requests;
 mod resend;
+mod resent_requests;
 mod responses;
 mod restatements;
 mod store;
@@ -146,12 +149,12 @@ impl Acceptor {
     /// must first answer on this connection, because a delayed `Logon` must displace nobody.
     pub fn get_login_epoch(&self) -> Option<u64> {
         let is_ready = self.is_logged_on && !self.application.awaits_reply;
-        is_ready.then_some(self.application.checkpoint.epochs.highest_login)
+        is_ready.then_some(self.application.checkpoint.highest_login_epoch)
     }
 
     /// Records that a login with `epoch` has ended this connection, for the last checkpoint.
     pub fn record_successor(&mut self, epoch: u64) {
-        let highest_login = &mut self.application.checkpoint.epochs.highest_login;
+        let highest_login = &mut self.application.checkpoint.highest_login_epoch;
         *highest_login = epoch.max(*highest_login);
     }
 
@@ -255,6 +258,7 @@ impl Acceptor {
         if !self.is_logged_on {
             return Ok(u64::MAX);
         }
+        self.application.in_doubt.release_copies(oldest_number, context.output.now);
         if self.application.in_doubt.resume_time.is_some_and(|time| time <= context.output.now) {
             self.application.resolve_waiting_requests(&mut context.create_sender(&mut self.link));
         }
@@ -268,7 +272,9 @@ impl Acceptor {
         };
         self.application.failure.clone().map_or(Ok(()), Err)?;
         let sender = &mut context.create_sender(&mut self.link);
-        if self.application.release_summaries(sender) {
+        if self.application.release_held_responses(sender)
+            || self.application.end_abandoned_request(sender)
+        {
             resend_time = sender.output.now + 1;
         }
         if self.application.is_replay_awaited && self.application.is_caught_up() {
@@ -311,7 +317,7 @@ impl Acceptor {
             return None;
         }
         // A gap fill can advance `next_inbound` past a queued request that has no response yet.
-        if link.has_ready_message() || summaries.has_held_frames() {
+        if link.has_ready_message() || !application.held_responses.is_empty() {
             return None;
         }
         if !in_doubt.numbers.is_empty()

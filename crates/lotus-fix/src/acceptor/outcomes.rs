@@ -1,18 +1,20 @@
 //! Passes the venue's reports and refusals to the member.
 
-use super::application::{Application, Delivery, PartitionProgress, is_replayed};
-use super::in_doubt::ResentRequest;
+use super::application::{Application, Delivery, PartitionProgress};
+use super::request_bounds::{RequestBounds, get_max_sending_time, get_request_time};
+use super::resend::parse_stored_frame;
 use super::responses::{Response, ResponseId, write_business_reject};
 use super::summaries::has_summary;
-use super::{Acceptor, AcceptorContext, Effect, Sender};
+use super::{Acceptor, AcceptorContext, Sender};
 use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, EXECUTION_REPORT, NEWS, ORDER_MASS_CANCEL_REPORT,
 };
-use crate::{ReportId, tag};
+use crate::{ReportId, Writer, tag};
 use lotus_types::{
     Fork, LabeledReport, PartitionId, RefuseReason, RejectReason, ReportKind, ReportLabels,
     RequestKind, RequestLabel, Timestamp,
 };
+use std::ops::RangeInclusive;
 
 impl Acceptor {
     /// Sends the next report of a partition.
@@ -28,7 +30,8 @@ impl Acceptor {
         partition: PartitionId,
         last_report_number: u64,
     ) {
-        self.application.skip_reports(partition, last_report_number, context.output.wall_time);
+        let numbers = self.get_report_numbers()[usize::from(partition.0)] + 1..=last_report_number;
+        self.application.skip_reports(partition, numbers, context.output.wall_time);
         let text = format_args!(
             "the reports of partition {partition} up to number {last_report_number} are no longer retained"
         );
@@ -43,7 +46,8 @@ impl Acceptor {
         partition: PartitionId,
         Fork { last_number, generation }: Fork,
     ) {
-        self.application.skip_reports(partition, generation, context.output.wall_time);
+        let numbers = last_number + 1..=generation;
+        self.application.skip_reports(partition, numbers, context.output.wall_time);
         let text = format_args!(
             "partition {partition} was restored or recovered; its reports numbered above \
              {last_number} and up to {generation} are void"
@@ -102,20 +106,18 @@ impl Acceptor {
 }
 
 impl Application {
-    /// Answers one batch of the requests in doubt whose partitions are replayed.
-    pub fn resolve_waiting_requests(&mut self, sender: &mut Sender) {
-        let is_resolvable = |partition| is_replayed(&self.partitions, partition);
-        for request in self.in_doubt.take_waiting(sender.output.now, is_resolvable) {
-            self.resolve_in_doubt(sender, &request);
-        }
-    }
-
-    /// Continues after the report `number`, because those up to it no longer exist.
-    fn skip_reports(&mut self, partition: PartitionId, number: u64, wall_time: Timestamp) {
-        self.confirmation.reported_requests.add_arrived_requests(wall_time);
-        self.report_numbers[usize::from(partition.0)] = number;
+    /// Continues after the reports `numbers`, which no longer exist.
+    fn skip_reports(
+        &mut self,
+        partition: PartitionId,
+        numbers: RangeInclusive<u64>,
+        wall_time: Timestamp,
+    ) {
+        let (number, sending_time) = (self.logon.number, get_max_sending_time(wall_time));
+        self.confirmation.reported_requests.raise_to(RequestBounds { number, sending_time });
+        self.report_numbers[usize::from(partition.0)] = *numbers.end();
+        self.checkpoint.skipped_reports.add_range(partition, numbers, sending_time);
         self.confirmation.count_message();
-        self.in_doubt.incomplete_partitions.insert(partition);
         self.detect_replay_end(partition);
     }
 
@@ -149,15 +151,13 @@ impl Application {
         let default_labels = ReportLabels::default();
         let labels = labels.as_deref().unwrap_or(&default_labels);
         if let (Some(request), Some(request_id)) = (&labels.request, report.kind.get_request_id()) {
-            let requests = &mut self.confirmation.reported_requests;
-            requests.add_request(request.message_number, request_id, sender.output.wall_time);
-            self.checkpoint.recent_orders.add_report(request, &report.kind);
-            let omitted_requests = &self.checkpoint.epochs.omitted_requests;
-            self.has_replayed_late_request |= is_resend
-                && !is_rewound
-                && !omitted_requests.is_sent_before(request_id, self.logon.sending_time);
+            let sending_time = get_request_time(request_id, sender.output.wall_time);
+            let precedes_restart = sending_time < self.checkpoint.restart_time;
+            let number = if precedes_restart { 0 } else { request.message_number };
+            self.confirmation.reported_requests.raise_to(RequestBounds { number, sending_time });
             if is_resend && !is_rewound {
-                self.in_doubt.record_replayed_request(request, request_id);
+                self.replayed_request_time = sending_time.max(self.replayed_request_time);
+                self.in_doubt.record_replayed_request(request);
             }
         }
         let id = match labels.is_format_1 {
@@ -177,7 +177,7 @@ impl Application {
                     });
                 }
                 if is_rewound {
-                    self.collect_rewound_report(sender, request, (report_id, report));
+                    self.handle_rewound_report(sender, request, report);
                 } else {
                     self.collect_report(sender, request, (report_id, report), is_resend);
                 }
@@ -212,10 +212,10 @@ impl Application {
             self.in_doubt.record_outcome(request, has_succeeded, number);
         }
         if self.restatements.record_report(partition, report, labels) {
-            self.report_log.add_report(sender.link.get_next_outbound(), report_id);
-            self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
-                response.write_restatement(writer, &report.kind);
-            });
+            let writer = &mut Writer::default();
+            writer.start_message(EXECUTION_REPORT).put_time(tag::SENDING_TIME, report.timestamp);
+            response.write_execution_report(writer, &report.kind);
+            self.send_restatement(sender, &parse_stored_frame(writer.finish_message()), report_id);
         }
         self.detect_replay_end(partition);
     }
@@ -232,61 +232,5 @@ impl Application {
             let text = format_args!("{reason:?}: {reason}; retry_after_us={retry_after_us}");
             write_business_reject(writer, request, 4, text);
         });
-    }
-
-    /// Drops a request without the claim of a refusal, that no copy of it has had an effect.
-    pub fn reject_without_outcome(
-        &mut self,
-        sender: &mut Sender,
-        request: &RequestLabel,
-        text: &str,
-    ) {
-        self.send_response(sender, (BUSINESS_MESSAGE_REJECT, Delivery::default()), |writer| {
-            write_business_reject(
-                writer,
-                request,
-                0,
-                format_args!("{text}; the reports show any earlier copy"),
-            );
-        });
-    }
-
-    /// Answers a resent request that may be from before the `Logon`. A refusal needs a complete replay.
-    pub fn resolve_in_doubt(&mut self, sender: &mut Sender, resent: &ResentRequest) {
-        let (request, outcome) = (&resent.label, self.in_doubt.find_outcome(&resent.label));
-        let create_effect = |recorded| Effect::ResolveResend {
-            request: recorded,
-            has_succeeded: outcome == Some(true),
-            is_duplicate: self.in_doubt.is_duplicate(request, &recorded),
-        };
-        sender.effects.extend(resent.recorded.map(create_effect));
-        // Such a copy can have had another number, under which its report would not be found.
-        let may_be_renumbered = request.message_number >= self.logon.number;
-        let omitted_requests = &self.checkpoint.epochs.omitted_requests;
-        let may_have_replayed_original = (self.in_doubt.find_renumbered_request(request))
-            .is_some_and(|id| !omitted_requests.is_sent_before(id, resent.original_time));
-        let is_unknown = resent.may_precede_replay
-            || may_have_replayed_original
-            || (may_be_renumbered && self.has_replayed_late_request)
-            || !self.is_replayed(resent.partition)
-            || self.in_doubt.is_incomplete(resent.partition);
-        match (outcome.is_some(), is_unknown) {
-            (true, _) => {}
-            (false, false) if has_summary(request.kind) => self.send_summary(sender, request, true),
-            (false, false) => {
-                self.refuse_request(sender, request, (RefuseReason::DeadlineExpired, 0), true)
-            }
-            (false, true) => {
-                if may_be_renumbered {
-                    let omitted_requests = &mut self.checkpoint.epochs.omitted_requests;
-                    omitted_requests.add_copy(request.message_number, resent.original_time);
-                }
-                self.reject_without_outcome(
-                    sender,
-                    request,
-                    "the outcome of this request is not known",
-                );
-            }
-        }
     }
 }

@@ -10,6 +10,7 @@
 //! are then written in steps. New messages wait in the link, so the member receives numbers in order.
 
 use super::application::Application;
+use super::restatements::find_changed_orders;
 use super::store::StoredMessage;
 use super::{Effect, Sender};
 use crate::link::charge_frame;
@@ -168,9 +169,7 @@ impl Application {
         if is_before_replay || missing_number.is_some() {
             if first_number < self.checkpoint.confirmed.outbound_number {
                 self.checkpoint.rewind_to_start();
-                (self.has_new_position, self.resend_queue.awaits_checkpoint) = (true, true);
-                self.confirmation.restart();
-                return self.resend_queue.requests.push_front(numbers);
+                return self.await_lower_position(numbers);
             }
             let next_outbound = link.get_next_outbound();
             let start = self.rewind_reports(first_number).min(numbers.start);
@@ -185,7 +184,7 @@ impl Application {
             // after it, ahead of the missing ones.
             link.send_gap_fill(output, numbers.start..next_outbound);
             messages.reverse();
-            messages.retain(|stored| !self.summaries.try_hold_frame(stored.frame));
+            messages.retain(|stored| !self.held_responses.try_hold_frame(stored.frame));
             let mut answer = Answer::new(&messages, None);
             charge_bytes(answer.frames.len());
             answer.messages.retain_mut(|(number, range)| {
@@ -198,11 +197,33 @@ impl Application {
             });
             return self.resend_queue.answer = Some(Box::new(answer));
         }
+        let changed_orders = find_changed_orders(&reports, numbers.end);
+        if !changed_orders.is_empty() {
+            // If the connection fails before the restatements arrive, the next one must send them.
+            let confirmed_numbers = &mut self.checkpoint.confirmed.report_numbers;
+            let previous_numbers = confirmed_numbers.clone();
+            changed_orders.iter().for_each(|(id, _)| id.exclude_from(confirmed_numbers));
+            if *confirmed_numbers != previous_numbers {
+                return self.await_lower_position(numbers);
+            }
+            self.confirmation.restart();
+        }
         messages.extend(reports);
         messages.retain(|stored| stored.number < numbers.end);
         messages.sort_by_key(|stored| stored.number);
         let duplicate_numbers = numbers.start..numbers.end.max(first_number);
         self.resend_queue.answer = Some(Box::new(Answer::new(&messages, Some(duplicate_numbers))));
+        for (rejection_id, frame) in changed_orders {
+            sender.link.defer_new_messages();
+            self.send_restatement(sender, &parse_stored_frame(&frame), rejection_id);
+        }
+    }
+
+    /// Postpones the answer for `numbers` until the lowered confirmed position is stored.
+    fn await_lower_position(&mut self, numbers: Range<u32>) {
+        (self.has_new_position, self.resend_queue.awaits_checkpoint) = (true, true);
+        self.confirmation.restart();
+        self.resend_queue.requests.push_front(numbers);
     }
 
     /// Goes back to the latest known position before the message `first_number`, and returns its
@@ -229,10 +250,14 @@ pub(super) fn parse_stored_frame(frame: &[u8]) -> Message<'_> {
     message
 }
 
-/// Writes the fields of `message` that follow its standard header.
-pub(super) fn copy_body(message: &Message, writer: &mut Writer) {
+/// Returns the fields of `message` that follow its standard header.
+pub(super) fn iterate_body<'a>(message: &Message<'a>) -> impl Iterator<Item = (u32, &'a [u8])> {
     let fields = message.iterate_fields().skip_while(|field| field.0 != tag::SENDING_TIME).skip(1);
-    for (tag, value) in fields.filter(|field| field.0 != tag::POSS_RESEND) {
+    fields.filter(|field| field.0 != tag::POSS_RESEND)
+}
+
+pub(super) fn copy_body(message: &Message, writer: &mut Writer) {
+    for (tag, value) in iterate_body(message) {
         writer.put_text(tag, value);
     }
 }

@@ -11,11 +11,11 @@ use lotus_types::{
 use std::fmt::Display;
 
 /// `OrderID` where there is no order.
-const NO_ORDER_ID: &str = "NONE";
+pub(super) const NO_ORDER_ID: &str = "NONE";
 /// `ExecType` and `OrdStatus`.
 const REJECTED: &str = "8";
 
-/// `ExecID`, or `SecondaryOrderID` in a status report or a message without that field.
+/// `ExecID`, and `SecondaryOrderID` in a status report or a message without that field.
 #[derive(Clone, Copy)]
 pub(super) enum ResponseId {
     Report(ReportId, SessionId),
@@ -23,8 +23,8 @@ pub(super) enum ResponseId {
     Format1Report(ReportId),
     /// A time in microseconds or a hash, and the number of the request, for a response that is no single report.
     Request(u64, u32, SessionId),
-    /// A restatement, which is no report and answers no request.
-    None,
+    /// The login epoch and the outbound number of a restatement, which answers no request.
+    Restatement(u64, u32, SessionId),
 }
 
 impl FormatValue for ResponseId {
@@ -32,7 +32,10 @@ impl FormatValue for ResponseId {
         match *self {
             Self::Report(id, session) => (id, session.0).format_value(buffer),
             Self::Format1Report(id) => id.format_value(buffer),
-            Self::None => buffer.push(b'0'),
+            Self::Restatement(epoch, number, session) => {
+                buffer.extend(*b"RS");
+                ((epoch, number), session.0).format_value(buffer);
+            }
             Self::Request(epoch, number, session) => {
                 buffer.push(b'R');
                 ((epoch, number), session.0).format_value(buffer);
@@ -73,12 +76,6 @@ impl Response<'_> {
     pub fn write_execution_report(&self, writer: &mut Writer, kind: &ReportKind) {
         let execution = self.write_event(writer, kind);
         self.write_order(writer, kind, execution);
-    }
-
-    /// Writes the body of a status report with the order's state after a report of `kind`.
-    pub fn write_restatement(&self, writer: &mut Writer, kind: &ReportKind) {
-        let labels = &ReportLabels { request: None, ..*self.labels };
-        Response { id: ResponseId::None, labels, ..*self }.write_order(writer, kind, ("I", None));
     }
 
     /// Writes the fields of the event itself, and returns its `ExecType` and sequence number.
@@ -250,12 +247,8 @@ impl Response<'_> {
     /// Writes the required fields of an `ExecutionReport`.
     fn write_state(&self, writer: &mut Writer, [kind, status]: [&str; 2], order: OrderState) {
         self.write_order_id(writer);
-        match kind {
-            "I" if !matches!(self.id, ResponseId::None) => {
-                writer.put_text(tag::EXEC_ID, "0").put_value(tag::SECONDARY_ORDER_ID, self.id)
-            }
-            _ => writer.put_value(tag::EXEC_ID, self.id),
-        };
+        writer.put_value(tag::EXEC_ID, self.id);
+        writer.put_optional(tag::SECONDARY_ORDER_ID, (kind == "I").then_some(self.id));
         writer.put_text(tag::EXEC_TYPE, kind);
         writer.put_text(tag::ORD_STATUS, status).put_value(tag::SYMBOL, self.symbol);
         writer.put_value(tag::SIDE, order.side).put_value(tag::LEAVES_QTY, order.open_quantity);
@@ -400,12 +393,17 @@ impl Response<'_> {
     }
 
     /// Writes the body of the `ExecutionReport` that ends a mass status. It describes no order.
-    pub fn write_mass_status_end(&self, writer: &mut Writer, request: &RequestLabel) {
+    pub fn write_mass_status_end(
+        &self,
+        writer: &mut Writer,
+        request: &RequestLabel,
+        order_count: u64,
+    ) {
         writer.put_text(tag::MASS_STATUS_REQ_ID, request.client_order_id.as_str());
         writer.put_value(tag::LAST_RPT_REQUESTED, true).put_value(tag::SECONDARY_ORDER_ID, self.id);
+        writer.put_value(tag::TOT_NUM_REPORTS, order_count).put_value(tag::EXEC_ID, self.id);
         for (tag, text) in [
             (tag::ORDER_ID, NO_ORDER_ID),
-            (tag::EXEC_ID, "0"),
             (tag::EXEC_TYPE, "I"),
             (tag::ORD_STATUS, REJECTED),
             (tag::SYMBOL, "[N/A]"),

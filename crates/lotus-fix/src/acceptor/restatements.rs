@@ -1,18 +1,36 @@
-//! Corrects the status reports that a replay repeats.
+//! Corrects the `OrdStatus` of a repeated `OrderCancelReject`.
 //!
-//! A status report has `ExecID` 0, so the member applies every copy of it, while it skips the copies
-//! of the order's later reports. Each of those is therefore followed by the order's status after it.
-//! An `OrderCancelReject` has a status and no `ExecID`, and so counts as a status report.
+//! That message has no `ExecID`, so the member applies every copy of it, while it skips the copies
+//! of the order's later reports. A status report with a new `ExecID` therefore follows those.
 
-use crate::ReportId;
+use super::Sender;
+use super::application::{Application, Delivery};
+use super::resend::{iterate_body, parse_stored_frame};
+use super::responses::{NO_ORDER_ID, ResponseId};
+use super::store::StoredMessage;
+use crate::link::charge_frame;
+use crate::message_type::{EXECUTION_REPORT, ORDER_CANCEL_REJECT};
+use crate::{Message, ReportId, tag};
 use lotus_types::{
     OrderId, PartitionId, Report, ReportKind, ReportLabels, RequestKind, Sequence, Symbol,
     TargetState,
 };
 use std::collections::BTreeMap;
 
-/// Beyond this, a repeated status counts for every order of its partition.
+/// Beyond this, a repeated rejection counts for every order of its partition.
 const MAX_ORDER_COUNT: usize = 4096;
+/// The fields of an `ExecutionReport` that describe its event and not its order.
+const EVENT_TAGS: [u32; 9] = [
+    tag::CL_ORD_ID,
+    tag::EXEC_ID,
+    tag::LAST_PX,
+    tag::LAST_QTY,
+    tag::ORIG_CL_ORD_ID,
+    tag::TEXT,
+    tag::EXEC_TYPE,
+    tag::SECONDARY_EXEC_ID,
+    tag::LAST_LIQUIDITY_IND,
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum OrderKey {
@@ -21,12 +39,12 @@ enum OrderKey {
     EntrySequence(Sequence),
 }
 
-/// Each value is the report number of the first repeated status.
+/// Each value is the report number of the first repeated rejection.
 #[derive(Debug, Default)]
 pub(super) struct Restatements {
     orders: BTreeMap<(Symbol, OrderKey), u64>,
-    /// A list also implies the state of the orders that it omits.
-    lists: BTreeMap<PartitionId, u64>,
+    /// The partitions with a rejection that did not fit into `orders`.
+    overflows: BTreeMap<PartitionId, u64>,
     /// The partitions that may have further reports to repeat.
     replaying_partitions: BTreeMap<PartitionId, u64>,
 }
@@ -52,44 +70,33 @@ impl Restatements {
                 (order_id, order_id)
             }
             Replaced { order_id, new_order_id, .. } => (order_id, new_order_id),
-            OrderStatus { order_id, .. } | Rejected { order_id, .. } => {
-                let is_list = request_kind.is_some_and(RequestKind::is_mass_status);
-                let is_status = request_kind == Some(RequestKind::Status);
-                let named_key = Some(OrderKey::Id(order_id));
-                let key = match request_kind {
-                    Some(RequestKind::Cancel | RequestKind::Replace(_)) => label_key
-                        .or(named_key.filter(|_| labels.target == TargetState::NeverEntered)),
-                    _ => named_key
-                        .filter(|_| is_list || is_status || matches!(kind, OrderStatus { .. })),
-                };
-                if let Some(key) = key {
-                    self.insert_status(partition, (!is_list).then_some((symbol, key)), number);
+            Rejected { order_id, .. } => {
+                let is_unknown = labels.target == TargetState::NeverEntered;
+                if let Some(RequestKind::Cancel | RequestKind::Replace(_)) = request_kind
+                    && let Some(key) = label_key.or(is_unknown.then_some(OrderKey::Id(order_id)))
+                {
+                    self.insert_status(partition, (symbol, key), number);
                     insert_minimum(&mut self.replaying_partitions, partition, number);
                 }
                 return false;
             }
-            MassCanceled { .. } | TradeBroken(_) => return false,
+            OrderStatus { .. } | MassCanceled { .. } | TradeBroken(_) => return false,
         };
         let keys = [Some(OrderKey::Id(order_id)), Some(OrderKey::Id(new_order_id)), label_key];
         let status_numbers = keys.map(|key| self.orders.get(&(symbol, key?)));
         let is_outdated =
-            (status_numbers.into_iter().chain([self.lists.get(&partition)]).flatten())
+            (status_numbers.into_iter().chain([self.overflows.get(&partition)]).flatten())
                 .any(|&status_number| status_number < number);
         if is_outdated && new_order_id != order_id {
-            self.insert_status(partition, Some((symbol, OrderKey::Id(new_order_id))), number);
+            self.insert_status(partition, (symbol, OrderKey::Id(new_order_id)), number);
         }
         is_outdated
     }
 
-    fn insert_status(
-        &mut self,
-        partition: PartitionId,
-        order: Option<(Symbol, OrderKey)>,
-        number: u64,
-    ) {
-        match order.filter(|_| self.orders.len() < MAX_ORDER_COUNT) {
-            Some(order) => insert_minimum(&mut self.orders, order, number),
-            None => insert_minimum(&mut self.lists, partition, number),
+    fn insert_status(&mut self, partition: PartitionId, order: (Symbol, OrderKey), number: u64) {
+        match self.orders.len() < MAX_ORDER_COUNT {
+            true => insert_minimum(&mut self.orders, order, number),
+            false => insert_minimum(&mut self.overflows, partition, number),
         }
     }
 
@@ -103,5 +110,71 @@ impl Restatements {
         for (&partition, &number) in &self.replaying_partitions {
             ReportId { partition, number }.exclude_from(report_numbers);
         }
+    }
+}
+
+/// Returns the last report of each order that has changed since an `OrderCancelReject` below the
+/// message `end_number`, with the id of the first such rejection. `reports` has the newest first.
+pub(super) fn find_changed_orders(
+    reports: &[StoredMessage],
+    end_number: u32,
+) -> Vec<(ReportId, Box<[u8]>)> {
+    let finder = memchr::memmem::Finder::new(b"\x0135=9\x01");
+    let first_index = (reports.iter())
+        .rposition(|stored| stored.number < end_number && finder.find(stored.frame).is_some());
+    // An order is known by its `OrderID` or, if the message has none, by its name.
+    let (mut rejections, mut last_reports) = (BTreeMap::new(), BTreeMap::new());
+    for stored in reports[..first_index.map_or(0, |index| index + 1)].iter().rev() {
+        charge_frame(stored.frame);
+        let message = parse_stored_frame(stored.frame);
+        let get_text = |tag| message.get_field::<&str>(tag).ok();
+        let order_id = get_text(tag::ORDER_ID).filter(|&id| id != NO_ORDER_ID);
+        let (name, previous_name) = (get_text(tag::CL_ORD_ID), get_text(tag::ORIG_CL_ORD_ID));
+        let get_key = |name| if order_id.is_some() { (order_id, None) } else { (None, name) };
+        if message.get_type() == ORDER_CANCEL_REJECT {
+            if stored.number < end_number
+                && let Ok(id) = message.get_field::<ReportId>(tag::SECONDARY_ORDER_ID)
+            {
+                rejections.entry((id.partition, get_key(previous_name))).or_insert(id);
+            }
+        } else if let Some("0" | "4" | "5" | "C" | "F") = get_text(tag::EXEC_TYPE)
+            && let Ok(ReportId { partition, .. }) = message.get_field(tag::EXEC_ID)
+            && let Some(&id) = [get_key(name), (None, name), (None, previous_name)]
+                .into_iter()
+                .filter_map(|key| rejections.get(&(partition, key)))
+                .min_by_key(|id| id.number)
+        {
+            rejections.insert((partition, get_key(name)), id);
+            let symbol = get_text(tag::SYMBOL);
+            last_reports.remove(&(symbol, (None, previous_name)));
+            last_reports.insert((symbol, get_key(name)), (id, stored));
+        }
+    }
+    let mut changed_orders = Vec::from_iter(last_reports.into_values());
+    changed_orders.sort_by_key(|(_, stored)| stored.number);
+    changed_orders.into_iter().map(|(id, stored)| (id, stored.frame.into())).collect()
+}
+
+impl Application {
+    /// Sends the order's status after `report`. A rewind to it starts before the report `cause`.
+    pub fn send_restatement(&mut self, sender: &mut Sender, report: &Message, cause: ReportId) {
+        let (epoch, number) =
+            (self.checkpoint.highest_login_epoch, sender.link.get_next_outbound());
+        let id = ResponseId::Restatement(epoch, number, self.logon.session);
+        self.report_log.add_report(number, cause);
+        // The report of a cancel has the name of that request.
+        let is_replace = report.get_field(tag::EXEC_TYPE) == Ok("5");
+        let name = report.get_field::<&str>(tag::ORIG_CL_ORD_ID).ok().filter(|_| !is_replace);
+        let name =
+            name.or(report.get_field(tag::CL_ORD_ID).ok()).expect("a report names its order");
+        let delivery = Delivery { is_report: true, is_resend: true };
+        self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
+            writer.put_text(tag::CL_ORD_ID, name).put_value(tag::EXEC_ID, id);
+            writer.put_text(tag::EXEC_TYPE, "I");
+            for (tag, value) in iterate_body(report).filter(|field| !EVENT_TAGS.contains(&field.0))
+            {
+                writer.put_text(tag, value);
+            }
+        });
     }
 }

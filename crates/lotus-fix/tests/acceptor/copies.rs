@@ -79,10 +79,10 @@ fn refuses_no_resent_copy_whose_original_has_a_replayed_report() {
     send_copy(&mut gateway, 2, "a", ORDER_TIME);
     send_copy(&mut gateway, 3, "a", ORDER_TIME);
     send_copy(&mut gateway, 4, "lost", ORDER_TIME);
-    // This lost request only reuses the id.
+    // An engine may give a copy the wrong time.
     send_copy(&mut gateway, 5, "a", LATER_TIME);
 
-    gateway.expect_messages(&["45=3|380=0", "45=4|380=4", "45=5|380=4"]);
+    gateway.expect_messages(&["45=3|380=0", "45=4|380=4", "45=5|380=0"]);
 }
 
 #[test]
@@ -124,29 +124,59 @@ fn resend_lost_copy(order_count: u32, confirmation_time: &str) {
 
     gateway.resend(&format!("35=4|34={number}|123=Y|36={}", number + 1));
     send_copy(&mut gateway, number + 1, "o1", ORDER_TIME);
-    send_copy(&mut gateway, number + 2, "lost", confirmation_time);
+    send_copy(&mut gateway, number + 2, "lost", LATER_TIME);
 
-    gateway.expect_messages(&["379=o1|380=0", "379=lost|380=4"]);
+    gateway.expect_messages(&[&format_dropped_copy(order_count.into(), ""), "379=lost|380=4"]);
 }
 
 #[test]
-fn refuses_no_lost_copy_whose_original_was_confirmed_at_a_later_sending_time() {
-    resend_lost_copy(1, LATER_TIME);
-    resend_lost_copy(17, LATER_TIME);
-}
-
-#[test]
-fn refuses_no_lost_copy_of_the_last_16_orders_whatever_the_time_of_their_confirmation() {
-    for confirmation_time in [ORDER_TIME, "20270115-08:00:00"] {
-        resend_lost_copy(1, confirmation_time);
-        resend_lost_copy(16, confirmation_time);
+fn refuses_no_lost_copy_of_a_confirmed_order_whatever_the_time_of_its_confirmation() {
+    for confirmation_time in [LATER_TIME, ORDER_TIME, "20270115-08:00:00"] {
+        for order_count in [1, 16, 17, 2000] {
+            resend_lost_copy(order_count, confirmation_time);
+        }
     }
 }
 
 #[test]
-#[should_panic(expected = "|380=4|")]
-fn known_issue_lost_renumbered_copy_refuses_filled_order() {
-    resend_lost_copy(17, ORDER_TIME);
+fn cites_no_last_report_while_the_original_of_a_copy_is_in_flight() {
+    for flags in [format!("43=Y|122={ORDER_TIME}"), "97=Y".to_owned()] {
+        let mut gateway = Gateway::start();
+        gateway.send(&format!("{}|52={ORDER_TIME}", create_order(2, "a")));
+
+        gateway.send(&format!("{}|52={LATER_TIME}|{flags}", create_order(3, "a")));
+        gateway.expect_messages(&[]);
+        let request = gateway.take_requests()[0];
+        gateway.accept_order(&request, 1);
+
+        gateway.expect_messages(&["150=0|11=a", &format_dropped_copy(1, "")]);
+    }
+}
+
+#[test]
+fn refuses_no_copy_of_an_order_from_a_faster_clock_than_that_of_the_logon() {
+    let mut gateway = Gateway::start();
+    let request = submit_order(&mut gateway, 2, "a", LATER_TIME);
+    gateway.log_on(&format!("34=1|141=Y|52={ORDER_TIME}"));
+    gateway.take_messages();
+
+    send_copy(&mut gateway, 2, "a", LATER_TIME);
+    gateway.accept_order(&request, 1);
+    gateway.complete_replay(1);
+
+    gateway.expect_messages(&["150=0|11=a", &format_dropped_copy(1, "")]);
+}
+
+#[test]
+fn refuses_no_lost_cancel_that_is_marked_as_a_possible_resend() {
+    let mut gateway = Gateway::start();
+    gateway.log_on("34=2");
+    gateway.complete_replay(0);
+    gateway.take_messages();
+
+    gateway.resend("35=F|34=1|97=Y|11=b|41=a|55=AAPL|54=1");
+
+    gateway.expect_messages(&[&format_dropped_copy(0, "")]);
 }
 
 #[test]
@@ -171,10 +201,8 @@ fn refuses_a_lost_status_request_that_repeats_a_replayed_one() {
     }
 }
 
-/// The case of a whole-second reset. `recovery` has another one.
 #[test]
-#[should_panic(expected = "|380=0|")]
-fn known_issue_lost_fix_request_gets_no_refusal() {
+fn cites_the_last_report_for_a_lost_order_from_the_whole_second_of_a_reset() {
     let (mut gateway, time) = (Gateway::start(), "20270115-08:00:01");
     gateway.send(&format!("{}|52={time}", create_order(2, "a")));
     let request = gateway.take_requests()[0];
@@ -187,5 +215,5 @@ fn known_issue_lost_fix_request_gets_no_refusal() {
 
     gateway.send(&format!("{}|52={time}|43=Y|122={time}", create_order(2, "b")));
 
-    gateway.expect_messages(&["35=j|379=b|380=4"]);
+    gateway.expect_messages(&[&format_dropped_copy(1, "")]);
 }

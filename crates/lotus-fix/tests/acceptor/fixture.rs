@@ -11,6 +11,14 @@ pub fn create_order(number: u32, name: &str) -> String {
     format!("35=D|34={number}|11={name}|55=AAPL|54=1|38=100|40=2|44=1.25")
 }
 
+/// Returns the fields of a 380=0 that cites the reports of partition 0 up to `last_report`.
+pub fn format_dropped_copy(last_report: u64, suffix: &str) -> String {
+    format!(
+        "380=0|58=CopyDropped: this copy had no effect, and neither had the original unless a \
+         report up to last_report says so; partition=0; last_report={last_report}{suffix}"
+    )
+}
+
 /// Adds the header fields that `fields` lacks, the length and the checksum.
 pub fn create_frame(fields: &str) -> Vec<u8> {
     let mut body = format!("{fields}|");
@@ -33,8 +41,6 @@ pub struct Gateway {
     /// What a `Logon` is checked against, if not `checkpoint`.
     pub previewed_checkpoint: Option<Vec<u8>>,
     partition_count: u16,
-    /// Replaces `Logon::legacy_end_time`.
-    pub legacy_end_time: Option<Timestamp>,
     /// While this is set, no checkpoint is stored.
     pub is_cut_off: bool,
     /// Whether reports are of commands that were logged in format 1.
@@ -84,7 +90,6 @@ impl Gateway {
         output.bytes.clear();
         // A gateway accepts only increasing epochs, and the tests' `SendingTime` is constant.
         logon.epoch = logon.epoch.max(self.login_epoch + 1);
-        logon.legacy_end_time = self.legacy_end_time.unwrap_or(logon.legacy_end_time);
         let login_epoch = self.login_epoch;
         let checkpoint = self.previewed_checkpoint.as_ref().unwrap_or(&self.checkpoint);
         if let Err(reason) = logon.check(StoredState { checkpoint, login_epoch }) {
@@ -147,6 +152,11 @@ impl Gateway {
 
     pub fn resend(&mut self, fields: &str) {
         self.send(&format!("{fields}|{RESENT}"));
+    }
+
+    /// Resends a message that was first sent 1 ms after those with the default `SendingTime`.
+    pub fn resend_later_message(&mut self, fields: &str) {
+        self.send(&format!("{fields}|52=20270115-08:00:00.001|{RESENT}.001"));
     }
 
     pub fn advance_time(&mut self, milliseconds: u64) {

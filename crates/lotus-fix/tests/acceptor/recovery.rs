@@ -16,7 +16,7 @@ fn answers_resent_orders_from_the_replay_and_never_executes_them() {
     gateway.expect_messages(&["35=4|34=4|36=100006"]);
     for fields in ["35=4|34=3|123=Y|36=4", &create_order(4, "journaled"), &create_order(5, "lost")]
     {
-        gateway.resend(fields);
+        gateway.resend_later_message(fields);
     }
     gateway.send("35=1|34=8|112=ReplayComplete");
     gateway.advance_time(2000);
@@ -293,6 +293,7 @@ fn neither_executes_nor_refuses_a_copy_that_was_first_sent_before_a_reset() {
     for has_gap in [false, true] {
         let mut gateway = Gateway::start();
         gateway.log_on("34=1|141=Y|52=20270115-08:00:00.001");
+        gateway.complete_replay(0);
         if has_gap {
             gateway.send("35=0|34=3");
         }
@@ -356,7 +357,7 @@ fn refuses_no_order_whose_report_a_standby_has_confirmed() {
         gateway.complete_replay(1);
         gateway.take_messages();
         gateway.resend(&format!("35=4|34={standby_number}|123=Y|36=10"));
-        for (number, name) in [(10, "a"), (11, "b")] {
+        for (number, name, time) in [(10, "a", time), (11, "b", "20270115-08:00:05.001")] {
             gateway.send(&format!("{}|52={time}|43=Y|122={time}", create_order(number, name)));
         }
 
@@ -365,7 +366,7 @@ fn refuses_no_order_whose_report_a_standby_has_confirmed() {
 }
 
 #[test]
-fn refuses_a_lost_order_after_the_members_clock_has_stepped_back() {
+fn cites_the_last_report_for_a_lost_order_after_the_members_clock_has_stepped_back() {
     let mut gateway = Gateway::start();
     gateway.send(&format!("{}|52=20270115-08:00:30.000", create_order(2, "a")));
     let request = gateway.take_requests()[0];
@@ -378,7 +379,7 @@ fn refuses_a_lost_order_after_the_members_clock_has_stepped_back() {
     gateway.resend("35=4|34=3|123=Y|36=4");
     gateway.resend(&create_order(4, "b"));
 
-    gateway.expect_messages(&["379=b|380=4"]);
+    gateway.expect_messages(&[&format_dropped_copy(1, "")]);
 }
 
 #[test]
@@ -458,8 +459,8 @@ fn doubts_only_the_requests_without_a_report_in_a_partition_whose_reports_have_e
     gateway.expect_messages(&["379=b|380=0", "379=c|380=4"]);
 }
 
-/// Resends an order that was lost after the member had confirmed its position, and expects a refusal.
-fn resend_lost_order(has_expiry: bool) {
+/// Resends an order that was lost after the member had confirmed its position.
+fn resend_lost_order(has_expiry: bool, expected: &str) {
     let mut gateway = Gateway::start();
     gateway.log_on("34=2");
     if has_expiry {
@@ -477,20 +478,38 @@ fn resend_lost_order(has_expiry: bool) {
     gateway.take_messages();
 
     gateway.resend("35=4|34=4|123=Y|36=5");
-    gateway.resend(&create_order(5, "lost"));
+    gateway.resend_later_message(&create_order(5, "lost"));
 
-    gateway.expect_messages(&["379=lost|380=4"]);
+    gateway.expect_messages(&[expected]);
 }
 
 #[test]
 fn refuses_an_order_that_was_lost_after_a_confirmation() {
-    resend_lost_order(false);
+    resend_lost_order(false, "379=lost|380=4");
 }
 
 #[test]
-#[should_panic(expected = "|380=0|")]
-fn known_issue_lost_fix_request_gets_no_refusal() {
-    resend_lost_order(true);
+fn names_the_skipped_reports_to_a_later_connection() {
+    resend_lost_order(true, &format_dropped_copy(2, "; skipped=1-1"));
+}
+
+#[test]
+fn refuses_a_lost_order_although_a_report_from_before_a_reset_has_a_higher_number() {
+    let (mut gateway, time) = (Gateway::start(), "20270115-08:00:02.000");
+    gateway.send("35=4|34=2|36=500");
+    let request = gateway.enter_order(500, "a", 1);
+    gateway.log_on("34=1|141=Y|52=20270115-08:00:01.000");
+    gateway.accept_order(&request, 1);
+    gateway.complete_replay(1);
+    gateway.confirm_position(2);
+    gateway.log_on(&format!("34=4|52={time}"));
+    gateway.complete_replay(1);
+    gateway.take_messages();
+
+    gateway.resend("35=4|34=2|123=Y|36=3");
+    gateway.send(&format!("{}|52={time}|43=Y|122={time}", create_order(3, "b")));
+
+    gateway.expect_messages(&["379=b|380=4"]);
 }
 
 #[test]
@@ -590,7 +609,7 @@ fn refuses_a_lost_replace_onto_an_earlier_id_but_no_copy_of_an_executed_replace(
 
     gateway.resend("35=4|34=4|123=Y|36=6");
     gateway.resend(&format!("{terms}|34=6|11=b|41=a"));
-    gateway.resend(&format!("{terms}|34=7|11=a|41=b"));
+    gateway.resend_later_message(&format!("{terms}|34=7|11=a|41=b"));
 
     gateway.expect_messages(&["379=b|380=0", "379=a|380=4"]);
 }

@@ -32,6 +32,7 @@ struct Model {
     order_count: u32,
     resent_ids: BTreeSet<String>,
     refused_ids: BTreeSet<String>,
+    reported_ids: BTreeSet<String>,
     test_request_id: Option<String>,
 }
 
@@ -55,6 +56,7 @@ impl Model {
             order_count: 0,
             resent_ids: BTreeSet::new(),
             refused_ids: BTreeSet::new(),
+            reported_ids: BTreeSet::new(),
             test_request_id: None,
         };
         // Every clock is then past the `SendingTime` of the first `Logon`.
@@ -121,8 +123,13 @@ impl Model {
         self.send_message(&format!("{fields}|34={number}|52={time}"));
     }
 
+    fn find_report_number(&self, id: &str) -> Option<u64> {
+        let index = self.journal.iter().position(|request| &request.label.client_order_id == id);
+        index.map(|index| index as u64 + 1)
+    }
+
     fn is_executed(&self, id: &str) -> bool {
-        self.journal.iter().any(|request| request.label.client_order_id.as_bytes() == id.as_bytes())
+        self.find_report_number(id).is_some()
     }
 
     fn check_messages(&mut self) {
@@ -132,14 +139,35 @@ impl Model {
                 (Some("1"), _) => {
                     self.test_request_id = find_field(&message, "112").map(Into::into)
                 }
+                (Some("8"), _) => {
+                    self.reported_ids.extend(find_field(&message, "11").map(Into::into))
+                }
                 (_, Some("4")) => {
                     assert!(!self.is_executed(id), "seed {seed}: refused the executed order {id}");
                     self.refused_ids.insert(id.to_owned());
                 }
-                (_, Some(_)) => assert!(self.standby.is_some(), "seed {seed}: no outcome of {id}"),
+                (_, Some(_)) => {
+                    assert!(self.standby.is_some(), "seed {seed}: no refusal of {id}");
+                    self.check_dropped_copy(
+                        id,
+                        &find_field(&message, "58").unwrap().replace("; ", "|"),
+                    );
+                }
                 _ => {}
             }
         }
+    }
+
+    /// An executed order's report must be among the cited ones, and be delivered or named as skipped.
+    fn check_dropped_copy(&self, id: &str, values: &str) {
+        let Some(number) = self.find_report_number(id) else { return };
+        let last_number: u64 = find_field(values, "last_report").unwrap().parse().unwrap();
+        let is_skipped = find_field(values, "skipped").is_some_and(|range| {
+            let (first, last) = range.split_once('-').unwrap();
+            (first.parse().unwrap()..=last.parse().unwrap()).contains(&number)
+        });
+        let is_true = number <= last_number && (is_skipped || self.reported_ids.contains(id));
+        assert!(is_true, "seed {}: {id} has report {number}, but got {values}", self.seed);
     }
 
     fn run_connection(&mut self) {
@@ -177,6 +205,20 @@ impl Model {
         for _ in 0..self.random.random_range(0..3) {
             self.enter_order(false);
         }
+        if self.standby.is_some() {
+            self.lose_report_and_copy();
+        }
+    }
+
+    /// Loses the report of an executed order, and the copy of any order under a new number.
+    fn lose_report_and_copy(&mut self) {
+        let reported_ids = self.reported_ids.clone();
+        self.enter_order(true);
+        self.reported_ids = reported_ids;
+        let index = self.random.random_range(0..self.engine.orders.len());
+        let (original, number) =
+            (self.engine.orders.values().nth(index).cloned(), self.take_number());
+        self.engine.orders.insert(number, original.unwrap());
     }
 
     fn replay_reports(&mut self) {
@@ -307,26 +349,45 @@ fn refuses_no_order_whose_report_a_second_engine_has_confirmed_before_an_upgrade
     gateway.expect_messages(&["379=a|380=0"]);
 }
 
+/// Logs on from `checkpoint`, which confirms report 1, and resends the lost order 3 from `time`.
+fn resend_after_upgrade(checkpoint: &impl serde::Serialize, time: &str, expected: &str) {
+    let (mut gateway, logon_time) = (Gateway::start(), "52=20270115-08:05:00.000");
+    gateway.checkpoint = postcard::to_stdvec(checkpoint).unwrap();
+    gateway.log_on("34=3");
+    gateway.context.output.wall_time.0 += 300_000 * MILLISECOND;
+    gateway.log_on(&format!("34=4|{logon_time}"));
+    assert_eq!(gateway.get_report_number(), 1);
+    gateway.complete_replay(1);
+    gateway.take_messages();
+
+    gateway.send(&format!("{}|{logon_time}|43=Y|122=20270115-{time}", create_order(3, "a")));
+
+    gateway.expect_messages(&[&format!("379=a|{expected}")]);
+}
+
 #[test]
-fn refuses_a_lost_order_after_an_upgrade_unless_an_earlier_release_can_have_confirmed_it() {
-    for (upgrade_age_seconds, report_number, expected) in
-        [(241, 1_u64, "380=4"), (240, 1, "380=0"), (0, 0, "380=4")]
-    {
-        let mut gateway = Gateway::start();
-        let checkpoint = (4_u32, 20_833_u64, vec![0_u64], (3_u32, 3_u32, vec![report_number]));
-        gateway.checkpoint = postcard::to_stdvec(&checkpoint).unwrap();
-        let mut upgrade_time = gateway.context.output.wall_time;
-        upgrade_time.0 -= upgrade_age_seconds * 1000 * MILLISECOND;
-        gateway.legacy_end_time = Some(upgrade_time);
-        gateway.log_on("34=1|141=Y");
-        gateway.log_on("34=3|52=20270115-08:00:05.000");
-        gateway.complete_replay(report_number);
-        gateway.take_messages();
+fn refuses_a_lost_order_after_an_upgrade_unless_format_2_can_have_confirmed_it() {
+    let checkpoint = (4_u32, 20_833_u64, vec![0_u64], (3_u32, 3_u32, vec![1_u64]));
 
-        gateway.resend("35=4|34=1|123=Y|36=2");
-        gateway.resend(&create_order(2, "a"));
+    resend_after_upgrade(&checkpoint, "08:04:00.000", &format_dropped_copy(1, "; skipped=1-1"));
+    resend_after_upgrade(&checkpoint, "08:04:00.001", "380=4");
+}
 
-        gateway.expect_messages(&[&format!("379=a|{expected}")]);
+#[test]
+fn keeps_the_bounds_of_a_format_3_checkpoint() {
+    let get_time = |second: u64| (1_800_000_000 + second) * 1_000_000;
+    for (number, time, expected) in [
+        (2_u32, "08:00:01.000", format_dropped_copy(1, "; skipped=1-1")),
+        (2, "08:00:02.000", format_dropped_copy(1, "")),
+        (3, "08:00:02.001", format_dropped_copy(1, "")),
+        (2, "08:00:02.001", "380=4".to_owned()),
+    ] {
+        let numbers = (4_u32, 20_833_u64, vec![0_u64], (3_u32, 3_u32, vec![1_u64]));
+        let bounds = [(0, 0), (0, 0), (get_time(1), u32::MAX), (get_time(2), number)];
+        let epochs = (get_time(0) - 1, 1_u32, bounds, 0_u64);
+        let (message_order, recent_orders) = ((1_u32, 3_u32, 0_u64), vec![(9_u64, get_time(2))]);
+
+        resend_after_upgrade(&(numbers, epochs, message_order, recent_orders), time, &expected);
     }
 }
 

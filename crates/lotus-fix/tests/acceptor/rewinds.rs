@@ -140,44 +140,73 @@ fn confirms_no_position_inside_a_list() {
     assert_eq!(gateway.get_report_number(), 1);
 }
 
-#[test]
-fn restates_an_order_that_has_changed_since_its_repeated_status() {
-    for (fields, is_list) in [("35=H|34=2|11=1|55=AAPL", false), ("35=AF|34=2|584=l|585=7", true)] {
-        let mut gateway = Gateway::start();
-        let request = submit_request(&mut gateway, fields);
-        gateway.log_on("34=1|141=Y");
-        deliver_status(&mut gateway, &request, 1, true);
-        // A connection that starts after the status would not know that the member has applied it.
-        gateway.confirm_position(2);
-        gateway.log_on("34=2");
-        assert_eq!(gateway.get_report_number(), 0);
-        deliver_status(&mut gateway, &request, 1, true);
-        gateway.take_messages();
-
-        deliver_fill(&mut gateway, 1, 2);
-        gateway.expect_messages(&["150=F|11=1", "150=I|17=0|11=1|39=2|14=100|151=0|97=Y"]);
-        deliver_fill(&mut gateway, 2, 3);
-        gateway.expect_messages(&["150=F|11=2", "150=I|11=2"][..1 + usize::from(is_list)]);
-        gateway.complete_replay(3);
-        deliver_fill(&mut gateway, 1, 4);
-        gateway.expect_messages(&["150=F"]);
-
-        gateway.confirm_position(3);
-        gateway.log_on("34=4");
-        assert_eq!(gateway.get_report_number(), 4);
-    }
+/// Delivers the rejection of a cancel or replace as the report `number`.
+fn deliver_rejection(gateway: &mut Gateway, request: &LabeledRequest, number: u64) {
+    let (request_id, order_id) = (request.min_request_id, request.action.get_order_id());
+    let kind = ReportKind::Rejected { request_id, order_id, reason: RejectReason::UnknownOrder };
+    gateway.deliver_report((request.symbol, Some(request.label)), number, kind);
 }
 
 #[test]
-fn restates_an_order_that_has_changed_since_its_repeated_cancel_rejection() {
-    let create_label = |sequence| OrderLabel {
+fn confirms_no_position_after_a_repeated_cancel_rejection_until_the_replay_ends() {
+    let mut gateway = Gateway::start();
+    let request = submit_request(&mut gateway, "35=F|34=2|11=c|41=1|55=AAPL|54=1");
+    gateway.log_on("34=1|141=Y");
+    deliver_rejection(&mut gateway, &request, 1);
+    // A connection that starts after the rejection would not know that the member has applied it.
+    gateway.confirm_position(2);
+    gateway.log_on("34=2");
+    assert_eq!(gateway.get_report_number(), 0);
+    deliver_rejection(&mut gateway, &request, 1);
+    gateway.take_messages();
+
+    deliver_fill(&mut gateway, 1, 2);
+    gateway.expect_messages(&["150=F|11=1", "150=I|11=1|39=2|14=100|151=0|97=Y"]);
+    gateway.complete_replay(2);
+    deliver_fill(&mut gateway, 1, 3);
+    gateway.expect_messages(&["150=F"]);
+
+    gateway.confirm_position(3);
+    gateway.log_on("34=4");
+    assert_eq!(gateway.get_report_number(), 3);
+}
+
+#[test]
+fn restates_an_order_after_the_duplicate_of_its_cancel_rejection() {
+    for (has_label, end_number) in [(false, 2), (false, 3), (true, 2), (true, 3)] {
+        let mut gateway = Gateway::start();
+        let request = submit_request(&mut gateway, "35=F|34=2|11=c|41=1|55=AAPL|54=1");
+        gateway.order_label = has_label.then(|| create_label(1));
+        deliver_rejection(&mut gateway, &request, 1);
+        deliver_fill(&mut gateway, 1, 2);
+        gateway.order_label = has_label.then(|| create_label(2));
+        deliver_fill(&mut gateway, 2, 3);
+        gateway.confirm_position(3);
+
+        gateway.send(&format!("35=2|34=4|7=2|16={end_number}"));
+
+        let mut expected = ["35=9|43=Y", "150=F|43=Y"][..end_number - 1].to_vec();
+        expected.push("34=6|150=I|17=RS1800000000000000-6-7|39=2|14=100|151=0|97=Y");
+        gateway.expect_messages(&expected);
+        // The connection may have failed before the restatement.
+        gateway.log_on("34=5");
+        assert_eq!(gateway.get_report_number(), 0);
+    }
+}
+
+fn create_label(sequence: u64) -> OrderLabel {
+    OrderLabel {
         client_order_id: ClientOrderId::from("a").unwrap(),
         entry_sequence: Sequence(sequence),
         price: None,
         has_executed: false,
         account: Account::default(),
         terms: None,
-    };
+    }
+}
+
+#[test]
+fn restates_an_order_that_has_changed_since_its_repeated_cancel_rejection() {
     // The order is live under the named id or another one, or is entered only later.
     for (fields, is_live) in [
         ("35=G|34=2|41=1|38=1|40=2|44=1", true),
@@ -186,12 +215,9 @@ fn restates_an_order_that_has_changed_since_its_repeated_cancel_rejection() {
     ] {
         let mut gateway = Gateway::start();
         let request = submit_request(&mut gateway, &format!("{fields}|11=c|55=AAPL|54=1"));
-        let (request_id, order_id) = (request.min_request_id, request.action.get_order_id());
-        let kind =
-            ReportKind::Rejected { request_id, order_id, reason: RejectReason::UnknownOrder };
         gateway.log_on("34=1|141=Y");
         gateway.order_label = is_live.then(|| create_label(1));
-        gateway.deliver_report((request.symbol, Some(request.label)), 1, kind);
+        deliver_rejection(&mut gateway, &request, 1);
         gateway.take_messages();
 
         for order_id in [1, 2] {
@@ -199,7 +225,7 @@ fn restates_an_order_that_has_changed_since_its_repeated_cancel_rejection() {
             deliver_fill(&mut gateway, order_id, order_id + 1);
         }
 
-        gateway.expect_messages(&["150=F", "150=I|17=0|39=2|14=100|151=0|97=Y", "150=F"]);
+        gateway.expect_messages(&["150=F", "150=I|39=2|14=100|151=0|97=Y", "150=F"]);
     }
 }
 
@@ -222,10 +248,10 @@ fn repeats_the_summary_of_a_mass_cancel_with_its_id_and_time() {
 }
 
 #[test]
-fn repeats_the_summary_of_an_earlier_connection_once_in_each_rewind() {
+fn replaces_the_summary_of_an_earlier_connection_once_in_each_rewind() {
     for (fields, expected) in [
-        ("35=q|34=2|11=m|530=7", &["35=r|11=m|533=3|97=Y"][..]),
-        ("35=AF|34=2|584=l|585=7", &["584=l|11=1", "584=l|912=Y|97=Y"]),
+        ("35=q|34=2|11=m|530=7", &["35=j|379=m|380=0|97=Y"][..]),
+        ("35=AF|34=2|584=l|585=7", &["584=l|11=1", "35=j|379=l|380=0|97=Y"]),
     ] {
         let mut gateway = Gateway::start();
         let request = submit_request(&mut gateway, fields);
@@ -251,7 +277,9 @@ fn repeats_the_summary_of_an_earlier_connection_once_in_each_rewind() {
         deliver_outcome(&mut gateway);
         exceed_stored_reports(&mut gateway);
         let mut messages = gateway.take_messages();
-        messages.retain(|text| text.contains("|35=r|") || text.contains("|912=Y|"));
+        messages.retain(|text| {
+            ["|35=j|", "|35=r|", "|912=Y|"].iter().any(|field| text.contains(field))
+        });
         assert_eq!(messages.len(), 1, "{messages:?}");
     }
 }
@@ -283,7 +311,7 @@ fn deliver_canceled_count(
 }
 
 #[test]
-fn repeats_a_summary_only_after_every_part_although_a_rewind_restarts() {
+fn ends_a_rewound_request_only_after_every_part_although_the_rewind_restarts() {
     let mut gateway = Gateway::start_with(2);
     complete_replays(&mut gateway, 0);
     let request = submit_request(&mut gateway, "35=q|34=2|11=m|530=7");
@@ -295,70 +323,86 @@ fn repeats_a_summary_only_after_every_part_although_a_rewind_restarts() {
     complete_replays(&mut gateway, 1);
 
     let first_index = "AAPL".parse::<Symbol>().unwrap().get_partition(2).0;
-    gateway.send("35=2|34=5|7=2|16=0");
-    deliver_part(&mut gateway, first_index);
-    exceed_stored_reports(&mut gateway);
-    gateway.send("35=2|34=6|7=2|16=0");
-    gateway.take_messages();
+    for number in [5, 6] {
+        gateway.send(&format!("35=2|34={number}|7=2|16=0"));
+        deliver_part(&mut gateway, first_index);
+        exceed_stored_reports(&mut gateway);
+    }
+    assert!(!gateway.take_messages().concat().contains("|379=m|"));
 
     deliver_part(&mut gateway, 1 - first_index);
-    gateway.expect_messages(&[]);
-    deliver_part(&mut gateway, first_index);
-    gateway.expect_messages(&["35=r|533=6"]);
+    gateway.expect_messages(&["35=j|379=m|380=0"]);
 }
 
 #[test]
-#[should_panic(expected = "the last status is outdated")]
-fn known_issue_duplicate_status_revives_filled_order() {
+fn repeats_a_status_report_with_its_exec_id() {
     let mut gateway = Gateway::start();
     let request = submit_request(&mut gateway, "35=H|34=2|11=1|55=AAPL");
+    let expected = ["150=I|39=0|17=0-1-7|198=0-1-7", "150=F|17=0-2-7"];
     let deliver_reports = |gateway: &mut Gateway| {
+        gateway.take_messages();
         deliver_status(gateway, &request, 1, true);
         deliver_fill(gateway, 1, 2);
+        gateway.expect_messages(&expected);
     };
     deliver_reports(&mut gateway);
 
     gateway.send("35=2|34=3|7=2|16=0");
-    if gateway.context.effects.contains(&Effect::Rewind(vec![0])) {
-        deliver_reports(&mut gateway);
-    }
+    gateway.expect_messages(&expected);
 
-    let messages = gateway.take_messages();
-    let status = messages.iter().rfind(|text| text.contains("|150=I|")).unwrap();
-    assert!(status.contains("|39=2|"), "the last status is outdated: {status}");
+    gateway.log_on("34=4");
+    deliver_reports(&mut gateway);
 }
 
 #[test]
-fn repeats_separate_summaries_of_mass_cancels_with_equal_ids_and_numbers() {
-    let mut gateway = Gateway::start_with(2);
-    complete_replays(&mut gateway, 0);
-    let first = submit_request(&mut gateway, "35=q|34=2|11=m|530=7");
-    gateway.log_on("34=1|141=Y|52=20270115-08:00:01.000");
-    let second = submit_request(&mut gateway, "35=q|34=2|11=m|530=7");
-    for index in 0..2 {
-        deliver_canceled_count(&mut gateway, &first, (index, 1), 0);
-    }
-    complete_replays(&mut gateway, 1);
-    for index in 0..2 {
-        deliver_canceled_count(&mut gateway, &second, (index, 2), 3);
-    }
-    gateway.confirm_position(3);
-    gateway.log_on("34=4|52=20270115-08:00:02.000");
-    complete_replays(&mut gateway, 2);
-    gateway.send("35=2|34=5|7=2|16=0");
+fn repeats_the_answer_to_a_dropped_copy_only_after_the_reports_that_it_cites() {
+    let mut gateway = Gateway::start();
+    let request = gateway.enter_order(2, "a", 1);
+    gateway.send(&format!("{}|97=Y", create_order(3, "a")));
+    exceed_stored_reports(&mut gateway);
     gateway.take_messages();
 
-    for index in 0..2 {
-        deliver_canceled_count(&mut gateway, &first, (index, 1), 0);
-        deliver_canceled_count(&mut gateway, &second, (index, 2), 3);
-    }
+    gateway.send("35=2|34=4|7=2|16=0");
+    gateway.expect_messages(&["35=4"]);
+    gateway.accept_order(&request, 1);
+    exceed_stored_reports(&mut gateway);
 
-    gateway.expect_messages(&["35=r|533=0", "35=r|533=6"]);
+    assert!(gateway.take_messages().last().unwrap().contains(&format_dropped_copy(1, "")));
 }
 
 #[test]
-#[should_panic(expected = "the rewind has no message r")]
-fn known_issue_resend_omits_some_mass_summaries() {
+fn ends_a_replayed_request_that_lacks_a_part_and_is_not_resent() {
+    let mut gateway = Gateway::start_with(2);
+    let request = submit_request(&mut gateway, "35=q|34=2|11=m|530=7");
+    gateway.log_on("34=1|141=Y");
+    deliver_canceled_count(&mut gateway, &request, (0, 1), 3);
+    gateway.expect_messages(&["35=A"]);
+
+    complete_replays(&mut gateway, 1);
+
+    gateway.expect_messages(&["35=j|379=m|380=0"]);
+}
+
+#[test]
+fn ends_every_one_of_many_rewound_requests() {
+    let mut gateway = Gateway::start();
+    let mut request = submit_request(&mut gateway, "35=q|34=2|11=m|530=7");
+    gateway.complete_replay(5000);
+    gateway.confirm_position(3);
+    gateway.log_on("34=4");
+    gateway.send("35=2|34=5|7=1|16=0");
+
+    for number in 1..=5000 {
+        request.label.message_number = number;
+        deliver_canceled_count(&mut gateway, &request, (0, number.into()), 1);
+    }
+    (0..200).for_each(|_| gateway.advance_time(1));
+
+    assert_eq!(gateway.take_messages().concat().matches("|58=NotRepeated:").count(), 5000);
+}
+
+#[test]
+fn ends_a_rewound_mass_cancel_that_a_partition_never_executed() {
     let mut gateway = Gateway::start_with(2);
     complete_replays(&mut gateway, 0);
     let request = submit_request(&mut gateway, "35=q|34=2|11=m|530=7");
@@ -386,30 +430,25 @@ fn known_issue_resend_omits_some_mass_summaries() {
     });
     gateway.advance_time(1);
 
-    let messages = gateway.take_messages();
-    assert!(messages.iter().any(|text| text.contains("|35=r|")), "the rewind has no message r");
+    gateway.expect_messages(&["35=A", "35=2", "35=4", "35=j|372=q|379=m|380=0"]);
 }
 
 #[test]
-#[should_panic(expected = "912=Y follows an incomplete list")]
-fn known_issue_resend_ends_incomplete_mass_status() {
+fn repeats_the_end_of_a_list_with_its_exec_id_and_its_whole_count() {
     let mut gateway = Gateway::start();
     let request = submit_request(&mut gateway, "35=AF|34=2|584=list|585=7");
-    let deliver_list = |gateway: &mut Gateway, last_number| {
-        for number in last_number + 1..=1100 {
-            deliver_status(gateway, &request, number, number == 1100);
-        }
-        let messages = gateway.take_messages();
-        assert!(messages.iter().any(|text| text.contains("|912=Y|")), "no message has 912=Y");
-        messages.iter().filter(|text| text.contains("|584=list|")).count()
+    let deliver_list = |gateway: &mut Gateway, last_number: u64| {
+        (last_number + 1..1100).for_each(|number| deliver_status(gateway, &request, number, false));
+        gateway.take_messages();
+        deliver_status(gateway, &request, 1100, true);
+        gateway.expect_messages(&["17=0-1100-7", "912=Y|911=1100|17=R0-2-7|198=R0-2-7"]);
     };
-    let expected_count = deliver_list(&mut gateway, 0);
+    deliver_list(&mut gateway, 0);
 
     gateway.send("35=2|34=3|7=10|16=0");
+    assert_eq!(gateway.context.effects, [Effect::Rewind(vec![8])]);
+    deliver_list(&mut gateway, 8);
 
-    let Some(Effect::Rewind(numbers)) = gateway.context.effects.pop_front() else {
-        panic!("expected Effect::Rewind")
-    };
-    let repeated_count = deliver_list(&mut gateway, numbers[0]);
-    assert_eq!(repeated_count, expected_count, "912=Y follows an incomplete list");
+    gateway.log_on("34=4");
+    deliver_list(&mut gateway, 0);
 }

@@ -135,17 +135,7 @@ impl Session {
     }
 
     /// Makes this the session's connection, which displaces any other.
-    pub(super) fn log_on(
-        &mut self,
-        mut logon: Logon,
-        context: &Context<Self>,
-    ) -> Result<(), Logout> {
-        if let Some(opened_time) = self.gateway.all_opened_time.get() {
-            // The wall clock may have been wrong at that time.
-            let system = &self.gateway.system;
-            let age = system.get_time().0.saturating_sub(opened_time.0);
-            logon.legacy_end_time = Timestamp(system.get_wall_time().saturating_sub(age));
-        }
+    pub(super) fn log_on(&mut self, logon: Logon, context: &Context<Self>) -> Result<(), Logout> {
         // The login can have been revoked or used since its first check.
         let firm = self.authorize_logon(&logon)?;
         let mut member = self.create_member(logon.session, firm, logon.epoch, context)?;

@@ -240,7 +240,10 @@ fn cancel_after_resend(requests: &[(&str, &str)], is_lost: bool, expected: &str)
             resent_number + 1,
             &format!("123=Y|36={}", logon_number + 1),
         );
-        second.expect_message(simulation, if is_lost { "379=b|380=4" } else { "35=9|11=b" })?;
+        // A replayed report with the same ids prevents a refusal.
+        let is_reused = requests.iter().filter(|request| request.0 == "G").count() > 1;
+        let loss = if is_reused { "379=b|380=0" } else { "379=b|380=4" };
+        second.expect_message(simulation, if is_lost { loss } else { "35=9|11=b" })?;
         simulation.run_for(ROUND_TRIP)?;
         second.send_request(simulation, "F", logon_number + 1, "11=c|41=b");
 

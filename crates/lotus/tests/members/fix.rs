@@ -44,7 +44,8 @@ impl RawSession {
     /// Sends a message under the next number or, as a possible duplicate, under `resent_number`.
     fn write_message(&mut self, message_type: &str, resent_number: Option<u32>, fields: &str) {
         let mut output = Output::default();
-        output.wall_time = Timestamp(UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64);
+        let wall_time = Timestamp(UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64);
+        output.wall_time = wall_time;
         let write_fields = |writer: &mut lotus_fix::Writer| {
             for (tag, value) in fields.split('|').filter_map(|field| field.split_once('=')) {
                 writer.put_text(tag.parse().unwrap(), value);
@@ -54,7 +55,7 @@ impl RawSession {
             Some(number) => self.link.resend_message(
                 &mut output,
                 (message_type, number),
-                Timestamp(0),
+                wall_time,
                 write_fields,
             ),
             None => _ = self.link.send_message(&mut output, message_type, write_fields),
