@@ -1,10 +1,8 @@
 //! What the order port and the feed port share: accepting, framing, logins and logouts.
 
-use crate::broken_trades::BreakNotice;
 use crate::{IdleTimer, LoginTable, Logins};
 use lotus_protocol::{
-    ClientMessage, IDLE_INTERVAL_COUNT, LogoutReason, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION,
-    ServerMessage,
+    ClientMessage, IDLE_INTERVAL_COUNT, LogoutReason, PROTOCOL_VERSION, ServerMessage,
 };
 use lotus_runtime::{
     Context, ExitReason, Listener, Outcome, Process, SLICE_REDUCTIONS, Socket, Time,
@@ -111,7 +109,7 @@ pub fn authenticate_with_table(
     session: SessionId,
     secret: &Secret,
 ) -> Result<FirmId, Logout> {
-    if !(MIN_PROTOCOL_VERSION..=PROTOCOL_VERSION).contains(&protocol_version) {
+    if protocol_version != PROTOCOL_VERSION {
         return Err(Logout::with_value(LogoutReason::UnsupportedVersion, PROTOCOL_VERSION.into()));
     }
     check_secret(table, session, secret)
@@ -143,7 +141,6 @@ pub struct Connection {
     pub socket: Socket,
     idle_timer: IdleTimer,
     idle_timeout: std::cell::Cell<Duration>,
-    pub(crate) break_notice: std::cell::RefCell<Option<Box<BreakNotice>>>,
 }
 
 impl Connection {
@@ -151,12 +148,7 @@ impl Connection {
     pub fn new(socket: Socket, now: Time, heartbeat_interval: Duration) -> Self {
         socket.set_output_limit(MAX_OUTPUT_BYTES);
         let idle_timeout = (heartbeat_interval * IDLE_INTERVAL_COUNT).into();
-        Self {
-            break_notice: None.into(),
-            socket,
-            idle_timer: IdleTimer::new(now + LOGIN_TIMEOUT),
-            idle_timeout,
-        }
+        Self { socket, idle_timer: IdleTimer::new(now + LOGIN_TIMEOUT), idle_timeout }
     }
 
     /// Changes the idle timeout, from the message that is being read on.
@@ -213,13 +205,6 @@ impl Connection {
         let _ = self.socket.write_with(|output| message.encode(output));
     }
 
-    /// Like [`Self::send`], for any number of encoded messages.
-    pub fn send_frames(&self, frames: &[u8]) {
-        if !frames.is_empty() {
-            let _ = self.socket.write_with(|output| output.extend_from_slice(frames));
-        }
-    }
-
     /// Must be called after sending and before the process yields to the driver.
     #[inline]
     pub fn check_limits(&self) -> Result<(), Logout> {
@@ -249,7 +234,6 @@ impl Connection {
     /// Sends `logout`, and returns the reason with which the process exits and closes the socket.
     pub fn log_out(&self, Logout { reason, value, text }: Logout) -> ExitReason {
         self.socket.set_output_limit(usize::MAX);
-        let text = self.prepend_break_notice(text);
         self.send(&ServerMessage::Logout { reason, value, text });
         ExitReason::Normal
     }
@@ -278,62 +262,6 @@ mod tests {
         port.deliver_input(&HEARTBEAT.encode_frame(), Time::ZERO);
         assert!(connection.read_messages(Time::ZERO, 1, |_, _| Ok(())).is_ok());
         (runtime, port, connection)
-    }
-
-    /// Returns the feed message `number`, which breaks the trade with that sequence number.
-    fn create_break(number: u64) -> ServerMessage {
-        use lotus_types::{FeedEvent, FeedMessage, Sequence, Timestamp};
-        let (symbol, sequence) = ("AAPL".parse().unwrap(), Sequence(number));
-        let event = FeedEvent::TradeBroken { trade_sequence: sequence };
-        ServerMessage::Feed(FeedMessage {
-            number,
-            timestamp: Timestamp(0),
-            symbol,
-            sequence,
-            event,
-        })
-    }
-
-    #[test]
-    fn repeats_all_names_of_a_logout_only_if_a_client_resumes_before_its_placeholder() {
-        let (log, recipient) = (crate::BreakLog::default(), (SessionId(1), false));
-        let count_names = |start_number: u64| {
-            let (_runtime, _port, connection) = open_connection();
-            let result = (start_number.max(5)..8).try_for_each(|number| {
-                let trade = create_break(number).get_broken_trade().unwrap();
-                let placeholder = crate::Placeholder { trade, number, start_number };
-                log.record_placeholder(&connection, placeholder, vec![], recipient, false, Time(0))
-            });
-            let result = result.and_then(|()| log.check_notice(&connection, Time(0)));
-            result.map_or_else(|logout| logout.text.matches('#').count(), |()| 0)
-        };
-
-        assert_eq!([1, 1, 6, 4, 5, 5, 4].map(count_names), [3, 0, 0, 3, 3, 0, 0]);
-    }
-
-    #[test]
-    fn names_a_replayed_break_in_a_logout_that_the_client_has_requested() {
-        let (_runtime, _port, connection) = open_connection();
-        let trade = create_break(1).get_broken_trade().unwrap();
-        let (log, recipient) = (crate::BreakLog::default(), (SessionId(1), false));
-        let frames = create_break(1).into_version_1().encode_frame();
-        let result = log.record_placeholder(
-            &connection,
-            crate::Placeholder { trade, number: 1, start_number: 1 },
-            frames.clone(),
-            recipient,
-            false,
-            Time::ZERO,
-        );
-        assert!(result.is_ok());
-        assert_eq!(connection.socket.get_output_length(), 0);
-
-        connection.log_out(LogoutReason::Requested.into());
-
-        let (reason, text) =
-            (LogoutReason::Requested, trade.format_notice() + "; the client logged out");
-        let expected = ServerMessage::Logout { reason, value: 0, text }.encode_frame();
-        assert_eq!(connection.socket.get_output_length(), frames.len() + expected.len());
     }
 
     #[test]

@@ -2,14 +2,12 @@
 //! and feed ports authenticate against them.
 
 mod addresses;
-mod broken_trades;
 mod connection;
 mod idle_timer;
 mod logins;
 mod reference;
 
 pub use addresses::{AddressBook, MemberAddresses};
-pub use broken_trades::{BreakLog, Placeholder};
 pub use connection::{
     Acceptor, Connection, Logout, authenticate, authenticate_with_table, check_credentials,
 };

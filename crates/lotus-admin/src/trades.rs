@@ -5,7 +5,6 @@ use crate::replicas::Replicas;
 use crate::{AdminClient, ClusterStatus, fetch_connections};
 use anyhow::{Context, Result, bail};
 use lotus_config::ClusterConfig;
-use lotus_node::ConnectionView;
 use lotus_partition::{TradePage, TradeQuery, TradeSide};
 use lotus_types::{BrokenSide, PartitionId, Sequence, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
@@ -72,7 +71,7 @@ pub enum BreakResponse {
 pub struct BreakSummary {
     /// The trade, and then one line for each of `unnotified_sessions`.
     pub text: String,
-    /// The parties that have no connection whose protocol can report the break.
+    /// The parties that are not connected.
     pub unnotified_sessions: Vec<SessionId>,
 }
 
@@ -123,16 +122,10 @@ fn summarize_break(
         fetch_connections(config, None, None).map_or(Vec::new(), |list| list.connections);
     let mut unnotified_sessions = Vec::new();
     for session in BTreeSet::from([first.session, second.session]) {
-        let mut own_connections =
-            connections.iter().filter(|view| view.session == session).peekable();
-        let cause = if own_connections.peek().is_none() {
-            "is not connected, and its next login reports the break unless it uses native protocol version 1"
-        } else if own_connections.all(ConnectionView::can_report_breaks) {
+        if connections.iter().any(|view| view.session == session) {
             continue;
-        } else {
-            "was not told, because it uses native protocol version 1"
-        };
-        text += &format!("\nSession {session} {cause}. Contact the member.");
+        }
+        text += &format!("\nSession {session} is not connected. Its next login reports the break.");
         unnotified_sessions.push(session);
     }
     Ok(BreakSummary { text, unnotified_sessions })

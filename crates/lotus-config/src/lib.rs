@@ -14,6 +14,7 @@ mod nodes;
 mod operator_secrets;
 mod percentage;
 mod reference;
+mod removed_settings;
 mod schedule;
 mod setting_keys;
 mod settings;
@@ -38,6 +39,7 @@ pub use reference::{
     Firm, ReferenceData, ReferencePrices, check_totals_row, describe_ignored_columns, escape_cell,
     read_firms, read_instruments, update_firms, update_instruments,
 };
+pub use removed_settings::RemovedSetting;
 pub use schedule::Schedule;
 pub use setting_keys::{SettingError, SettingOverride};
 pub use settings::{Durability, Settings};

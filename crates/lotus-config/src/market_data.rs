@@ -8,39 +8,26 @@ use std::net::{IpAddr, SocketAddr};
 const MAX_LINE_DESTINATION_COUNT: usize = 16;
 
 impl Settings {
-    /// Returns the first destination of each ITCH line, or else of each native line of the
-    /// highest version that has one.
+    /// Returns the first destination of each ITCH line, or else of each native line.
     pub fn list_first_destinations(&self, is_itch: bool) -> Vec<SocketAddr> {
-        let has_version_2 = !(self.native_v2_line_a.is_empty() && self.native_v2_line_b.is_empty());
-        let encoding = if is_itch { 0 } else { 1 + usize::from(has_version_2) };
-        let lines = self.list_lines().into_iter().skip(2 * encoding).take(2);
+        let lines = self.list_lines().into_iter().skip(if is_itch { 0 } else { 2 }).take(2);
         lines.filter_map(|(_, line)| line.first().copied()).collect()
     }
 
     /// Removes and returns the MoldUDP64 destinations that a node at `source` cannot reach.
     pub fn remove_unreachable_destinations(&mut self, source: IpAddr) -> Vec<SocketAddr> {
-        let Self {
-            itch_line_a,
-            itch_line_b,
-            native_line_a,
-            native_line_b,
-            native_v2_line_a,
-            native_v2_line_b,
-            ..
-        } = self;
-        [itch_line_a, itch_line_b, native_line_a, native_line_b, native_v2_line_a, native_v2_line_b]
+        let Self { itch_line_a, itch_line_b, native_v2_line_a, native_v2_line_b, .. } = self;
+        [itch_line_a, itch_line_b, native_v2_line_a, native_v2_line_b]
             .into_iter()
             .flat_map(|line| line.extract_if(.., |address| !is_reachable(source, address.ip())))
             .collect()
     }
 
-    /// Returns the MoldUDP64 lines with their keys: ITCH A and B, then those of each native version.
-    fn list_lines(&self) -> [(&'static str, &[SocketAddr]); 6] {
+    /// Returns the MoldUDP64 lines with their keys: ITCH A and B, then native A and B.
+    fn list_lines(&self) -> [(&'static str, &[SocketAddr]); 4] {
         [
             ("itch_line_a", &self.itch_line_a),
             ("itch_line_b", &self.itch_line_b),
-            ("native_line_a", &self.native_line_a),
-            ("native_line_b", &self.native_line_b),
             ("native_v2_line_a", &self.native_v2_line_a),
             ("native_v2_line_b", &self.native_v2_line_b),
         ]

@@ -29,8 +29,6 @@ const NODE_KEYS: &[&str] = &[
     "journal_segment_size",
     "leader_return_delay",
     "multicast_ttl",
-    "native_line_a",
-    "native_line_b",
     "native_v2_line_a",
     "native_v2_line_b",
     "order_deadline",
@@ -66,7 +64,10 @@ impl Settings {
         // One key at a time, so that the error can name it.
         for key in overrides.iter().map(SettingOverride::get_root_key) {
             let entry = table.get(key).map(|value| (key.to_owned(), value.clone()));
-            Self::convert_table(entry.into_iter().collect(), key)?;
+            let settings = Self::convert_table(entry.into_iter().collect(), key)?;
+            if let Some(message) = settings.describe_removed_settings().pop() {
+                return Err(SettingError(message));
+            }
         }
         *self = Self::convert_table(table, "")?;
         Ok(())
@@ -243,6 +244,18 @@ mod tests {
 
         assert_eq!(actual, Settings { order_deadline: node.order_deadline, ..venue });
         assert_eq!(actual.with_venue_settings(&node.format_venue_settings()), Ok(node));
+    }
+
+    #[test]
+    fn loads_a_removed_setting_from_a_file_and_refuses_it_as_an_override() {
+        let expected = "native_line_b was removed and has no effect; use native_v2_line_b";
+
+        let settings: Settings = toml::from_str("native_line_b = ['239.1.1.1:9000']").unwrap();
+
+        assert_eq!(settings.describe_removed_settings(), [expected]);
+        assert_eq!(settings.create_table(), Settings::default().create_table());
+        let error = create_settings("native_line_b=239.1.1.1:9000").unwrap_err();
+        assert_eq!(error.to_string(), expected);
     }
 
     #[test]

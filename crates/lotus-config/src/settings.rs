@@ -1,6 +1,7 @@
 //! Tunable values. To add one, add a field, its default and its row in `docs/operators/configuration.md`.
 //! It belongs to the whole venue unless `NODE_KEYS` in `setting_keys.rs` lists it.
 
+use crate::RemovedSetting;
 use crate::market_data::{deserialize_line, deserialize_networks};
 use crate::{Schedule, percentage};
 use lotus_types::{RateLimits, RiskLimits, SelfTradePrevention, TradingRules};
@@ -92,18 +93,18 @@ pub struct Settings {
     /// The same for line B, which another replica sends.
     #[serde(deserialize_with = "deserialize_line")]
     pub itch_line_b: Vec<SocketAddr>,
-    /// Line A of version 1 of the native encoding, which cannot report a broken trade.
-    #[serde(deserialize_with = "deserialize_line")]
-    pub native_line_a: Vec<SocketAddr>,
-    /// Line B of that version.
-    #[serde(deserialize_with = "deserialize_line")]
-    pub native_line_b: Vec<SocketAddr>,
-    /// Line A of version 2 of the native encoding.
+    /// Line A of the native encoding.
     #[serde(deserialize_with = "deserialize_line")]
     pub native_v2_line_a: Vec<SocketAddr>,
-    /// Line B of that version.
+    /// Line B of the native encoding.
     #[serde(deserialize_with = "deserialize_line")]
     pub native_v2_line_b: Vec<SocketAddr>,
+    /// A line of member protocol 1.
+    #[serde(skip_serializing)]
+    pub native_line_a: RemovedSetting,
+    /// A line of member protocol 1.
+    #[serde(skip_serializing)]
+    pub native_line_b: RemovedSetting,
     /// Hop limit of multicast packets.
     pub multicast_ttl: u8,
     /// The networks whose MoldUDP64 re-requests are answered.
@@ -191,10 +192,10 @@ impl Default for Settings {
             schedule: None,
             itch_line_a: Vec::new(),
             itch_line_b: Vec::new(),
-            native_line_a: Vec::new(),
-            native_line_b: Vec::new(),
             native_v2_line_a: Vec::new(),
             native_v2_line_b: Vec::new(),
+            native_line_a: RemovedSetting::default(),
+            native_line_b: RemovedSetting::default(),
             multicast_ttl: 1,
             rerequest_sources: vec![
                 IpAddr::from(Ipv4Addr::LOCALHOST).into(),

@@ -248,8 +248,8 @@ fn rejects_market_data_lines_that_cannot_work() {
         ("itch_line_a = ['239.1.1.1:65530']", "the port must be in 1..=65524"),
         ("itch_line_b = '192.0.2.1:9000'", "node 0 cannot reach it from its itch_address"),
         (
-            "itch_line_a = '239.1.1.1:9000'\nnative_line_a = '239.1.1.1:9011'",
-            "overlaps native_line_a",
+            "itch_line_a = '239.1.1.1:9000'\nnative_v2_line_a = '239.1.1.1:9011'",
+            "overlaps native_v2_line_a",
         ),
         ("rerequest_sources = ['10.0.0.0/33']", "is not an address or a network"),
     ] {

@@ -9,7 +9,6 @@ use crate::history::{Account, Failure, MessageQuery, Output, Query, Ticket};
 use crate::message_log::MessageLog;
 use crate::receiver::{Lease, Topic};
 use lotus_itch::{Content, SessionName};
-use lotus_protocol::{BrokenTrade, ServerMessage};
 use lotus_runtime::Waker;
 use lotus_types::{FirmId, Fork};
 use std::ops::Range;
@@ -29,7 +28,7 @@ pub(super) enum Encoding {
 
 impl From<Content> for Encoding {
     fn from(content: Content) -> Self {
-        if content.is_native() { Self::Native } else { Self::Itch }
+        if content == Content::Native { Self::Native } else { Self::Itch }
     }
 }
 
@@ -45,15 +44,6 @@ pub(super) struct Session {
 }
 
 impl Session {
-    /// Returns the trade that `message` breaks, if the session's version cannot tell it.
-    pub fn append_message(&self, message: &[u8], output: &mut Vec<u8>) -> Option<BrokenTrade> {
-        if self.name.content == Content::NativeVersion1 {
-            return ServerMessage::append_as_version_1(message, output);
-        }
-        output.extend_from_slice(message);
-        None
-    }
-
     /// The result stays below the end of a session that has not ended.
     pub fn convert_to_position(&self, sequence: u64) -> u64 {
         sequence.saturating_add(self.positions.start - 1).min(u64::MAX - 1)
@@ -88,8 +78,6 @@ pub(super) struct Cursor {
     pub position: u64,
     server: Rc<FeedServer>,
     pub encoding: Encoding,
-    /// The content of its session, if its encoding is the native one.
-    native_content: Content,
     waker: Rc<Waker>,
     ticket: Option<Ticket>,
     /// Whether the last task ended without the next message, so that the next must start there.
@@ -119,22 +107,11 @@ impl Cursor {
             position: 1,
             server: server.clone(),
             encoding,
-            native_content: Content::Native,
             waker,
             ticket: None,
             needs_exact_task: false,
             _lease: topic.map(|topic| server.acquire_lease(topic)),
         }
-    }
-
-    /// Like [`new`](Self::new), for the sessions with `content`.
-    pub fn for_content(
-        server: &Rc<FeedServer>,
-        channel: &Rc<Channel>,
-        content: Content,
-        waker: Waker,
-    ) -> Self {
-        Self { native_content: content, ..Self::new(server, channel, content.into(), waker) }
     }
 
     /// Returns whether a current replica has yet to start publishing this encoding. With
@@ -158,7 +135,7 @@ impl Cursor {
     pub fn find_session(&self, day: u32) -> Option<Session> {
         let live = self.stream.get_live()?;
         let (content, day, positions, is_truncated) = if self.encoding == Encoding::Native {
-            (day <= 1).then_some((self.native_content, 1, 1..u64::MAX, false))?
+            (day <= 1).then_some((Content::Native, 1, 1..u64::MAX, false))?
         } else {
             let sessions = live.sessions.as_ref()?;
             let day = if day == 0 { sessions.get_day() } else { day };

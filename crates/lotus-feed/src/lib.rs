@@ -29,7 +29,7 @@ pub use recent_trades::{RecentTrade, RecentTrades};
 use channel::Channel;
 use history::{HistoryProcess, HistoryService};
 use link::NodeReport;
-use lotus_access::{Acceptor, BreakLog, Grant, LoginTable};
+use lotus_access::{Acceptor, Grant, LoginTable};
 use lotus_partition::FeedSignal;
 use lotus_runtime::{
     Class, Process, ProcessOptions, Restart, Socket, Supervisor, SupervisorOptions, System, Time,
@@ -58,7 +58,6 @@ pub struct FeedServer {
     /// Indexed by partition, whether this node hosts it or not.
     channels: Vec<Rc<Channel>>,
     history: HistoryService,
-    break_log: BreakLog,
 }
 
 impl FeedServer {
@@ -89,7 +88,6 @@ impl FeedServer {
             report: RefCell::new(None),
             channels: (0..options.partition_count).map(create_channel).collect(),
             history: HistoryService::new(history.get_waker(), requests, sources, has_slow_job),
-            break_log: BreakLog::default(),
             options,
         });
         let shared = server.clone();

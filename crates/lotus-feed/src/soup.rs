@@ -2,7 +2,7 @@
 
 use super::FeedServer;
 use super::backpressure::Backpressure;
-use super::cursor::{Cursor, Session, Wait};
+use super::cursor::{Cursor, Wait};
 use super::history::{SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest};
 use lotus_access::{Grant, IdleTimer};
 use lotus_itch::soup::{ClientPacket, Login, RejectReason, ServerPacket, append_sequenced};
@@ -69,15 +69,6 @@ fn close_connection(socket: &Socket, cause: impl Display) -> ExitReason {
 fn reject_login(socket: &Socket, reason: RejectReason) -> ExitReason {
     send_packet(socket, ServerPacket::LoginRejected(reason));
     ExitReason::Normal
-}
-
-/// Appends the packet of `message`, and a debug packet if it only stands for a broken trade.
-fn append_packets(session: &Session, message: &[u8], output: &mut Vec<u8>) {
-    let mut broken_trade = None;
-    append_sequenced(output, |output| broken_trade = session.append_message(message, output));
-    if let Some(trade) = broken_trade {
-        ServerPacket::Debug(trade.format_notice().as_bytes()).encode(output);
-    }
 }
 
 /// Moves `cursor` past the most recent message unless that can be served, and then returns its
@@ -182,7 +173,7 @@ impl SoupConnection {
         };
         let channel =
             self.server.find_channel(name.partition).ok_or(RejectReason::SessionUnavailable)?;
-        let cursor = Cursor::for_content(&self.server, channel, name.content, context.get_waker());
+        let cursor = Cursor::new(&self.server, channel, name.content.into(), context.get_waker());
         self.subscription = Some((cursor, Phase::Starting { name, sequence: login.sequence }));
         Ok(())
     }
@@ -208,7 +199,7 @@ impl SoupConnection {
             return None;
         } else if cursor.channel.is_current()
             && cursor.is_discarded(name.day, sequence.max(1))
-            && (sequence > 0 || !name.content.is_native())
+            && (sequence > 0 || name.content != Content::Native)
         {
             send_packet(&self.socket, ServerPacket::Debug(HISTORY_CHANGED_TEXT.as_bytes()));
             return None;
@@ -264,7 +255,8 @@ impl SoupConnection {
                 let Some(session) = cursor.find_session(*day) else { return Ok(false) };
                 let end_position = session.positions.end;
                 let wait = cursor.read_messages(end_position, |message| {
-                    socket.write_with(|output| append_packets(&session, message, output)).is_ok()
+                    let append_message = |output: &mut Vec<u8>| output.extend_from_slice(message);
+                    socket.write_with(|output| append_sequenced(output, append_message)).is_ok()
                 });
                 match wait {
                     Wait::Nothing if !session.is_truncated || cursor.position < end_position => {}

@@ -42,12 +42,10 @@ pub(super) struct Subscriber {
     connection: Rc<Connection>,
     /// `None` before the login.
     grant: Option<Grant>,
-    session: SessionId,
     firm: FirmId,
     encoding: Encoding,
     /// `None` before the login.
     sent_layout: Option<Arc<Layout>>,
-    protocol_version: u16,
     subscriptions: BTreeMap<PartitionId, Subscription>,
     pending_subscription: Option<PendingSubscription>,
     snapshot_requests: VecDeque<SnapshotRequest>,
@@ -66,10 +64,8 @@ impl Subscriber {
             )),
             server,
             grant: None,
-            session: SessionId(0),
             firm: FirmId(0),
             encoding: Encoding::Native,
-            protocol_version: 0,
             sent_layout: None,
             subscriptions: BTreeMap::new(),
             pending_subscription: None,
@@ -125,10 +121,7 @@ impl Subscriber {
                     .send(&ServerMessage::Heartbeat { client_time, gateway_time: now.0 });
             }
             (true, ClientMessage::Subscribe { partition, from_number, count }) => {
-                if self.subscriptions.remove(&partition).is_some() {
-                    self.connection.expire_break_notice();
-                    self.server.break_log.check_notice(&self.connection, now)?;
-                }
+                self.subscriptions.remove(&partition);
                 self.pending_subscription = self.find_current_channel(partition).map(|channel| {
                     let cursor =
                         Cursor::new(&self.server, channel, self.encoding, context.get_waker());
@@ -163,7 +156,6 @@ impl Subscriber {
         self.firm = authenticate_with_table(logins.as_deref(), protocol_version, session, secret)?;
         self.connection.socket.set_authenticated(session.0);
         self.grant = logins.map(|logins| logins.create_grant(session));
-        (self.session, self.protocol_version) = (session, protocol_version);
         self.accept_login();
         Ok(())
     }
@@ -211,46 +203,25 @@ impl Subscriber {
         let end_number = if count == 0 { u64::MAX } else { next_number.saturating_add(count) };
         self.connection.send(&ServerMessage::Subscribed { partition, next_number });
         cursor.position = next_number;
-        let knows_generations = self.protocol_version >= 2;
-        let subscription = Subscription {
-            cursor,
-            start_number: next_number,
-            end_number,
-            first_live_number,
-            next_number,
-            has_sent: false,
-            knows_generations,
-        };
+        let subscription = Subscription { cursor, end_number, has_sent: false };
         self.subscriptions.insert(partition, subscription);
     }
 
     /// Sends the messages that are ready, and returns whether more are.
-    fn send_messages(&mut self, now: Time) -> Result<bool, Logout> {
+    fn send_messages(&mut self) -> bool {
         let mut has_more = false;
         let mut is_awaiting_task =
             self.subscriptions.values().any(|subscription| subscription.cursor.is_awaiting_task());
         for subscription in self.subscriptions.values_mut() {
-            let wait = subscription.send_messages(
-                &self.connection,
-                self.session,
-                self.firm,
-                &self.server.break_log,
-                now,
-            )?;
+            let wait = subscription.send_messages(&self.connection);
             has_more |= wait == Wait::Nothing;
             if wait == Wait::History && !std::mem::replace(&mut is_awaiting_task, true) {
                 subscription.cursor.request_history(Some(self.firm));
             }
         }
         self.subscriptions
-            .retain(|_, subscription| subscription.next_number < subscription.end_number);
-        if self.connection.has_break_notice()
-            && self.pending_subscription.is_none()
-            && !self.subscriptions.values().any(Subscription::is_replaying)
-        {
-            self.connection.expire_break_notice();
-        }
-        Ok(has_more)
+            .retain(|_, subscription| subscription.cursor.position < subscription.end_number);
+        has_more
     }
 
     /// Sends a part of a snapshot, and returns whether more is ready.
@@ -279,10 +250,8 @@ impl Subscriber {
             return;
         }
         self.next_heartbeat_time = now + CHANNEL_HEARTBEAT_INTERVAL;
-        for (&partition, Subscription { cursor, next_number, has_sent, .. }) in
-            &mut self.subscriptions
-        {
-            let (next_number, is_current) = (*next_number, cursor.channel.is_current());
+        for (&partition, Subscription { cursor, has_sent, .. }) in &mut self.subscriptions {
+            let (next_number, is_current) = (cursor.position, cursor.channel.is_current());
             if !std::mem::take(has_sent) || !is_current {
                 self.connection.send(&ServerMessage::ChannelHeartbeat {
                     partition,
@@ -300,9 +269,7 @@ impl Subscriber {
             return Err(LogoutReason::SlowConsumer.into());
         }
         self.connection.check_limits()?;
-        self.server.break_log.check_notice(&self.connection, now)?;
-        let deadline = slow_deadline.min(self.connection.get_notice_deadline());
-        Ok(self.connection.check_idle(now)?.min(deadline))
+        Ok(self.connection.check_idle(now)?.min(slow_deadline))
     }
 }
 
@@ -327,7 +294,7 @@ impl Process for Subscriber {
             return Err(ExitReason::Normal);
         }
         if self.backpressure.poll_capacity(&connection.socket, now) {
-            has_more |= self.send_messages(now).map_err(|logout| connection.log_out(logout))?;
+            has_more |= self.send_messages();
             has_more |= self
                 .send_snapshot(context.get_waker())
                 .map_err(|logout| connection.log_out(logout))?;

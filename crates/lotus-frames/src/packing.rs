@@ -5,9 +5,7 @@ use crate::{Downstream, FrameHeader, StreamId};
 use lotus_ledger::encoding::{Item, PACKED_TAG, append_encoded};
 use lotus_ledger::packing::{RecordFields, RequestRecord};
 use lotus_protocol::{ReportFrame, ServerMessage, encode_report};
-use lotus_types::{
-    FirmId, LabeledReport, PartitionId, Report, ReportKind, ReportLabels, SessionId, Symbol,
-};
+use lotus_types::{FirmId, LabeledReport, PartitionId, Report, ReportLabels, SessionId, Symbol};
 
 /// Starts a report that a gateway must decode. Its optional labels follow it, in `postcard`.
 const LABELED_TAG: u8 = PACKED_TAG - 1;
@@ -99,8 +97,7 @@ pub fn append_report(
     report: &Report,
     labels: Option<&ReportLabels>,
 ) {
-    // A gateway must convert a `TradeBroken` for version 1.
-    let is_labeled = labels.is_some() || matches!(report.kind, ReportKind::TradeBroken(_));
+    let is_labeled = labels.is_some();
     let mut header = [if is_labeled { LABELED_TAG } else { PACKED_TAG }; 13];
     header[1..5].copy_from_slice(&session.0.to_le_bytes());
     header[5..].copy_from_slice(&stream_number.to_le_bytes());

@@ -127,6 +127,7 @@ pub fn list_order_responses() -> Vec<ServerMessage> {
             gateway_time: 1,
             order_deadline_ns: 5_000_000,
             heartbeat_interval_ms: 10_000,
+            first_request_id: RequestId(1),
         },
         ServerMessage::ReplayComplete {
             partition: PARTITION,

@@ -1,10 +1,9 @@
 //! Connects a [`Member`] to a front end that has its own encoding and text order ids.
 
 use super::member::Member;
-use lotus_access::{Logout, Placeholder};
 use lotus_frames::DeclineReason;
 use lotus_ledger::CheckpointReply;
-use lotus_protocol::{Message, ServerMessage};
+use lotus_protocol::ServerMessage;
 use lotus_runtime::Time;
 use lotus_types::{
     Action, Fork, LabeledReport, OrderId, PartitionId, Report, ReportLabels, Request, RequestId,
@@ -85,53 +84,13 @@ impl Adapter {
 }
 
 impl Member {
-    /// Fails if `report` breaks a trade that a logout must name at once.
     #[inline]
-    pub fn send_report(
-        &mut self,
-        report: Report,
-        labels: Option<Box<ReportLabels>>,
-        is_live: bool,
-    ) -> Result<(), Logout> {
+    pub fn send_report(&mut self, report: Report, labels: Option<Box<ReportLabels>>) {
         match &mut self.adapter {
-            None if !self.knows_generations => return self.send_as_version_1(report, is_live),
             None => self.send(&ServerMessage::Report(report)),
             Some(adapter) => {
                 adapter.events.push_back(MemberEvent::Report(LabeledReport { report, labels }))
             }
-        }
-        Ok(())
-    }
-
-    fn send_as_version_1(&mut self, report: Report, is_live: bool) -> Result<(), Logout> {
-        let message = ServerMessage::Report(report);
-        let Some(trade) = message.get_broken_trade() else {
-            self.send_unless_notice_pending(&message.into_version_1());
-            return Ok(());
-        };
-        self.flush_deferred();
-        let partition = report.symbol.get_partition(self.gateway.get_partition_count());
-        let start_number = self.get_attachment(partition).start_number;
-        let (log, connection) = (&self.gateway.break_log, &self.connection);
-        let frames = match connection.has_break_notice() {
-            true => Vec::new(),
-            false => message.into_version_1().encode_frame(),
-        };
-        log.log_unreported_break(connection, trade, self.firm, Some(self.session));
-        log.record_placeholder(
-            connection,
-            Placeholder { trade, number: report.number, start_number },
-            frames,
-            (self.session, false),
-            is_live,
-            self.get_time(),
-        )
-    }
-
-    /// Sends a `message` that advances the client's position, which must not pass an unsent placeholder.
-    pub fn send_unless_notice_pending(&mut self, message: &ServerMessage) {
-        if !self.connection.has_break_notice() {
-            self.send(message);
         }
     }
 

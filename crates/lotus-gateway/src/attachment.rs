@@ -49,8 +49,6 @@ pub(super) struct Attachment {
     attach_nonce: Option<u64>,
     /// The nonce of the stream on which a replay request is unanswered.
     replay_nonce: Option<u64>,
-    /// The first report number that the login has requested.
-    pub start_number: u64,
     /// The number of the last report that the client has.
     delivered: u64,
     /// The number of the last report that `Member::renames` reflects, even if it is undelivered.
@@ -85,7 +83,6 @@ impl Attachment {
 
     pub fn set_delivered(&mut self, report_number: u64) {
         (self.delivered, self.known) = (report_number, report_number);
-        self.start_number = report_number.saturating_add(1);
     }
 
     /// Makes the next stream start with an attach.
@@ -260,18 +257,6 @@ impl Member {
 
     /// Sends `ReplayComplete` once the client has every report that precedes this connection.
     fn announce_replay_complete(&mut self, partition: PartitionId) {
-        // The client may leave at `ReplayComplete`, so it gets that only after its next login.
-        if self.connection.has_break_notice() {
-            let is_replayed =
-                |attachment: &Attachment| attachment.is_confirmed() && !attachment.has_gap();
-            if is_replayed(self.get_attachment(partition))
-                && self.attachments.iter().all(is_replayed)
-            {
-                self.connection.expire_break_notice();
-                self.request_timer(self.get_time());
-            }
-            return;
-        }
         let attachment = self.get_attachment(partition);
         let is_due = attachment.initial_number.is_some_and(|number| attachment.delivered >= number);
         if !is_due || std::mem::replace(&mut attachment.is_announced, true) {
@@ -350,10 +335,7 @@ impl Member {
                 return Err(LogoutReason::SlowConsumer.into());
             }
             attachment.delivered = last_report_number;
-            self.send_unless_notice_pending(&ServerMessage::ReportsExpired {
-                partition,
-                last_report_number,
-            });
+            self.send(&ServerMessage::ReportsExpired { partition, last_report_number });
             self.announce_replay_complete(partition);
         }
         self.advance(partition);
@@ -383,12 +365,7 @@ impl Member {
             (attachment.delivered, attachment.known) =
                 (generation, attachment.known.max(generation));
             attachment.observed_number = attachment.observed_number.max(generation);
-            self.send_unless_notice_pending(&match self.knows_generations {
-                true => ServerMessage::GenerationStarted { partition, fork },
-                false => {
-                    ServerMessage::ReportsExpired { partition, last_report_number: generation }
-                }
-            });
+            self.send(&ServerMessage::GenerationStarted { partition, fork });
             self.announce_replay_complete(partition);
         }
         self.advance(partition);
@@ -450,12 +427,7 @@ impl Member {
             attachment.known = attachment.known.max(report.number);
             if has_capacity && report.number == attachment.delivered + 1 {
                 attachment.delivered = report.number;
-                if !self.knows_generations && report.number > initial_number {
-                    // It must not overtake a `ReplayComplete` that a notice has withheld.
-                    self.connection.expire_break_notice();
-                    self.check_break_notice()?;
-                }
-                self.send_report(report, labels, report.number > initial_number)?;
+                self.send_report(report, labels);
                 match report.number > initial_number {
                     true => self.complete_request(
                         partition,
@@ -469,7 +441,6 @@ impl Member {
                 self.release_permit(partition, report.kind.get_request_id());
             }
         }
-        self.check_break_notice()?;
         let attachment = self.get_attachment(partition);
         if is_replay {
             attachment.replay_nonce = None;

@@ -5,8 +5,6 @@ use lotus_types::{FirmId, SessionId};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
-const VERSION_1_NAME: &str = "native-1";
-
 /// One order-entry connection that is logged in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConnectionView {
@@ -16,17 +14,10 @@ pub struct ConnectionView {
     pub firm: FirmId,
     /// The gateway's node.
     pub node: u16,
-    /// `fix`, `native`, or `native-1` for version 1 of the native protocol.
+    /// `fix` or `native`.
     pub protocol: String,
     /// The member's end of the connection.
     pub address: SocketAddr,
-}
-
-impl ConnectionView {
-    /// Returns whether its protocol has a message for a broken trade.
-    pub fn can_report_breaks(&self) -> bool {
-        self.protocol != VERSION_1_NAME
-    }
 }
 
 impl Gateway {
@@ -41,8 +32,7 @@ impl Gateway {
             let member = process.member.as_ref()?;
             let protocol = match process.fix {
                 Some(_) => "fix",
-                None if member.knows_generations => "native",
-                None => VERSION_1_NAME,
+                None => "native",
             };
             Some(ConnectionView {
                 session,

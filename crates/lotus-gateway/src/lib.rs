@@ -78,7 +78,6 @@ pub struct Gateway {
     options: VenueOptions,
     reference: Rc<Reference>,
     metrics: metrics::GatewayMetrics,
-    break_log: lotus_access::BreakLog,
     /// The position at which each route last opened.
     fence_positions: Box<[Cell<lotus_frames::StreamPosition>]>,
     /// Indexed by partition.
@@ -130,7 +129,6 @@ impl Gateway {
             next_attach_serial: Cell::default(),
             watchdog: system.create_address("watchdog", ProcessOptions::default()),
             system: system.clone(),
-            break_log: Default::default(),
             fence_positions: (0..partition_count).map(|_| Cell::default()).collect(),
             routes: (0..partition_count).map(|_| Cell::default()).collect(),
             metrics: metrics::GatewayMetrics::new(system.get_metrics()),

@@ -42,9 +42,7 @@ pub(super) struct Member {
     pub lease_guard: Option<Box<LeaseGuard>>,
     /// Whether a partition has refused the login, so that it must have no further effect.
     pub is_refused: bool,
-    /// False for version 1 of the native protocol, which lacks `GenerationStarted`.
-    pub knows_generations: bool,
-    /// That of the last `GatewayList` sent. `None` if the protocol lacks it and `MoveRequest`.
+    /// That of the last `GatewayList` sent. `None` for FIX, which lacks it and `MoveRequest`.
     pub listing_revision: Option<u32>,
     pub move_phase: MovePhase,
     pub grant: Box<Grant>,
@@ -105,7 +103,6 @@ impl Member {
             gateway,
             connection,
             adapter: None,
-            knows_generations: true,
             listing_revision: None,
             move_phase: MovePhase::Staying,
             unregistered_address: None,
@@ -133,16 +130,6 @@ impl Member {
     pub fn check_grant(&self) -> Result<(), Logout> {
         let is_current = self.gateway.reference.logins.is_current(&self.grant);
         is_current.then_some(()).ok_or_else(|| LogoutReason::Revoked.into())
-    }
-
-    /// Fails if a client of version 1 must now be told of the breaks in its replay.
-    #[inline]
-    pub fn check_break_notice(&mut self) -> Result<(), Logout> {
-        if self.knows_generations {
-            return Ok(());
-        }
-        self.request_timer(self.connection.get_notice_deadline());
-        self.gateway.break_log.check_notice(&self.connection, self.get_time())
     }
 
     /// Takes the session from the gateway's other connection, unless that has happened.
@@ -284,9 +271,6 @@ impl Member {
     /// Does what is due, and requests every timer that is still needed.
     fn check_partitions(&mut self) {
         self.flush_deferred();
-        if !self.knows_generations {
-            self.request_timer(self.connection.get_notice_deadline());
-        }
         for index in (0..self.active_partitions.len()).rev() {
             if self.gateway.system.should_yield() {
                 // The next activation starts with the partitions that this one has not reached.

@@ -5,7 +5,7 @@ use super::session::{MESSAGES_PER_ACTIVATION, Session};
 use lotus_access::{Logout, authenticate};
 use lotus_protocol::{ClientMessage, LogoutReason, ServerMessage};
 use lotus_runtime::{Context, Time};
-use lotus_types::{DisconnectPolicy, GRACE_PERIOD_RANGE};
+use lotus_types::{DisconnectPolicy, GRACE_PERIOD_RANGE, RequestId};
 use std::time::Duration;
 
 /// How far a login epoch may be ahead of the wall clock, which bounds a session's self-lockout.
@@ -123,15 +123,15 @@ impl Session {
             gateway.options.session_heartbeat_interval.min(grace_period.unwrap_or(Duration::MAX));
         self.connection.set_heartbeat_interval(heartbeat_interval);
         context.set_timer(context.get_time() + heartbeat_interval);
-        member.knows_generations = protocol_version >= 2;
         self.connection.send(&ServerMessage::LoginAccepted {
             firm,
             partition_count,
             gateway_time: context.get_time().0,
             order_deadline_ns: gateway.options.order_deadline.as_nanos() as u64,
             heartbeat_interval_ms: heartbeat_interval.as_millis() as u32,
+            first_request_id: RequestId(1),
         });
-        member.listing_revision = (protocol_version >= 2).then_some(0);
+        member.listing_revision = Some(0);
         member.update_gateway_list();
         self.member.insert(member).start(partitions);
         Ok(())

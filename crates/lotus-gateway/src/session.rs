@@ -202,8 +202,6 @@ impl Process for Session {
         let idle_deadline = self.connection.check_idle(context.get_time());
         let result = idle_deadline.map(|deadline| context.set_timer(deadline));
         let result = result.and_then(|()| self.poll_claims(context));
-        let result =
-            result.and_then(|()| self.member.as_mut().map_or(Ok(()), Member::check_break_notice));
         self.finish_activation(result, context)
     }
 

@@ -13,17 +13,8 @@ pub enum Content {
     Itch = b'I',
     /// Frames of the native feed. Its only session has `day` 1 and never ends.
     Native = b'F',
-    /// The same in version 1 of the protocol, which has no message for a broken trade.
-    NativeVersion1 = b'N',
     /// A GLIMPSE snapshot of the ITCH session with the same partition and day.
     Glimpse = b'G',
-}
-
-impl Content {
-    /// Returns whether the messages are native frames of either version.
-    pub fn is_native(self) -> bool {
-        matches!(self, Self::Native | Self::NativeVersion1)
-    }
 }
 
 /// The content's letter, four digits of the partition and five of the day, such as `I001200003`.
@@ -46,7 +37,7 @@ impl SessionName {
     /// Parses a name in either letter case, with padding on either side.
     pub fn parse(text: &[u8]) -> Option<Self> {
         let (letter, digits) = text.trim_ascii().split_first()?;
-        let content = [Content::Itch, Content::Native, Content::NativeVersion1, Content::Glimpse]
+        let content = [Content::Itch, Content::Native, Content::Glimpse]
             .into_iter()
             .find(|&content| content as u8 == letter.to_ascii_uppercase())?;
         let (partition, day) =

@@ -5,7 +5,7 @@
   of the frame, its own two bytes included, and is at most 16384.
   Clients send template ids below 100, and the venue sends the others.
 -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="lotus" id="19544" version="2"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="lotus" id="19544" version="3"
                    byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
@@ -252,12 +252,13 @@
     <field name="secret" id="3" type="Secret" offset="6"/>
   </sbe:message>
 
-  <sbe:message name="LoginAccepted" id="101" blockLength="26" description="Requests may follow">
+  <sbe:message name="LoginAccepted" id="101" blockLength="34" description="Requests may follow">
     <field name="gateway_time" id="23" type="uint64" offset="0"/>
     <field name="order_deadline_ns" id="24" type="uint64" offset="8"/>
     <field name="heartbeat_interval_ms" id="25" type="uint32" offset="16"/>
     <field name="firm" id="26" type="uint32" offset="20"/>
     <field name="partition_count" id="27" type="uint16" offset="24"/>
+    <field name="first_request_id" id="300" type="uint64" offset="26" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="ReplayComplete" id="102" blockLength="18" description="Unanswered requests of earlier connections to the partition had no effect">

@@ -5,10 +5,6 @@
 //! Fields are only ever appended, and `schema/lotus.xml` changes with them. A field that a later
 //! version adds has `= value`, which is its value in a block that ends before it.
 
-mod version_1;
-
-pub use version_1::BrokenTrade;
-
 use crate::{
     ClientMessage, LogoutReason, PartitionPosition, ProtocolError, ServerMessage,
     SubscribeRejectReason,
@@ -243,9 +239,10 @@ define_codec! { ClientMessage:
 define_codec! { ServerMessage:
     101 LoginAccepted {
         gateway_time: u64, order_deadline_ns: u64, heartbeat_interval_ms: u32, firm: FirmId,
-        partition_count: u16,
+        partition_count: u16, first_request_id: RequestId,
     } = [Self::LoginAccepted {
         firm, partition_count, gateway_time, order_deadline_ns, heartbeat_interval_ms,
+        first_request_id,
     }]
 
     102 ReplayComplete {

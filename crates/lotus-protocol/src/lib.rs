@@ -25,18 +25,15 @@ mod schema_tests;
 mod tail;
 
 pub use error::ProtocolError;
-pub use layout::{BrokenTrade, Message};
+pub use layout::Message;
 pub use lotus_types::MAX_PARTITION_COUNT;
 pub use message::{
     ClientMessage, LogoutReason, PartitionPosition, ServerMessage, SubscribeRejectReason,
 };
 pub use report_frame::{ReportFrame, encode_report};
 
-/// The `protocol_version` that this crate sends at login, and the `version` of its schema.
-pub const PROTOCOL_VERSION: u16 = 2;
-
-/// The lowest `protocol_version` that the venue accepts.
-pub const MIN_PROTOCOL_VERSION: u16 = 1;
+/// The only `protocol_version` that the venue accepts, and the `version` of the schema.
+pub const PROTOCOL_VERSION: u16 = 3;
 
 /// The `schemaId` of every message header.
 pub const SCHEMA_ID: u16 = 0x4c58;

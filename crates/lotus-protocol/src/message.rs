@@ -23,10 +23,10 @@ pub enum ClientMessage {
         login_epoch: u64,
         /// Whether the session's day orders are canceled if it stays disconnected afterwards.
         cancel_on_disconnect: bool,
-        /// Since version 2. Whether cancel on disconnect ignores this login and the orders that it
+        /// Whether cancel on disconnect ignores this login and the orders that it
         /// enters. It overrides `cancel_on_disconnect`.
         is_auxiliary: bool,
-        /// Since version 2. How long the session may then be without a connection: 1 s to 1 h, or 0
+        /// How long the session may then be without a connection: 1 s to 1 h, or 0
         /// for the venue's default.
         disconnect_grace_period_ms: u32,
         /// Where replay starts. An omitted partition has `last_report_number` 0 and is not urgent.
@@ -46,7 +46,7 @@ pub enum ClientMessage {
     },
     /// Asks for a logout with [`LogoutReason::Requested`]. Valid on both ports.
     Logout,
-    /// Since version 2, once before `Login`. A gateway that is ready for the session answers with a
+    /// Allowed once before `Login`. A gateway that is ready for the session answers with a
     /// heartbeat of zeros, and any other with [`LogoutReason::Move`].
     Probe,
     /// The first message on the feed port.
@@ -112,6 +112,8 @@ pub enum ServerMessage {
         order_deadline_ns: u64,
         /// The client sends a message at least this often.
         heartbeat_interval_ms: u32,
+        /// The lowest request id that this connection may use.
+        first_request_id: RequestId,
     },
     /// A committed report, live or replayed, in `number` order within its partition.
     Report(Report),
@@ -133,7 +135,7 @@ pub enum ServerMessage {
         /// Number of the last report that cannot be sent.
         last_report_number: u64,
     },
-    /// Since version 2, on both ports: the session's reports, or the channel's messages, have
+    /// On both ports: the session's reports, or the channel's messages, have
     /// reached a fork and continue at `generation + 1`.
     GenerationStarted {
         /// The partition.
@@ -141,12 +143,12 @@ pub enum ServerMessage {
         /// The numbers between which the stream jumps.
         fork: Fork,
     },
-    /// Since version 2. The venue's gateways, after the login and after a change.
+    /// The venue's gateways, after the login and after a change.
     GatewayList {
         /// Order addresses of those that are neither draining nor removed.
         addresses: Vec<SocketAddr>,
     },
-    /// Since version 2. The client should log in at another gateway, and is served meanwhile.
+    /// The client should log in at another gateway, and is served meanwhile.
     MoveRequest,
     /// The request has had no effect and never will. Not numbered and never replayed.
     Refused {
@@ -273,7 +275,7 @@ pub enum LogoutReason {
     /// The two causes are not distinguished.
     #[error("the session is unknown or the secret is wrong")]
     BadCredentials,
-    /// `value` is the highest supported version.
+    /// `value` is the supported version.
     #[error("the protocol version is not supported")]
     UnsupportedVersion,
     /// `text` names the field and value.
@@ -315,7 +317,7 @@ pub enum SubscribeRejectReason {
     /// Start from a snapshot or a later number.
     #[error("the message is no longer retained")]
     Expired,
-    /// Since version 2. Discard what was received, and start again.
+    /// Discard what was received, and start again.
     #[error("the position is in a history that a restore or a forced recovery has discarded")]
     HistoryLost,
 }

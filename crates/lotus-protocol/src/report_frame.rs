@@ -36,7 +36,7 @@ impl<'a> ReportFrame<'a> {
         // The template ids and offsets are those in `layout.rs`, which can never change.
         let request_id = match template_id {
             111..=113 => read_u64(32)?,
-            114 => 0,
+            114 | 116 => 0,
             115 | 117 | 118 => read_u64(24)?,
             _ => return None,
         };

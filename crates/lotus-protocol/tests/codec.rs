@@ -218,6 +218,7 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
                 gateway_time,
                 order_deadline_ns: numbers[1],
                 heartbeat_interval_ms,
+                first_request_id: request_id,
             },
             ReplayComplete {
                 partition,

@@ -19,14 +19,14 @@ fn list_example_frames() -> Vec<Vec<u8>> {
 fn encodes_the_worked_example() {
     let symbol: Symbol = "AAPL".parse().unwrap();
     let partition = symbol.get_partition(12);
-    let (request_id, order_id) = (RequestId(42), OrderId(9));
+    let (request_id, order_id) = (RequestId(0x2b67_91c4_05d3_e82a), OrderId(9));
     let (side, price, quantity) = (Side::Buy, Some(Price(1_012_500)), Quantity(100));
     let (time_in_force, options) = (TimeInForce::Day, OrderOptions::NONE);
     let action = Action::New { order_id, side, price, quantity, time_in_force, options };
     let mut frames = vec![Vec::new(); 5];
 
     ClientMessage::Login {
-        protocol_version: 2,
+        protocol_version: 3,
         session: SessionId(7),
         secret: Secret([0xab; 32]),
         login_epoch: 1_800_000_000_000_000,
@@ -42,6 +42,7 @@ fn encodes_the_worked_example() {
         gateway_time: 1_000_000_000,
         order_deadline_ns: 5_000_000,
         heartbeat_interval_ms: 10_000,
+        first_request_id: request_id,
     }
     .encode(&mut frames[1]);
     let request = Request { request_id, symbol, action };

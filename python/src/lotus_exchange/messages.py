@@ -7,7 +7,7 @@ from typing import Annotated, ClassVar
 from .fields import Scalar
 
 SCHEMA_ID = 19544
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 
 Uint8 = Annotated[int, Scalar("B")]
 Uint16 = Annotated[int, Scalar("H")]
@@ -339,6 +339,7 @@ class LoginAccepted:
     heartbeat_interval_ms: Uint32
     firm: Uint32
     partition_count: Uint16
+    first_request_id: Uint64 = 0
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

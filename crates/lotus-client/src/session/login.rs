@@ -60,6 +60,7 @@ impl SessionState {
             gateway_time,
             order_deadline_ns,
             heartbeat_interval_ms,
+            ..
         } = message
         else {
             return false;

@@ -2,8 +2,8 @@
 
 use super::{StreamEvent, StreamPosition};
 use crate::machine::MILLISECOND;
+use lotus_itch::SessionName;
 use lotus_itch::mold::{END_OF_SESSION, Header, Packet, encode_truncation};
-use lotus_itch::{Content, SessionName};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
@@ -70,16 +70,6 @@ impl MoldReceiver {
             return;
         };
         let Header { session, sequence, count } = packet.header;
-        // The line decides the version of the native encoding.
-        let expected = &mut self.next_position.session;
-        if self.live_position.is_none()
-            && (expected.content, session.content) == (Content::Native, Content::NativeVersion1)
-            && expected.partition == session.partition
-        {
-            expected.content = session.content;
-            let text = "this line has protocol version 1, which cannot report a broken trade";
-            events.push(StreamEvent::Warning(source, text.to_owned()));
-        }
         if session != (SessionName { day: session.day, ..self.next_position.session })
             || (self.live_position.is_none() && !self.start_stream(packet.header, source, events))
         {

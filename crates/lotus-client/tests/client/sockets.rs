@@ -145,6 +145,7 @@ fn connects_after_a_slow_login_without_waiting_for_the_heartbeat_interval() {
             gateway_time: 0,
             order_deadline_ns: 2 * TIMEOUT.as_nanos() as u64,
             heartbeat_interval_ms: 4 * TIMEOUT.as_millis() as u32,
+            first_request_id: RequestId(1),
         };
         accepted.encode(&mut output);
         stream.write_all(&output)?;
@@ -351,6 +352,7 @@ fn moves_the_idle_sessions_of_a_poller_after_one_session_has_found_their_gateway
             gateway_time: 0,
             order_deadline_ns: 500 * MILLISECOND,
             heartbeat_interval_ms: u32::MAX,
+            first_request_id: RequestId(1),
         }
         .encode(&mut output);
         create_replay_complete(0, 0, 0).encode(&mut output);
@@ -428,6 +430,7 @@ fn start_scripted_gateway(
         gateway_time: 0,
         order_deadline_ns: 5 * MILLISECOND,
         heartbeat_interval_ms,
+        first_request_id: RequestId(1),
     };
     thread::spawn(move || {
         let (mut stream, _) = listener.accept().unwrap();

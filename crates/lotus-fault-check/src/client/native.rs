@@ -135,6 +135,8 @@ impl Protocol for NativeSession {
         let mut block = sbe::encode_credentials(&self.credentials);
         block.extend((context.now / 1000).to_le_bytes());
         block.push(has_cancel_on_disconnect(self.credentials.session).into());
+        // `is_auxiliary` is false, and the grace period is the default.
+        block.extend([0; 5]);
         let mut group = [11, self.positions.len() as u16].map(u16::to_le_bytes).concat();
         for (partition, position) in self.login_positions.iter().enumerate() {
             let is_urgent = self

@@ -1,4 +1,4 @@
-//! Version 1 of the native encoding, from the tables in `docs/members/protocol.md`.
+//! The native encoding, from the tables in `docs/members/protocol.md`.
 
 use super::{Credentials, Disconnect};
 use crate::record::{
@@ -8,7 +8,7 @@ use crate::record::{
 
 const HEADER_LENGTH: usize = 10;
 const SCHEMA_ID: u16 = 19544;
-const VERSION: u16 = 1;
+const VERSION: u16 = 3;
 
 pub mod template {
     pub const LOGIN: u16 = 1;

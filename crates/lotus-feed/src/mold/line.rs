@@ -46,7 +46,7 @@ pub(super) fn build_packet(
     let sequence = session.convert_to_sequence(cursor.position);
     let mut writer = PacketWriter::new(buffer, session.name, sequence);
     cursor.read_messages(end_position.min(session.positions.end), |message| {
-        writer.push_message(|output| _ = session.append_message(message, output))
+        writer.push_message(|output| output.extend_from_slice(message))
     })
 }
 

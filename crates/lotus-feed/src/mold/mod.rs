@@ -33,8 +33,6 @@ pub struct MoldOptions {
     pub itch_lines: [Vec<SocketAddr>; 2],
     /// The same for the native encoding.
     pub native_lines: [Vec<SocketAddr>; 2],
-    /// The same for version 1 of the native encoding.
-    pub native_version_1_lines: [Vec<SocketAddr>; 2],
     /// The hop limit of multicast packets.
     pub multicast_ttl: u8,
     /// Re-requests from other addresses are ignored.
@@ -46,11 +44,7 @@ pub struct MoldOptions {
 impl MoldOptions {
     /// Returns the encodings that have a destination, with their lines.
     fn iterate_encodings(&self) -> impl Iterator<Item = (Content, &[Vec<SocketAddr>; 2])> {
-        let encodings = [
-            (Content::Itch, &self.itch_lines),
-            (Content::Native, &self.native_lines),
-            (Content::NativeVersion1, &self.native_version_1_lines),
-        ];
+        let encodings = [(Content::Itch, &self.itch_lines), (Content::Native, &self.native_lines)];
         encodings.into_iter().filter(|(_, lines)| lines.iter().any(|line| !line.is_empty()))
     }
 
@@ -99,10 +93,10 @@ impl MoldServer {
             for (encoding, lines) in server.options.mold.iterate_encodings() {
                 let mut sender =
                     previous_senders.remove(&(channel.id, encoding)).unwrap_or_else(|| {
-                        LineSender::new(Cursor::for_content(
+                        LineSender::new(Cursor::new(
                             server,
                             channel,
-                            encoding,
+                            encoding.into(),
                             waker.clone(),
                         ))
                     });

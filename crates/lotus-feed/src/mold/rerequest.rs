@@ -107,8 +107,7 @@ impl RerequestServer {
         let Some(channel) = server.find_channel(request.session.partition) else { return };
         let previous = self.recoveries.remove(&key).map(|recovery| recovery.cursor);
         let content = request.session.content;
-        let create_cursor =
-            || Cursor::for_content(server, channel, content, endpoint.waker.clone());
+        let create_cursor = || Cursor::new(server, channel, content.into(), endpoint.waker.clone());
         let cursor = previous.unwrap_or_else(create_cursor);
         let mut recovery = Recovery { cursor, request: Some(request), expiry_time: now };
         let may_request_history = self.recoveries.len() < MAX_RECOVERY_COUNT;

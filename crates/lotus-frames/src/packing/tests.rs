@@ -5,8 +5,8 @@ use lotus_ledger::encoding::Items;
 use lotus_ledger::{Command, EntryHeader, RequestCommand};
 use lotus_types::{
     Action, AveragePrice, BrokenExecution, CancelReason, CancelScope, Liquidity, OrderId,
-    OrderOptions, Price, ProtectionAction, Quantity, RejectReason, RequestId, RequestKind,
-    RequestLabel, SelfTradePrevention, Sequence, Side, Symbol, TimeInForce, Timestamp,
+    OrderOptions, Price, ProtectionAction, Quantity, RejectReason, ReportKind, RequestId,
+    RequestKind, RequestLabel, SelfTradePrevention, Sequence, Side, Symbol, TimeInForce, Timestamp,
 };
 use std::fmt::Debug;
 
@@ -205,7 +205,7 @@ fn decodes_every_record_that_a_leader_accepts() {
 }
 
 #[test]
-fn keeps_a_gateway_from_copying_a_labeled_report_or_a_broken_trade() {
+fn lets_a_gateway_copy_a_broken_trade_but_no_labeled_report() {
     let broken = ReportKind::TradeBroken(BrokenExecution {
         trade_sequence: Sequence(1),
         execution_number: 2,
@@ -222,12 +222,13 @@ fn keeps_a_gateway_from_copying_a_labeled_report_or_a_broken_trade() {
         [(broken, None), (list_report_kinds(0, Side::Buy)[0], Some(Box::default()))]
     {
         let report = Report { number: 7, timestamp: Timestamp(8), symbol: SYMBOL, kind };
+        let is_labeled = labels.is_some();
         let report = LabeledReport { report, labels };
         let (item, mut bytes) =
             (Downstream::Report { stream_number: 1, session: SessionId(2), report }, Vec::new());
         item.append_to(&mut bytes);
 
-        assert!(PackedReport::split_first(&bytes).is_none());
+        assert_eq!(PackedReport::split_first(&bytes).is_none(), is_labeled);
         assert_round_trip(1, |_, _| vec![item.clone(), Downstream::Closed]);
     }
 }

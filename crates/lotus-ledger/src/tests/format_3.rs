@@ -349,15 +349,6 @@ fn numbers_a_new_listing_from_the_current_generation() {
     assert_eq!(actual, [1, 5001]);
 }
 
-/// The books of releases 0.1.0 and 0.2.0 accept only sequence 1 as an instrument's first message.
-#[test]
-#[should_panic(expected = "a released book rejects the first sequence")]
-fn known_issue_released_book_rejects_listing_after_restore() {
-    let [_, first_sequence] = run_in_both_formats(list_after_restore);
-
-    assert_eq!(first_sequence, 1, "a released book rejects the first sequence");
-}
-
 fn end_day(venue: &mut Venue, day_number: u32) {
     let end_day = MarketCommand::EndDay { day_number, scheduled_time: None };
     venue.apply_commands([Command::Market(end_day)]);

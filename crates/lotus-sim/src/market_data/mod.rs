@@ -43,7 +43,6 @@ impl Plan {
         MoldOptions {
             itch_lines: create_lines(1000),
             native_lines: create_lines(2000),
-            native_version_1_lines: Default::default(),
             multicast_ttl: 1,
             rerequest_sources: vec![receiver.into()],
             rerequest_rate: 1000,
@@ -89,7 +88,7 @@ pub(crate) fn check_streams(
     compare_items("count of ended sessions", &[session_count], &[day_count])?;
     records[1..].iter().try_for_each(|StreamRecord { start, events }| match start.session.content {
         Content::Itch => compare_items("event of another ITCH receiver", events, itch_events),
-        Content::Native | Content::NativeVersion1 => check_native_stream(events, &feed_messages),
+        Content::Native => check_native_stream(events, &feed_messages),
         Content::Glimpse => check_snapshot_stream(events, itch_events),
     })
 }

@@ -250,7 +250,7 @@ fn encode_refused_login(kind: u64, now: u64) -> (Service, Vec<u8>) {
         if kind == 1 { (1, 0) } else { (output.wall_time.0 / 1000, 99) };
     let position = PartitionPosition { partition: PARTITION, last_report_number, is_urgent: true };
     let login = ClientMessage::Login {
-        protocol_version: 1,
+        protocol_version: lotus_protocol::PROTOCOL_VERSION,
         session: SESSION,
         secret: SECRET,
         login_epoch,

@@ -1,6 +1,5 @@
 //! An operator's interventions and a member's mass status, across a failover and a restart.
 
-use super::logins::Connection;
 use super::scenarios::*;
 use super::trading_day::execute_request;
 use crate::fault::Fault;
@@ -9,7 +8,6 @@ use crate::random::{MICROSECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_node::OperatorCommand;
 use lotus_partition::{BreakSearch, MarketRequest, TradeState};
-use lotus_protocol::ServerMessage;
 use lotus_types::*;
 
 /// The delays of the fault range from before a command's first write until after its commit.
@@ -121,67 +119,6 @@ fn breaks_a_trade_once_across_a_failover_or_restart() {
         assert_eq!(actual, [(1, 6), (3, 0)]);
         Ok(())
     });
-}
-
-/// Makes the scripted member trade with itself, breaks that trade, and returns its name.
-fn create_broken_trade(simulation: &mut Simulation, symbol: Symbol) -> Result<String, Vec<String>> {
-    for (order_id, side) in [(1, Side::Buy), (2, Side::Sell)] {
-        simulation.access_member(simulation.plan.member_count, |member, context| {
-            member.send_request(symbol, create_order(order_id, side, 10), context);
-        });
-        simulation.run_for(ROUND_TRIP)?;
-    }
-    let Some(ReportKind::Executed { sequence, .. }) = list_reports(simulation).pop() else {
-        return Err(vec![format!("{symbol} has not traded: {:?}", list_reports(simulation))]);
-    };
-    simulation.wait_until(SECOND, |simulation| attempt_break(simulation, symbol, sequence))?;
-    Ok(format!("{symbol}#{sequence}"))
-}
-
-#[test]
-fn names_the_breaks_of_several_channels_to_version_1_with_few_logouts() {
-    let partitions = [0, 1, 2].map(PartitionId);
-    let symbols = partitions.map(|partition| {
-        let mut symbols = (0..).map(|index| format!("S{index}").parse::<Symbol>().unwrap());
-        symbols.find(|symbol| symbol.get_partition(3) == partition).unwrap()
-    });
-    let adjust_plan = |plan: &mut Plan| {
-        allow_self_trades(plan);
-        (plan.partition_count, plan.probe_symbols) = (3, Symbol::list_probes(3));
-        plan.instruments =
-            symbols.map(|symbol| Instrument { symbol, ..plan.instruments[0] }).into();
-        plan.venue.order_deadline *= 20;
-        // A logout cannot wait for a subscription that has not arrived.
-        plan.network.split_percent = 0;
-    };
-    for seed in 0..4 {
-        let violations = run_script(seed, adjust_plan, |simulation, roles| {
-            // The second break of the last channel makes its replay outlast the others.
-            let names = [0, 1, 2, 2].map(|index| create_broken_trade(simulation, symbols[index]));
-            let mut expected = names.into_iter().collect::<Result<Vec<_>, _>>()?;
-            // The member's host must leave the input of the script's connections unread.
-            simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
-            simulation.run_for(SECOND)?;
-
-            let mut actual = Vec::new();
-            for name_count in [1, 3] {
-                // A logout that waits for the deadline of its notice takes 1.1 s.
-                let messages =
-                    Connection::subscribe_from(simulation, roles.leader, 1, &partitions, 1)
-                        .receive_messages(simulation, 2 * ROUND_TRIP)?;
-                let Some(ServerMessage::Logout { text, .. }) = messages.last() else {
-                    return Err(vec![format!("no logout with {name_count} names: {messages:?}")]);
-                };
-                assert_eq!(text.matches('#').count(), name_count, "{text}");
-                actual.extend(text.split(' ').filter(|word| word.contains('#')).map(str::to_owned));
-            }
-            actual.sort();
-            expected.sort();
-            assert_eq!(actual, expected);
-            Ok(())
-        });
-        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
-    }
 }
 
 #[test]

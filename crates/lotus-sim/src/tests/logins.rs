@@ -33,26 +33,17 @@ pub(super) struct Connection {
 impl Connection {
     /// Opens a connection to the feed port, and subscribes to the live messages of `partition`.
     pub fn subscribe(simulation: &mut Simulation, node: HostIndex, partition: PartitionId) -> Self {
-        Self::subscribe_from(simulation, node, PROTOCOL_VERSION, &[partition], 0)
-    }
-
-    /// Sends a login to the feed port and a subscription to each of `partitions` in one write.
-    pub fn subscribe_from(
-        simulation: &mut Simulation,
-        node: HostIndex,
-        protocol_version: u16,
-        partitions: &[PartitionId],
-        from_number: u64,
-    ) -> Self {
         let (host, address) =
             (simulation.plan.get_member_host(0), get_address(node, Service::Feed));
         let endpoint = simulation.network.connect(host, address, simulation.now);
         let mut bytes = Vec::new();
-        ClientMessage::FeedLogin { protocol_version, session: SESSION, secret: SECRET }
-            .encode(&mut bytes);
-        for &partition in partitions {
-            ClientMessage::Subscribe { partition, from_number, count: 0 }.encode(&mut bytes);
+        ClientMessage::FeedLogin {
+            protocol_version: PROTOCOL_VERSION,
+            session: SESSION,
+            secret: SECRET,
         }
+        .encode(&mut bytes);
+        ClientMessage::Subscribe { partition, from_number: 0, count: 0 }.encode(&mut bytes);
         assert_eq!(simulation.network.send(endpoint, &bytes, simulation.now), bytes.len());
         Self { endpoint, input: Vec::new() }
     }

@@ -94,7 +94,7 @@ fn disconnects_a_soup_client_that_does_not_read() {
         let (username, password) =
             (Username::new(SessionId(0)).unwrap(), Password::derive(&SECRET));
         let (login, mut bytes) =
-            (Login { username, password, session: *b"N0000     ", sequence: 0 }, Vec::new());
+            (Login { username, password, session: *b"F0000     ", sequence: 0 }, Vec::new());
         ClientPacket::Login(login).encode(&mut bytes);
         let (host, now) = (simulation.plan.get_subscriber_host(0), simulation.now);
         let endpoint = simulation.network.connect(host, get_address(leader, Service::Itch), now);

@@ -241,6 +241,7 @@ fn uses_no_retry_for_an_order_that_is_refused_during_the_replay() {
                 gateway_time: 0,
                 order_deadline_ns: TIMEOUT.as_nanos() as u64,
                 heartbeat_interval_ms: 10_000,
+                first_request_id: RequestId(1),
             });
         };
         let send_report = |request_id| {

@@ -4,11 +4,8 @@ use crate::common::run_lotus;
 use crate::quickfix::QuickFix;
 use crate::venue::*;
 use lotus_client::{Client, SessionPosition};
-use lotus_protocol::{ClientMessage, Message, ServerMessage, SubscribeRejectReason};
 use lotus_types::{PartitionId, ReportKind, Side};
 use serde_json::Value;
-use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 
 fn get_partition() -> PartitionId {
@@ -60,74 +57,6 @@ fn receive_fill(client: &mut Client, expected_quantity: u64) -> (u64, u64) {
     (report.number, sequence.0)
 }
 
-/// Sends `request`, and returns the replies up to the first one that `is_last`.
-fn exchange_frames(
-    address: SocketAddr,
-    request: &[u8],
-    is_last: impl Fn(&ServerMessage) -> bool,
-) -> Vec<ServerMessage> {
-    let mut socket = TcpStream::connect(address).unwrap();
-    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
-    socket.write_all(request).unwrap();
-    let (mut input, mut messages) = (Vec::new(), Vec::new());
-    for byte in std::io::BufReader::new(socket).bytes() {
-        input.push(byte.unwrap());
-        if let Some((message, _)) = ServerMessage::decode(&input).unwrap() {
-            input.clear();
-            if is_last(messages.push_mut(message)) {
-                break;
-            }
-        }
-    }
-    messages
-}
-
-/// Session 1 has one report from before the fork.
-fn check_version_1_clients(venue: &Venue, generation: u64, lost_feed_number: u64) {
-    let (partition, credentials) = (get_partition(), venue.get_credentials(1));
-    let leader = venue.wait_until_replicated().partitions[usize::from(partition.0)].leader.unwrap();
-    let node = &venue.cluster.get_config().nodes[usize::from(leader)];
-    let (session, secret) = (credentials.session, credentials.secret);
-    for from_number in [1, lost_feed_number + 1] {
-        let login = ClientMessage::FeedLogin { protocol_version: 1, session, secret };
-        let subscribe = ClientMessage::Subscribe { partition, from_number, count: 0 };
-        let request = [login.encode_frame(), subscribe.encode_frame()].concat();
-        let messages = exchange_frames(node.feed_address, &request, |message| match message {
-            ServerMessage::Feed(message) => message.number > generation,
-            _ => matches!(message, ServerMessage::SubscribeRejected { .. }),
-        });
-        let reason = SubscribeRejectReason::Expired;
-        assert_eq!(messages.last(), Some(&ServerMessage::SubscribeRejected { partition, reason }));
-    }
-
-    let last_report_number = 1_u64;
-    let epoch = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
-    let login = [
-        &[72, 0, 47, 0, 1, 0, 0x58, 0x4c, 1, 0, 1, 0, 1, 0, 0, 0][..],
-        &secret.0,
-        &epoch.to_le_bytes(),
-        &[0, 11, 0, 1, 0],
-        &partition.0.to_le_bytes(),
-        &last_report_number.to_le_bytes(),
-        &[1],
-    ];
-    let messages = exchange_frames(node.order_address, &login.concat(), |message| {
-        matches!(message, ServerMessage::Report(_))
-    });
-    assert!(
-        messages
-            .contains(&ServerMessage::ReportsExpired { partition, last_report_number: generation }),
-        "{messages:?}"
-    );
-    assert!(
-        matches!(messages.last(), Some(ServerMessage::Report(report)) if report.number == generation + 1),
-        "{messages:?}"
-    );
-    assert!(
-        !messages.iter().any(|message| matches!(message, ServerMessage::GenerationStarted { .. }))
-    );
-}
-
 #[test]
 fn refuses_every_position_of_a_lost_history_and_repeats_no_number() {
     let (mut venue, backup) = (Venue::start(), tempfile::tempdir().unwrap());
@@ -171,7 +100,6 @@ fn refuses_every_position_of_a_lost_history_and_repeats_no_number() {
             .run_command(&format!("drop-copy --session 1 {channel} --today --count 2 --json"), 0);
         let get_number = |line| serde_json::from_str::<Value>(line).unwrap()["number"].clone();
         assert_eq!(Vec::from_iter(copies.lines().map(get_number)), [1, fill.0]);
-        check_version_1_clients(&venue, fill.0 - 1, lost_feed_number);
         (client, lost_fill) = (connect_at(&venue, 1, Some(position)).unwrap(), fill);
     }
 

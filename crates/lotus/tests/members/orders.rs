@@ -197,9 +197,9 @@ fn explains_malformed_and_oversized_messages_and_affects_no_other_session() {
     for (address, prefix, bytes, expected) in [
         (order_port, vec![], &b"GET / HTTP/1.1\r\n\r\n"[..], "frame_length 17735"),
         (order_port, vec![], &order, "expected Login"),
-        (order_port, encode_login(1, 1), &[0xff, 0xff], "frame_length 65535"),
-        (order_port, encode_login(1, 2), &undefined_side, "side has the undefined value 9"),
-        (order_port, encode_login(1, 3), &feed_login, "expected an order request"),
+        (order_port, encode_login(3, 1), &[0xff, 0xff], "frame_length 65535"),
+        (order_port, encode_login(3, 2), &undefined_side, "side has the undefined value 9"),
+        (order_port, encode_login(3, 3), &feed_login, "expected an order request"),
         (feed_port, vec![], &[0xff, 0xff], "frame_length 65535"),
         (feed_port, feed_login.clone(), &order, "expected Subscribe"),
     ] {
@@ -208,6 +208,20 @@ fn explains_malformed_and_oversized_messages_and_affects_no_other_session() {
             reason == LogoutReason::ProtocolError && text.contains(expected),
             "{reason}: {text}"
         );
+    }
+    // Versions 1 and 2 have these block lengths, and entries of 11 bytes.
+    for (version, block_length) in [(1, 47), (2, 52)] {
+        let mut login = vec![block_length + 25, 0, block_length, 0, 1, 0, 0x58, 0x4c, version, 0];
+        login.extend([&[version, 0, 1, 0, 0, 0][..], &secret.0].concat());
+        let mut feed_login = login.clone();
+        login.resize(10 + usize::from(block_length), 0);
+        login.extend([&[11, 0, 1, 0][..], &[0; 11]].concat());
+        assert_eq!(send_until_logout(order_port, &login).0, LogoutReason::UnsupportedVersion);
+        for template_id in [21, 31] {
+            feed_login[..5].copy_from_slice(&[48, 0, 38, 0, template_id]);
+            let (reason, _) = send_until_logout(feed_port, &feed_login);
+            assert_eq!(reason, LogoutReason::UnsupportedVersion);
+        }
     }
     let (reason, _) = send_until_logout(order_port, &encode_login(u16::MAX, 4));
     assert_eq!(reason, LogoutReason::UnsupportedVersion);

@@ -49,7 +49,7 @@ fn independently_generated_codec_logs_in_and_trades() {
     let mut member = Member { stream, frames: Vec::new() };
 
     let mut login = LoginBuilder::new();
-    login.protocol_version(1).session(1).secret(venue.get_credentials(1).secret.0).login_epoch(1);
+    login.protocol_version(3).session(1).secret(venue.get_credentials(1).secret.0).login_epoch(1);
     login.partitions(|group| _ = group.entry(|entry| _ = entry.partition(2))).unwrap();
     member.send_message(login.finish_with_header());
     let mut order = NewOrderBuilder::new();

@@ -88,12 +88,9 @@ fn starts_after_the_most_recent_message_if_that_has_expired() {
 }
 
 #[test]
-fn reports_a_broken_trade_in_the_native_sessions_of_both_versions() {
+fn reports_a_broken_trade_in_the_native_session() {
     let venue = Venue::start_with(&[SYMBOL], |settings| {
         crate::itch::configure_lines(settings, 4);
-        let mut address = settings.native_line_a[0];
-        address.set_port(address.port() + 100);
-        settings.native_v2_line_a = vec![address];
     });
     submit_action(&mut venue.connect_client(0, 0), create_order(1, Side::Buy, 2, "100"));
     submit_action(&mut venue.connect_client(1, 0), create_order(1, Side::Sell, 2, "100"));
@@ -104,14 +101,4 @@ fn reports_a_broken_trade_in_the_native_sessions_of_both_versions() {
     assert!(run_feed("").contains("broken"), "{}", run_feed(""));
     assert_eq!(run_feed(" --transport soup"), run_feed(""));
     assert_eq!(run_feed(" --transport mold"), run_feed(""));
-
-    let mut session = get_session(Content::Native).to_bytes();
-    session[0] = b'N';
-    let (mut stream, _) = start_session(&venue, session, 4);
-    let frame = lotus_protocol::ServerMessage::decode(&skip_heartbeats(&mut stream)[1..]);
-    assert_eq!(frame.unwrap().unwrap().0.get_name(), "FeedUnchanged");
-    assert!(skip_heartbeats(&mut stream).starts_with(b"+trade AAPL#3 was broken"));
-    let line = venue.cluster.get_config().settings.native_line_a[0];
-    let output = run_feed(&format!(" --transport mold --line {line}"));
-    assert!(output.contains("unchanged"), "{output}");
 }

@@ -271,7 +271,7 @@ class OrderConnection(Connection):
             encode_frame(
                 1,
                 "HI32sQBBI",
-                2,
+                3,
                 session,
                 bytes.fromhex(get_secret(session)),
                 self.request_id,

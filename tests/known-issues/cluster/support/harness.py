@@ -80,7 +80,7 @@ def encode_frame(template, layout, *values, group=b""):
     )
 
 
-def encode_login(session, version=2, report_numbers=None):
+def encode_login(session, version=3, report_numbers=None):
     entries = [
         struct.pack("<HQB", partition, number, 1)
         for partition, number in (report_numbers or {}).items()
@@ -348,7 +348,7 @@ class Cluster:
                 f"the cluster is not ready after {timeout} s:\n{self.run_command('status').stdout}"
             )
 
-    def log_in(self, node, session, version=2, report_numbers=None):
+    def log_in(self, node, session, version=3, report_numbers=None):
         connection = Connection(self.get_address(node, "order"), self.tls_context)
         connection.send_bytes(encode_login(session, version, report_numbers))
         return connection

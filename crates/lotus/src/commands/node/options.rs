@@ -32,6 +32,7 @@ fn generate_seed<const N: usize>() -> Result<[u8; N]> {
 pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeOptions> {
     let (settings, node) = (&config.settings, &config.nodes[usize::from(node_id)]);
     let loader_config = config.clone();
+    settings.describe_removed_settings().iter().for_each(|message| tracing::warn!("{message}"));
     Ok(NodeOptions {
         cluster: ClusterOptions {
             node: NodeId(node_id),
@@ -75,10 +76,6 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
         mold: MoldOptions {
             itch_lines: [settings.itch_line_a.clone(), settings.itch_line_b.clone()],
             native_lines: [settings.native_v2_line_a.clone(), settings.native_v2_line_b.clone()],
-            native_version_1_lines: [
-                settings.native_line_a.clone(),
-                settings.native_line_b.clone(),
-            ],
             multicast_ttl: settings.multicast_ttl,
             rerequest_sources: settings.rerequest_sources.clone(),
             rerequest_rate: settings.rerequest_rate,
