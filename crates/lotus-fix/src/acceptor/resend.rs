@@ -27,6 +27,8 @@ const BURST_TIME: u64 = 100 * MILLISECOND;
 const MAX_QUEUED_REQUEST_COUNT: usize = 256;
 /// A step of an answer ends after this many reductions.
 const STEP_REDUCTIONS: u64 = 512;
+/// The start of an answer writes at most this many restatements. More need a rewind.
+const MAX_RESTATEMENT_COUNT: usize = 128;
 
 /// Paces the answers, because a request of 80 bytes can cost 400 KB. Some engines repeat their
 /// request for each message that arrives during a gap, and those copies get one answer.
@@ -166,7 +168,10 @@ impl Application {
         self.confirmation.repeat_test_request();
         let (reports, missing_number) = store.find_messages(&mut report_link, first_number);
         self.resend_queue.idle_time += (messages.len() + reports.len()) as u64 * TIME_PER_MESSAGE;
-        if is_before_replay || missing_number.is_some() {
+        let has_all_reports = !is_before_replay && missing_number.is_none();
+        let changed_orders =
+            find_changed_orders(if has_all_reports { &reports } else { &[] }, numbers.end);
+        if !has_all_reports || changed_orders.len() > MAX_RESTATEMENT_COUNT {
             if first_number < self.checkpoint.confirmed.outbound_number {
                 self.checkpoint.rewind_to_start();
                 return self.await_lower_position(numbers);
@@ -197,7 +202,6 @@ impl Application {
             });
             return self.resend_queue.answer = Some(Box::new(answer));
         }
-        let changed_orders = find_changed_orders(&reports, numbers.end);
         if !changed_orders.is_empty() {
             // If the connection fails before the restatements arrive, the next one must send them.
             let confirmed_numbers = &mut self.checkpoint.confirmed.report_numbers;

@@ -5,15 +5,16 @@
 
 use super::Sender;
 use super::application::{Application, Delivery};
-use super::resend::{iterate_body, parse_stored_frame};
+use super::resend::iterate_body;
 use super::responses::{NO_ORDER_ID, ResponseId};
 use super::store::StoredMessage;
 use crate::link::charge_frame;
-use crate::message_type::{EXECUTION_REPORT, ORDER_CANCEL_REJECT};
-use crate::{Message, ReportId, tag};
+use crate::message_type::EXECUTION_REPORT;
+use crate::{Message, ParseValue, ReportId, tag};
+use ironfix_tagvalue::SOH;
 use lotus_types::{
     OrderId, PartitionId, Report, ReportKind, ReportLabels, RequestKind, Sequence, Symbol,
-    TargetState,
+    TargetState, charge_reductions,
 };
 use std::collections::BTreeMap;
 
@@ -113,39 +114,43 @@ impl Restatements {
     }
 }
 
+/// Returns a value from the venue's own `frame`, which has no data field. `prefix` is the delimiter,
+/// the tag and `=`. A resend cannot afford to parse all its frames in one step.
+fn find_value<'a>(frame: &'a [u8], prefix: &[u8]) -> Option<&'a [u8]> {
+    let rest = &frame[memchr::memmem::find(frame, prefix)? + prefix.len()..];
+    rest.split(|&byte| byte == SOH).next()
+}
+
 /// Returns the last report of each order that has changed since an `OrderCancelReject` below the
 /// message `end_number`, with the id of the first such rejection. `reports` has the newest first.
 pub(super) fn find_changed_orders(
     reports: &[StoredMessage],
     end_number: u32,
 ) -> Vec<(ReportId, Box<[u8]>)> {
-    let finder = memchr::memmem::Finder::new(b"\x0135=9\x01");
-    let first_index = (reports.iter())
-        .rposition(|stored| stored.number < end_number && finder.find(stored.frame).is_some());
     // An order is known by its `OrderID` or, if the message has none, by its name.
     let (mut rejections, mut last_reports) = (BTreeMap::new(), BTreeMap::new());
-    for stored in reports[..first_index.map_or(0, |index| index + 1)].iter().rev() {
-        charge_frame(stored.frame);
-        let message = parse_stored_frame(stored.frame);
-        let get_text = |tag| message.get_field::<&str>(tag).ok();
-        let order_id = get_text(tag::ORDER_ID).filter(|&id| id != NO_ORDER_ID);
-        let (name, previous_name) = (get_text(tag::CL_ORD_ID), get_text(tag::ORIG_CL_ORD_ID));
+    for stored in reports.iter().rev() {
+        let get_value = |prefix: &[u8]| find_value(stored.frame, prefix);
+        let is_rejection = stored.number < end_number && get_value(b"\x0135=") == Some(b"9");
+        if !is_rejection && rejections.is_empty() {
+            continue;
+        }
+        charge_reductions(2);
+        let get_id = |prefix: &[u8]| ReportId::parse_value(get_value(prefix)?).ok();
+        let order_id = get_value(b"\x0137=").filter(|&id| id != NO_ORDER_ID.as_bytes());
+        let (name, previous_name) = (get_value(b"\x0111="), get_value(b"\x0141="));
         let get_key = |name| if order_id.is_some() { (order_id, None) } else { (None, name) };
-        if message.get_type() == ORDER_CANCEL_REJECT {
-            if stored.number < end_number
-                && let Ok(id) = message.get_field::<ReportId>(tag::SECONDARY_ORDER_ID)
-            {
-                rejections.entry((id.partition, get_key(previous_name))).or_insert(id);
-            }
-        } else if let Some("0" | "4" | "5" | "C" | "F") = get_text(tag::EXEC_TYPE)
-            && let Ok(ReportId { partition, .. }) = message.get_field(tag::EXEC_ID)
+        if is_rejection && let Some(id) = get_id(b"\x01198=") {
+            rejections.entry((id.partition, get_key(previous_name))).or_insert(id);
+        } else if let Some(b"0" | b"4" | b"5" | b"C" | b"F") = get_value(b"\x01150=")
+            && let Some(ReportId { partition, .. }) = get_id(b"\x0117=")
             && let Some(&id) = [get_key(name), (None, name), (None, previous_name)]
                 .into_iter()
                 .filter_map(|key| rejections.get(&(partition, key)))
                 .min_by_key(|id| id.number)
         {
             rejections.insert((partition, get_key(name)), id);
-            let symbol = get_text(tag::SYMBOL);
+            let symbol = get_value(b"\x0155=");
             last_reports.remove(&(symbol, (None, previous_name)));
             last_reports.insert((symbol, get_key(name)), (id, stored));
         }
@@ -162,6 +167,7 @@ impl Application {
             (self.checkpoint.highest_login_epoch, sender.link.get_next_outbound());
         let id = ResponseId::Restatement(epoch, number, self.logon.session);
         self.report_log.add_report(number, cause);
+        charge_frame(report.get_bytes());
         // The report of a cancel has the name of that request.
         let is_replace = report.get_field(tag::EXEC_TYPE) == Ok("5");
         let name = report.get_field::<&str>(tag::ORIG_CL_ORD_ID).ok().filter(|_| !is_replace);

@@ -194,6 +194,24 @@ fn restates_an_order_after_the_duplicate_of_its_cancel_rejection() {
     }
 }
 
+#[test]
+fn starts_a_resend_with_many_outdated_cancel_rejections_in_bounded_time() {
+    for (order_count, expected_effects) in [(128, vec![]), (500, vec![Effect::Rewind(vec![0])])] {
+        let mut gateway = Gateway::start();
+        let request = submit_request(&mut gateway, "35=F|34=2|11=c|41=1|55=AAPL|54=1");
+        for index in 1..=500 {
+            gateway.order_label = Some(create_label(index % order_count));
+            deliver_rejection(&mut gateway, &request, 2 * index - 1);
+            deliver_fill(&mut gateway, 1, 2 * index);
+        }
+
+        gateway.send("35=2|34=3|7=2|16=0");
+
+        assert_eq!(gateway.context.effects, expected_effects);
+        assert!(gateway.max_reduction_count < 7000, "{}", gateway.max_reduction_count);
+    }
+}
+
 fn create_label(sequence: u64) -> OrderLabel {
     OrderLabel {
         client_order_id: ClientOrderId::from("a").unwrap(),
