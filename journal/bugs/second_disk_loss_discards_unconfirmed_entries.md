@@ -1,18 +1,19 @@
 # After a second disk loss, a catch-up discards the last copy of entries that nobody can confirm
 
-Status: open
+Status: fixed
 
 - **Found by** a review of [the earlier fix](catch_up_discards_last_copy.md), and reproduced in the group simulation.
 - **Symptom.** Replica A is far behind. B loses its disk and recovers, and C loses its disk while B still backfills. The history between A's log and B's snapshot is then lost, as documented. The gap also included the last entries of A's log, whose commit A never learned. The books are right.
 - **Cause.** B's first entry has a later term, so it does not show whether those entries were committed or replaced. A discarded them to catch up.
-- **Fixed in part.** A now keeps them unless its OS process has restarted since it received them, or the group had more than three members. The commit rule is unchanged: B shows that the indexes are committed, and the following shows with which entries.
+- **First fix.** A keeps them unless its OS process has restarted since it received them, or the group had more than three members. The commit rule is unchanged: B shows that the indexes are committed, and the following shows with which entries.
   - Let A, recovered and a voter among at most three members, hold an entry P of its current term, whose leader L is another node. A and L are a quorum, so every later leader needs the vote of one of them. Both had P before they left that term.
   - A keeps P in memory, so it votes for no log without P. So does L until it restarts. L's Recovery then needs A's answer, which puts its target at P or later, and A accepts nothing from the old L after that answer.
   - A restart token replaces that answer, and a stop does not wait for the journal. L could therefore send P, stop before its own sync, and resume without P. The token now requires a disk with every uncommitted entry that the replica has proposed. Cost: a leader that stops with such an entry unsynced needs all voters at its next start.
   - An override ends the argument, so A first adopts B's term and compares the fork counts.
   - A uses this only when it would otherwise discard the entries.
-- **Why a restarted A cannot keep them.** In one history P commits. In another L crashes before its sync, A's disk is emptied, a new leader replaces P, and A later returns with a copy of its disk from before. After the two later disk losses, A has the same disk in both, and B has only later entries and a snapshot, which does not show the entries that produced it. So A must treat P alike in both, and keeping it invents history in the second. A fix needs B to store where each term ended in the range that it skips. That changes the snapshot format, needs a scan of every existing archive, and was not built.
+- **Why a restarted A could not keep them.** In one history P commits. In another L crashes before its sync, A's disk is emptied, a new leader replaces P, and A later returns with a copy of its disk from before. After the two later disk losses, A has the same disk in both, and B has only later entries and a snapshot, which does not show the entries that produced it. So A must treat P alike in both, and keeping it invents history in the second. A fix needs B to store where each term ended in the range that it skips.
 - **Failed attempts.**
   - Always waiting for the silent voter changes nothing: C returns empty and confirms nothing. It also stops a group whose dead voter was complete.
   - The majority position of overrides is no proof of a commit: a later leader had replaced it in 308 of 400,000 seeds. Restricted to logs that still contain it, it held in 100,000 seeds, but peers pass it on, so an old disk can defeat that restriction.
-- **Tests.** `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_loss` shows the fixed part, and `known_issue_second_disk_loss_discards_unconfirmed_entries` the rest. After every input, the group simulation checks that no other entry has committed at the position that a replica would keep. The planted bugs are `DiscardIrrevocableEntries`, `TrustStandbyAmongFive` and `IgnoreUncommittedProposal`.
+- **Fix.** B's snapshot now [records every term](../snapshot-terms.md), which decides both histories. The argument above remains for sources without such a snapshot.
+- **Tests.** `keeps_the_last_copy_of_an_entry_through_a_restart_and_a_second_disk_loss` and `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_loss`. The planted bugs are `IgnoreSnapshotTerms`, `DiscardIrrevocableEntries`, `TrustStandbyAmongFive` and `IgnoreUncommittedProposal`.

@@ -225,7 +225,7 @@ impl Directory {
         self.write_file(&self.find_quarantine_name(name)?, [&bytes[..]])
     }
 
-    fn find_quarantine_name(&self, name: &str) -> Result<String> {
+    pub fn find_quarantine_name(&self, name: &str) -> Result<String> {
         let names = self.list_names()?;
         let new_name = (1..)
             .map(|number| format!("damaged-{number}-{name}"))

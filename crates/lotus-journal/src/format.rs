@@ -15,7 +15,8 @@
 //! | 30 | 8 | first index or snapshot index, or 0 |
 //! | 38 | 8 | body length |
 //! | 46 | 4 | body checksum |
-//! | 50 | 10 | zero |
+//! | 50 | 4 | length of the [trailer](crate::SnapshotOrigin) at the end of a snapshot's body, or 0 |
+//! | 54 | 6 | zero |
 //! | 60 | 4 | checksum of the first 60 bytes |
 //!
 //! | Offset | Size | Frame field |
@@ -41,7 +42,9 @@ use crc_fast::CrcAlgorithm;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::sectors::{SECTOR_SIZE, compute_framed_length, compute_payload_capacity};
+pub(crate) use self::sectors::{
+    PADDING_BYTE, SECTOR_SIZE, compute_framed_length, compute_payload_capacity,
+};
 use crate::{
     ClusterId, Configuration, Entry, Error, GroupId, HardState, Identity, LogPosition, Result,
 };
@@ -102,7 +105,7 @@ impl FileLabel {
     }
 }
 
-fn compute_checksum(bytes: &[u8]) -> u32 {
+pub(crate) fn compute_checksum(bytes: &[u8]) -> u32 {
     crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
 }
 
@@ -118,12 +121,27 @@ pub struct BodySummary {
     pub length: u64,
     /// The CRC-32C.
     pub checksum: u32,
+    /// How many of the last bytes are a snapshot's trailer.
+    pub trailer_length: u32,
+}
+
+impl BodySummary {
+    /// Describes the body that consists of `contents` and then `trailer`.
+    pub(crate) fn compute(contents: &[u8], trailer: &[u8]) -> Self {
+        let mut digest = create_digest();
+        digest.update(contents);
+        digest.update(trailer);
+        Self {
+            length: (contents.len() + trailer.len()) as u64,
+            checksum: digest.finalize() as u32,
+            trailer_length: u32::try_from(trailer.len()).expect("trailer is under 4 GiB"),
+        }
+    }
 }
 
 /// Encodes the header of a file whose body is `body`; a file of frames has an empty body.
 pub fn encode_file_header(label: FileLabel, body: &[u8]) -> [u8; FILE_HEADER_SIZE] {
-    let (length, checksum) = (body.len() as u64, compute_checksum(body));
-    encode_summary_header(label, BodySummary { length, checksum })
+    encode_summary_header(label, BodySummary::compute(body, &[]))
 }
 
 pub(crate) fn encode_summary_header(label: FileLabel, body: BodySummary) -> [u8; FILE_HEADER_SIZE] {
@@ -141,6 +159,7 @@ fn encode_header(version: u16, label: FileLabel, body: BodySummary) -> [u8; FILE
     output.put_u64_le(label.index);
     output.put_u64_le(body.length);
     output.put_u32_le(body.checksum);
+    output.put_u32_le(body.trailer_length);
     let (fields, checksum) = header.split_at_mut(FILE_HEADER_SIZE - 4);
     checksum.copy_from_slice(&compute_checksum(fields).to_le_bytes());
     header
@@ -149,7 +168,7 @@ fn encode_header(version: u16, label: FileLabel, body: BodySummary) -> [u8; FILE
 /// Verifies the header at the start of `bytes` against `expected`, and returns the verified body.
 /// `path` is used in errors.
 pub fn decode_file<'a>(bytes: &'a [u8], expected: FileLabel, path: &Path) -> Result<&'a [u8]> {
-    let BodySummary { length, checksum } = decode_file_header(bytes, expected, path)?;
+    let BodySummary { length, checksum, .. } = decode_file_header(bytes, expected, path)?;
     let rest = &bytes[FILE_HEADER_SIZE..];
     let body = usize::try_from(length).ok().and_then(|length| rest.get(..length));
     body.filter(|body| compute_checksum(body) == checksum).ok_or_else(|| new_body_damage(path))
@@ -194,7 +213,12 @@ pub(crate) fn decode_file_header(
     if contents != (expected.kind.get_magic(), expected.group, expected.index) {
         return Err(new_damage("the file header does not match the file name"));
     }
-    Ok(BodySummary { length: fields.get_u64_le(), checksum: fields.get_u32_le() })
+    let (length, checksum, trailer_length) =
+        (fields.get_u64_le(), fields.get_u32_le(), fields.get_u32_le());
+    if u64::from(trailer_length) > length {
+        return Err(new_damage("the file header states a trailer that is longer than the body"));
+    }
+    Ok(BodySummary { length, checksum, trailer_length })
 }
 
 /// The fields of a frame. Positions are stream offsets in the log and entry indexes in an archive.
@@ -240,8 +264,7 @@ impl FrameCodec {
     /// Returns the codec for the file with this label and a positive `generation`.
     pub fn new(label: FileLabel, generation: u64) -> Self {
         // Always version 1, so that a frame is valid whichever release created its file.
-        let header =
-            encode_header(1, label, BodySummary { length: 0, checksum: compute_checksum(&[]) });
+        let header = encode_header(1, label, BodySummary::compute(&[], &[]));
         Self { label_checksum: compute_checksum(&header[..FILE_HEADER_SIZE - 4]), generation }
     }
 
@@ -294,7 +317,9 @@ impl FrameCodec {
     /// Returns the generation with which the first frame of the file `bytes` was written.
     pub(crate) fn find_generation(label: FileLabel, bytes: &[u8]) -> Option<u64> {
         let mut slots = bytes.chunks_exact(FRAME_ALIGNMENT).enumerate().skip(2);
-        let (index, slot) = slots.find(|(_, slot)| *slot != [0; FRAME_ALIGNMENT])?;
+        let is_padding =
+            |slot: &[u8]| slot == [0; FRAME_ALIGNMENT] || slot == [PADDING_BYTE; FRAME_ALIGNMENT];
+        let (index, slot) = slots.find(|(_, slot)| !is_padding(slot))?;
         let (generation, offset) = ((&slot[8..]).get_u64_le(), index * FRAME_ALIGNMENT);
         Self::new(label, generation).decode_frame(&bytes[offset..], offset as u64)?;
         Some(generation)

@@ -33,7 +33,7 @@ mod version;
 
 pub use archive::{
     Archive, ArchiveCopy, ArchiveEnd, Archives, CopyCheck, CopyState, Coverage, LossRecord,
-    SnapshotPart,
+    SnapshotOrigin, SnapshotPart, TermTable,
 };
 pub use device::{BackendKind, LogDevice, OsLogBackend, SimulatedLogBackend};
 pub use disk_monitor::{DiskLevel, DiskStatus};

@@ -72,11 +72,12 @@ impl OpenFile {
         decode_file_header(&self.read_range(0, FILE_HEADER_SIZE as u64)?, label, &self.path)
     }
 
-    /// Reads and verifies a file that has a checksummed body.
+    /// Reads and verifies a file that has a checksummed body, and returns that without its trailer.
     pub fn read_body(&self, label: FileLabel) -> Result<Vec<u8>> {
         let mut bytes = self.read_range(0, u64::MAX)?;
         self.file.evict_cache(bytes.len() as u64);
-        let length = decode_file(&bytes, label, &self.path)?.len();
+        let trailer_length = decode_file_header(&bytes, label, &self.path)?.trailer_length;
+        let length = decode_file(&bytes, label, &self.path)?.len() - trailer_length as usize;
         bytes.drain(..FILE_HEADER_SIZE);
         bytes.truncate(length);
         Ok(bytes)

@@ -143,6 +143,7 @@ impl Archiver {
             ArchiveUpdate::Snapshot(_, pieces) => pieces.iter().map(|piece| piece.len()).sum(),
             ArchiveUpdate::SetFirstIndex(_)
             | ArchiveUpdate::DiscardSnapshots(_)
+            | ArchiveUpdate::QuarantineEntries(_)
             | ArchiveUpdate::SetExpiredGaps(..)
             | ArchiveUpdate::SetLossRecords(_)
             | ArchiveUpdate::Barrier => 0,

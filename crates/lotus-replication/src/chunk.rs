@@ -6,7 +6,7 @@
 use std::ops::{ControlFlow, RangeInclusive};
 
 use bytes::Bytes;
-use lotus_journal::{Archive, Entry, LogPosition, SnapshotPart};
+use lotus_journal::{Archive, Entry, LogPosition, SnapshotPart, TermTable};
 use serde::{Deserialize, Serialize};
 
 use super::codec::{DecodeError, decode_entries, encode_entries};
@@ -18,6 +18,8 @@ const PIECE_CAPACITY: usize = 64 << 10;
 /// A snapshot costs round trips and syncs whatever its size, so a backfill fetches at most one for
 /// this many entries. The application recomputes the others if it needs them.
 const MIN_BACKFILL_ENTRY_COUNT: u64 = 64;
+/// The terms in one answer. A log with more uncommitted terms asks again.
+pub(super) const MAX_TERM_COUNT: usize = 256;
 
 /// Returns the newest of the ascending `snapshots` that can start a transfer of `indexes`. The
 /// entries continue at its index or, if a gap ends there, at the next one.
@@ -65,6 +67,8 @@ pub(super) enum ChunkContent {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Chunk {
     pub content: ChunkContent,
+    /// For a gap that a later snapshot replaces, what that records of the terms from the requested entry on.
+    pub terms: Option<TermTable>,
     pub pieces: Vec<Bytes>,
 }
 
@@ -79,6 +83,8 @@ pub(super) enum ArchiveUpdate {
         is_snapshot_absent: bool,
     },
     Snapshot(SnapshotPart, Vec<Bytes>),
+    /// Keeps entries whose commit is unknown, before an `Append` replaces them.
+    QuarantineEntries(Vec<Entry>),
     /// Discards the snapshots beyond both this commit index and the last archived entry.
     DiscardSnapshots(u64),
     SetFirstIndex(u64),
@@ -138,7 +144,9 @@ pub(super) fn read_chunk(
         }
     };
     match archive.read_snapshot_part(index, offset, max_bytes, PIECE_BYTES) {
-        Ok((part, pieces)) => Ok(Chunk { content: ChunkContent::Snapshot(part), pieces }),
+        Ok((part, pieces)) => {
+            Ok(Chunk { content: ChunkContent::Snapshot(part), terms: None, pieces })
+        }
         Err(error) if error.is_unavailable() => Ok(Chunk::default()),
         Err(error) => Err(error),
     }
@@ -180,8 +188,11 @@ fn describe_gap(archive: &Archive, index: u64) -> lotus_journal::Result<Chunk> {
         Some(Err(error)) if !error.is_unavailable() => return Err(error),
         _ => Vec::new(),
     };
-    let content = entries.first().map(|entry| ChunkContent::Gap { next: entry.get_position() });
-    Ok(Chunk { content: content.unwrap_or_default(), pieces: Vec::new() })
+    let Some(next) = entries.first().map(Entry::get_position) else { return Ok(Chunk::default()) };
+    let terms = (archive.find_last_origin(archive.get_last_position().index)?)
+        .filter(|(snapshot_index, _)| *snapshot_index >= index)
+        .map(|(_, origin)| origin.terms.select_from(index, MAX_TERM_COUNT));
+    Ok(Chunk { content: ChunkContent::Gap { next }, terms, pieces: Vec::new() })
 }
 
 /// Why an [`ArchiveUpdate`] was not applied completely.
@@ -220,6 +231,7 @@ pub(super) fn apply_update(archive: &Archive, update: &ArchiveUpdate) -> Result<
         }
         ArchiveUpdate::Snapshot(part, pieces) => Ok(archive.write_snapshot_part(*part, pieces)?),
         ArchiveUpdate::DiscardSnapshots(index) => Ok(archive.discard_snapshots_after(*index)?),
+        ArchiveUpdate::QuarantineEntries(entries) => Ok(archive.quarantine_entries(entries)?),
         ArchiveUpdate::Barrier => Ok(()),
         ArchiveUpdate::SetFirstIndex(index) => Ok(archive.set_first_index(*index)?),
         ArchiveUpdate::SetLossRecords(records) => Ok(archive.write_loss_records(records)?),

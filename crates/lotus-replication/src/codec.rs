@@ -148,10 +148,13 @@ fn has_valid_counters(message: &Message) -> bool {
             ArchiveQuery::Snapshot { .. } => true,
         },
         Message::ArchiveChunk(header) => {
+            let is_committed =
+                |position: &LogPosition| is_valid(position) && position.term <= header.term;
             header.term.max(header.first_index) <= MAX_COUNTER
+                && header.terms.iter().flat_map(|terms| &terms.term_ends).all(is_committed)
                 && match header.content {
                     ChunkContent::Nothing => true,
-                    ChunkContent::Gap { next } => is_valid(&next) && next.term <= header.term,
+                    ChunkContent::Gap { next } => is_committed(&next),
                     ChunkContent::Entries { first_index, last_index } => {
                         is_range(first_index, last_index) && last_index <= MAX_COUNTER
                     }

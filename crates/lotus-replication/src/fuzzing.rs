@@ -109,7 +109,10 @@ pub fn create_replica_frames() -> Vec<Vec<u8>> {
             term: 3,
             first_index: 1,
             archived_index: 9,
-            complete_voters: Default::default(),
+            terms: Some(lotus_journal::TermTable {
+                first_index: 1,
+                term_ends: vec![previous, last],
+            }),
             lacking_nodes: Default::default(),
             piece_count: 1,
             content: ChunkContent::Entries { first_index: 8, last_index: 9 },

@@ -1,7 +1,7 @@
 //! The messages between the replicas of a group, and their mapping to the `raft` crate's.
 
 use bytes::Bytes;
-use lotus_journal::{Configuration, Entry, LogPosition};
+use lotus_journal::{Configuration, Entry, LogPosition, TermTable};
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -104,8 +104,8 @@ pub(super) struct ChunkHeader {
     pub first_index: u64,
     /// The last index of the sender's archive.
     pub archived_index: u64,
-    /// The voters whose last reports to the sender's current process show a complete history.
-    pub complete_voters: NodeSet,
+    /// See [`Chunk::terms`](super::chunk::Chunk::terms).
+    pub terms: Option<TermTable>,
     /// If `content` is a gap that the sender has counted as lost, the nodes that lack it too.
     pub lacking_nodes: NodeSet,
     pub piece_count: usize,

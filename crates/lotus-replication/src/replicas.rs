@@ -292,7 +292,10 @@ impl Replicas {
         let token = record.and_then(|record| record.verify_disk(&stored));
         let mut consensus = Consensus::new(now, node, &voters, stored, options, random);
         consensus.set_stored_token(token);
-        consensus.set_stored_snapshot_index(archive.find_last_snapshot_index());
+        consensus.set_stored_snapshots(
+            archive.find_last_snapshot_index(),
+            archive.get_detached_snapshot(),
+        );
         consensus.set_term_starts(self.services.committed_positions.get_term_starts(group));
         consensus
             .handle_committed_position(now, self.services.committed_positions.get_position(group));

@@ -126,7 +126,7 @@ pub struct GroupStatus {
     pub commit_index: u64,
     /// The last index synced on this node.
     pub durable_index: u64,
-    /// The last index of the log.
+    /// The last index of the log, or of a later snapshot from which a forced sole voter would continue.
     pub last_index: u64,
     /// The term of the entry at `last_index`.
     pub last_term: u64,

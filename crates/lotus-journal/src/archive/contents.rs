@@ -46,6 +46,8 @@ pub(super) struct Contents {
     pub files: Vec<EntriesFile>,
     pub end: ArchiveEnd,
     pub snapshots: BTreeSet<u64>,
+    /// The newest intact snapshot, if `end` preceded the retained history when the store was opened.
+    pub detached_snapshot: Option<ArchiveEnd>,
     /// Snapshots that failed a read. Their files stay until they are replaced.
     pub damaged_snapshots: BTreeSet<u64>,
     /// The first indexes of the files that failed a read.

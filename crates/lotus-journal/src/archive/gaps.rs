@@ -4,12 +4,13 @@ use std::ops::ControlFlow;
 
 use super::file::{EntriesFile, decode_entries, visit_frames};
 use super::{Archive, lock};
-use crate::format::encode_file_header;
+use crate::format::{FILE_HEADER_SIZE, encode_file_header};
 use crate::read_window::ReadWindow;
 use crate::types::assert_consecutive;
 use crate::{Entry, OpenMode, Result};
 
 const GAP_FILE_NAME: &str = "backfill.tmp";
+const TAIL_FILE_NAME: &str = "unconfirmed.tmp";
 
 impl Archive {
     /// Stores those of the consecutive committed `entries` that lie in a gap. They become durable
@@ -67,6 +68,20 @@ impl Archive {
         self.0.directory.publish_file(&handle, &file.get_name())?;
         self.change_coverage(|contents| contents.insert_file(file));
         Ok(())
+    }
+
+    /// Durably keeps the consecutive `entries`, whose commit is unknown, in a `damaged-*` entries file.
+    pub fn quarantine_entries(&self, entries: &[Entry]) -> Result<()> {
+        assert_consecutive(entries);
+        let Some(first) = entries.first() else { return Ok(()) };
+        self.prepare_write()?;
+        let (directory, mut file) = (&self.0.directory, EntriesFile::new(first.index));
+        let (handle, label) =
+            (directory.open_file(TAIL_FILE_NAME, OpenMode::Create)?, self.get_label(file));
+        handle.write_paced(&encode_file_header(label, &[]), 0)?;
+        file.write_frames(&handle, label, FILE_HEADER_SIZE as u64..u64::MAX, entries)?;
+        directory
+            .publish_file(&handle, &directory.find_quarantine_name(&file.to_sealed().get_name())?)
     }
 
     /// Moves one file in which a read found damage aside, and rewrites its intact frames. The

@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use super::contents::Contents;
 use super::file::{EntriesFile, MAX_INDEX, decode_entries, new_unreadable_entry, visit_frames};
 use super::retention::START_MARKER_PREFIX;
-use super::snapshots::{SNAPSHOT_PREFIX, get_snapshot_label, get_snapshot_name};
+use super::snapshots::{SNAPSHOT_PREFIX, get_snapshot_label, get_snapshot_name, read_verified_end};
 use crate::directory::Directory;
 use crate::read_window::ReadWindow;
 use crate::{ArchiveEnd, Error, GroupId, LossRecord, OpenMode, Result};
@@ -56,6 +56,14 @@ pub(crate) fn scan_archive(directory: &Directory, group: GroupId) -> Result<Arch
     }
     let first_index = directory.list_numbers::<u64>(START_MARKER_PREFIX)?.pop();
     contents.expired_index = first_index.map_or(0, |index| index.clamp(1, MAX_INDEX) - 1);
+    if (1..=contents.expired_index).contains(&contents.end.position.index.max(1)) {
+        for &index in contents.snapshots.range(contents.expired_index + 1..=MAX_INDEX).rev() {
+            contents.detached_snapshot = read_verified_end(directory, group, index)?;
+            if contents.detached_snapshot.is_some() {
+                break;
+            }
+        }
+    }
     contents.loss_records = names.iter().filter_map(|name| LossRecord::parse_name(name)).collect();
     Ok(ArchiveScan { contents, damage, is_damaged: false, last_name, empty_files, misplaced_files })
 }

@@ -1,5 +1,7 @@
 //! The application's snapshots: whole for the application, and in parts for transfers.
 
+use std::ops::ControlFlow;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +13,7 @@ use crate::format::{
 };
 use crate::open_file::OpenFile;
 use crate::read_window::{ReadWindow, WINDOW_SIZE};
-use crate::{Error, GroupId, OpenMode, Result};
+use crate::{ArchiveEnd, Error, GroupId, OpenMode, Result, SnapshotOrigin};
 
 pub(super) const SNAPSHOT_PREFIX: &str = "snapshot-";
 const RECEIVED_FILE_NAME: &str = "received-snapshot.tmp";
@@ -47,15 +49,93 @@ fn verify_body(handle: &OpenFile, body: BodySummary) -> Result<()> {
     if is_intact { Ok(()) } else { Err(new_body_damage(&handle.path)) }
 }
 
+fn read_origin(handle: &OpenFile, body: BodySummary) -> Result<SnapshotOrigin> {
+    let end_offset = body.length.saturating_add(BODY_OFFSET);
+    let trailer = handle.read_range(end_offset - u64::from(body.trailer_length), end_offset)?;
+    SnapshotOrigin::decode_trailer(&trailer)
+        .filter(|_| trailer.len() == body.trailer_length as usize)
+        .ok_or_else(|| new_body_damage(&handle.path))
+}
+
+/// Returns the last entry of the snapshot at `index`, if that is intact and states it.
+pub(super) fn read_verified_end(
+    directory: &Directory,
+    group: GroupId,
+    index: u64,
+) -> Result<Option<ArchiveEnd>> {
+    let read = |handle: OpenFile| {
+        let body = handle.read_header(get_snapshot_label(directory, group, index))?;
+        verify_body(&handle, body).and_then(|()| read_origin(&handle, body))
+    };
+    match directory.open_file(&get_snapshot_name(index), OpenMode::Read).and_then(read) {
+        Err(error) if error.is_damage() => Ok(None),
+        result => Ok(result?.get_end().filter(|end| end.position.index == index)),
+    }
+}
+
 impl Archive {
     /// Atomically writes and syncs the application's state after the entry at `index`.
     pub fn write_snapshot(&self, index: u64, bytes: &[u8]) -> Result<()> {
         self.prepare_write()?;
-        let label = self.get_snapshot_label(index);
+        let trailer = self.compute_origin(index)?.encode_trailer();
+        let header = encode_summary_header(
+            self.get_snapshot_label(index),
+            BodySummary::compute(bytes, &trailer),
+        );
         self.quarantine_if_damaged(index)?;
-        self.0.directory.write_body(&get_snapshot_name(index), label, bytes)?;
+        self.0.directory.write_file(&get_snapshot_name(index), [&header, bytes, &trailer])?;
         self.add_snapshot(index);
         Ok(())
+    }
+
+    /// Extends the origin of the preceding snapshot with the entries up to `index`. The result is
+    /// the default if the entry at `index` cannot be read.
+    fn compute_origin(&self, index: u64) -> Result<SnapshotOrigin> {
+        let last_entry = match self.read(index.max(1), 1) {
+            Err(error) if error.is_unavailable() => None,
+            result => result?.pop(),
+        };
+        let Some(last_entry) = last_entry else { return Ok(SnapshotOrigin::default()) };
+        let (base_index, mut origin) =
+            self.find_last_origin(last_entry.index - 1)?.unwrap_or_default();
+        // Terms ascend, so the entries between two of one term need not be read.
+        if let Some(end) =
+            origin.terms.term_ends.last_mut().filter(|end| end.term == last_entry.term)
+        {
+            end.index = index - 1;
+        } else {
+            let first_index = self.find_consecutive_start(index).max(base_index + 1);
+            let result = self.visit_entries(first_index, |entry| {
+                if entry.index >= index {
+                    return ControlFlow::Break(());
+                }
+                origin.append_entry(&entry);
+                ControlFlow::Continue(())
+            });
+            result.or_else(|error| if error.is_unavailable() { Ok(()) } else { Err(error) })?;
+        }
+        origin.append_entry(&last_entry);
+        Ok(origin)
+    }
+
+    /// Returns the index and the origin of the newest readable snapshot up to `max_index`.
+    pub fn find_last_origin(&self, max_index: u64) -> Result<Option<(u64, SnapshotOrigin)>> {
+        for index in self.list_snapshots().into_iter().rev().filter(|index| *index <= max_index) {
+            match self.access_snapshot(index, |handle, label| {
+                read_origin(handle, handle.read_header(label)?)
+            }) {
+                Err(error) if error.is_damage() => {}
+                result => return Ok(Some((index, result?))),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the last entry of the newest intact snapshot, if damage had ended the entries before the
+    /// retained history when the store was opened. Does not block on the disk.
+    pub fn get_detached_snapshot(&self) -> Option<ArchiveEnd> {
+        let contents = lock(&self.0.contents);
+        contents.detached_snapshot.filter(|end| contents.snapshots.contains(&end.position.index))
     }
 
     /// Keeps the file of a damaged snapshot that is about to be replaced or removed.

@@ -1,8 +1,9 @@
 //! Distinguishes a corrupt write from an interrupted one, where no later write does.
 //!
 //! Invariant: from format 3 on, no frame of a segment crosses a sector boundary, and a write fills its
-//! last sector with zeros. A disk replaces a sector atomically, so whichever sectors an interrupted
-//! write has reached, each holds valid frames of some generation followed by zeros.
+//! last sector with padding. A disk replaces a sector atomically, so whichever sectors an interrupted
+//! write has reached, each holds valid frames of some generation followed by padding. From format 4
+//! on, padding is [`PADDING_BYTE`], so a sector that reads as zeros is damage.
 
 use bytes::Buf;
 
@@ -13,6 +14,8 @@ pub(crate) const SECTOR_SIZE: usize = 512;
 const SECTOR_PAYLOAD_SIZE: usize = SECTOR_SIZE - FRAME_HEADER_SIZE;
 /// The first format with the invariant.
 const MIN_FORMAT_VERSION: u16 = 3;
+/// Fills the unused bytes of a segment. A discarded or erased sector reads as `0x00` or `0xff`.
+pub(crate) const PADDING_BYTE: u8 = 0xc3;
 
 /// Returns the longest payload whose frames start at `offset` and fit in `length` bytes.
 pub(crate) fn compute_payload_capacity(offset: u64, length: usize) -> usize {
@@ -29,7 +32,7 @@ pub(crate) fn compute_framed_length(offset: u64, payload_length: usize) -> usize
 
 impl FrameCodec {
     /// Fills `output`, which is written at `offset`, with one frame of `payload` in each sector, and
-    /// then with zeros. `header` is that of the first frame.
+    /// then with padding. `header` is that of the first frame.
     pub(crate) fn encode_sectors(
         &self,
         mut output: &mut [u8],
@@ -46,7 +49,7 @@ impl FrameCodec {
             offset += frame.len() as u64;
             header.position += length as u64;
         }
-        output.fill(0);
+        output.fill(PADDING_BYTE);
     }
 
     /// Returns an offset in the segment `bytes` at which a frame can follow `end_offset`, and whose
@@ -68,13 +71,15 @@ impl FrameCodec {
             .any(|offset| self.is_corrupt_at(bytes, offset))
     }
 
-    /// Returns whether the sector holds neither a frame of any generation at `offset`, nor only zeros
+    /// Returns whether the sector holds neither a frame of any generation at `offset`, nor only padding
     /// from there on.
     fn is_corrupt_at(&self, bytes: &[u8], offset: usize) -> bool {
+        let has_zero_padding = bytes.get(8..10) == Some(&MIN_FORMAT_VERSION.to_le_bytes());
+        let padding =
+            if has_zero_padding { &[0; SECTOR_SIZE] } else { &[PADDING_BYTE; SECTOR_SIZE] };
         bytes.get(offset..(offset + 1).next_multiple_of(SECTOR_SIZE)).is_some_and(|rest| {
             let codec = Self { generation: (&rest[8..]).get_u64_le(), ..*self };
-            rest != &[0; SECTOR_SIZE][..rest.len()]
-                && codec.decode_frame(rest, offset as u64).is_none()
+            rest != &padding[..rest.len()] && codec.decode_frame(rest, offset as u64).is_none()
         })
     }
 }

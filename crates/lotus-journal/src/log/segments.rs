@@ -12,7 +12,9 @@ use std::sync::{Arc, Mutex, PoisonError};
 use super::end_marker::EndMarker;
 use crate::directory::Directory;
 use crate::error::IoContext;
-use crate::format::{FileKind, FileLabel, FrameCodec, decode_file, encode_file_header};
+use crate::format::{
+    FileKind, FileLabel, FrameCodec, PADDING_BYTE, decode_file, encode_file_header,
+};
 use crate::open_file::OpenFile;
 use crate::throttle::{PIECE_SIZE, Throttle};
 use crate::{Durability, Error, OpenMode, Result, StoreOptions};
@@ -81,29 +83,29 @@ impl SegmentFactory {
     /// Writes a valid segment without space for frames. It holds the name of `generation` until
     /// [`prepare_initial_segments`](Self::prepare_initial_segments) replaces it atomically.
     pub fn write_placeholder(&self, generation: u64) -> Result<()> {
-        self.write_zeros(generation, self.options.block_size as u64, None)
+        self.write_padding(generation, self.options.block_size as u64, None)
     }
 
-    /// Writes a whole segment of zeros. A synchronous write to an extent that is merely allocated
+    /// Writes a whole segment of padding. A synchronous write to an extent that is merely allocated
     /// would also have to commit the file system's metadata.
     fn allocate_segment(&self, generation: u64, throttle: Option<Throttle>) -> Result<Segment> {
-        self.write_zeros(generation, self.options.segment_size, throttle)?;
+        self.write_padding(generation, self.options.segment_size, throttle)?;
         self.open_segment(generation)
     }
 
-    fn write_zeros(
+    fn write_padding(
         &self,
         generation: u64,
         size: u64,
         mut throttle: Option<Throttle>,
     ) -> Result<()> {
         let (header, size) = (self.encode_header(size), size as usize);
-        let zeros = vec![0; size.min(PIECE_SIZE)];
-        let pieces = (0..size).step_by(zeros.len()).map(|offset| {
+        let padding = vec![PADDING_BYTE; size.min(PIECE_SIZE)];
+        let pieces = (0..size).step_by(padding.len()).map(|offset| {
             if let Some(throttle) = throttle.as_mut().filter(|_| offset > 0) {
                 throttle.complete_piece();
             }
-            &zeros[offset.max(header.len()) - offset..zeros.len().min(size - offset)]
+            &padding[offset.max(header.len()) - offset..padding.len().min(size - offset)]
         });
         self.directory
             .write_file(&get_segment_name(generation), [&header[..]].into_iter().chain(pieces))

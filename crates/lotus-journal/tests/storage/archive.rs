@@ -256,3 +256,37 @@ fn keeps_a_damaged_snapshot_that_is_replaced_or_abandoned() {
         assert_eq!(find_files(&disk, "damaged-").len(), 1);
     }
 }
+
+#[test]
+fn records_the_term_of_every_earlier_entry_in_a_snapshot_also_after_a_gap() {
+    let entries =
+        [create_entries(1..=3, 1), create_entries(4..=6, 2), create_entries(7..=12, 5)].concat();
+    let [source, target] =
+        [(); 2].map(|()| Node::with_disk(&create_disk()).store.get_archive(GROUP));
+    source.append(&entries[..5]).unwrap();
+    source.write_snapshot(5, b"state").unwrap();
+    let (part, pieces) = source.read_snapshot_part(5, 0, 1000, 7).unwrap();
+    target.write_snapshot_part(part, &pieces).unwrap();
+    target.append(&entries[5..]).unwrap();
+
+    [9, 12].into_iter().for_each(|index| target.write_snapshot(index, b"later").unwrap());
+
+    let (_, origin) = target.find_last_origin(12).unwrap().unwrap();
+    let term_ends = [2, 5, 11].map(|offset| entries[offset].get_position()).into();
+    assert_eq!(origin.terms, TermTable { first_index: 1, term_ends });
+    assert_eq!(origin.get_end(), Some(target.get_end()));
+    assert_eq!(target.read_snapshot(5).unwrap(), b"state");
+}
+
+#[test]
+fn keeps_quarantined_entries_in_a_file_that_is_readable_under_its_original_name() {
+    let (disk, entries) = (create_disk(), create_entries(1..=3, 1));
+
+    Node::with_disk(&disk).store.get_archive(GROUP).quarantine_entries(&entries).unwrap();
+
+    disk.lose_power(0);
+    assert_eq!(read(&disk).unwrap().get_archive(GROUP).get_last_position().index, 0);
+    let path = &find_files(&disk, "damaged-1-entries")[0];
+    disk.rename_file(path, &path.with_file_name("entries-000000000001-000000000003")).unwrap();
+    assert_eq!(read(&disk).unwrap().get_archive(GROUP).read(1, usize::MAX).unwrap(), entries);
+}

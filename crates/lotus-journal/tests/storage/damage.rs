@@ -40,7 +40,9 @@ pub fn assert_damaged_with_prefix(disk: &MemoryFileSystem, expected: &[Entry]) {
 /// Gives a block of the first segment the zeros that it had before any write.
 fn revert_block(disk: &MemoryFileSystem, index: u64) {
     let file = disk.open_file(&find_files(disk, "segment")[0], OpenMode::Write).unwrap();
-    file.write_at(&[0; BLOCK_SIZE as usize], index * BLOCK_SIZE).unwrap();
+    let mut unused_block = [0; BLOCK_SIZE as usize];
+    file.read_at(&mut unused_block, file.get_length().unwrap() - BLOCK_SIZE).unwrap();
+    file.write_at(&unused_block, index * BLOCK_SIZE).unwrap();
 }
 
 #[test]

@@ -142,20 +142,27 @@ fn reuses_no_segment_with_a_corrupt_unused_sector() {
     assert_eq!(read(&disk.copy_disk()).unwrap().get_group(GROUP).entries.len(), 7);
 }
 
-/// The disk then equals that of a power loss just before the write.
 #[test]
-#[should_panic(expected = "a synced entry is lost without a report of damage")]
-fn known_issue_corrupt_last_write_loses_trade() {
+fn reports_each_sector_of_the_last_write_that_reads_as_erased() {
+    let entries = [create_entry(1, 1, 100), create_entry(2, 1, 1500)];
+    for (sector_index, byte) in (2..6).flat_map(|index| [(index, 0), (index, 0xff)]) {
+        let disk = create_log(&entries);
+
+        open_segment(&disk, 0)
+            .write_at(&[byte; BLOCK_SIZE as usize], sector_index * BLOCK_SIZE)
+            .unwrap();
+
+        assert_damaged_with_prefix(&disk, &entries[..1]);
+    }
+}
+
+#[test]
+fn reports_a_zeroed_tail_that_was_synced_just_before_a_crash() {
     let disk = create_log(&create_entries([1], 1));
-    assert_eq!(read(&disk).unwrap().get_group(GROUP).entries.len(), 1);
+
     zero_first_segment_from(&disk, BLOCK_SIZE);
 
-    let stored = open(&disk).unwrap().get_group(GROUP);
-
-    assert!(
-        stored.is_damaged || stored.entries.len() == 1,
-        "a synced entry is lost without a report of damage"
-    );
+    assert_damaged_with_prefix(&disk, &[]);
 }
 
 #[test]

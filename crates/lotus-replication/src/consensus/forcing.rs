@@ -1,7 +1,9 @@
 //! The operator's overrides. Each can lose acknowledged entries, so each raises the term's
 //! [fork count](lotus_journal::get_fork_count), from which the application learns of it.
 
-use lotus_journal::{Configuration, compute_override_term, get_fork_count};
+use lotus_journal::{
+    Configuration, Entry, ForcedRange, LogPosition, compute_override_term, get_fork_count,
+};
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
@@ -91,9 +93,10 @@ pub fn force_recovery(core: &mut Core, recovery: &mut Recovery, wall_time_ns: u6
 pub fn can_force_sole_voter(core: &Core, transfers: &Transfers, recovery: &Recovery) -> bool {
     let round =
         recovery.prober.summarize_round(core).filter(|summary| summary.is_configuration_known);
-    let configuration =
-        round.map_or(core.raft.get_log().get_configuration(), |round| round.configuration);
-    core.raft.get_log().get_configuration().is_known()
+    let stored_configuration = (transfers.find_detached_snapshot(core))
+        .map_or(core.raft.get_log().get_configuration(), |end| end.configuration);
+    let configuration = round.map_or(stored_configuration, |round| round.configuration);
+    stored_configuration.is_known()
         && !recovery.loss.has_diverged()
         && core.raft.get_leader().is_none()
         && !transfers.has_pending_update()
@@ -110,21 +113,44 @@ pub fn force_sole_voter(
     if !can_force_sole_voter(core, transfers, recovery) {
         return false;
     }
-    update_majority_position(core);
-    recovery.end_recovery(core);
-    let witnessed = recovery.loss.discard_evidence(core).unwrap_or_default();
     transfers.cancel();
-    core.persistence.markers = Markers::default();
-    let term = core.raft.get_term().max(witnessed.term);
-    core.become_follower(compute_override_term(term, wall_time_ns, SOLE_VOTER_FORK_INCREMENT));
-    let forced_index = core.raft.get_log().get_last_index() + 1;
-    core.append_configuration(Configuration {
-        forced_range: core.raft.get_log().compute_forced_range(forced_index),
-        ..create_configuration(&[core.env.node])
-    });
-    let message = Message::Forced { index: forced_index, term: core.raft.get_term() };
-    core.peers.broadcast(&mut core.env, &message);
+    let witnessed = recovery.loss.get_witnessed_position().unwrap_or_default();
+    let term = compute_override_term(
+        core.raft.get_term().max(witnessed.term),
+        wall_time_ns,
+        SOLE_VOTER_FORK_INCREMENT,
+    );
+    let mut configuration = create_configuration(&[core.env.node]);
+    if let Some(snapshot) = transfers.find_detached_snapshot(core) {
+        let index = snapshot.position.index + 1;
+        configuration.forced_range = ForcedRange::new(index, index);
+        transfers.attach_snapshot(core, Entry { index, term, configuration, ..Entry::default() });
+    } else {
+        let index = core.raft.get_log().get_last_index() + 1;
+        update_majority_position(core);
+        enter_sole_voter_term(core, recovery, term);
+        configuration.forced_range = core.raft.get_log().compute_forced_range(index);
+        core.append_configuration(configuration);
+        core.peers.broadcast(&mut core.env, &Message::Forced { index, term });
+    }
     true
+}
+
+/// Completes an override from a detached snapshot, if the archive ends with its entry at `last`. Every
+/// other entry reaches the archive only after the replica has adopted its term.
+pub fn complete_snapshot_override(core: &mut Core, recovery: &mut Recovery, last: LogPosition) {
+    if last.term > core.raft.get_term() {
+        enter_sole_voter_term(core, recovery, last.term);
+        core.peers
+            .broadcast(&mut core.env, &Message::Forced { index: last.index, term: last.term });
+    }
+}
+
+fn enter_sole_voter_term(core: &mut Core, recovery: &mut Recovery, term: u64) {
+    recovery.end_recovery(core);
+    recovery.loss.discard_evidence(core);
+    core.persistence.markers = Markers::default();
+    core.become_follower(term);
 }
 
 pub fn report_forced_index(core: &mut Core, node: NodeId) {

@@ -98,6 +98,10 @@ impl Loss {
         self.witnessed.take()
     }
 
+    pub fn get_witnessed_position(&self) -> Option<LogPosition> {
+        self.witnessed
+    }
+
     pub fn handle_loss_proven(&mut self, core: &mut Core, from: NodeId, term: u64) {
         let members = core.raft.get_log().get_configuration().get_members();
         if !core.gate.has_reached_floor(&core.raft) {

@@ -365,10 +365,6 @@ impl Consensus {
 
     fn handle_readiness(&mut self, from: NodeId, readiness: Readiness) {
         let peer = self.core.peers.get_peer_mut(from);
-        peer.has_been_ready |= readiness == Readiness::Ready;
-        // A replica that has restarted, possibly with another disk, first reports `Unavailable`.
-        peer.has_been_ready &=
-            !matches!(readiness, Readiness::Unavailable | Readiness::Backfilling);
         if readiness != peer.readiness {
             peer.record_failure();
             let was_stalled =
@@ -519,10 +515,11 @@ impl Consensus {
         self.core.env.stored_token = token;
     }
 
-    /// Reports [`Archive::find_last_snapshot_index`](lotus_journal::Archive::find_last_snapshot_index),
-    /// before any message or flush.
-    pub fn set_stored_snapshot_index(&mut self, index: u64) {
-        self.transfers.set_stored_snapshot_index(index);
+    /// Reports [`Archive::find_last_snapshot_index`](lotus_journal::Archive::find_last_snapshot_index)
+    /// and [`Archive::get_detached_snapshot`](lotus_journal::Archive::get_detached_snapshot), before
+    /// any message or flush.
+    pub fn set_stored_snapshots(&mut self, last_index: u64, detached: Option<ArchiveEnd>) {
+        self.transfers.set_stored_snapshots(last_index, detached);
     }
 
     /// Reports the group's term starts that the node knows of, in ascending order.
@@ -638,7 +635,9 @@ impl Consensus {
     }
 
     pub fn handle_archive_updated(&mut self, now: Time, last: ArchiveEnd, is_complete: bool) {
-        self.transfers.handle_archive_updated(&mut self.core, now, last, is_complete);
+        self.core.env.now = now;
+        forcing::complete_snapshot_override(&mut self.core, &mut self.recovery, last.position);
+        self.transfers.handle_archive_updated(&mut self.core, last, is_complete);
     }
 
     pub fn report_loss(&mut self, now: Time, evidence: &str) {

@@ -63,8 +63,6 @@ pub(super) struct Peer {
     pub idle_ticks: u32,
     pub view: PeerView,
     pub readiness: Readiness,
-    /// Whether the peer has reported a complete history, and no restart, catch-up or gap since.
-    pub has_been_ready: bool,
     /// Whether the peer stopped being ready, reachable or leader after it had been ready.
     pub has_failed: bool,
     /// Until when the peer's links count as slow.
@@ -103,7 +101,6 @@ impl Peer {
             idle_ticks: 0,
             view: PeerView::default(),
             readiness: Readiness::Unavailable,
-            has_been_ready: false,
             has_failed: false,
             slow_until: Time::ZERO,
             deferred_request: None,

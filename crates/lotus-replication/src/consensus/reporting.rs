@@ -45,6 +45,9 @@ pub fn get_status(
         );
     }
     let followers = core.iterate_standbys();
+    let can_force_sole_voter = forcing::can_force_sole_voter(core, transfers, recovery);
+    let snapshot = transfers.find_detached_snapshot(core).filter(|_| can_force_sole_voter);
+    let last = snapshot.map_or(log.get_last_position(), |end| end.position);
     GroupStatus {
         role: match core.raft.get_role() {
             StateRole::Follower => Role::Follower,
@@ -70,13 +73,13 @@ pub fn get_status(
         applied_index: core.applied_index,
         commit_index: log.hard_state.commit,
         durable_index: core.raft.get_durable_index(),
-        last_index: log.get_last_index(),
-        last_term: log.get_last_position().term,
+        last_index: last.index,
+        last_term: last.term,
         followers: followers.map(|peer| get_follower_status(core, peer)).collect(),
         recovery: recovery_phase,
         waiting_for,
         can_force_recovery: forcing::can_force_recovery(core, recovery),
-        can_force_sole_voter: forcing::can_force_sole_voter(core, transfers, recovery),
+        can_force_sole_voter,
         catch_up_source: transfers.get_source().filter(|_| transfers.is_catching_up()),
         history: get_history_status(core, transfers),
         leader_change_count: core.election.get_history().change_count,

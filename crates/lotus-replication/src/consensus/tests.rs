@@ -430,7 +430,7 @@ fn rejects_deposed_leader_after_catching_up_from_archive() {
         term: 3,
         first_index: 1,
         archived_index: 4,
-        complete_voters: NodeSet::default(),
+        terms: None,
         lacking_nodes: NodeSet::default(),
         piece_count: 1,
         content,

@@ -8,13 +8,13 @@
 mod catch_up;
 mod commit_check;
 mod gap_fill;
+mod tail;
 mod unreached_snapshots;
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use lotus_journal::{ArchiveEnd, DiskLevel, get_fork_count};
-use lotus_runtime::Time;
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
@@ -243,7 +243,7 @@ impl Transfers {
         }
         if (core.peers.get_peer_nodes() - transfer.failed_sources).is_empty()
             && let Purpose::CatchUp(catch_up) = &mut transfer.purpose
-            && catch_up::abandon_unconfirmed_tail(core, catch_up)
+            && catch_up.tail.handle_failed_round(core)
         {
             transfer.failed_sources = NodeSet::default();
         }
@@ -315,7 +315,7 @@ impl Transfers {
         core: &mut Core,
         to: NodeId,
         nonce: u64,
-        Chunk { content, pieces }: Chunk,
+        Chunk { content, terms, pieces }: Chunk,
     ) {
         // A requested snapshot and the header's first index may be of a discarded history.
         if self.has_snapshot_before_override(core, core.raft.get_term()) {
@@ -336,9 +336,7 @@ impl Transfers {
             commit: core.raft.get_log().get_commit_position(),
             first_index,
             archived_index: core.raft.get_log().archived_index,
-            complete_voters: (core.peers.iterate_voting_peers())
-                .filter_map(|peer| peer.has_been_ready.then_some(peer.node))
-                .collect(),
+            terms,
             piece_count: pieces.len(),
             content,
         };
@@ -382,9 +380,6 @@ impl Transfers {
             return;
         };
         if may_be_diverged {
-            if let Purpose::CatchUp(catch_up) = &mut transfer.purpose {
-                catch_up.lagging_sources = catch_up.lagging_sources | transfer.source.into();
-            }
             return self.leave_source(core);
         } else if is_later_fork {
             self.cancel();
@@ -399,9 +394,6 @@ impl Transfers {
         }
         let is_expired = matches!(query, ArchiveQuery::Entries { first_index, .. } if first_index < header.first_index);
         let (source, retained_index) = (transfer.source, is_expired.then_some(header.first_index));
-        if let Purpose::CatchUp(catch_up) = &mut transfer.purpose {
-            catch_up.record_source(core, source, &header);
-        }
         match (&transfer.purpose, header.content, retained_index) {
             (Purpose::CatchUp(_), ChunkContent::Gap { next }, _) => {
                 if self.continue_after_snapshot(core, next.index)
@@ -409,8 +401,7 @@ impl Transfers {
                 {
                     return;
                 }
-                self.handle_source_gap(core, source, header.term, next);
-                return self.leave_source(core);
+                return self.handle_source_gap(core, &header, next);
             }
             (Purpose::CatchUp(_), ChunkContent::Nothing, Some(index)) => {
                 return self.handle_source_expiry(core, source, index);
@@ -524,14 +515,7 @@ impl Transfers {
     }
 
     /// Reports that an [`Effect::UpdateArchive`] has ended and that the archive ends at `last`.
-    pub fn handle_archive_updated(
-        &mut self,
-        core: &mut Core,
-        now: Time,
-        last: ArchiveEnd,
-        is_complete: bool,
-    ) {
-        core.env.now = now;
+    pub fn handle_archive_updated(&mut self, core: &mut Core, last: ArchiveEnd, is_complete: bool) {
         core.adopt_archive_end(last);
         self.pending_updates.pop_front().expect("an update is pending");
         self.unreached_snapshots.handle_update_end(is_complete);

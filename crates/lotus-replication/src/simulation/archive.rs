@@ -8,7 +8,9 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use lotus_journal::format::BodySummary;
-use lotus_journal::{ArchiveEnd, Coverage, Entry, LogPosition, LossRecord, SnapshotPart};
+use lotus_journal::{
+    ArchiveEnd, Coverage, Entry, LogPosition, LossRecord, SnapshotOrigin, SnapshotPart,
+};
 use lotus_types::NodeId;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -17,14 +19,15 @@ use super::parameters::ENTRY_BYTES;
 use super::world::World;
 use super::{Failure, ViolationKind};
 use crate::chunk::{
-    ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries, select_start_snapshot,
+    ArchiveQuery, ArchiveUpdate, Chunk, ChunkContent, EncodedEntries, MAX_TERM_COUNT,
+    select_start_snapshot,
 };
 use crate::codec::encode_entries;
 use crate::configuration::ConfigurationExt;
 use crate::consensus::Effect;
 
-/// Each part of a snapshot is one byte.
-const SNAPSHOT_LENGTH: u64 = 2;
+/// A snapshot has two parts with one byte of state each. The second also has the trailer.
+const STATE_LENGTH: u64 = 2;
 const ENTRIES_PER_PIECE: usize = 8;
 
 #[derive(Clone, Default)]
@@ -32,6 +35,9 @@ pub(super) struct ArchiveModel {
     pub entries: BTreeMap<u64, Entry>,
     /// The [checksum](compute_checksum) of each snapshot, by index.
     pub snapshots: BTreeMap<u64, u32>,
+    /// The origin of each of `snapshots` that has one.
+    pub origins: BTreeMap<u64, SnapshotOrigin>,
+    pub quarantined_entries: Vec<Entry>,
     skipped_snapshots: BTreeSet<u64>,
     expired_index: u64,
     pub loss_records: Vec<LossRecord>,
@@ -56,9 +62,28 @@ impl ArchiveModel {
         }
     }
 
+    fn find_last_origin(&self, max_index: u64) -> Option<(u64, SnapshotOrigin)> {
+        let (index, _) = self.snapshots.range(..=max_index).next_back()?;
+        Some((*index, self.origins.get(index).cloned().unwrap_or_default()))
+    }
+
+    pub fn get_detached_snapshot(&self) -> Option<ArchiveEnd> {
+        let (index, origin) = self.find_last_origin(u64::MAX)?;
+        origin.get_end().filter(|_| {
+            (self.get_last_position().index.max(1)..index).contains(&self.expired_index)
+        })
+    }
+
     fn compute_snapshot(&mut self, index: u64) {
-        if let Some(entry) = self.entries.get(&index) {
-            self.snapshots.entry(index).or_insert(compute_checksum(entry));
+        if let Some(entry) = self.entries.get(&index)
+            && !self.snapshots.contains_key(&index)
+        {
+            let (base_index, mut origin) = self.find_last_origin(index).unwrap_or_default();
+            self.entries
+                .range(base_index + 1..=index)
+                .for_each(|(_, entry)| origin.append_entry(entry));
+            self.snapshots.insert(index, compute_checksum(entry));
+            self.origins.insert(index, origin);
         }
     }
 
@@ -129,9 +154,14 @@ impl ArchiveModel {
             }
             ArchiveQuery::Snapshot { index, offset } => {
                 let checksum = *self.snapshots.get(&index)?;
-                let body = BodySummary { length: SNAPSHOT_LENGTH, checksum };
+                let trailer = self.find_last_origin(index)?.1.encode_trailer();
+                let (length, trailer_length) =
+                    (STATE_LENGTH + trailer.len() as u64, trailer.len() as u32);
+                let body = BodySummary { length, checksum, trailer_length };
+                let piece =
+                    Bytes::from([&[0][..], if offset == 0 { &[][..] } else { &trailer }].concat());
                 let content = ChunkContent::Snapshot(SnapshotPart { index, offset, body });
-                return Some(Chunk { content, pieces: vec![Bytes::from_static(&[0])] });
+                return Some(Chunk { content, terms: None, pieces: vec![piece] });
             }
         };
         let snapshots = self.snapshots.range(first_index..).map(|(index, _)| *index);
@@ -145,7 +175,10 @@ impl ArchiveModel {
         let (_, next) = self.entries.range(first_index..).next()?;
         if next.index > first_index {
             let content = ChunkContent::Gap { next: next.get_position() };
-            return Some(Chunk { content, pieces: Vec::new() });
+            let terms = (self.find_last_origin(self.get_last_position().index))
+                .filter(|(index, _)| *index >= first_index)
+                .map(|(_, origin)| origin.terms.select_from(first_index, MAX_TERM_COUNT));
+            return Some(Chunk { content, terms, pieces: Vec::new() });
         }
         let indexes = (first_index..=last_index).take(max_entry_count);
         let entries: Vec<_> =
@@ -158,6 +191,7 @@ impl ArchiveModel {
         let content = ChunkContent::Entries { first_index, last_index: entries.last()?.index };
         Some(Chunk {
             content,
+            terms: None,
             pieces: entries.chunks(ENTRIES_PER_PIECE).map(encode_piece).collect(),
         })
     }
@@ -232,7 +266,13 @@ impl World {
                     archive.entries.insert(entry.index, entry);
                 }
             }
-            ArchiveUpdate::Snapshot(part, _) if part.offset + 1 == part.body.length => {
+            ArchiveUpdate::QuarantineEntries(entries) => {
+                self.get_archive(node).quarantined_entries.extend_from_slice(entries)
+            }
+            ArchiveUpdate::Snapshot(part, pieces) if part.offset > 0 => {
+                let origin =
+                    SnapshotOrigin::decode_trailer(&pieces[0][1..]).expect("a valid trailer");
+                self.get_archive(node).origins.insert(part.index, origin);
                 self.summary.installed_snapshot_count += 1;
                 self.get_archive(node).snapshots.insert(part.index, part.body.checksum);
                 let archive = &self.nodes[node].disk.archive;

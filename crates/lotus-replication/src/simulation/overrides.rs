@@ -92,6 +92,18 @@ impl World {
     /// Returns how many committed entries the most recent survivor has, with those of its pending jobs.
     /// Returns `None` if only a restore helps: it has no log, or a damaged entry after its newest snapshot.
     fn count_surviving_entries(&mut self, survivors: &[usize]) -> Result<Option<usize>, Failure> {
+        if let [node] = *survivors {
+            let replica = self.get_survivor(node);
+            let snapshot = self.nodes[node].disk.archive.get_detached_snapshot();
+            let first_index = self.nodes[node].disk.archive.get_coverage().first_index;
+            let is_log_expired = replica.get_log().get_last_index() < first_index;
+            if let Some(end) = snapshot
+                && is_log_expired
+                && self.predict_archive(node)?.get_last_position().index < first_index
+            {
+                return Ok(Some(end.position.index as usize));
+            }
+        }
         let mut candidates = Vec::new();
         for &node in survivors {
             let archive = self.predict_archive(node)?;

@@ -588,8 +588,7 @@ fn copies_a_long_log_in_small_chunks_to_a_learner_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "NoProgress")]
-fn known_issue_backfilling_survivor_blocks_catch_up() {
+fn catches_up_from_a_backfilling_survivor_after_the_third_replica_has_failed() {
     for seed in [9_520_235_153, 9_520_594_174] {
         assert_eq!(run_seed(seed, SimulationOptions::default()).err(), None);
     }

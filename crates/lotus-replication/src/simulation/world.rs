@@ -208,7 +208,8 @@ impl World {
         });
         self.get_running(node).consensus.set_stored_token(token);
         let snapshot_index = self.nodes[node].disk.archive.find_last_snapshot_index();
-        self.get_running(node).consensus.set_stored_snapshot_index(snapshot_index);
+        let detached = self.nodes[node].disk.archive.get_detached_snapshot();
+        self.get_running(node).consensus.set_stored_snapshots(snapshot_index, detached);
         let zones = (0..self.nodes.len() as u16).map(|node| node % ZONE_COUNT);
         self.get_running(node).consensus.set_zones(zones);
         let records = self.nodes[node].disk.archive.loss_records.clone();

@@ -209,3 +209,37 @@ fn discards_the_snapshots_beyond_the_log_of_the_forced_and_of_a_returning_replic
         assert_eq!(fixture.get_group(node).get_archive().list_snapshots(), [100]);
     }
 }
+
+#[test]
+fn forces_a_sole_voter_from_its_newest_intact_snapshot_if_damage_ends_its_log_before_that() {
+    let mut fixture = Fixture::start(3);
+    fixture.commit_entries(200);
+    let [survivor, second, third] = fixture.voters[..] else { unreachable!() };
+    fixture.get_group(survivor).request_archiving();
+    fixture.harness.advance(SECOND);
+    [second, third].into_iter().for_each(|node| fixture.wipe_disk(node));
+    let archive = fixture.get_group(survivor).get_archive();
+    [100, 150, 180].into_iter().for_each(|index| archive.write_snapshot(index, b"state").unwrap());
+    archive.set_first_index(100).unwrap();
+    fixture.harness.advance(SECOND);
+    fixture.lose_power(survivor);
+    for (path, _) in fixture.disks[survivor].list_files() {
+        if ["group-0/entries-", "group-0/snapshot-000000000180"]
+            .iter()
+            .any(|name| path.to_str().unwrap().contains(name))
+        {
+            fixture.disks[survivor].corrupt_byte(&path, 30).unwrap();
+        }
+    }
+    fixture.restart_node(survivor);
+    fixture.harness.advance(SECOND);
+
+    assert!(fixture.get_group(survivor).force_sole_voter());
+
+    [second, third].into_iter().for_each(|node| fixture.restart_node(node));
+    fixture.wait_until(10 * SECOND, |groups| groups[survivor].is_settled());
+    for group in [survivor, second].map(|node| fixture.get_group(node)) {
+        assert_eq!(group.get_archive().list_snapshots().last(), Some(&150));
+        assert_eq!(group.get_forced_range().unwrap().get_end_index(), 151);
+    }
+}

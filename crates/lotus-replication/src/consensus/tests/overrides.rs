@@ -68,7 +68,7 @@ fn catches_up_from_a_forced_source_only_once_the_disk_shows_the_override() {
         term: FORK_TERM,
         first_index: 1,
         archived_index: 4,
-        complete_voters: NodeSet::default(),
+        terms: None,
         lacking_nodes: NodeSet::default(),
         piece_count: 1,
         content: ChunkContent::Entries { first_index: 1, last_index: 4 },

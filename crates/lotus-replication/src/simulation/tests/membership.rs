@@ -174,8 +174,13 @@ fn check_last_copy_after_two_disk_losses(mut scenario: Scenario, index: u64) {
 
 #[test]
 fn keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_loss() {
-    for is_process_restarted in [false, true] {
+    for (is_process_restarted, has_terms) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
         let (mut scenario, index) = start_with_unconfirmed_entry();
+        if !has_terms {
+            scenario.0.nodes[2].disk.archive.origins.clear();
+        }
         if is_process_restarted {
             scenario.inject(&[RestartProcess(1)]);
         }
@@ -184,11 +189,24 @@ fn keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_l
 }
 
 #[test]
-#[should_panic(expected = "has discarded the last copy")]
-fn known_issue_second_disk_loss_discards_unconfirmed_entries() {
+fn keeps_the_last_copy_of_an_entry_through_a_restart_and_a_second_disk_loss() {
     let (mut scenario, index) = start_with_unconfirmed_entry();
     restart_isolated_node(&mut scenario);
     check_last_copy_after_two_disk_losses(scenario, index);
+}
+
+#[test]
+fn quarantines_the_entries_that_a_snapshot_without_terms_cannot_confirm() {
+    let (mut scenario, index) = start_with_unconfirmed_entry();
+    restart_isolated_node(&mut scenario);
+    scenario.0.nodes[2].disk.archive.origins.clear();
+    rebuild_first_node(&mut scenario);
+
+    catch_up_from_first_node(&mut scenario, index);
+
+    let expected = &scenario.0.checker.committed[index as usize - 1].0;
+    assert!(scenario.0.nodes[1].disk.archive.quarantined_entries.contains(expected));
+    assert!(scenario.get_status(1).commit_index > index);
 }
 
 #[test]

@@ -88,25 +88,61 @@ fn catches_up_from_a_survivor_that_cannot_commit_the_override_without_it() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the sole voter has no state")]
-fn known_issue_damaged_survivor_rebuilds_forever() {
+/// Returns a group whose only survivor, node 1, retains the history from index 200, and finds the
+/// expired entry at `damaged_index` corrupt. Also returns the index of its newest snapshot.
+fn start_with_detached_snapshot(damaged_index: u64) -> (Scenario, u64) {
     let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 100);
-    wait_for_commit(&mut scenario, 300);
+    wait_for_commit(&mut scenario, 400);
     scenario.inject(&[Crash(0), Crash(1), Crash(2)]);
     // Retention has kept only the last file, which starts with the expired entry 150.
     let mut entries = scenario.0.nodes[1].disk.archive.entries.clone();
     scenario.0.expire_entries(1, 200);
     let disk = &mut scenario.0.nodes[1].disk;
     disk.archive.entries = entries.split_off(&150);
-    *disk = disk.copy_with_damage(180);
-    scenario.0.checker.committed.truncate(179);
+    *disk = disk.copy_with_damage(damaged_index);
+    let snapshot_index = disk.archive.find_last_snapshot_index();
+    scenario.0.checker.committed.truncate(snapshot_index as usize);
     scenario.inject(&[Start(1)]);
+    scenario.advance(3 * ELECTION_TIMEOUT);
+    (scenario, snapshot_index)
+}
 
-    scenario.0.force_survivors(&[1]).unwrap();
+#[test]
+fn forces_a_sole_voter_from_its_newest_snapshot_if_its_log_ends_before_the_retained_history() {
+    for damaged_index in [150, 180] {
+        let (mut scenario, snapshot_index) = start_with_detached_snapshot(damaged_index);
+        assert_eq!(scenario.get_status(1).last_index, snapshot_index);
 
-    let archive = &scenario.0.nodes[1].disk.archive;
-    assert!(archive.can_rebuild(archive.get_last_position().index), "the sole voter has no state");
+        scenario.0.force_survivors(&[1]).unwrap();
+
+        let archive = &scenario.0.nodes[1].disk.archive;
+        assert!(
+            archive.can_rebuild(archive.get_last_position().index),
+            "the sole voter has no state"
+        );
+        [0, 2].into_iter().for_each(|node| scenario.0.nodes[node].disk = Default::default());
+        scenario.inject(&[Start(0), Start(2)]);
+        scenario.0.check_settlement().unwrap();
+    }
+}
+
+#[test]
+fn keeps_a_detached_snapshot_through_a_crash_during_the_override() {
+    for faults in [&[Crash(1), Start(1)][..], &[RestartProcess(1)]] {
+        for step_count in 0..20 {
+            let (mut scenario, snapshot_index) = start_with_detached_snapshot(180);
+            scenario.0.apply_input(1, |it, now| assert!(it.force_sole_voter(now, 0))).unwrap();
+            scenario.advance(step_count * MILLISECOND / 4);
+
+            scenario.inject(faults);
+            scenario.advance(3 * ELECTION_TIMEOUT);
+            // The disk may have the new configuration, and still be marked as damaged.
+            scenario.0.apply_input(1, |it, now| _ = it.force_recovery(now, 0)).unwrap();
+            scenario.0.force_survivors(&[1]).unwrap();
+
+            assert!(scenario.0.nodes[1].disk.archive.snapshots.contains_key(&snapshot_index));
+        }
+    }
 }
 
 #[track_caller]
