@@ -1,7 +1,7 @@
 //! `lotus drop-copy`.
 
 use crate::arguments::{ConnectionArguments, StreamArguments};
-use crate::output::describe_named_report;
+use crate::output::{describe_named_report, format_json};
 use lotus_client::{Subscriber, SubscriberEvent, SubscriberOptions};
 use lotus_config::ClusterConfig;
 use lotus_types::{DropCopy, PartitionId};
@@ -34,22 +34,23 @@ pub fn run(Arguments { channel, stream, connection }: Arguments) -> anyhow::Resu
         connection.timeout,
         |output, event| {
             let SubscriberEvent::DropCopy { partition, copy } = event else { return None };
-            Some(writeln!(output, "{}", format_copy(partition, &copy, stream.json)))
+            Some(
+                format_copy(partition, &copy, stream.json)
+                    .and_then(|line| writeln!(output, "{line}")),
+            )
         },
     )
 }
 
-fn format_copy(partition: PartitionId, copy: &DropCopy, is_json: bool) -> String {
+fn format_copy(partition: PartitionId, copy: &DropCopy, is_json: bool) -> std::io::Result<String> {
     let DropCopy { number, session, report, ref names } = *copy;
     let (text, mut value) =
         describe_named_report(&report, names.as_deref().copied().unwrap_or_default());
     if !is_json {
-        return format!("{partition}:{number} session {session} {} {text}", report.symbol);
+        return Ok(format!("{partition}:{number} session {session} {} {text}", report.symbol));
     }
     value["channel"] = partition.0.into();
     value["number"] = number.into();
     value["session"] = session.0.into();
-    value["timestamp_ns"] = report.timestamp.0.into();
-    value["symbol"] = report.symbol.to_string().into();
-    value.to_string()
+    format_json(value)
 }

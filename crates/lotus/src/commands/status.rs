@@ -27,7 +27,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let is_running = status.nodes.iter().any(|node| node.error.is_none());
     let mut output = BufWriter::new(io::stdout().lock());
     if arguments.json {
-        writeln!(output, "{}", serde_json::to_string(&status)?)?;
+        writeln!(output, "{}", crate::output::format_json(&status)?)?;
     } else {
         write_nodes(&mut output, &status)?;
         if is_running {

@@ -1,6 +1,6 @@
 //! How `lotus feed` prints native messages.
 
-use super::format_side;
+use super::{format_json, format_side};
 use lotus_types::{FeedEvent, FeedMessage, PartitionId, Price};
 use serde_json::{Value, json};
 use std::io::{self, Write};
@@ -19,10 +19,10 @@ pub fn write_feed_message(
     let mut value = convert_event(event);
     value["channel"] = partition.0.into();
     value["number"] = number.into();
-    value["timestamp_ns"] = timestamp.0.into();
+    value["timestamp_ns"] = timestamp.0.to_string().into();
     value["symbol"] = symbol.to_string().into();
     value["sequence"] = sequence.0.into();
-    writeln!(output, "{value}")
+    writeln!(output, "{}", format_json(value)?)
 }
 
 fn format_event(event: FeedEvent) -> String {
@@ -83,8 +83,9 @@ fn convert_event(event: FeedEvent) -> Value {
             json!({ "type": "executed", "reference": reference, "price": price.format_decimal(),
                     "quantity": quantity })
         }
-        FeedEvent::Reduced { reference, open_quantity, .. } => {
-            json!({ "type": "reduced", "reference": reference, "open_quantity": open_quantity })
+        FeedEvent::Reduced { reference, open_quantity, canceled_quantity } => {
+            json!({ "type": "reduced", "reference": reference, "open_quantity": open_quantity,
+                    "canceled_quantity": canceled_quantity })
         }
         FeedEvent::Replaced { reference, price, quantity } => {
             json!({ "type": "replaced", "reference": reference, "price": price.format_decimal(),

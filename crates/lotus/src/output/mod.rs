@@ -1,16 +1,18 @@
 //! Results on standard output, as text or JSON, and progress on standard error.
 
 mod feed;
+mod json;
 mod orders;
 mod report;
 
 pub use feed::write_feed_message;
+pub use json::format_json;
 pub use orders::{create_order_view, create_trace_view, describe_named_report, print_trace};
 pub use report::{describe_failure, describe_rejection, describe_report};
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use lotus_types::Side;
+use lotus_types::{Side, TimeInForce};
 use serde::Serialize;
 use std::fmt::Display;
 use std::io::{self, Write};
@@ -29,7 +31,7 @@ pub fn set_json(is_json: bool) {
 /// Prints `text`, or with `--json` prints `value` as one line.
 pub fn print_result(text: impl Display, value: impl Serialize) -> Result<()> {
     match IS_JSON.load(Ordering::Relaxed) {
-        true => Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&value)?)?),
+        true => Ok(writeln!(io::stdout(), "{}", format_json(value)?)?),
         false => Ok(writeln!(io::stdout(), "{text}")?),
     }
 }
@@ -79,5 +81,14 @@ pub fn format_side(side: Side) -> &'static str {
     match side {
         Side::Buy => "buy",
         Side::Sell => "sell",
+    }
+}
+
+pub fn format_time_in_force(time_in_force: TimeInForce) -> &'static str {
+    match time_in_force {
+        TimeInForce::Day => "day",
+        TimeInForce::ImmediateOrCancel => "ioc",
+        TimeInForce::FillOrKill => "fok",
+        TimeInForce::GoodTillCancel => "gtc",
     }
 }

@@ -59,7 +59,6 @@ pub fn create_trace_view(trace: &OrderTrace) -> TraceView {
         previous_name = order_name.or(previous_name);
         let time = UNIX_EPOCH + Duration::from_nanos(report.timestamp.0);
         event["time"] = humantime::format_rfc3339_micros(time).to_string().into();
-        event["timestamp_ns"] = report.timestamp.0.into();
         event["description"] = text.into();
         event
     };

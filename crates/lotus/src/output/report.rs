@@ -1,36 +1,86 @@
 //! How the member commands print reports.
 
-use crate::output::format_side;
+use crate::output::{format_side, format_time_in_force};
 use lotus_types::{
-    BrokenExecution, CancelReason, Liquidity, OrderId, Price, RejectReason, Report, ReportKind,
+    BrokenExecution, CancelReason, Liquidity, OrderId, OrderOptions, Price, RejectReason, Report,
+    ReportKind,
 };
 use serde_json::{Value, json};
 
-/// Returns the text form and the JSON form.
+/// Returns the text form and the JSON form, which has every field of `report`.
 pub fn describe_report(report: &Report) -> (String, Value) {
-    let (sequence, text, mut value) = match report.kind {
-        ReportKind::Accepted { sequence, order_id, side, price, quantity, .. } => {
+    let Report { number, timestamp, symbol, kind } = *report;
+    let (text, mut value) = describe_kind(kind);
+    value["report_number"] = number.into();
+    value["timestamp_ns"] = timestamp.0.to_string().into();
+    value["symbol"] = symbol.to_string().into();
+    if let Some(request_id) = kind.get_request_id() {
+        value["request_id"] = request_id.to_string().into();
+    }
+    (text, value)
+}
+
+/// The patterns name every field, so that a new one cannot be forgotten.
+fn describe_kind(kind: ReportKind) -> (String, Value) {
+    let (sequence, text, mut value) = match kind {
+        ReportKind::Accepted {
+            request_id: _,
+            sequence,
+            order_id,
+            side,
+            price,
+            quantity,
+            time_in_force,
+            options,
+        } => {
+            let OrderOptions { display_quantity, is_post_only, self_trade_prevention } = options;
             let (side, price) = (format_side(side), price.map(Price::format_decimal));
             let price_text = price.as_deref().unwrap_or("market");
             (
                 sequence,
                 format!("accepted: order {order_id}, {side} {quantity} at {price_text}"),
-                json!({ "type": "accepted", "order_id": order_id, "side": side, "price": price,
-                        "quantity": quantity }),
+                json!({ "type": "accepted", "order_id": order_id.to_string(),
+                        "side": side, "price": price,
+                        "quantity": quantity, "time_in_force": format_time_in_force(time_in_force),
+                        "display_quantity": (display_quantity > 0).then_some(display_quantity),
+                        "is_post_only": is_post_only,
+                        "self_trade_prevention": self_trade_prevention }),
             )
         }
-        ReportKind::Replaced { sequence, order_id, new_order_id, price, open_quantity, .. } => {
+        ReportKind::Replaced {
+            request_id: _,
+            sequence,
+            order_id,
+            new_order_id,
+            side,
+            price,
+            open_quantity,
+            executed_quantity,
+            average_price,
+        } => {
             let price = price.format_decimal();
             (
                 sequence,
                 format!(
                     "replaced: order {order_id} is now {new_order_id}, {open_quantity} open at {price}"
                 ),
-                json!({ "type": "replaced", "order_id": order_id, "new_order_id": new_order_id,
-                        "price": price, "open_quantity": open_quantity }),
+                json!({ "type": "replaced", "order_id": order_id.to_string(),
+                        "new_order_id": new_order_id.to_string(),
+                        "price": price, "open_quantity": open_quantity, "side": format_side(side),
+                        "executed_quantity": executed_quantity,
+                        "average_price": average_price.format_decimal() }),
             )
         }
-        ReportKind::Canceled { sequence, order_id, canceled_quantity, reason, .. } => {
+        ReportKind::Canceled {
+            request_id: _,
+            sequence,
+            order_id,
+            side,
+            canceled_quantity,
+            executed_quantity,
+            average_price,
+            reason,
+        } => {
             let reason = match reason {
                 CancelReason::Requested => "requested",
                 CancelReason::Unfilled => "unfilled",
@@ -45,8 +95,11 @@ pub fn describe_report(report: &Report) -> (String, Value) {
             (
                 sequence,
                 format!("canceled: order {order_id}, {canceled_quantity} removed ({reason})"),
-                json!({ "type": "canceled", "order_id": order_id,
-                        "canceled_quantity": canceled_quantity, "reason": reason }),
+                json!({ "type": "canceled", "order_id": order_id.to_string(),
+                        "canceled_quantity": canceled_quantity, "reason": reason,
+                        "side": format_side(side),
+                        "executed_quantity": executed_quantity,
+                        "average_price": average_price.format_decimal() }),
             )
         }
         ReportKind::Executed {
@@ -56,8 +109,9 @@ pub fn describe_report(report: &Report) -> (String, Value) {
             price,
             quantity,
             open_quantity,
+            executed_quantity,
+            average_price,
             liquidity,
-            ..
         } => {
             let price = price.format_decimal();
             let liquidity = match liquidity {
@@ -71,10 +125,13 @@ pub fn describe_report(report: &Report) -> (String, Value) {
                     "executed: order {order_id}, {quantity} at {price} as {liquidity}, \
                      {open_quantity} open"
                 ),
-                json!({ "type": "executed", "order_id": order_id, "side": format_side(side),
+                json!({ "type": "executed", "order_id": order_id.to_string(),
+                        "side": format_side(side),
                         "price": price,
                         "quantity": quantity, "open_quantity": open_quantity,
-                        "liquidity": liquidity }),
+                        "liquidity": liquidity,
+                        "executed_quantity": executed_quantity,
+                        "average_price": average_price.format_decimal() }),
             )
         }
         ReportKind::TradeBroken(BrokenExecution {
@@ -83,16 +140,25 @@ pub fn describe_report(report: &Report) -> (String, Value) {
             side,
             price,
             quantity,
-            ..
+            execution_number,
+            remaining_quantity,
+            is_canceled,
+            executed_quantity,
+            average_price,
         }) => {
             let price = price.format_decimal();
             return (
                 format!("trade {trade_sequence} broken: order {order_id}, {quantity} at {price}"),
                 json!({ "type": "trade_broken", "trade_sequence": trade_sequence, "price": price,
-                        "order_id": order_id, "side": format_side(side), "quantity": quantity }),
+                        "order_id": order_id.to_string(),
+                        "side": format_side(side),
+                        "quantity": quantity, "execution_number": execution_number,
+                        "remaining_quantity": remaining_quantity, "is_canceled": is_canceled,
+                        "executed_quantity": executed_quantity,
+                        "average_price": average_price.format_decimal() }),
             );
         }
-        ReportKind::MassCanceled { canceled_count, .. } => {
+        ReportKind::MassCanceled { request_id: _, canceled_count } => {
             return (
                 format!("mass cancel: {canceled_count} orders canceled"),
                 json!({ "type": "mass_canceled", "canceled_count": canceled_count }),
@@ -105,7 +171,8 @@ pub fn describe_report(report: &Report) -> (String, Value) {
             open_quantity,
             executed_quantity,
             average_price,
-            ..
+            time_in_force,
+            request_id: _,
         } => {
             let (side, price) = (format_side(side), price.format_decimal());
             return (
@@ -113,8 +180,10 @@ pub fn describe_report(report: &Report) -> (String, Value) {
                     "live: order {order_id}, {side} {open_quantity} open at {price}, \
                      {executed_quantity} executed"
                 ),
-                json!({ "type": "status", "order_id": order_id, "side": side, "price": price,
+                json!({ "type": "status", "order_id": order_id.to_string(),
+                        "side": side, "price": price,
                         "open_quantity": open_quantity, "executed_quantity": executed_quantity,
+                        "time_in_force": format_time_in_force(time_in_force),
                         "average_price": average_price.format_decimal() }),
             );
         }
@@ -123,7 +192,6 @@ pub fn describe_report(report: &Report) -> (String, Value) {
         }
     };
     value["sequence"] = sequence.0.into();
-    value["timestamp_ns"] = report.timestamp.0.into();
     (format!("sequence {sequence} {text}"), value)
 }
 
@@ -139,6 +207,7 @@ pub fn describe_failure(
 ) -> (String, Value) {
     (
         format!("{kind}: order {order_id}: {cause}"),
-        json!({ "type": kind, "order_id": order_id, "reason": reason, "text": cause.to_string() }),
+        json!({ "type": kind, "order_id": order_id.to_string(), "reason": reason,
+                "text": cause.to_string() }),
     )
 }

@@ -177,3 +177,33 @@ fn gives_each_firm_only_its_own_drop_copy_and_trades_through_a_failover() {
     assert_eq!(list_rows(" --firm 1"), expected[1..]);
     assert_eq!(list_rows(" --firm 2 --day 2"), ["AAPL,buy,1,100.00,maker,2,Firm 2,2,#1,,"]);
 }
+
+#[test]
+fn prints_every_field_of_a_drop_copy_as_json_without_large_numbers() {
+    let venue = Venue::start();
+    let order = Action::New {
+        order_id: OrderId(18_446_744_073_709_551_001),
+        side: Side::Buy,
+        price: Some(Price(100)),
+        quantity: Quantity(50),
+        time_in_force: TimeInForce::GoodTillCancel,
+        options: OrderOptions {
+            display_quantity: 10,
+            is_post_only: true,
+            self_trade_prevention: Some(SelfTradePrevention::CancelBoth),
+        },
+    };
+    submit_action(&mut venue.connect_client(0, 0), order);
+
+    let line = venue.run_command("drop-copy --today --count 1 --json", 0);
+
+    let actual: serde_json::Value = serde_json::from_str(&line).unwrap();
+    let expected = serde_json::json!({
+        "order_id": "18446744073709551001", "time_in_force": "gtc", "display_quantity": 10,
+        "is_post_only": true, "self_trade_prevention": "cancel-both", "report_number": 1,
+    });
+    for (key, value) in expected.as_object().unwrap() {
+        assert_eq!(&actual[key], value, "{key} in {line}");
+    }
+    assert!(actual["timestamp_ns"].is_string() && actual["request_id"].is_string(), "{line}");
+}

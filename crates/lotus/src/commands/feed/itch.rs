@@ -312,7 +312,12 @@ impl<'a> MessageWriter<'a> {
             let mut value = serde_json::to_value(message)?;
             value["session"] = session.to_string().into();
             value["number"] = sequence.into();
-            writeln!(self.output, "{value}")?;
+            for key in ["reference", "new_reference", "match_number"] {
+                if let Some(id) = value.get_mut(key) {
+                    *id = id.to_string().into();
+                }
+            }
+            writeln!(self.output, "{}", crate::output::format_json(value)?)?;
         } else {
             let message_type = char::from(message.body.get_type());
             write!(self.output, "{session}:{sequence} {message_type} locate={}", message.locate)?;

@@ -1,11 +1,12 @@
 //! The CSV formats of `lotus journal export`. No field needs quoting: symbols hold no separator.
 
+use crate::output::format_time_in_force;
 use anyhow::Result;
 use lotus_admin::OpenedJournals;
 use lotus_types::{
     Action, AppliedRequest, CancelReason, FeedEvent, FeedMessage, FirmId, JournalRecord, OrderId,
     PartitionId, ProtectionAction, ProtectionEvent, RejectReason, Report, ReportKind, Sequence,
-    SessionId, Side, Symbol, TimeInForce,
+    SessionId, Side, Symbol,
 };
 use std::collections::{HashMap, HashSet};
 use std::fmt::{self, Display};
@@ -152,12 +153,7 @@ fn write_command(output: &mut impl Write, applied: &AppliedRequest) -> io::Resul
             (name, side, None, None, None, None)
         }
     };
-    let time_in_force = time_in_force.map(|time_in_force| match time_in_force {
-        TimeInForce::Day => "day",
-        TimeInForce::ImmediateOrCancel => "ioc",
-        TimeInForce::FillOrKill => "fok",
-        TimeInForce::GoodTillCancel => "gtc",
-    });
+    let time_in_force = time_in_force.map(format_time_in_force);
     write!(
         output,
         "{timestamp},{session},{firm},{name},{},{},{},{},{},{},{},{}",

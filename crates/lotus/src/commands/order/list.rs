@@ -36,8 +36,7 @@ pub(super) fn print_open_orders(
         return Ok(ExitCode::from(status));
     }
     for report in &reports {
-        let (text, mut value) = describe_report(report);
-        value["symbol"] = report.symbol.to_string().into();
+        let (text, value) = describe_report(report);
         print_result(format!("{} {text}", report.symbol), value)?;
     }
     writeln!(open_text_output(), "{} open orders.", reports.len())?;

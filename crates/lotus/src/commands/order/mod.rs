@@ -102,7 +102,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let order_id = action.get_created_order_id().unwrap_or(action.get_order_id());
     let print = |(text, mut value): (String, Value)| {
         value["symbol"] = symbol.to_string().into();
-        let line = if arguments.json { value.to_string() } else { format!("{symbol} {text}") };
+        let line = if arguments.json {
+            crate::output::format_json(value).expect("a JSON value serializes")
+        } else {
+            format!("{symbol} {text}")
+        };
         print_outcome(&line);
     };
     let outcome = submit_with_retries(&mut client, symbol, action, &arguments, start_time);

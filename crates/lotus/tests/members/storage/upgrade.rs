@@ -18,6 +18,22 @@ fn extract_cluster(path: &str) -> tempfile::TempDir {
     directory
 }
 
+/// Compares a line of output with an earlier release's, whose JSON has fewer fields, and numbers in
+/// place of some strings.
+fn has_same_values(actual: &str, expected: &str) -> bool {
+    use serde_json::Value;
+    let [Ok(Value::Object(actual_fields)), Ok(Value::Object(expected_fields))] =
+        [actual, expected].map(serde_json::from_str)
+    else {
+        return actual == expected;
+    };
+    expected_fields.iter().all(|(key, expected)| {
+        actual_fields.get(key).is_some_and(|actual| {
+            actual == expected || actual.as_str() == Some(&expected.to_string())
+        })
+    })
+}
+
 /// Each file in `outputs` has a command in its first line, and then what release 0.2.0 printed.
 #[test]
 fn replays_the_reports_feeds_and_trades_of_format_2_under_its_own_rules() {
@@ -30,8 +46,13 @@ fn replays_the_reports_feeds_and_trades_of_format_2_under_its_own_rules() {
             let text = fs::read_to_string(path).unwrap();
             let (arguments, expected) = text.split_once('\n').unwrap();
             let [actual, _] = capture_output(create_command(arguments).arg("--dir").arg(&root), 0);
-            let difference = actual.lines().zip(expected.lines()).find(|pair| pair.0 != pair.1);
-            assert_eq!((difference, actual.len()), (None, expected.len()), "{arguments}");
+            let difference =
+                actual.lines().zip(expected.lines()).find(|pair| !has_same_values(pair.0, pair.1));
+            assert_eq!(
+                (difference, actual.lines().count()),
+                (None, expected.lines().count()),
+                "{arguments}"
+            );
         }
     };
 
