@@ -1,20 +1,15 @@
 # The upgrade keeps a deleted row that 0.1.0 had changed
 
-Status: open
+Status: fixed
 
 - **Found by:** the independent test of the operations area.
 - **Symptom:** Under 0.1.0 a login got a new secret, and an instrument a new tick size. Their rows were deleted, and after the
   upgrade both were active and had their orders.
-- **Cause:** 0.1.0 stores such a change as a record that overrides the files, and the import keeps every stored record.
-- **Fix:** None is safe. The attempt was to tell such a record from one of `add-login` or `list-instrument`, which never had a
-  row. Two 0.1.0 clusters were compared: one with `replace-secret` and a deleted row, and one with `add-login`. Their logins files
-  and stored records were identical, byte for byte, so any rule that revokes the first also revokes every added login. 0.1.0
-  itself still accepted an order of the deleted login. The order of a partition's log could decide some cases, but not after
-  retention or for a login that had not connected.
-
-  Refusing the first start, or the use of these records, until the operator has settled each was rejected too. It must hit every added
-  login and instrument for the same reason. The released fixture of format 1 has both (`NEW` and session 70, without rows), so released
-  data would no longer open, or its members no longer trade. The upgrade grants no access that 0.1.0 did not grant when it stopped.
-  `apply-files` names these records after the upgrade, and with `--confirm` revokes or delists those that still have no row
-  (`names_and_removes_the_stored_records_of_release_0_1_0_that_have_no_row`).
-- **Test:** `known_issue_upgrade_keeps_deleted_rows` in `lotus` opens such a cluster of 0.1.0, and is expected to fail.
+- **Cause:** 0.1.0 stores such a change as a record that overrides the files, and the import kept every stored record.
+- **What failed:** telling such a record from one of `add-login` or `list-instrument`, which never had a row. Two 0.1.0 clusters were compared: one with
+  `replace-secret` and a deleted row, and one with `add-login`. Their logins files and stored records were identical, byte for byte.
+- **Fix:** ask the operator. The import, and the restore of such a backup, record each missing row. The login is suspended until `keep-login`, and the instrument
+  is halted. A suspended login's resting orders must not trade either. Canceling them would lose the orders of a login that was merely added, and refusing
+  the start would make released data fail to open. So the partitions in which it has orders are halted; the ledger counts a session's orders only per partition.
+  A venue that 0.2.0 or 0.3.0 has already upgraded has named these records in `lotus status` since then, and is unchanged.
+- **Tests:** `trades_no_order_of_a_stored_record_without_a_row_until_the_operator_decides`, `suspends_a_login_without_a_row_also_after_a_restore_of_format_1`.

@@ -14,7 +14,7 @@ pub use connection::{
 pub use idle_timer::IdleTimer;
 pub use logins::{Grant, LOGIN_PAGE_COUNT, LoginRecord, LoginTable, Logins, SecretHashes};
 pub use reference::{
-    AffectedLogins, ChangeRequest, FirmLimits, FirmRecord, Importer, ListingRecord,
+    AffectedLogins, ChangeRequest, FirmLimits, FirmRecord, Importer, ListingRecord, MissingRow,
     PartitionChanges, PreparedChange, RecordKey, Reference, ReferenceChange, ReferenceError,
     ReferenceEvent, ReferenceRecord, StoredRecords,
 };

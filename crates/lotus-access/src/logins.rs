@@ -36,6 +36,8 @@ pub struct SecretHashes {
 impl SecretHashes {
     /// No secret has these hashes. A locked login keeps its orders, unlike a revoked one.
     pub const LOCKED: Self = Self::create_marker(0xFF);
+    /// Like [`LOCKED`](Self::LOCKED), for a [`MissingRow`](crate::MissingRow) that the operator can keep.
+    pub const SUSPENDED: Self = Self::create_marker(0xFE);
 
     const fn create_marker(byte: u8) -> Self {
         let hash = blake3::Hash::from_bytes([byte; 32]);
@@ -86,6 +88,11 @@ impl LoginRecord {
     /// unknown age disagreed about the current one.
     pub fn is_locked(&self) -> bool {
         self.hashes == Some(SecretHashes::LOCKED)
+    }
+
+    /// Returns whether the login is refused until the operator keeps it.
+    pub fn is_suspended(&self) -> bool {
+        self.hashes == Some(SecretHashes::SUSPENDED)
     }
 
     /// Returns whether importing this record would give the existing login `current` another

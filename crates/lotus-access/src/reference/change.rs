@@ -38,6 +38,8 @@ pub enum ReferenceChange {
     AddLogin(SessionId, FirmId, SecretHashes),
     /// Gives a login a new secret, or with `None` revokes it.
     SetSecret(SessionId, Option<SecretHashes>),
+    /// Ends the suspension of a login that has a [`MissingRow`](super::MissingRow).
+    KeepLogin(SessionId),
     /// Replaces the venue settings, unless another operator has changed them meanwhile.
     ReplaceSettings {
         /// The text on which the change is based.
@@ -59,14 +61,20 @@ impl ReferenceChange {
             Self::AddFirm(firm, _)
             | Self::SetFirmRevoked(firm, _)
             | Self::SetFirmLimits(firm, _) => RecordKey::Firm(firm),
-            Self::AddLogin(session, ..) | Self::SetSecret(session, _) => RecordKey::Login(session),
+            Self::AddLogin(session, ..)
+            | Self::SetSecret(session, _)
+            | Self::KeepLogin(session) => RecordKey::Login(session),
             Self::ReplaceSettings { .. } => RecordKey::Settings,
             Self::Import(ref record) => record.get_key(),
         }
     }
 
     /// Returns the record that replaces `current`.
-    fn create_record(self, current: Option<ReferenceRecord>) -> Result<ReferenceRecord, String> {
+    fn create_record(
+        self,
+        reference: &Reference,
+        current: Option<ReferenceRecord>,
+    ) -> Result<ReferenceRecord, String> {
         use ReferenceRecord::{Firm, Listing, Login, Settings};
         let key = self.get_key();
         Ok(match (self, current) {
@@ -103,6 +111,13 @@ impl ReferenceChange {
                 record
             }
             (Self::SetSecret(session, hashes), Some(Login(_, record))) => {
+                Login(session, LoginRecord { hashes, ..record })
+            }
+            (Self::KeepLogin(session), Some(Login(_, record))) => {
+                let hashes = reference.find_suspended_hashes(session);
+                if hashes.is_none() || !record.is_suspended() && record.hashes != hashes {
+                    return Err(format!("{key} is not suspended"));
+                }
                 Login(session, LoginRecord { hashes, ..record })
             }
             (Self::ReplaceSettings { previous, settings }, Some(Settings(current))) => {
@@ -176,7 +191,7 @@ impl Reference {
         let (instrument_counts, mut length) = (self.instrument_counts.clone(), 0);
         let apply_change = |change: ReferenceChange, current: Option<_>, writes: &mut Vec<_>| {
             let (key, is_outdated) = (change.get_key(), is_outdated(&change));
-            let record = change.create_record(current.clone()).map_err(ReferenceError)?;
+            let record = change.create_record(self, current.clone()).map_err(ReferenceError)?;
             if is_outdated && current.as_ref() != Some(&record) {
                 let hint =
                     if matches!(key, RecordKey::Login(_)) { " with a new secret" } else { "" };
@@ -300,11 +315,14 @@ impl Reference {
                     return Err(format!("name {name:?} must be one non-empty line"));
                 }
             }
-            ReferenceRecord::Login(_, LoginRecord { firm, .. }) => {
-                if !has_record(RecordKey::Firm(firm)) {
+            ReferenceRecord::Login(_, login @ LoginRecord { firm, hashes }) => {
+                // Release 0.1.0 can have deleted the firm of a stored login.
+                let ends_access = current.is_some() && (hashes.is_none() || login.is_suspended());
+                if !ends_access && !has_record(RecordKey::Firm(firm)) {
                     return Err(format!("firm {firm} does not exist"));
                 }
             }
+            ReferenceRecord::MissingRow(_) => {}
             ReferenceRecord::Settings(ref text) => drop(self.parser.parse_rules(text)?),
         }
         Ok(())

@@ -46,7 +46,9 @@ impl ReferenceEvent {
             ReferenceRecord::Listing(listing) => {
                 listing.is_delisted.then_some(Self::Delisted(listing.instrument.symbol))
             }
-            ReferenceRecord::Instrument(_) | ReferenceRecord::Settings(_) => None,
+            ReferenceRecord::Instrument(_)
+            | ReferenceRecord::MissingRow(_)
+            | ReferenceRecord::Settings(_) => None,
         }
     }
 

@@ -7,12 +7,14 @@
 mod change;
 mod event;
 mod importer;
+mod missing_row;
 mod record;
 mod request;
 
 pub use change::{PreparedChange, ReferenceChange, ReferenceError};
 pub use event::ReferenceEvent;
 pub use importer::Importer;
+pub use missing_row::MissingRow;
 pub use record::{
     FirmLimits, FirmRecord, ListingRecord, RecordKey, ReferenceRecord, StoredRecords,
 };
@@ -236,6 +238,7 @@ impl Reference {
                 affected.sessions.extend(self.logins.replace_page(index, page));
                 return Ok(());
             }
+            ReferenceRecord::MissingRow(_) => {}
             ReferenceRecord::Settings(ref text) => {
                 let protection = self.parser.parse_rules(text)?.protection;
                 let previous = self.protection.replace(protection);

@@ -1,5 +1,6 @@
 //! The records, and their encoding in the control group.
 
+use super::MissingRow;
 use super::event::{EVENT_KEY_PREFIX, ReferenceEvent};
 use crate::logins::{LoginPage, LoginRecord, get_page_index};
 use lotus_placement::Record;
@@ -61,6 +62,8 @@ pub enum ReferenceRecord {
     Listing(ListingRecord),
     /// The text of the venue settings.
     Settings(String),
+    /// A login or an instrument that had no row at the upgrade from format 1.
+    MissingRow(MissingRow),
 }
 
 impl From<Instrument> for ReferenceRecord {
@@ -79,6 +82,7 @@ impl ReferenceRecord {
             Self::Firm(firm, _) => RecordKey::Firm(firm),
             Self::Login(session, _) => RecordKey::Login(session),
             Self::Settings(_) => RecordKey::Settings,
+            Self::MissingRow(row) => row.get_key(),
         }
     }
 
@@ -93,6 +97,10 @@ impl ReferenceRecord {
 pub enum RecordKey {
     /// An instrument.
     Instrument(Symbol),
+    /// A [`MissingRow::Instrument`].
+    MissingInstrumentRow(Symbol),
+    /// A [`MissingRow::Login`].
+    MissingLoginRow(SessionId),
     /// A firm.
     Firm(FirmId),
     /// A login.
@@ -107,6 +115,7 @@ impl RecordKey {
     pub fn get_commit_order(self) -> impl Ord + use<> {
         match self {
             Self::Instrument(_) | Self::Firm(_) => (0, self),
+            Self::MissingInstrumentRow(_) | Self::MissingLoginRow(_) => (0, self),
             Self::Login(session) => (get_page_index(session), self),
             Self::Settings => (u16::MAX, self),
         }
@@ -116,6 +125,10 @@ impl RecordKey {
     pub(super) fn format_stored_key(self) -> String {
         match self {
             Self::Instrument(symbol) => format!("{KEY_PREFIX}instrument/{symbol}"),
+            Self::MissingInstrumentRow(symbol) => {
+                format!("{KEY_PREFIX}missing-instrument/{symbol}")
+            }
+            Self::MissingLoginRow(session) => format!("{KEY_PREFIX}missing-login/{session}"),
             Self::Firm(firm) => format!("{KEY_PREFIX}firm/{firm}"),
             Self::Login(session) => format!("{PAGE_KEY_PREFIX}{}", get_page_index(session)),
             Self::Settings => format!("{KEY_PREFIX}settings"),
@@ -127,6 +140,10 @@ impl fmt::Display for RecordKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Instrument(symbol) => write!(formatter, "instrument {symbol}"),
+            Self::MissingInstrumentRow(symbol) => write!(formatter, "the missing row of {symbol}"),
+            Self::MissingLoginRow(session) => {
+                write!(formatter, "the missing row of session {session}")
+            }
             Self::Firm(firm) => write!(formatter, "firm {firm}"),
             Self::Login(session) => write!(formatter, "session {session}"),
             Self::Settings => formatter.write_str("the settings"),

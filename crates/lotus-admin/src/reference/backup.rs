@@ -9,7 +9,7 @@ use super::samples::load_operator_files;
 use super::{Directory, ReferenceFiles};
 use crate::read_json;
 use anyhow::{Context, Result};
-use lotus_access::ReferenceRecord;
+use lotus_access::{MissingRow, ReferenceRecord, SecretHashes};
 use lotus_config::{
     ClusterConfig, Credential, Settings, Transaction, WriteMode, read_firms, read_instruments,
     read_login_rows, write_file,
@@ -63,6 +63,21 @@ pub fn read_reference_records(path: &Path) -> Result<Vec<ReferenceRecord>> {
         .with_context(|| format!("cannot parse {}", path.display()))
 }
 
+/// Adds each [`MissingRow`] of `records`. Only a backup of format 1 has active records without `rows`.
+fn suspend_records_without_rows(records: &mut Vec<ReferenceRecord>, rows: &Directory) {
+    let (mut backup, mut missing_rows) = (Directory::default(), Vec::new());
+    backup.extend(records.iter().cloned());
+    for record in records.iter_mut() {
+        if backup.is_active(record) && rows.find_record(record.get_key()).is_none() {
+            missing_rows.extend(MissingRow::from_record(record));
+            if let ReferenceRecord::Login(_, login) = record {
+                login.hashes = Some(SecretHashes::SUSPENDED);
+            }
+        }
+    }
+    records.extend(missing_rows.into_iter().map(ReferenceRecord::MissingRow));
+}
+
 /// Returns as locked each login of `files` for which the logins file at `path` has another secret
 /// or no row.
 fn lock_disputed_logins(files: &ReferenceFiles, path: &Path) -> Result<Vec<ReferenceRecord>> {
@@ -70,9 +85,11 @@ fn lock_disputed_logins(files: &ReferenceFiles, path: &Path) -> Result<Vec<Refer
     let credentials =
         BTreeMap::from_iter(other_rows.iter().map(|row| (row.session, row.credential)));
     let disputed_rows = files.logins.iter().flatten().filter(|row| {
-        credentials.get(&row.session).is_none_or(|&other| {
-            other != Credential::ABSENT && compute_hashes(other) != compute_hashes(row.credential)
-        })
+        compute_hashes(row.credential) != SecretHashes::SUSPENDED
+            && credentials.get(&row.session).is_none_or(|&other| {
+                other != Credential::ABSENT
+                    && compute_hashes(other) != compute_hashes(row.credential)
+            })
     });
     Ok(disputed_rows.map(|row| create_locked_login(row.session, row.firm)).collect())
 }
@@ -86,6 +103,9 @@ fn describe_differences(backup: &Directory, restored: &Directory) -> Vec<String>
             ReferenceRecord::Login(_, login) if login.is_locked() => {
                 "locked until `lotus admin replace-secret`, because the backup disagrees with the \
                  logins file of this cluster or of the original one"
+            }
+            ReferenceRecord::Login(_, login) if login.is_suspended() => {
+                "suspended until `lotus admin keep-login`, because release 0.1.0 had no row for it"
             }
             _ if previous == Some(record) => continue,
             _ if previous.is_none() => "added, because the files have it and the backup does not",
@@ -118,6 +138,7 @@ impl BackupReference {
             firms: Some(read_firms(&firms)?),
             logins: Some(read_login_rows(&logins, None, |_| None)?),
         };
+        suspend_records_without_rows(&mut records, &files.create_directory());
         files.update_rows(records.iter());
         records.extend(files.add_missing_firms());
         if let Some(path) = original_logins_file {

@@ -57,6 +57,7 @@ impl Directory {
                 let firm = self.find_record(RecordKey::Firm(login.firm));
                 login.hashes.is_some() && firm.is_none_or(|firm| self.is_active(firm))
             }
+            ReferenceRecord::MissingRow(_) => false,
             ReferenceRecord::Instrument(_) | ReferenceRecord::Settings(_) => true,
         }
     }

@@ -148,7 +148,7 @@ impl ReferenceFiles {
             RecordKey::Instrument(_) => self.instruments.is_some(),
             RecordKey::Firm(_) => self.firms.is_some(),
             RecordKey::Login(_) => self.logins.is_some(),
-            RecordKey::Settings => false,
+            _ => false,
         }
     }
 
@@ -207,7 +207,7 @@ impl ReferenceFiles {
             let needs_row = self.has_file(key)
                 && deactivate_record(record.clone()).is_some_and(|inactive| inactive != *record);
             if needs_row && !keys.contains(&key) {
-                differences.extend(describe_missing_row(key));
+                differences.extend(describe_missing_row(directory, record));
             }
         }
         Ok(differences)
@@ -396,6 +396,9 @@ fn find_restore_command(record: &ReferenceRecord) -> Option<(&'static str, &'sta
         ReferenceRecord::Login(_, login) if login.hashes.is_none() => {
             Some(("revoked", "replace-secret"))
         }
+        ReferenceRecord::Login(_, login) if login.is_suspended() => {
+            Some(("suspended", "keep-login"))
+        }
         ReferenceRecord::Login(_, login) if login.is_locked() => Some(("locked", "replace-secret")),
         _ => None,
     }
@@ -480,13 +483,26 @@ fn describe_listing(ListingRecord { instrument, reference_price, .. }: &ListingR
     )
 }
 
-fn describe_missing_row(key: RecordKey) -> Option<Difference> {
+fn describe_missing_row(directory: &Directory, record: &ReferenceRecord) -> Option<Difference> {
+    let key = record.get_key();
     let change = match key {
         RecordKey::Instrument(symbol) => ReferenceChange::DelistInstrument(symbol),
         RecordKey::Firm(firm) => ReferenceChange::SetFirmRevoked(firm, true),
         RecordKey::Login(session) => ReferenceChange::SetSecret(session, None),
-        RecordKey::Settings => return None,
+        _ => return None,
     };
-    let description = format!("{key} is not in the file, but active in the venue");
+    let was_missing =
+        |symbol| directory.find_record(RecordKey::MissingInstrumentRow(symbol)).is_some();
+    let state = match (key, find_restore_command(record)) {
+        (_, Some((state, command))) => {
+            format!("{state} in the venue until `lotus admin {command}`")
+        }
+        (RecordKey::Instrument(symbol), _) if was_missing(symbol) => {
+            "listed in the venue; the upgrade from 0.1.0 halted it until `lotus admin resume`"
+                .into()
+        }
+        _ => "active in the venue".into(),
+    };
+    let description = format!("{key} is not in the file, but {state}");
     Some(Difference { description, change: Ok(change) })
 }

@@ -2,6 +2,7 @@
 //! the partitions that it leads. Each activation does one bounded piece of that.
 
 mod days;
+mod deleted_rows;
 mod outages;
 mod partitions;
 mod sessions;

@@ -3,22 +3,21 @@
 //! A ledger stores the version that it reflects, and a leader proposes only later records. A leader
 //! whose records are older therefore reverts nothing.
 
+use super::deleted_rows::{delist_unrecorded_instruments, remove_deleted_rows};
 use super::{COMMIT_POLL_INTERVAL, POLL_INTERVAL};
 use lotus_access::{
     ListingRecord, PartitionChanges, RecordKey, Reference, ReferenceEvent, ReferenceRecord,
 };
-use lotus_ledger::{
-    Attach, AttachBatch, Command, Ledger, Listing, Login, ProtectionCommand, SessionRecord,
-};
+use lotus_ledger::{Command, Ledger, Listing, ProtectionCommand};
 use lotus_partition::Partitions;
 use lotus_runtime::Time;
-use lotus_types::{DisconnectPolicy, FirmId, PartitionId, Timestamp};
+use lotus_types::{FirmId, PartitionId, Timestamp};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// The sessions that one command revokes, or one activation examines.
-const SESSION_BATCH_LENGTH: usize = 512;
+pub(super) const SESSION_BATCH_LENGTH: usize = 512;
 
 /// The progress in one term of one partition.
 struct Progress {
@@ -250,7 +249,9 @@ impl PartitionUpdater {
                     let (changes, _) = reference.list_schedule_changes(change_time);
                     add_command(ProtectionCommand::ChangeSettings(text.into(), changes));
                 }
-                ReferenceRecord::Instrument(_) | ReferenceRecord::Login(..) => {}
+                ReferenceRecord::Instrument(_)
+                | ReferenceRecord::MissingRow(_)
+                | ReferenceRecord::Login(..) => {}
             }
         }
         for sessions in revoked_sessions.chunks(SESSION_BATCH_LENGTH) {
@@ -266,58 +267,4 @@ fn create_revocations(firm: FirmId, ledger: &Ledger) -> impl Iterator<Item = Pro
         let end = Some(start + SESSION_BATCH_LENGTH as u32).filter(|&end| end <= session_count);
         ProtectionCommand::RevokeFirm(firm, start..end.unwrap_or(u32::MAX))
     })
-}
-
-/// In format 1, a session whose row had another firm moved there at its next login. An auxiliary
-/// attach does that, and leaves its orders and their cancel on disconnect as they are.
-fn create_move(record: &SessionRecord, firm: FirmId) -> Command {
-    let login = Login { epoch: record.get_login().epoch.saturating_add(1), token: 0 };
-    let (session, policy) = (record.session, DisconnectPolicy::Auxiliary);
-    let attaches = vec![Attach { session, firm, login, policy, last_report_number: 0 }];
-    Command::Attach(record.get_gateway(), AttachBatch { serials: 0..0, attaches })
-}
-
-/// In format 1, deleting a row from the files left its orders in the book. This cancels them before
-/// the partition first trades under the control group's settings. Returns the next cursor.
-fn remove_deleted_rows(
-    reference: &Reference,
-    ledger: &Ledger,
-    cursor: usize,
-    commands: &mut Vec<Command>,
-) -> Option<usize> {
-    let mut sessions = Vec::new();
-    let next_cursor = ledger.sessions.scan_records(cursor, SESSION_BATCH_LENGTH, |record| {
-        let (session, firm) = (record.session, ledger.sessions.get_firm(record.session));
-        match reference.logins.find_record(session) {
-            Some(login) if login.firm == firm => return,
-            Some(login) => {
-                tracing::warn!(%session, from = %firm, to = %login.firm, "moving a session to another firm");
-                return commands.push(create_move(record, login.firm));
-            }
-            None if record.open_order_count == 0 => return,
-            None => tracing::warn!(%session, "canceling the orders of a deleted login"),
-        }
-        sessions.push(session);
-    });
-    if !sessions.is_empty() {
-        commands.push(Command::Protection(ProtectionCommand::Revoke(sessions.into())));
-    }
-    if next_cursor.is_none() {
-        delist_unrecorded_instruments(reference, ledger, commands);
-    }
-    next_cursor
-}
-
-/// Delists the instruments whose rows were deleted, or whose records a forced recovery has discarded.
-fn delist_unrecorded_instruments(
-    reference: &Reference,
-    ledger: &Ledger,
-    commands: &mut Vec<Command>,
-) {
-    for symbol in ledger.get_instruments().iter().map(|instrument| instrument.symbol) {
-        if reference.find_record(RecordKey::Instrument(symbol)).is_none() {
-            tracing::warn!(%symbol, "delisting a deleted instrument");
-            commands.push(Command::Protection(ProtectionCommand::Delist(symbol)));
-        }
-    }
 }

@@ -62,9 +62,10 @@ pub fn run(command: Command) -> Result<()> {
         Command::Logins(_) => {
             for record in directory.iterate_records() {
                 let ReferenceRecord::Login(session, login) = record else { continue };
-                let state = match login.is_locked() {
-                    true => "locked",
-                    false => format_state(!directory.is_active(record)),
+                let state = match login {
+                    _ if login.is_locked() => "locked",
+                    _ if login.is_suspended() => "suspended",
+                    _ => format_state(!directory.is_active(record)),
                 };
                 rows.push(json!({ "session": session, "firm": login.firm, "state": state }));
             }

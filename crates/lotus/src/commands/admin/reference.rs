@@ -82,6 +82,8 @@ pub enum Command {
     },
     /// Refuse a login, close its connections and cancel its orders
     RevokeLogin(LoginArguments),
+    /// Accept a login that the upgrade from 0.1.0 has suspended, with its former secret
+    KeepLogin(LoginArguments),
     /// Print all instruments, firms and logins as JSON, with hashes of the secrets
     ExportReference(Target),
     /// Add or replace the records that export-reference printed; an existing login keeps its secret
@@ -212,6 +214,9 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::RevokeLogin(LoginArguments { session, target }) => {
             (target, ReferenceChange::SetSecret(SessionId(session), None))
+        }
+        Command::KeepLogin(LoginArguments { session, target }) => {
+            (target, ReferenceChange::KeepLogin(SessionId(session)))
         }
         Command::ExportReference(target) => {
             let directory = Directory::fetch_with_logins(&target.load_config()?)?;

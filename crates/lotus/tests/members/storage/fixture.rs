@@ -130,6 +130,10 @@ fn check_fixture(path: &Path) {
     let venue = Venue::open(temporary_directory);
     assert_eq!(list_levels(&venue.run_command("book AAPL --json", 0)), BOOK);
     venue.assert_output("order status AAPL 1 --session 3", 1, "the secret is wrong");
+    if path.ends_with("format-1.tar.gz") {
+        // Release 0.1.0 wrote no row for an added login.
+        venue.run_command("admin keep-login 70", 0);
+    }
     let login = format!("--session 70 --secret-file {}/70.secret {RETRIES}", directory.display());
     venue.assert_output(&format!("order new buy NEW 10 5 {login}"), 3, "halted");
     venue.run_command(&format!("order new buy AAPL 501 100 {login}"), 3);

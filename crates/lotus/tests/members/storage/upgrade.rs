@@ -219,6 +219,7 @@ fn refuses_a_secret_that_release_0_1_0_replaced_and_never_logged() {
         Venue::open(extract_cluster("crates/lotus/tests/histories/format-1-deleted-rows.tar.gz"));
     let path = venue.directory.path().join("logins.csv");
     let text = fs::read_to_string(&path).unwrap();
+    venue.run_command("admin keep-login 3", 0);
     // All sessions started with the same secret.
     let (_, secret) = text.trim_end().rsplit_once(',').unwrap();
     fs::write(path, format!("{text}3,3,{secret}\n")).unwrap();
@@ -237,12 +238,41 @@ fn refuses_a_secret_that_release_0_1_0_replaced_and_never_logged() {
 /// Release 0.1.0 replaced the secret of session 3 and changed the tick size of `OLD`. Each has one
 /// resting order, and their rows were deleted from the files after the stop.
 #[test]
-#[should_panic(expected = "the orders of deleted rows are open")]
-fn known_issue_upgrade_keeps_deleted_rows() {
+fn trades_no_order_of_a_stored_record_without_a_row_until_the_operator_decides() {
     let venue =
         Venue::open(extract_cluster("crates/lotus/tests/histories/format-1-deleted-rows.tar.gz"));
+    let create_sale = |symbol| format!("order new sell {symbol} 1 1 {RETRIES}");
 
-    let text = venue.run_operator_command("admin orders", 0);
+    venue.assert_output("admin logins", 0, "\n3,3,suspended\n");
+    venue.wait_for_status(|status| {
+        let text = status.nodes[0].warnings.concat();
+        text.contains("session 3 is not in the file, but suspended")
+            && text.contains("0.1.0 halted it")
+    });
+    for symbol in ["AAPL", "OLD"] {
+        venue.assert_output(&create_sale(symbol), 3, "halted");
+    }
+    assert!(venue.run_operator_command("admin orders", 0).contains("2 of 2 open orders"));
 
-    assert!(text.contains("0 of 0 open orders"), "the orders of deleted rows are open: {text}");
+    venue.run_command("admin revoke-login 3", 0);
+    venue.assert_output("admin keep-login 3", 1, "session 3 is not suspended");
+    venue.run_operator_command("admin resume --all", 0);
+    venue.run_command(&format!("order new buy AAPL 1 1 {RETRIES}"), 0);
+    venue.assert_output(&create_sale("OLD"), 3, "halted");
+}
+
+#[test]
+fn suspends_a_login_without_a_row_also_after_a_restore_of_format_1() {
+    let directory = extract_cluster("crates/lotus/tests/fixtures/format-1.tar.gz");
+    let (root, restored) = (directory.path().display().to_string(), tempfile::tempdir().unwrap());
+    let output = run_lotus(&format!("restore --from {root}/backup"), restored.path(), 0);
+    assert!(output.contains("session 70: suspended"), "{output}");
+    let query =
+        format!("order status AAPL 1 --session 70 --secret-file {root}/70.secret {RETRIES}");
+
+    for venue in [restored, directory].into_iter().map(Venue::open) {
+        venue.assert_output(&query, 1, "the secret is wrong");
+        venue.run_command("admin keep-login 70", 0);
+        venue.assert_output(&query, 3, "no live order");
+    }
 }
