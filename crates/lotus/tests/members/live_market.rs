@@ -90,7 +90,7 @@ fn lists_traces_and_cancels_a_fix_order_by_its_names() {
     assert_eq!(query("orders --firm 2")["orders"], expected);
     assert_eq!(query("orders --session 1 --symbol AAPL")["orders"][0]["order_id"], "7");
     assert!(venue.run_operator_command("admin orders --limit 1", 0).contains("1 of 2 open orders"));
-    assert!(venue.run_operator_command("admin orders --symbol aapl", 1).contains("not listed"));
+    assert!(venue.run_operator_command("admin orders --symbol APPL", 1).contains("not listed"));
 
     venue.run_operator_command("admin cancel-order AAPL second --session 1", 1);
     venue.run_operator_command("admin cancel-order AAPL second --session 2", 0);
