@@ -122,8 +122,8 @@ pub enum FieldProblem {
     /// The value is not of the field's type.
     #[error("has an incorrect format")]
     Malformed,
-    /// The field would change an order in a way that the venue does not implement.
-    #[error("is not supported")]
+    /// The field would change a request in a way that the venue does not implement.
+    #[error("or its value is not supported")]
     Unsupported,
     /// A CompID differs from the session's.
     #[error("is not the CompID of this session")]
@@ -157,7 +157,7 @@ impl FieldProblem {
     }
 }
 
-/// The cause of a session-level `Reject`. It omits the value, which may be a secret.
+/// The cause of a rejection. It omits the value, which may be a secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("tag {tag} {problem}")]
 pub struct FieldError {

@@ -35,6 +35,16 @@ pub struct Writer {
 }
 
 impl Writer {
+    /// Returns a message whose body is sent later, under a new header.
+    pub(crate) fn create_frame(
+        message_type: &str,
+        write_body: impl FnOnce(&mut Self),
+    ) -> Box<[u8]> {
+        let mut writer = Self::default();
+        write_body(writer.start_message(message_type).put_time(tag::SENDING_TIME, Timestamp(0)));
+        writer.finish_message().into()
+    }
+
     pub(crate) fn start_message(&mut self, message_type: &str) -> &mut Self {
         self.bytes.clear();
         self.bytes.extend_from_slice(&[SOH; PREFIX_CAPACITY]);

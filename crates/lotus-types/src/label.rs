@@ -91,6 +91,14 @@ pub enum RequestKind {
     ListInstrument,
     /// One partition's part of a mass status request in all instruments.
     ListAll,
+    /// A cancel or replace that the gateway rejects. It is logged as a status request, because the
+    /// rejection must have the order's status.
+    Unsupported {
+        /// Whether it is a replace.
+        is_replace: bool,
+        /// The FIX field that the venue cannot obey.
+        tag: u32,
+    },
 }
 
 impl RequestKind {

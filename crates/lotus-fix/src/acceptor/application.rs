@@ -8,7 +8,7 @@ use super::member_clock::{MIN_ORDER_LIFETIME, MemberClock};
 use super::report_log::ReportLog;
 use super::request_ids::RequestIds;
 use super::requests::{DecodedRequest, decode_request};
-use super::resend::ResendQueue;
+use super::resend::{ResendQueue, copy_body, parse_stored_frame};
 use super::restatements::Restatements;
 use super::store::{StoreLink, StoredMessage};
 use super::summaries::Summaries;
@@ -16,7 +16,7 @@ use super::{Effect, LOGOUT_TIMEOUT, LabeledRequest, Logon, REPLAY_COMPLETE_ID, S
 use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, TEST_REQUEST,
 };
-use crate::{Disconnect, FieldError, Output, Received, SECOND, Writer, tag};
+use crate::{Disconnect, FieldError, Message, Output, Received, SECOND, Writer, tag};
 use lotus_types::{OrderId, PartitionId, RefuseReason, Request, RequestId, Symbol, Timestamp};
 use std::ops::Range;
 
@@ -189,6 +189,17 @@ impl Application {
         }
     }
 
+    /// Sends the body of `message` as a response that is no report.
+    pub fn send_prepared_response(
+        &mut self,
+        sender: &mut Sender,
+        message: &Message,
+        is_resend: bool,
+    ) {
+        let header = (message.get_type(), Delivery { is_report: false, is_resend });
+        self.send_response(sender, header, |writer| copy_body(message, writer));
+    }
+
     pub fn handle_message(
         &mut self,
         sender: &mut Sender,
@@ -297,7 +308,8 @@ impl Application {
     ) -> Result<(), FieldError> {
         let Received { message, number, arrival_time, is_withdrawn } = received;
         self.confirmation.count_message();
-        let Some(DecodedRequest { symbol, action, label }) = decode_request(message, number)?
+        let Some(request @ DecodedRequest { symbol, action, label, .. }) =
+            decode_request(message, number)?
         else {
             self.send_response(sender, (BUSINESS_MESSAGE_REJECT, Delivery::default()), |writer| {
                 writer
@@ -318,6 +330,12 @@ impl Application {
         let native_id = OrderId::parse_native_id(&label.original_client_order_id);
         let refusal = symbol.map(|symbol| Effect::RecordRefusal(symbol, action, native_id));
         let is_possible_resend = message.get_flag(tag::POSS_RESEND)?;
+        let rejection = request.create_rejection(message, self.logon.session, original_time);
+        if let Some(frame) = rejection.as_ref().filter(|_| !request.has_valid_names) {
+            let is_resend = number < self.logon.number;
+            self.send_prepared_response(sender, &parse_stored_frame(frame), is_resend);
+            return Ok(());
+        }
         let omitted_requests = self.checkpoint.omitted_requests;
         let create_resent = |may_be_in_flight: bool, recorded| ResentRequest {
             label,
@@ -327,6 +345,8 @@ impl Application {
                 || may_be_in_flight
                 || omitted_requests.may_contain(number, original_time),
             may_be_in_flight,
+            // An earlier release may have ignored the field and executed the original.
+            rejection: rejection.clone(),
             partition,
             recorded,
         };
@@ -352,10 +372,13 @@ impl Application {
                 self.submitted_requests.may_contain_request(&label, original_time);
             self.answer_resend(sender, create_resent(may_be_in_flight, None));
             sender.effects.extend(refusal);
+        } else if let Some(frame) = &rejection {
+            self.send_prepared_response(sender, &parse_stored_frame(frame), false);
         } else if is_expired {
             self.refuse_request(sender, &label, (RefuseReason::DeadlineExpired, 0), false);
             sender.effects.extend(refusal);
         } else {
+            let (action, label) = request.get_submission();
             let arrival_time = if arrival_time == 0 { sender.output.now } else { arrival_time };
             let send_time = match action.is_cancel() {
                 true => arrival_time,
@@ -374,6 +397,7 @@ impl Application {
                     send_time,
                 })
             }));
+            sender.effects.extend(refusal.filter(|_| request.unsupported_field.is_some()));
         }
         Ok(())
     }

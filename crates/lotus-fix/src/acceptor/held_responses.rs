@@ -3,10 +3,10 @@
 
 use super::Sender;
 use super::application::{Application, Delivery};
-use super::resend::{copy_body, parse_stored_frame};
+use super::resend::parse_stored_frame;
 use crate::message_type::ORDER_MASS_CANCEL_REPORT;
 use crate::{Message, Writer, tag};
-use lotus_types::{ClientOrderId, RequestLabel, Timestamp};
+use lotus_types::{ClientOrderId, RequestLabel};
 use std::collections::{BTreeSet, VecDeque};
 
 /// The held responses that one activation sends.
@@ -73,9 +73,8 @@ impl Application {
             let header = (message_type, Delivery { is_report: false, is_resend });
             return self.send_response(sender, header, write_body);
         }
-        let writer = &mut Writer::default();
-        write_body(writer.start_message(message_type).put_time(tag::SENDING_TIME, Timestamp(0)));
-        self.held_responses.hold_message(&parse_stored_frame(writer.finish_message()), is_resend);
+        let frame = Writer::create_frame(message_type, write_body);
+        self.held_responses.hold_message(&parse_stored_frame(&frame), is_resend);
     }
 
     /// Sends one batch of the held responses, if they are due. Returns whether more are due.
@@ -89,8 +88,7 @@ impl Application {
             if let Some(request) = read_request(&message) {
                 self.held_responses.requests.remove(&request);
             }
-            let header = (message.get_type(), Delivery { is_report: false, is_resend });
-            self.send_response(sender, header, |writer| copy_body(&message, writer));
+            self.send_prepared_response(sender, &message, is_resend);
         }
         !self.held_responses.is_empty()
     }

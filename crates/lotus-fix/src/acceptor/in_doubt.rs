@@ -46,6 +46,8 @@ pub(super) struct ResentRequest {
     pub may_be_omitted: bool,
     /// Whether its original may be a request of this connection that has no outcome yet.
     pub may_be_in_flight: bool,
+    /// The frame that replaces a refusal, because the request has an unsupported field.
+    pub rejection: Option<Box<[u8]>>,
     /// `None` for a request in all instruments.
     pub partition: Option<PartitionId>,
     /// What [`Effect::RecordResend`](super::Effect::RecordResend) has recorded.

@@ -3,6 +3,7 @@
 mod application;
 mod checkpoint;
 mod copies;
+mod field_rules;
 mod held_responses;
 mod in_doubt;
 mod legacy_checkpoint;
@@ -19,6 +20,7 @@ mod responses;
 mod restatements;
 mod store;
 mod summaries;
+mod unsupported;
 
 pub use checkpoint::StoredState;
 pub use logon::{Logon, VENUE_COMP_ID};

@@ -5,6 +5,7 @@ use super::request_bounds::{RequestBounds, get_max_sending_time, get_request_tim
 use super::resend::parse_stored_frame;
 use super::responses::{Response, ResponseId, write_business_reject};
 use super::summaries::has_summary;
+use super::unsupported::convert_to_rejection;
 use super::{Acceptor, AcceptorContext, Sender};
 use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, EXECUTION_REPORT, NEWS, ORDER_MASS_CANCEL_REPORT,
@@ -19,6 +20,8 @@ use std::ops::RangeInclusive;
 impl Acceptor {
     /// Sends the next report of a partition.
     pub fn handle_report(&mut self, context: &mut AcceptorContext, report: &LabeledReport) {
+        let rejection = convert_to_rejection(report);
+        let report = rejection.as_ref().unwrap_or(report);
         self.application.send_report(&mut context.create_sender(&mut self.link), report);
     }
 
@@ -212,10 +215,10 @@ impl Application {
             self.in_doubt.record_outcome(request, has_succeeded, number);
         }
         if self.restatements.record_report(partition, report, labels) {
-            let writer = &mut Writer::default();
-            writer.start_message(EXECUTION_REPORT).put_time(tag::SENDING_TIME, report.timestamp);
-            response.write_execution_report(writer, &report.kind);
-            self.send_restatement(sender, &parse_stored_frame(writer.finish_message()), report_id);
+            let frame = Writer::create_frame(EXECUTION_REPORT, |writer| {
+                response.write_execution_report(writer, &report.kind);
+            });
+            self.send_restatement(sender, &parse_stored_frame(&frame), report_id);
         }
         self.detect_replay_end(partition);
     }

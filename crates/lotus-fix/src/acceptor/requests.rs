@@ -1,41 +1,35 @@
 //! Translates application messages into requests.
 
-use crate::{FieldError, FieldProblem, Message, message_type, tag};
+use super::field_rules::find_unsupported_tag;
+use super::unsupported::check_echoed_lengths;
+use crate::{FieldError, FieldProblem, Message, ParseValue, message_type, tag};
 use lotus_types::{
     Action, CancelScope, ClientOrderId, OrderId, OrderOptions, Price, ProtectionAction, Quantity,
-    RequestKind, RequestLabel, RestatedTerms, Symbol, TimeInForce,
+    RequestKind, RequestLabel, RestatedTerms, Side, Symbol, TimeInForce,
 };
 
-/// Ignoring one of these would enter a different order than the member asked for.
-const UNSUPPORTED_ORDER_TAGS: [u32; 13] = [
-    tag::SYMBOL_SFX,
-    tag::STOP_PX,
-    tag::MIN_QTY,
-    tag::EXPIRE_TIME,
-    tag::CASH_ORDER_QTY,
-    tag::EFFECTIVE_TIME,
-    tag::MATURITY_MONTH_YEAR,
-    tag::STRIKE_PRICE,
-    tag::MAX_SHOW,
-    tag::PEG_OFFSET_VALUE,
-    tag::DISCRETION_INST,
-    tag::EXPIRE_DATE,
-    tag::MATURITY_DATE,
-];
-
+/// If a field is unsupported, a placeholder stands for its value and `action` must not be executed.
 pub(super) struct DecodedRequest {
     /// `None` for a request in all instruments.
     pub symbol: Option<Symbol>,
     pub action: Action,
     pub label: RequestLabel,
+    /// The first well-formed field that the venue cannot obey.
+    pub unsupported_field: Option<FieldError>,
+    /// Whether the scope, the symbol and the ids are ones that an executed request can have.
+    pub has_valid_names: bool,
 }
 
 /// Returns the `MsgType` of a request.
 pub(super) fn get_message_type(kind: RequestKind) -> &'static str {
     match kind {
         RequestKind::New(_) => message_type::NEW_ORDER_SINGLE,
-        RequestKind::Cancel => message_type::ORDER_CANCEL_REQUEST,
-        RequestKind::Replace(_) => message_type::ORDER_CANCEL_REPLACE_REQUEST,
+        RequestKind::Cancel | RequestKind::Unsupported { is_replace: false, .. } => {
+            message_type::ORDER_CANCEL_REQUEST
+        }
+        RequestKind::Replace(_) | RequestKind::Unsupported { is_replace: true, .. } => {
+            message_type::ORDER_CANCEL_REPLACE_REQUEST
+        }
         RequestKind::Status => message_type::ORDER_STATUS_REQUEST,
         RequestKind::ListInstrument | RequestKind::ListAll => {
             message_type::ORDER_MASS_STATUS_REQUEST
@@ -46,133 +40,231 @@ pub(super) fn get_message_type(kind: RequestKind) -> &'static str {
     }
 }
 
-fn reject_value<T>(tag: u32) -> Result<T, FieldError> {
-    Err(FieldError { tag, problem: FieldProblem::OutOfRange })
-}
-
-/// Returns `None` if the venue does not support the type of `message`.
+/// Returns `None` if the venue does not support the type of `message`. Fails if it is malformed.
 pub(super) fn decode_request(
     message: &Message,
     message_number: u32,
 ) -> Result<Option<DecodedRequest>, FieldError> {
-    let kind = match message.get_type() {
-        message_type::NEW_ORDER_SINGLE => RequestKind::New(message.get_field(tag::ORDER_QTY)?),
-        message_type::ORDER_CANCEL_REQUEST => RequestKind::Cancel,
-        message_type::ORDER_CANCEL_REPLACE_REQUEST => {
-            let OrderOptions { display_quantity, is_post_only, .. } = decode_options(message)?;
-            let time_in_force = message.find_field(tag::TIME_IN_FORCE)?;
-            RequestKind::Replace(RestatedTerms { time_in_force, display_quantity, is_post_only })
-        }
-        message_type::ORDER_STATUS_REQUEST => RequestKind::Status,
-        message_type::ORDER_MASS_STATUS_REQUEST => {
-            match message.get_field(tag::MASS_STATUS_REQ_TYPE)? {
-                "1" => RequestKind::ListInstrument,
-                "7" => RequestKind::ListAll,
-                _ => return reject_value(tag::MASS_STATUS_REQ_TYPE),
-            }
-        }
-        message_type::ORDER_MASS_CANCEL_REQUEST => {
-            match message.get_field(tag::MASS_CANCEL_REQUEST_TYPE)? {
-                "1" => RequestKind::CancelInstrument,
-                "7" => RequestKind::CancelAll,
-                _ => return reject_value(tag::MASS_CANCEL_REQUEST_TYPE),
-            }
-        }
-        other => {
-            return match other.as_bytes() {
-                [b'0'..=b'9' | b'A'..=b'Z' | b'a'..=b'z']
-                | [b'A', b'A'..=b'Z']
-                | [b'B', b'A'..=b'H'] => Ok(None),
-                _ => Err(FieldError { tag: tag::MSG_TYPE, problem: FieldProblem::UnknownType }),
-            };
-        }
-    };
+    let reader = &mut FieldReader { message, unsupported_field: None };
+    let Some(kind) = reader.read_kind()? else { return Ok(None) };
     let id_tag = if kind.is_mass_status() { tag::MASS_STATUS_REQ_ID } else { tag::CL_ORD_ID };
-    let label = RequestLabel {
+    let symbol = match kind.covers_all_partitions() {
+        true => None,
+        false => reader.read_required(tag::SYMBOL)?,
+    };
+    let original_client_order_id = match kind {
+        RequestKind::Cancel | RequestKind::Replace(_) => {
+            reader.read_required(tag::ORIG_CL_ORD_ID)?
+        }
+        _ => None,
+    };
+    let client_order_id = reader.read_required(id_tag)?.unwrap_or_default();
+    let has_valid_names = reader.unsupported_field.is_none();
+    let mut label = RequestLabel {
         kind,
         message_number,
-        side: message.find_field(tag::SIDE)?,
-        client_order_id: message.get_field(id_tag)?,
+        side: reader.read_side()?,
+        client_order_id,
         original_client_order_id: match kind {
-            RequestKind::Cancel | RequestKind::Replace(_) => {
-                message.get_field(tag::ORIG_CL_ORD_ID)?
+            RequestKind::Status => reader.read_optional(tag::ORD_STATUS_REQ_ID)?,
+            _ => original_client_order_id,
+        }
+        .unwrap_or(ClientOrderId::new()),
+        account: reader.read_optional(tag::ACCOUNT)?.unwrap_or_default(),
+    };
+    if let Some(tag) = find_unsupported_tag(message, kind) {
+        reader.reject_field(tag, FieldProblem::Unsupported);
+    }
+    let action = reader.read_action(&mut label)?;
+    let unsupported_field = reader.unsupported_field;
+    if unsupported_field.is_some() {
+        check_echoed_lengths(message)?;
+    }
+    Ok(Some(DecodedRequest { symbol, action, label, unsupported_field, has_valid_names }))
+}
+
+/// Fails for a malformed field. It records an unsupported one, and reads that as `None`.
+struct FieldReader<'a, 'b> {
+    message: &'a Message<'b>,
+    unsupported_field: Option<FieldError>,
+}
+
+impl<'b> FieldReader<'_, 'b> {
+    fn reject_field(&mut self, tag: u32, problem: FieldProblem) {
+        self.unsupported_field.get_or_insert(FieldError { tag, problem });
+    }
+
+    fn record_unsupported<T>(
+        &mut self,
+        result: Result<Option<T>, FieldError>,
+    ) -> Result<Option<T>, FieldError> {
+        use FieldProblem::{OutOfRange, TooLong, TooPrecise};
+        if let Err(FieldError {
+            tag,
+            problem: problem @ (OutOfRange | TooLong(_) | TooPrecise(_)),
+        }) = result
+        {
+            self.reject_field(tag, problem);
+            return Ok(None);
+        }
+        result
+    }
+
+    fn read_optional<T: ParseValue<'b>>(&mut self, tag: u32) -> Result<Option<T>, FieldError> {
+        self.record_unsupported(self.message.find_field(tag))
+    }
+
+    fn read_required<T: ParseValue<'b>>(&mut self, tag: u32) -> Result<Option<T>, FieldError> {
+        self.record_unsupported(self.message.get_field(tag).map(Some))
+    }
+
+    /// Fails unless the value is one of the dictionary's `codes`, which a rejection can repeat.
+    fn read_code(&self, tag: u32, codes: &[u8]) -> Result<u8, FieldError> {
+        match *self.message.get_field::<&str>(tag)?.as_bytes() {
+            [code] if codes.contains(&code) => Ok(code),
+            _ => Err(FieldError { tag, problem: FieldProblem::OutOfRange }),
+        }
+    }
+
+    fn read_side(&mut self) -> Result<Option<Side>, FieldError> {
+        let side = self.message.find_field(tag::SIDE);
+        if side.is_err() {
+            self.read_code(tag::SIDE, b"3456789ABCDEFG")?;
+        }
+        self.record_unsupported(side)
+    }
+
+    /// Returns whether a mass request is for one instrument.
+    fn read_scope(&mut self, tag: u32, codes: &[u8]) -> Result<bool, FieldError> {
+        let code = self.read_code(tag, codes)?;
+        if !matches!(code, b'1' | b'7') {
+            self.reject_field(tag, FieldProblem::OutOfRange);
+        }
+        Ok(code == b'1')
+    }
+
+    /// The contents of the kind are placeholders until `read_action`.
+    fn read_kind(&mut self) -> Result<Option<RequestKind>, FieldError> {
+        Ok(Some(match self.message.get_type() {
+            message_type::NEW_ORDER_SINGLE => RequestKind::New(Quantity(0)),
+            message_type::ORDER_CANCEL_REQUEST => RequestKind::Cancel,
+            message_type::ORDER_CANCEL_REPLACE_REQUEST => RequestKind::Replace(Default::default()),
+            message_type::ORDER_STATUS_REQUEST => RequestKind::Status,
+            message_type::ORDER_MASS_STATUS_REQUEST => {
+                match self.read_scope(tag::MASS_STATUS_REQ_TYPE, b"12345678")? {
+                    true => RequestKind::ListInstrument,
+                    false => RequestKind::ListAll,
+                }
             }
-            RequestKind::Status => message.find_field(tag::ORD_STATUS_REQ_ID)?.unwrap_or_default(),
-            _ => ClientOrderId::new(),
-        },
-        account: match kind {
-            RequestKind::ListInstrument
-            | RequestKind::ListAll
-            | RequestKind::CancelInstrument
-            | RequestKind::CancelAll => Default::default(),
-            _ => message.find_field(tag::ACCOUNT)?.unwrap_or_default(),
-        },
-    };
-    let symbol =
-        (!kind.covers_all_partitions()).then(|| message.get_field(tag::SYMBOL)).transpose()?;
-    Ok(Some(DecodedRequest { symbol, action: decode_action(message, &label)?, label }))
-}
-
-fn decode_action(message: &Message, label: &RequestLabel) -> Result<Action, FieldError> {
-    let get_own_id = || OrderId::from_client_order_id(&label.client_order_id);
-    let get_original_id = || OrderId::from_client_order_id(&label.original_client_order_id);
-    let side = label.side.ok_or(FieldError { tag: tag::SIDE, problem: FieldProblem::Missing });
-    Ok(match label.kind {
-        RequestKind::New(quantity) => Action::New {
-            order_id: get_own_id(),
-            side: side?,
-            price: decode_price(message)?,
-            quantity,
-            time_in_force: message.find_field(tag::TIME_IN_FORCE)?.unwrap_or(TimeInForce::Day),
-            options: decode_options(message)?,
-        },
-        RequestKind::Cancel => Action::Cancel { order_id: get_original_id(), side: side? },
-        RequestKind::Replace(_) => Action::Replace {
-            order_id: get_original_id(),
-            new_order_id: get_own_id(),
-            side: side?,
-            price: decode_price(message)?.map_or(reject_value(tag::ORD_TYPE), Ok)?,
-            quantity: message.get_field(tag::ORDER_QTY)?,
-        },
-        RequestKind::ListInstrument | RequestKind::ListAll => {
-            Action::Protection(ProtectionAction::MassStatus { side: label.side })
-        }
-        RequestKind::Status => {
-            Action::Protection(ProtectionAction::OrderStatus { order_id: get_own_id() })
-        }
-        RequestKind::CancelInstrument | RequestKind::CancelAll => {
-            let scope = CancelScope::Session;
-            Action::Protection(ProtectionAction::MassCancel { scope, side: label.side })
-        }
-    })
-}
-
-/// Returns the limit price, or `None` for a market order.
-fn decode_price(message: &Message) -> Result<Option<Price>, FieldError> {
-    let mut tags = message.iterate_fields().map(|(tag, _)| tag);
-    if let Some(tag) = tags.find(|tag| UNSUPPORTED_ORDER_TAGS.contains(tag)) {
-        return Err(FieldError { tag, problem: FieldProblem::Unsupported });
+            message_type::ORDER_MASS_CANCEL_REQUEST => {
+                match self.read_scope(tag::MASS_CANCEL_REQUEST_TYPE, b"1234567")? {
+                    true => RequestKind::CancelInstrument,
+                    false => RequestKind::CancelAll,
+                }
+            }
+            other => {
+                return match other.as_bytes() {
+                    [b'0'..=b'9' | b'A'..=b'Z' | b'a'..=b'z']
+                    | [b'A', b'A'..=b'Z']
+                    | [b'B', b'A'..=b'H'] => Ok(None),
+                    _ => Err(FieldError { tag: tag::MSG_TYPE, problem: FieldProblem::UnknownType }),
+                };
+            }
+        }))
     }
-    match (message.get_field(tag::ORD_TYPE)?, message.find_field(tag::PRICE)?) {
-        ("1", None | Some(Price(0))) => Ok(None),
-        ("1", Some(_)) => reject_value(tag::PRICE),
-        ("2", None) => Err(FieldError { tag: tag::PRICE, problem: FieldProblem::Missing }),
-        ("2", price) => Ok(price),
-        _ => reject_value(tag::ORD_TYPE),
-    }
-}
 
-fn decode_options(message: &Message) -> Result<OrderOptions, FieldError> {
-    let is_post_only = match message.find_field(tag::EXEC_INST)? {
-        None => false,
-        Some("6") => true,
-        Some(_) => return reject_value(tag::EXEC_INST),
-    };
-    // Elsewhere a MaxFloor of 0 hides an order, so it must not display all of it here.
-    let display_quantity = match message.find_field(tag::MAX_FLOOR)? {
-        None => 0,
-        Some(Quantity(quantity @ 1..=0xffff_ffff)) => quantity as u32,
-        Some(_) => return reject_value(tag::MAX_FLOOR),
-    };
-    Ok(OrderOptions { display_quantity, is_post_only, ..OrderOptions::NONE })
+    fn read_action(&mut self, label: &mut RequestLabel) -> Result<Action, FieldError> {
+        let get_own_id = || OrderId::from_client_order_id(&label.client_order_id);
+        let get_original_id = || OrderId::from_client_order_id(&label.original_client_order_id);
+        let message = self.message;
+        let get_side = || match label.side {
+            Some(side) => Ok(side),
+            None => message.get_field::<&str>(tag::SIDE).map(|_| Side::Buy),
+        };
+        Ok(match &mut label.kind {
+            RequestKind::New(quantity) => {
+                let (side, price) = (get_side()?, self.read_price()?);
+                *quantity = self.read_quantity()?;
+                Action::New {
+                    order_id: get_own_id(),
+                    side,
+                    price,
+                    quantity: *quantity,
+                    time_in_force: self
+                        .read_optional(tag::TIME_IN_FORCE)?
+                        .unwrap_or(TimeInForce::Day),
+                    options: self.read_options()?,
+                }
+            }
+            RequestKind::Cancel => {
+                Action::Cancel { order_id: get_original_id(), side: get_side()? }
+            }
+            RequestKind::Replace(terms) => {
+                let OrderOptions { display_quantity, is_post_only, .. } = self.read_options()?;
+                let time_in_force = self.read_optional(tag::TIME_IN_FORCE)?;
+                *terms = RestatedTerms { time_in_force, display_quantity, is_post_only };
+                let price = self.read_price()?;
+                if price.is_none() {
+                    self.reject_field(tag::ORD_TYPE, FieldProblem::OutOfRange);
+                }
+                Action::Replace {
+                    order_id: get_original_id(),
+                    new_order_id: get_own_id(),
+                    side: get_side()?,
+                    price: price.unwrap_or(Price(0)),
+                    quantity: self.read_quantity()?,
+                }
+            }
+            RequestKind::ListInstrument | RequestKind::ListAll => {
+                Action::Protection(ProtectionAction::MassStatus { side: label.side })
+            }
+            RequestKind::Status => {
+                Action::Protection(ProtectionAction::OrderStatus { order_id: get_own_id() })
+            }
+            RequestKind::CancelInstrument | RequestKind::CancelAll => {
+                let scope = CancelScope::Session;
+                Action::Protection(ProtectionAction::MassCancel { scope, side: label.side })
+            }
+            RequestKind::Unsupported { .. } => unreachable!("read_kind never returns this kind"),
+        })
+    }
+
+    fn read_quantity(&mut self) -> Result<Quantity, FieldError> {
+        // An unsupported field, such as `CashOrderQty`, can stand in its place.
+        let quantity = match self.unsupported_field {
+            Some(_) => self.read_optional(tag::ORDER_QTY)?,
+            None => self.read_required(tag::ORDER_QTY)?,
+        };
+        Ok(quantity.unwrap_or(Quantity(0)))
+    }
+
+    /// Returns the limit price, or `None` for a market order.
+    fn read_price(&mut self) -> Result<Option<Price>, FieldError> {
+        let price = self.read_optional(tag::PRICE)?;
+        match (self.message.get_field(tag::ORD_TYPE)?, price) {
+            ("1", None | Some(Price(0))) => {}
+            ("1", Some(_)) => self.reject_field(tag::PRICE, FieldProblem::OutOfRange),
+            ("2", None) => self.reject_field(tag::PRICE, FieldProblem::Missing),
+            ("2", _) => return Ok(price),
+            _ => self.reject_field(tag::ORD_TYPE, FieldProblem::OutOfRange),
+        }
+        Ok(None)
+    }
+
+    fn read_options(&mut self) -> Result<OrderOptions, FieldError> {
+        let instructions = self.message.find_field::<&str>(tag::EXEC_INST)?;
+        let is_post_only = instructions.is_some_and(|codes| codes.contains('6'));
+        let mut display_quantity = 0;
+        for tag in [tag::MAX_FLOOR, tag::DISPLAY_QTY] {
+            match self.read_optional(tag)?.map(|Quantity(quantity)| u32::try_from(quantity)) {
+                None => {}
+                // Elsewhere a value of 0 hides an order, so it must not display all of it here.
+                Some(Ok(quantity @ 1..)) if [0, quantity].contains(&display_quantity) => {
+                    display_quantity = quantity
+                }
+                Some(_) => self.reject_field(tag, FieldProblem::OutOfRange),
+            }
+        }
+        Ok(OrderOptions { display_quantity, is_post_only, ..OrderOptions::NONE })
+    }
 }

@@ -3,6 +3,7 @@
 use super::application::{Application, is_replayed};
 use super::in_doubt::ResentRequest;
 use super::request_bounds::{RequestBounds, convert_to_microseconds};
+use super::resend::parse_stored_frame;
 use super::responses::write_business_reject;
 use super::summaries::has_summary;
 use super::{Effect, Sender};
@@ -42,7 +43,7 @@ impl Application {
     /// Returns whether the original has no report besides the replayed ones with its number.
     fn can_refuse(&self, resent: &ResentRequest) -> bool {
         let may_be_replayed = match resent.label.message_number < self.logon.number {
-            true if self.summaries.has_replayed_parts(&resent.label) => false,
+            true if self.summaries.has_replayed_parts(&resent.label) => resent.rejection.is_some(),
             true => self.in_doubt.may_have_replayed(&resent.label),
             // The ids of the replay are not kept for the whole connection.
             false => convert_to_microseconds(resent.original_time) <= self.replayed_request_time,
@@ -67,6 +68,9 @@ impl Application {
             (request.message_number, request.message_number < self.logon.number);
         match (outcome, self.can_refuse(resent)) {
             (Some(_), _) => {}
+            (None, true) if let Some(frame) = &resent.rejection => {
+                self.send_prepared_response(sender, &parse_stored_frame(frame), is_resend)
+            }
             (None, true) if has_summary(request.kind) => {
                 self.send_summary(sender, request, is_resend)
             }

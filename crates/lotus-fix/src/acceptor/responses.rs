@@ -2,7 +2,10 @@
 //! FIX 4.4 dictionary, because a validating engine drops a message with any other.
 
 use super::requests::get_message_type;
-use crate::{FormatValue, ReportId, ValueBuffer, Writer, message_type, tag};
+use super::unsupported::get_reject_reason;
+use crate::{
+    FieldError, FieldProblem, FormatValue, ReportId, ValueBuffer, Writer, message_type, tag,
+};
 use lotus_types::{
     AveragePrice, BrokenExecution, CancelReason, FinalStatus, FinishedOrder, Liquidity, OrderId,
     OrderOptions, Quantity, RejectReason, ReportKind, ReportLabels, RequestKind, RequestLabel,
@@ -13,7 +16,7 @@ use std::fmt::Display;
 /// `OrderID` where there is no order.
 pub(super) const NO_ORDER_ID: &str = "NONE";
 /// `ExecType` and `OrdStatus`.
-const REJECTED: &str = "8";
+pub(super) const REJECTED: &str = "8";
 
 /// `ExecID`, and `SecondaryOrderID` in a status report or a message without that field.
 #[derive(Clone, Copy)]
@@ -223,7 +226,9 @@ impl Response<'_> {
             }
             _ if self.find_target_status(kind).is_none() => message_type::BUSINESS_MESSAGE_REJECT,
             RequestKind::Status => message_type::EXECUTION_REPORT,
-            RequestKind::Cancel | RequestKind::Replace(_) => message_type::ORDER_CANCEL_REJECT,
+            RequestKind::Cancel | RequestKind::Replace(_) | RequestKind::Unsupported { .. } => {
+                message_type::ORDER_CANCEL_REJECT
+            }
         }
     }
 
@@ -271,6 +276,13 @@ impl Response<'_> {
         request: &RequestLabel,
         reason: RejectReason,
     ) {
+        let text = std::fmt::from_fn(|formatter| match request.kind {
+            RequestKind::Unsupported { tag, .. } if reason == get_reject_reason(tag) => {
+                let error = FieldError { tag, problem: FieldProblem::Unsupported };
+                write!(formatter, "{reason:?}: {error}")
+            }
+            _ => write!(formatter, "{reason:?}: {reason}"),
+        });
         match (request.kind, self.find_target_status(request.kind)) {
             (RequestKind::New(_), _) => self.write_order_rejection(writer, request, reason),
             (RequestKind::CancelInstrument | RequestKind::CancelAll, _) => {
@@ -285,22 +297,23 @@ impl Response<'_> {
                     writer,
                     request,
                     code,
-                    format_args!("{reason:?}: {reason}"),
+                    format_args!("{text}"),
                 );
             }
             (_, None) => {
-                let text = format_args!("{reason:?}: {reason}; see the order's last report");
+                let text = format_args!("{text}; see the order's last report");
                 return self.write_business_rejection(writer, request, 1, text);
             }
             (RequestKind::Status, Some(status)) => match self.get_finished_order() {
                 Some(order) => return self.write_final_status(writer, request, status, order),
                 None => self.write_order_rejection(writer, request, reason),
             },
-            (RequestKind::Cancel | RequestKind::Replace(_), Some(status)) => {
-                self.write_cancel_rejection(writer, request, reason, status)
-            }
+            (
+                RequestKind::Cancel | RequestKind::Replace(_) | RequestKind::Unsupported { .. },
+                Some(status),
+            ) => self.write_cancel_rejection(writer, request, reason, status),
         }
-        writer.put_explanation(format_args!("{reason:?}: {reason}"));
+        writer.put_explanation(text);
     }
 
     /// Message j has no field for the id and time of a report, so they follow `text`.
@@ -343,19 +356,8 @@ impl Response<'_> {
         request: &RequestLabel,
         reason: RejectReason,
     ) {
-        use RejectReason::*;
-        let code: u32 = match reason {
-            UnknownSymbol => 1,
-            Halted | Closed => 2,
-            QuantityLimit | NotionalLimit | OpenOrderLimit | TradedNotionalLimit => 3,
-            UnknownOrder => 5,
-            DuplicateOrderId => 6,
-            InvalidOptions => 11,
-            InvalidQuantity => 13,
-            _ => 99,
-        };
         writer.put_text(tag::CL_ORD_ID, request.client_order_id.as_str());
-        writer.put_value(tag::ORD_REJ_REASON, code);
+        writer.put_value(tag::ORD_REJ_REASON, get_order_rejection_code(reason));
         let mut execution_type = "I";
         if let RequestKind::New(quantity) = request.kind {
             execution_type = REJECTED;
@@ -381,7 +383,11 @@ impl Response<'_> {
             RejectReason::DuplicateOrderId => 6,
             _ => 99,
         };
-        let request_code = if request.kind == RequestKind::Cancel { "1" } else { "2" };
+        let request_code = if get_message_type(request.kind) == message_type::ORDER_CANCEL_REQUEST {
+            "1"
+        } else {
+            "2"
+        };
         self.write_order_id(writer);
         writer.put_value(tag::SECONDARY_ORDER_ID, self.id).put_text(tag::ORD_STATUS, status);
         writer.put_text(tag::CL_ORD_ID, request.client_order_id.as_str());
@@ -433,6 +439,21 @@ impl Response<'_> {
         writer.put_text(tag::MASS_CANCEL_RESPONSE, if is_complete { scope } else { "0" });
         writer.put_value(tag::TOTAL_AFFECTED_ORDERS, canceled_count);
         writer.put_time(tag::TRANSACT_TIME, self.time);
+    }
+}
+
+/// Returns `OrdRejReason`.
+pub(super) fn get_order_rejection_code(reason: RejectReason) -> u32 {
+    use RejectReason::*;
+    match reason {
+        UnknownSymbol => 1,
+        Halted | Closed => 2,
+        QuantityLimit | NotionalLimit | OpenOrderLimit | TradedNotionalLimit => 3,
+        UnknownOrder => 5,
+        DuplicateOrderId => 6,
+        InvalidOptions => 11,
+        InvalidQuantity => 13,
+        _ => 99,
     }
 }
 

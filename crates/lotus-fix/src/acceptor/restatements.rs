@@ -73,7 +73,9 @@ impl Restatements {
             Replaced { order_id, new_order_id, .. } => (order_id, new_order_id),
             Rejected { order_id, .. } => {
                 let is_unknown = labels.target == TargetState::NeverEntered;
-                if let Some(RequestKind::Cancel | RequestKind::Replace(_)) = request_kind
+                if let Some(
+                    RequestKind::Cancel | RequestKind::Replace(_) | RequestKind::Unsupported { .. },
+                ) = request_kind
                     && let Some(key) = label_key.or(is_unknown.then_some(OrderKey::Id(order_id)))
                 {
                     self.insert_status(partition, (symbol, key), number);

@@ -3,6 +3,7 @@
 mod bounded_work;
 mod copies;
 mod expiry;
+mod fields;
 mod fixture;
 mod recovery;
 mod refusal_model;

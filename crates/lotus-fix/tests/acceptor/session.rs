@@ -40,17 +40,11 @@ fn rejects_an_invalid_message_and_continues() {
     let order = create_order(2, "a");
     for (fields, expected) in [
         (order.replace("|55=AAPL", ""), "371=55|373=1"),
-        (order.replace("|44=1.25", ""), "371=44|373=1"),
         (format!("{order}|43=Y"), "371=122|373=1"),
-        (format!("{order}|110=5"), "371=110|373=2"),
-        (format!("{order}|65=B"), "371=65|373=2"),
-        (format!("{order}|202=150"), "371=202|373=2"),
         (format!("{order}|1="), "371=1|373=4"),
-        (order.replace("1.25", "1.00001"), "371=44|373=5"),
-        (order.replace("40=2", "40=1"), "371=44|373=5"),
-        (format!("{order}|111=0"), "371=111|373=5"),
-        (format!("{order}|18=G"), "371=18|373=5"),
-        (create_order(2, &"a".repeat(41)), "371=11|373=5|58=tag 11 is longer than 40 characters"),
+        (order.replace("54=1", "54=Z"), "371=54|373=5"),
+        ("35=q|34=2|11=a|530=9".to_owned(), "371=530|373=5"),
+        (create_order(2, &"a".repeat(8100)), "371=11|373=5"),
         (order.replace("100", "1e2"), "371=38|373=6"),
         ("35=ZZ|34=2".to_owned(), "372=ZZ|373=11"),
         (format!("{order}|38=5"), "371=38|373=13"),
@@ -449,19 +443,5 @@ fn compares_a_logon_of_the_same_whole_second_only_with_the_previous_number() {
     for (number, expected) in [(2, "|35=A|"), (4, "|35=A|"), (3, "|35=5|")] {
         gateway.log_on(&format!("34={number}|52=20270115-08:00:02"));
         assert!(gateway.take_messages()[0].contains(expected), "Logon {number}");
-    }
-}
-
-#[test]
-fn ignores_the_account_of_a_mass_request() {
-    for fields in ["35=AF|584=m|585=7", "35=q|11=m|530=7"] {
-        for account in ["a".to_owned(), "a".repeat(33)] {
-            let mut gateway = Gateway::start();
-
-            gateway.send(&format!("{fields}|34=2|1={account}"));
-
-            gateway.expect_messages(&[]);
-            assert!(gateway.take_requests()[0].label.account.is_empty());
-        }
     }
 }

@@ -347,6 +347,22 @@ fn reports_the_live_order_when_it_rejects_a_replace_of_a_failed_replace() {
 }
 
 #[test]
+fn cancels_an_order_behind_a_pipelined_replace_with_an_unsupported_field() {
+    run_scenario(|simulation| {
+        let mut connection = FixConnection::log_on(simulation, 1);
+        connection.send_request(simulation, "D", 2, "11=a|38=9");
+        connection.send_request(simulation, "G", 3, "11=b|41=a|38=8|99=1");
+        connection.send_request(simulation, "G", 4, "11=c|41=b|38=8|110=5");
+        connection.send_request(simulation, "F", 5, "11=d|41=c");
+
+        let text = "InvalidOptions: tag 99 or its value is not supported";
+        connection.expect_message(simulation, &format!("35=9|11=b|39=0|58={text}"))?;
+        connection.expect_message(simulation, "35=9|11=c|39=0")?;
+        connection.expect_message(simulation, "150=4|11=d|41=a|38=9")
+    });
+}
+
+#[test]
 fn takes_the_session_from_a_login_with_a_faster_clock_only_after_the_member_has_answered() {
     run_scenario(|simulation| {
         let mut native = Connection::log_in(simulation, GATEWAYS[1], 1);
@@ -559,7 +575,8 @@ fn repeats_the_rejection_of_an_unlisted_symbol_under_its_id_although_it_is_liste
     ];
     for (message_type, fields, rejection, id_prefix) in requests {
         run_scenario(|simulation| {
-            let request = format!("{fields}|55=ADDED|{TERMS}");
+            let terms = if matches!(message_type, "q" | "AF") { "" } else { TERMS };
+            let request = format!("{fields}|55=ADDED|{terms}");
             let mut first = FixConnection::log_on(simulation, 1);
             first.send_message(simulation, message_type, 2, &request);
             first.expect_message(simulation, rejection)?;

@@ -83,3 +83,29 @@ fn lists_the_sessions_orders_in_a_mass_status() {
     fix.expect_message("584=y|912=Y");
     fix.exchange_messages("35=AF|584=z|585=1|55=NOPE", "35=j|372=AF|379=z|380=2");
 }
+
+#[test]
+fn rejects_unsupported_fields_with_messages_of_the_dictionary_and_the_true_order_status() {
+    let venue = Venue::start();
+    let mut fix = QuickFix::log_on(&venue);
+    fix.exchange_messages(&format!("35=D|11=a|{BUY}|110=0|1138=3|167=CS"), "150=0|111=3");
+    for (request, expected) in [
+        (&*format!("35=D|11=b|{BUY}|167=OPT|201=1"), "150=8|11=b|103=11"),
+        (&format!("35=D|11=b|{BUY}|386=1|336=1|625=4"), "150=8|11=b|103=11"),
+        ("35=D|11=b|55=AAPL|54=5|38=9|40=1", "150=8|11=b|54=5"),
+        ("35=D|11=b|55=AAPL|54=1|38=9|40=P", "150=8|11=b"),
+        ("35=D|11=b|55=RELIANCE.NS|54=1|38=9|40=1", "150=8|11=b|55=RELIANCE.NS|103=1"),
+        ("35=F|11=b|41=x|55=RELIANCE.NS|54=1", "35=9|11=b|39=8|102=1"),
+        ("35=H|11=x|55=RELIANCE.NS|54=1", "150=I|11=x|39=8"),
+        ("35=F|11=b|41=a|55=AAPL|54=1|65=WI", "35=9|11=b|37=AAPL-1|39=0|102=99|434=1"),
+        ("35=q|11=b|530=7|1=NOSUCH", "35=r|11=b|531=0"),
+        ("35=q|11=b|530=1|55=AAPL|65=WI", "35=r|11=b|531=0"),
+        ("35=AF|584=b|585=7|1=NOSUCH", "35=j|379=b|380=0"),
+        ("35=G|11=c|41=a|55=AAPL|54=1|38=9|40=P", "35=9|11=c|41=a|39=0|102=99|434=2"),
+        // The failed replace's id still names the order.
+        ("35=F|11=d|41=c|55=AAPL|54=1", "150=4|11=d|41=a|38=9"),
+        ("35=G|11=e|41=a|55=AAPL|54=1|38=9|40=P", "35=9|11=e|39=4|102=0"),
+    ] {
+        fix.exchange_messages(request, expected);
+    }
+}
