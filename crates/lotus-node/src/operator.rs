@@ -45,7 +45,7 @@ impl Node {
 
     /// Proposes `command`. Returns false unless this node leads partition `id`.
     pub fn propose_trade_break(&self, id: PartitionId, command: Box<BreakAttempt>) -> bool {
-        let mut command = Some(Command::Protection(ProtectionCommand::AttemptBreak(command)));
+        let mut command = Some(Command::Protection(command.into()));
         if let Some(partition) = self.find_partition(id) {
             partition.propose_commands(|_, _| command.take());
         }

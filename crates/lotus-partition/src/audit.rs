@@ -208,6 +208,9 @@ impl ClusterJournals {
             let command = match command {
                 Command::Protection(ProtectionCommand::BreakTrade(command)) => *command,
                 Command::Protection(ProtectionCommand::AttemptBreak(attempt)) => attempt.command,
+                Command::Protection(ProtectionCommand::AttemptAuctionBreak(fields)) => {
+                    fields.0.command
+                }
                 _ => return,
             };
             trades.insert((command.symbol, command.change.trade_sequence));

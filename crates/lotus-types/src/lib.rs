@@ -56,4 +56,4 @@ pub use scalar::{
 pub use secret::{LoginVersion, ParseSecretError, Secret};
 pub use send_limiter::SendLimiter;
 pub use symbol::{MAX_PARTITION_COUNT, ParseSymbolError, Symbol};
-pub use trade_break::{BreakAttempt, BreakCommand, BrokenSide, OrderChange};
+pub use trade_break::{BreakAttempt, BreakCommand, BrokenSide, CrossTrade, OrderChange};

@@ -32,6 +32,22 @@ pub struct BreakAttempt {
     pub anchor_times: Option<RangeInclusive<Timestamp>>,
     /// Whether a command of format 1 made the trade.
     pub is_format_1_trade: bool,
+    /// Only for an auction trade. The log has it beside the other fields, whose encoding is older.
+    #[serde(skip)]
+    pub cross: Option<CrossTrade>,
+}
+
+/// The ITCH message that carries the volume of an uncross. It is part of the journal format.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CrossTrade {
+    /// The event that has its match number: the uncross, or the last break that corrected it.
+    pub sequence: Sequence,
+    /// The kind of auction.
+    pub auction: crate::Auction,
+    /// The auction price.
+    pub price: crate::Price,
+    /// The volume of its trades that stand.
+    pub quantity: crate::Quantity,
 }
 
 /// What one party to a broken trade is told.

@@ -19,7 +19,9 @@ use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, PlainBooks, 
 use identifiers::{BLOCK_ALIGNMENT, Identifiers};
 use lotus_book::{BookRef, Event, RestingOrder};
 use lotus_itch::Message;
-use lotus_types::{FeedEvent, Instrument, Sequence, Symbol, Timestamp, TradingPhase};
+use lotus_types::{
+    CrossTrade, FeedEvent, Instrument, Quantity, Sequence, Symbol, Timestamp, TradingPhase,
+};
 use recorder::Recorder;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -114,6 +116,30 @@ impl ItchState {
         let is_open = matches!(phase, TradingPhase::Continuous | TradingPhase::ClosingAuction);
         if std::mem::replace(&mut self.is_market_open, is_open) != is_open {
             self.emit_system_event(timestamp, if is_open { 'Q' } else { 'M' });
+        }
+    }
+
+    /// Follows the break of an auction trade, which is the last event of `book`. ITCH can break only
+    /// a whole `cross`, so a new one carries the volume that stands.
+    pub(super) fn correct_cross(
+        &mut self,
+        index: usize,
+        book: BookRef,
+        CrossTrade { sequence: trade_sequence, auction, price, quantity }: CrossTrade,
+        broken_quantity: Quantity,
+        timestamp: Timestamp,
+    ) {
+        let quantity = Quantity(quantity.0.saturating_sub(broken_quantity.0));
+        let remainder =
+            (quantity.0 > 0).then_some(FeedEvent::Uncrossed { auction, price, quantity });
+        for event in std::iter::once(FeedEvent::TradeBroken { trade_sequence }).chain(remainder) {
+            self.emit_translation(index, timestamp, |translator| {
+                translator.translate_event(
+                    book.get_instrument().symbol,
+                    book.get_last_sequence(),
+                    event,
+                )
+            });
         }
     }
 

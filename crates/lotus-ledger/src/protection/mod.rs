@@ -94,6 +94,8 @@ pub enum ProtectionCommand {
         /// Whether it completes the request.
         is_last: bool,
     },
+    /// Like `AttemptBreak`, for a trade whose volume ITCH has published in this cross.
+    AttemptAuctionBreak(Box<(BreakAttempt, lotus_types::CrossTrade)>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -185,6 +187,9 @@ impl Ledger {
             ProtectionCommand::UpdateListing(listing) => self.update_listing(listing, step)?,
             ProtectionCommand::BreakTrade(command) => self.break_trade(*command, step)?,
             ProtectionCommand::AttemptBreak(attempt) => self.attempt_break(*attempt, step)?,
+            ProtectionCommand::AttemptAuctionBreak(fields) => {
+                self.attempt_break(BreakAttempt { cross: Some(fields.1), ..fields.0 }, step)?
+            }
             ProtectionCommand::Delist(symbol) => self.delist_instrument(symbol, step)?,
             ProtectionCommand::RevokeFirm(firm, indexes) => {
                 if indexes.start == 0 {

@@ -3,6 +3,7 @@
 //! If the instrument has had events since that replay, the ledger starts to record what a break
 //! depends on. The next attempt's replay ends within that recording, which completes it.
 
+use super::ProtectionCommand;
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RoutedReport, Step};
 use lotus_types::{
     BookControl, BreakAttempt, BreakCommand, BrokenSide, FeedEvent, OrderChange, ProtectionEvent,
@@ -95,6 +96,15 @@ impl<S: OutputSink> OutputSink for LabelingSink<'_, S> {
     }
 }
 
+impl From<Box<BreakAttempt>> for ProtectionCommand {
+    fn from(attempt: Box<BreakAttempt>) -> Self {
+        match attempt.cross {
+            Some(cross) => Self::AttemptAuctionBreak(Box::new((*attempt, cross))),
+            None => Self::AttemptBreak(attempt),
+        }
+    }
+}
+
 impl Ledger {
     /// Publishes `events` while there are recordings.
     #[cold]
@@ -144,8 +154,13 @@ impl Ledger {
         attempt: BreakAttempt,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        let BreakAttempt { mut command, price_change_count, anchor_times, is_format_1_trade } =
-            attempt;
+        let BreakAttempt {
+            mut command,
+            price_change_count,
+            anchor_times,
+            is_format_1_trade,
+            cross,
+        } = attempt;
         let Some(instrument) = self.find_instrument(command.symbol) else { return Ok(()) };
         if self.skip_if_declared(instrument, step)?
             || price_change_count != self.breaks.price_change_count
@@ -162,6 +177,13 @@ impl Ledger {
         let itch_state = (!self.breaks.original_sequences.is_empty())
             .then(|| (self.itch.message_count, self.itch.recorder.take()));
         self.apply_control(instrument, BookControl::BreakTrade { change, keeps_anchor }, step)?;
+        if let Some(cross) = cross {
+            let quantity = command.sides[0].execution.quantity;
+            let timestamp = step.timestamp;
+            step.read_book(instrument, |book| {
+                self.itch.correct_cross(instrument as usize, book, cross, quantity, timestamp)
+            })?;
+        }
         if let Some(state) = itch_state {
             (self.itch.message_count, self.itch.recorder) = state;
         }

@@ -1,5 +1,6 @@
 //! Derives the command that breaks a trade from a replay of its day. It blocks, so it runs in jobs.
 
+mod cross;
 mod follower;
 #[cfg(test)]
 mod tests;

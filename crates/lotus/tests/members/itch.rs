@@ -5,10 +5,11 @@ use lotus_client::*;
 use lotus_config::Settings;
 use lotus_itch::mold::{END_OF_SESSION, Header, Packet};
 use lotus_itch::soup::{ClientPacket, Login, Password, RejectReason, ServerPacket, Username};
-use lotus_itch::{Content, SessionName};
+use lotus_itch::{Body, Content, SessionName};
 use lotus_testing::{Tool, create_python_command};
 use lotus_types::*;
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
@@ -163,9 +164,7 @@ fn independent_clients_build_the_exact_book_through_a_failover_and_packet_loss()
     let mut subscriber = venue.connect_subscriber();
     let count_orders =
         |symbol| subscriber.fetch_snapshot(symbol, TIMEOUT).unwrap().instruments[0].orders.len();
-    let count = usize::from(PARTITION_COUNT)
-        + 2 * SYMBOLS.len()
-        + SYMBOLS.map(count_orders).iter().sum::<usize>();
+    let count = 1 + 2 * SYMBOLS.len() + SYMBOLS.map(count_orders).iter().sum::<usize>();
     let mold =
         format!("--day 2 --from 1 --transport mold --line {}", config.settings.itch_line_a[0]);
     for options in ["--day 2 --from 1", &mold, "--snapshot"] {
@@ -176,6 +175,52 @@ fn independent_clients_build_the_exact_book_through_a_failover_and_packet_loss()
         );
         check_books(&python.run_command(json!(["build_file_books", path])), &expected_levels);
     }
+}
+
+#[test]
+fn writes_a_file_of_one_day_whose_volume_excludes_broken_auction_trades() {
+    let venue = Venue::start_with(&SYMBOLS, |_| {});
+    let (mut buyer, mut seller) = (venue.connect_client(0, 0), venue.connect_client(1, 0));
+    venue.run_command("admin phase opening-auction", 0);
+    submit_action(&mut buyer, create_order(1, Side::Buy, 150, "100"));
+    submit_action(&mut seller, create_order(1, Side::Sell, 100, "100"));
+    submit_action(&mut seller, create_order(2, Side::Sell, 50, "100"));
+    venue.run_command("admin phase continuous", 0);
+    let is_buy_execution = |count: &u64| {
+        let text = venue.run_command(&format!("feed AAPL --from 1 --count {count} --json"), 0);
+        text.contains("auction_executed")
+    };
+    let first_sequence = (4..).find(is_buy_execution).unwrap();
+    for sequence in [first_sequence, first_sequence + 2] {
+        venue.run_command(&format!("admin break-trade AAPL {sequence}"), 0);
+    }
+    for command in ["admin phase closed", "admin end-day", "admin phase continuous"] {
+        venue.run_command(command, 0);
+    }
+    let path = venue.directory.path().join("day.itch");
+
+    venue.run_command(&format!("feed --itch --day 1 --from 1 --output {}", path.display()), 0);
+
+    let (bytes, mut codes, mut listing_count) = (std::fs::read(path).unwrap(), String::new(), 0);
+    let (mut rest, mut crosses, mut volumes) = (&bytes[..], BTreeMap::new(), Vec::<u64>::new());
+    while let Some((length, blocks)) = rest.split_first_chunk() {
+        assert!(!codes.ends_with('C'), "a message follows the end of messages");
+        let block;
+        (block, rest) = blocks.split_at(u16::from_be_bytes(*length).into());
+        match lotus_itch::Message::decode(block).unwrap().body {
+            Body::SystemEvent { code } => codes.push(code),
+            Body::Directory { .. } => listing_count += 1,
+            Body::CrossTrade { match_number, shares, .. } => {
+                assert_eq!(crosses.insert(match_number, shares), None)
+            }
+            Body::BrokenTrade { match_number } => _ = crosses.insert(match_number, 0),
+            _ => {}
+        }
+        volumes.push(crosses.values().sum());
+    }
+    volumes.dedup();
+    assert_eq!((codes.as_str(), listing_count), ("OSQMQMEC", SYMBOLS.len()));
+    assert_eq!(volumes, [0, 150, 0, 50, 0]);
 }
 
 #[test]

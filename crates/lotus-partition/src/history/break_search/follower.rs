@@ -1,10 +1,11 @@
 //! Collects what the break of one trade needs from the output of a replay.
 
 use super::TradeState;
+use super::cross::CrossFollower;
 use lotus_ledger::{OutputSink, Replay, RoutedReport};
 use lotus_types::{
-    BookControl, BreakAttempt, BreakCommand, BrokenExecution, BrokenSide, DayBoundary, Price,
-    ReportKind, Sequence, Symbol, Timestamp, TradeBreak,
+    BookControl, BreakAttempt, BreakCommand, BrokenExecution, BrokenSide, DayBoundary, FeedMessage,
+    Price, ReportKind, Sequence, Symbol, Timestamp, TradeBreak,
 };
 
 /// A reference price, from a trade or else from the operator.
@@ -27,6 +28,8 @@ pub(super) struct TradeFollower {
     initial_prices: Option<(Option<Price>, Option<Price>)>,
     /// Without those of broken trades.
     prices: Vec<PriceEntry>,
+    crosses: CrossFollower,
+    rules_version: u16,
 }
 
 impl TradeFollower {
@@ -40,12 +43,15 @@ impl TradeFollower {
             omitted_sequence: Sequence(0),
             initial_prices: Some((None, None)),
             prices: Vec::new(),
+            crosses: CrossFollower::default(),
+            rules_version: 0,
         }
     }
 
     /// Starts again at `replay`, which is within the current day if `is_late`.
     pub fn start_replay(&mut self, replay: &Replay, is_late: bool) {
         *self = Self::new(self.symbol, self.trade_sequence);
+        self.rules_version = replay.ledger.get_rules_version();
         if let Some(index) = replay.ledger.find_instrument(self.symbol) {
             let book = replay.books.get_book(index);
             self.initial_prices = Some((book.get_last_price(), book.get_reference_price()));
@@ -90,12 +96,14 @@ impl TradeFollower {
             price_change_count: replay.ledger.get_price_change_count(),
             anchor_times: (previous_price != Some(price)).then_some(timestamp..=next_time),
             is_format_1_trade,
+            cross: self.crosses.cross,
         })))
     }
 
     /// Precedes a new ITCH session, in which no earlier trade has a match number.
     fn forget_trades(&mut self) {
         (self.sides, self.omitted_sequence) = (Vec::new(), Sequence(0));
+        self.crosses = CrossFollower::default();
     }
 
     fn has_standing_trade(&self) -> bool {
@@ -110,6 +118,9 @@ impl OutputSink for TradeFollower {
         }
         if let Some(change) = routed.to_order_change() {
             self.sides.iter_mut().for_each(|side| side.apply_change(&change));
+        }
+        if let ReportKind::TradeBroken(execution) = &routed.report.kind {
+            self.crosses.handle_break(execution);
         }
         // The initial price may be that of the broken trade, and the break has not named the one before.
         if let ReportKind::TradeBroken(execution) = routed.report.kind
@@ -156,6 +167,16 @@ impl OutputSink for TradeFollower {
             let labels = routed.labels.as_deref().copied().unwrap_or_default();
             self.is_format_1_trade = labels.is_format_1;
             self.sides.push(BrokenSide { session: routed.session, execution, label: labels.order });
+        }
+    }
+
+    fn handle_rules_version(&mut self, version: u16) {
+        self.rules_version = version;
+    }
+
+    fn handle_feed_message(&mut self, message: &FeedMessage) {
+        if message.symbol == self.symbol {
+            self.crosses.handle_message(message, self.trade_sequence, self.rules_version);
         }
     }
 

@@ -48,7 +48,7 @@ fn create_attempt(log: &TestLog, sequence: Sequence) -> Command {
     let Ok(TradeState::Standing(attempt)) = run_search(log, create_search(sequence)) else {
         panic!("trade {sequence} does not stand");
     };
-    Command::Protection(ProtectionCommand::AttemptBreak(attempt))
+    Command::Protection(attempt.into())
 }
 
 fn break_trade(log: &mut TestLog, sequence: Sequence) {
@@ -224,4 +224,43 @@ fn keeps_a_break_in_the_entries_that_a_forced_recovery_renumbers() {
         let messages = log.get_history().find_itch_messages(channel, 1..u64::MAX).unwrap();
         assert!(!format!("{messages:?}").contains("BrokenTrade"));
     }
+}
+
+#[test]
+fn finds_the_cross_of_an_auction_trade_after_breaks_under_either_rules_version() {
+    let mut log = TestLog::with_rules([Command::SetRules(3)]);
+    let set_phase =
+        |phase| Command::Market(MarketCommand::SetPhase { phase, scheduled_time: None });
+    let continuous_sequence = append_trade(&mut log, 100);
+    log.append_commands([set_phase(TradingPhase::OpeningAuction)]);
+    for (session, side, quantity) in
+        [(1, Side::Buy, 7), (2, Side::Sell, 1), (3, Side::Sell, 2), (4, Side::Sell, 4)]
+    {
+        log.append_actions(session, [create_order(2, side, quantity)]);
+    }
+    log.append_commands([
+        set_phase(TradingPhase::Continuous),
+        Command::Market(MarketCommand::Advance(0)),
+    ]);
+    let ReportKind::Executed { sequence: Sequence(last), .. } = get_last_report(&log).report.kind
+    else {
+        panic!("the auction has not traded");
+    };
+    let find_attempt =
+        |log: &TestLog, sequence| match run_search(log, create_search(Sequence(sequence))) {
+            Ok(TradeState::Standing(attempt)) => attempt,
+            _ => panic!("trade {sequence} does not stand"),
+        };
+    let find_cross = |log: &TestLog, sequence| {
+        find_attempt(log, sequence).cross.map(|cross| (cross.sequence, cross.quantity.0))
+    };
+
+    let format_3_break = ProtectionCommand::AttemptBreak(find_attempt(&log, last - 4));
+    log.append_commands([Command::Protection(format_3_break), Command::SetRules(4)]);
+    assert_eq!(find_cross(&log, last), Some((Sequence(last + 2), 6)));
+    break_trade(&mut log, Sequence(last - 2));
+
+    let break_sequence = log.apply_entries(&mut ()).books.get_book(0).get_last_sequence();
+    assert_eq!(find_cross(&log, last), Some((break_sequence, 4)));
+    assert_eq!(find_cross(&log, continuous_sequence.0), None);
 }

@@ -1,5 +1,6 @@
 //! `lotus feed` over SoupBinTCP and MoldUDP64.
 
+use super::system_events::SystemEventMerger;
 use super::{Arguments, write_feed_message};
 use crate::arguments::{ChannelMonitor, StreamArguments};
 use crate::commands::UsageError;
@@ -42,7 +43,7 @@ pub struct ItchArguments {
     /// The ITCH session that --from counts in, 1 being the first [default: the current one]
     #[arg(long, requires_all = ["is_itch", "from_number"], value_parser = clap::value_parser!(u32).range(1..100_000))]
     day: Option<u32>,
-    /// Write a new standard ITCH file instead of text
+    /// Write a new standard ITCH file instead of text, and exit when its day has ended
     #[arg(long, value_name = "FILE", requires = "is_itch", conflicts_with = "json")]
     output: Option<PathBuf>,
     /// MoldUDP64 addresses of channel 0 [default: the first of each line of --dir]
@@ -76,10 +77,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let starts = Vec::from_iter(channels.iter().map(|&channel| get_start(arguments, channel)));
     let mut subscriber =
         StreamSubscriber::start(create_transport(arguments, config.as_ref())?, &starts)?;
-    let mut writer = MessageWriter::create(arguments)?;
+    let mut writer = MessageWriter::create(arguments, &channels)?;
     let mut monitor = ChannelMonitor::new(channels, arguments.connection.timeout);
     let (start, mut events) = (Instant::now(), Vec::new());
-    while writer.remaining_count > 0
+    while !writer.is_complete()
         && start.elapsed() < arguments.stream.duration.unwrap_or(Duration::MAX)
     {
         monitor.measure_wait(|timeout| subscriber.poll(timeout, |_, event| events.push(event)))?;
@@ -102,6 +103,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         writer.output.flush()?;
         if let Some(StreamPosition { session, sequence }) =
             subscriber.find_stalled_position(arguments.connection.timeout)
+            && !writer.has_ended(session)
         {
             bail!(
                 "no node answered the re-requests for message {sequence} of {session}; it has expired, or --interface is not in the venue's rerequest_sources"
@@ -111,7 +113,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             break;
         }
     }
-    if let Some(outage) = monitor.describe_outage().filter(|_| writer.remaining_count > 0) {
+    if let Some(outage) = monitor.describe_outage().filter(|_| !writer.is_complete()) {
         let cause =
             subscriber.format_last_error().map(|error| format!("; last failure at {error}"));
         bail!("{outage}{}", cause.unwrap_or_default());
@@ -209,10 +211,12 @@ struct MessageWriter<'a> {
     /// Those of the selected symbols, and 0 for system events.
     selected_locates: BTreeSet<u16>,
     remaining_count: u64,
+    /// Only for a file, which holds one day of all channels.
+    merger: Option<SystemEventMerger>,
 }
 
 impl<'a> MessageWriter<'a> {
-    fn create(arguments: &'a Arguments) -> Result<Self> {
+    fn create(arguments: &'a Arguments, channels: &BTreeSet<PartitionId>) -> Result<Self> {
         if arguments.itch.is_itch
             && !arguments.symbols.is_empty()
             && arguments.stream.from_number > Some(1)
@@ -235,11 +239,32 @@ impl<'a> MessageWriter<'a> {
             output: BufWriter::new(output),
             selected_locates: [0].into(),
             remaining_count,
+            merger: arguments.itch.output.is_some().then(|| SystemEventMerger::new(channels)),
         })
+    }
+
+    fn is_complete(&self) -> bool {
+        self.remaining_count == 0
+            || self.merger.as_ref().is_some_and(SystemEventMerger::is_complete)
+    }
+
+    /// Returns whether the file has the whole day of the channel of `session`.
+    fn has_ended(&self, session: SessionName) -> bool {
+        self.merger.as_ref().is_some_and(|merger| merger.has_ended(session.partition))
     }
 
     fn write_event(&mut self, event: StreamEvent) -> Result<()> {
         match event {
+            StreamEvent::Message(StreamPosition { session, .. }, _)
+            | StreamEvent::Expired(StreamPosition { session, .. })
+            | StreamEvent::HistoryChanged(session)
+            | StreamEvent::SessionEnded(session)
+                if self.has_ended(session) => {}
+            StreamEvent::SessionEnded(session) if let Some(merger) = &mut self.merger => {
+                for message in merger.end_channel(session.partition) {
+                    self.write_message(StreamPosition { session, sequence: 0 }, &message)?;
+                }
+            }
             StreamEvent::Snapshot { messages, next_position } => {
                 let session = SessionName { content: Content::Glimpse, ..next_position.session };
                 for (message, sequence) in messages.iter().zip(1..) {
@@ -297,6 +322,16 @@ impl<'a> MessageWriter<'a> {
     }
 
     fn write_itch(&mut self, position: StreamPosition, message: &Message) -> Result<()> {
+        match (&mut self.merger, message.body) {
+            (Some(merger), Body::SystemEvent { .. }) => {
+                let events = merger.merge_event(position.session.partition, *message);
+                events.iter().try_for_each(|event| self.write_message(position, event))
+            }
+            _ => self.write_message(position, message),
+        }
+    }
+
+    fn write_message(&mut self, position: StreamPosition, message: &Message) -> Result<()> {
         if matches!(message.body, Body::Directory { symbol, .. } if self.is_selected(symbol)) {
             self.selected_locates.insert(message.locate);
         }

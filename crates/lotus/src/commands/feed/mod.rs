@@ -1,6 +1,7 @@
 //! `lotus feed`.
 
 mod itch;
+mod system_events;
 
 use super::UsageError;
 use crate::arguments::{ConnectionArguments, StreamArguments};
