@@ -1,4 +1,4 @@
-//! The upgrade from release 0.2.0 keeps its history, and waits for most nodes.
+//! The upgrade from an earlier release keeps its history, and waits for most nodes.
 
 use super::fixture::{assign_free_ports, extract_fixture};
 use crate::common::{LOTUS, capture_output, create_command, run_lotus};
@@ -34,10 +34,9 @@ fn has_same_values(actual: &str, expected: &str) -> bool {
     })
 }
 
-/// Each file in `outputs` has a command in its first line, and then what release 0.2.0 printed.
-#[test]
-fn replays_the_reports_feeds_and_trades_of_format_2_under_its_own_rules() {
-    let directory = extract_cluster(FIXTURE_PATH);
+/// Each file in `outputs` has a command in its first line, and then what the old release printed.
+fn check_history(path: &str, [offline_count, online_count]: [usize; 2]) -> Venue {
+    let directory = extract_cluster(path);
     let root = directory.path().to_owned();
     let compare_outputs = |name: &str, expected_count: usize| {
         let paths = list_files(&root.join("outputs").join(name));
@@ -58,9 +57,39 @@ fn replays_the_reports_feeds_and_trades_of_format_2_under_its_own_rules() {
 
     // This compares each converted snapshot with the replayed state.
     run_lotus("journal verify", &root, 0);
-    compare_outputs("offline", 3);
-    let _venue = Venue::open(directory);
-    compare_outputs("online", 5);
+    compare_outputs("offline", offline_count);
+    let venue = Venue::open(directory);
+    compare_outputs("online", online_count);
+    venue
+}
+
+#[test]
+fn replays_the_reports_feeds_and_trades_of_format_2_under_its_own_rules() {
+    check_history(FIXTURE_PATH, [3, 5]);
+}
+
+/// `journal/format-4.md` lists what the log contains.
+#[test]
+fn replays_the_history_of_format_3_and_releases_its_halts_and_kill_switches() {
+    let venue = check_history("crates/lotus/tests/histories/format-3.tar.gz", [6, 6]);
+    let assert_order = |symbol: &str, session: u32, status, expected: &str| {
+        let command = format!("order new buy {symbol} 1 99 --session {session} {RETRIES}");
+        venue.assert_output(&command, status, expected);
+    };
+
+    assert_order("AAPL", 1, 0, "accepted");
+    for (symbol, session, rejection, release) in [
+        ("HALT", 1, "halted", "admin resume --all"),
+        ("NAMED", 1, "halted", "admin resume NAMED"),
+        ("AAPL", 3, "kill switch", "admin kill-switch release 3"),
+        ("AAPL", 0, "kill switch", &format!("order kill-switch release --session 0 {RETRIES}")),
+    ] {
+        assert_order(symbol, session, 3, rejection);
+        venue.run_command(release, 0);
+        assert_order(symbol, session, 0, "accepted");
+    }
+    venue.cluster.stop().unwrap();
+    run_lotus("journal verify", venue.directory.path(), 0);
 }
 
 #[test]

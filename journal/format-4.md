@@ -1,0 +1,31 @@
+# Format 4: one rules version, and layouts that state their versions
+
+## Problem
+
+Each format had added a command, a flag with copies in the labels, the books and the checker, and a frozen copy of the snapshot's layout.
+Release 0.4.0 changes most parts of the ledger's state at once.
+
+## Rules
+
+`SetRules(n)` raises one number, and the two older commands decode as 2 and 3. A ledger refuses a number that it does not know.
+The rules, file, snapshot and peer versions are separate constants, because a rolling upgrade raises them at different times.
+
+## Old snapshots
+
+| Option | Cost | Judgment |
+|---|---|---|
+| A frozen copy of every type, as for format 1 | about 30 types; format 1 needs 470 lines for 18 | Every change of a field also edits a conversion |
+| Copy only changed types, as for format 2 | 83 lines for two types | A changed leaf forces a copy of each type above it, in every earlier format |
+| Each field states its versions | 79 lines once, and one line for a field | Chosen. It also replaced the module of format 2 |
+
+`postcard` encodes a struct as its fields in order, so a field whose deserializer reads nothing is absent. Derived deserializers take no
+context, so the version is in a thread-local cell for the length of one call. `DeserializeSeed` would need every implementation by hand.
+A forgotten attribute fails the fixtures, because `journal verify` compares each converted snapshot with the replayed state.
+
+## The history fixture
+
+`crates/lotus/tests/histories/format-3.tar.gz` is a stopped cluster of 0.3.0, with what that binary printed for its books, feed, ITCH, drop
+copies and exports. Its secrets protect nothing. Its log has replace chains with failed replaces, one of 40 links, replaces onto live and filled
+ids, request ids that repeat across connections, FIX orders and checkpoints, a break, both kill switches, halts by name and of all, a listing
+during that halt, a relisting, two auctions that cancel an offer for `max_order_notional`, a restore, a scheduled day with an operator's
+phase, two ends of day and a cut. It ends with halts and kill switches in force.
