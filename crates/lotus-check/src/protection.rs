@@ -95,6 +95,10 @@ impl ProtectionModel {
                 && (1..value.div_ceil(Price::SCALE.into())).contains(&limit.into())
         };
         match control {
+            BookControl::CancelOffer(..) if book.rules_version >= 4 => {
+                Some("max_order_notional applies only at entry")
+            }
+            _ if book.rules_version >= 4 => None,
             BookControl::SetPhase(phase) if !book.has_format_1_rules() => {
                 let price = book.find_uncross_price(phase)?;
                 let has_excess = book.iterate_orders().any(|order| exceeds_limit(order, price));

@@ -19,6 +19,7 @@ mod format1;
 mod generation;
 mod itch;
 mod labels;
+mod legacy;
 mod look_ahead;
 mod market;
 mod output;

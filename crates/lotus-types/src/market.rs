@@ -129,6 +129,7 @@ pub enum BookControl {
     /// Announces that the auction continues in this phase, because its price is outside the collar.
     ExtendAuction(TradingPhase),
     /// Cancels an offer that would exceed its firm's `max_order_notional` at the auction price.
+    /// Only formats 2 and 3 have it.
     CancelOffer(SessionId, OrderId),
     /// Announces that a trade is broken, and restores the prices.
     BreakTrade {

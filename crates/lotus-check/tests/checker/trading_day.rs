@@ -140,3 +140,16 @@ fn detects_an_auction_sale_above_the_notional_limit_and_a_needless_cancel() {
     open_market(49, false).assert_violation("exceeds max_order_notional");
     open_market(50, true).assert_violation("within max_order_notional");
 }
+
+#[test]
+fn detects_any_cancel_of_an_offer_by_an_uncross_of_rules_version_4() {
+    let open_market = |control: Option<BookControl>| {
+        let mut history = create_auction(10_000, 49);
+        history.journal.push(JournalRecord::RulesVersion(4));
+        control.into_iter().for_each(|control| history.apply_control(control));
+        history.set_market_phase(Continuous);
+        history
+    };
+    open_market(None).assert_correct();
+    open_market(Some(BookControl::CancelOffer(TAKER, OrderId(1)))).assert_violation("at entry");
+}

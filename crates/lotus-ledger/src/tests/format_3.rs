@@ -293,10 +293,12 @@ fn matches_indication(venue: &mut Venue, mut seed: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the uncross differs from the indication")]
-fn known_issue_imbalance_counts_canceled_offer() {
+fn uncrosses_at_the_indicated_price_and_quantity_from_rules_version_4() {
     for seed in 0..2000 {
-        let [_, is_equal] = run_in_both_formats(|venue| matches_indication(venue, seed));
+        let [_, is_equal] = run_in_both_formats(|venue| {
+            venue.apply_commands([Command::SetRules(4)]);
+            matches_indication(venue, seed)
+        });
 
         assert!(is_equal, "the uncross differs from the indication for seed {seed}");
     }

@@ -150,10 +150,10 @@ fn values_a_sale_in_an_auction_at_the_reference_price_and_not_at_the_best_bid() 
 }
 
 #[test]
-fn cancels_each_sale_that_exceeds_the_notional_limit_at_the_auction_price() {
+fn trades_a_sale_that_exceeds_the_notional_limit_only_at_the_auction_price() {
     assert_correct(0, set_limits_only, |simulation, _| {
         set_phase(simulation, PreOpen)?;
-        // The price is 30.00 with both large offers, and 200.00 without the second.
+        // The price is 30.00, at which order 2 is worth 21 million.
         send_orders(simulation, &[(1, Sell, 1, 150_000)])?;
         (10..210).try_for_each(|order_id| send_orders(simulation, &[(order_id, Sell, 2, 1)]))?;
         send_orders(simulation, &[(2, Sell, 3, 700_000), (3, Buy, 3000, 660_000)])?;
@@ -161,8 +161,8 @@ fn cancels_each_sale_that_exceeds_the_notional_limit_at_the_auction_price() {
         set_phase(simulation, Continuous)?;
         simulation.run_for(ROUND_TRIP)?;
 
-        assert_eq!(describe_failures(simulation), "2:canceled 1:canceled");
-        assert_eq!(describe_days(simulation), "pre-open opening=200 continuous");
+        assert_eq!(describe_failures(simulation), "");
+        assert_eq!(describe_days(simulation), "pre-open opening=850200 continuous");
         Ok(())
     });
 }
