@@ -63,7 +63,7 @@ pub struct OrderView {
     pub session: SessionId,
     /// The number by which the book knows it.
     pub order_id: String,
-    /// The sequence number of the event that gave it its queue position.
+    /// The sequence number of the event that gave it its queue position, apart from refills.
     pub reference: lotus_types::Sequence,
     /// FIX's `ClOrdID`.
     pub client_order_id: Option<String>,

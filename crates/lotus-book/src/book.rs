@@ -283,8 +283,10 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                 if let Some(price) = limit {
                     self.check_price(side, price, options)?;
                 }
+                self.check_probe(side, limit)?;
                 let order = RestingOrder {
                     reference: Sequence(0),
+                    first_reference: Sequence(0),
                     session: origin.session,
                     firm: origin.firm,
                     order_id,
@@ -363,6 +365,18 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             || display_quantity.is_multiple_of(self.head.state.instrument.lot_size.0)
                 && quantity.0 <= display_quantity * OrderOptions::MAX_ICEBERG_RATIO;
         if can_rest && is_display_valid { Ok(()) } else { Err(RejectReason::InvalidOptions) }
+    }
+
+    /// No export or trade file has a probe's trades, so its orders must not cross.
+    #[inline(always)]
+    fn check_probe(&self, side: Side, limit: Option<Price>) -> Result<(), RejectReason> {
+        if self.head.state.instrument.symbol.is_reserved() {
+            std::hint::cold_path();
+            if self.store.pool.rules_version >= 4 && self.store.is_crossing(side, limit) {
+                return Err(RejectReason::WouldTrade);
+            }
+        }
+        Ok(())
     }
 
     /// Checks a price that the order does not have yet.
@@ -460,6 +474,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         }
         if price != previous.price {
             self.check_price(side, price, previous.options)?;
+            self.check_probe(side, Some(price))?;
         }
         let open_quantity = Quantity(total_quantity.0 - previous.executed_quantity.0);
         let mut order = RestingOrder { order_id, price, open_quantity, ..previous };

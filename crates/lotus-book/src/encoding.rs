@@ -59,7 +59,12 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     pub fn encode(&self, output: &mut Vec<u8>) {
         let order_count = self.get_order_count() as u64;
         append_value(&Header { state: self.head.state, order_count }, output);
-        self.iterate_orders().for_each(|order| append_value(&order, output));
+        for order in self.iterate_orders() {
+            append_value(&order, output);
+            if order.options.display_quantity != 0 {
+                append_value(&order.first_reference, output);
+            }
+        }
     }
 }
 
@@ -77,13 +82,21 @@ impl BookHead {
     /// discarded.
     pub fn decode(bytes: &[u8], version: u16, pool: &mut OrderPool) -> Result<Self, DecodeError> {
         match version {
-            1 => Self::decode_layout::<format1::BookState, format1::RestingOrder>(bytes, pool),
-            2..=SNAPSHOT_VERSION => Self::decode_layout::<BookState, RestingOrder>(bytes, pool),
+            1 => Self::decode_layout::<format1::BookState, format1::RestingOrder>(
+                bytes, version, pool,
+            ),
+            2..=SNAPSHOT_VERSION => {
+                Self::decode_layout::<BookState, RestingOrder>(bytes, version, pool)
+            }
             _ => Err(DecodeError::UnsupportedVersion(version)),
         }
     }
 
-    fn decode_layout<State, Order>(bytes: &[u8], pool: &mut OrderPool) -> Result<Self, DecodeError>
+    fn decode_layout<State, Order>(
+        bytes: &[u8],
+        version: u16,
+        pool: &mut OrderPool,
+    ) -> Result<Self, DecodeError>
     where
         State: DeserializeOwned + Into<BookState>,
         Order: DeserializeOwned + Into<RestingOrder>,
@@ -104,7 +117,10 @@ impl BookHead {
         for _ in 0..header.order_count {
             let order: Order;
             (order, remainder) = postcard::take_from_bytes(remainder)?;
-            let order: RestingOrder = order.into();
+            let mut order: RestingOrder = order.into();
+            if version >= 4 && order.options.display_quantity != 0 {
+                (order.first_reference, remainder) = postcard::take_from_bytes(remainder)?;
+            }
             if let Some(cause) = state.find_violation(&order, &orders) {
                 return Err(DecodeError::InvalidOrder { order, cause });
             }
@@ -203,6 +219,7 @@ mod tests {
         let orders = [(1, Side::Buy, 10), (2, Side::Buy, 10), (3, Side::Sell, 11)];
         let orders = orders.map(|(id, side, price)| RestingOrder {
             reference: Sequence(id),
+            first_reference: Sequence(0),
             session: SessionId(7),
             firm: FirmId(4),
             order_id: OrderId(id),

@@ -102,6 +102,7 @@ impl From<RestingOrder> for crate::RestingOrder {
             traded_value: old.traded_value,
             time_in_force: old.time_in_force,
             options: old.options,
+            first_reference: Sequence(0),
         }
     }
 }

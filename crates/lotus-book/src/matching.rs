@@ -139,7 +139,11 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         }
         self.store.remove_order(slot);
         if order.open_quantity.0 > 0 {
-            self.rest_order(self.store.create_key(order.session, order.order_id), *order, events);
+            let mut order = *order;
+            if self.store.pool.rules_version >= 4 {
+                order.first_reference = order.get_stable_reference();
+            }
+            self.rest_order(self.store.create_key(order.session, order.order_id), order, events);
         }
     }
 

@@ -33,9 +33,18 @@ pub struct RestingOrder {
     pub time_in_force: TimeInForce,
     /// Instructions of the order.
     pub options: OrderOptions,
+    /// The `reference` before an iceberg order's first refill under the rules of version 4, or 0. The
+    /// book's encoding appends it to iceberg orders only.
+    #[serde(skip)]
+    pub first_reference: Sequence,
 }
 
 impl RestingOrder {
+    /// Returns a number that no other order of the book has had, and that a refill does not change.
+    pub fn get_stable_reference(&self) -> Sequence {
+        if self.first_reference.0 == 0 { self.reference } else { self.first_reference }
+    }
+
     /// Returns the quantity that the feed shows.
     #[inline(always)]
     pub fn get_displayed_quantity(&self) -> Quantity {

@@ -89,6 +89,7 @@ pub(crate) struct Extension {
     pub traded_value: u128,
     pub executed_quantity: Quantity,
     pub hidden_quantity: Quantity,
+    pub first_reference: Sequence,
     pub display_quantity: u32,
 }
 
@@ -101,6 +102,7 @@ impl Extension {
             traded_value,
             executed_quantity,
             hidden_quantity,
+            first_reference: order.first_reference,
             display_quantity,
         })
     }

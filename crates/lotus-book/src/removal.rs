@@ -86,7 +86,10 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         let (mut expired, mut next_cursor) = (Vec::new(), None);
         for (visit_count, order) in self.store.iterate_orders_from(Some(start)).enumerate() {
             if expired.len() == limit || visit_count == limit * VISITS_PER_CANCEL {
-                next_cursor = Some(ExpiryCursor(Some(order)));
+                next_cursor = Some(ExpiryCursor(Some(RestingOrder {
+                    first_reference: Sequence(0),
+                    ..order
+                })));
                 break;
             }
             if order.time_in_force == TimeInForce::Day {

@@ -66,12 +66,17 @@ impl<P: Deref<Target = OrderPool>> OrderStore<P> {
     #[inline(always)]
     pub fn get_order(&self, slot: u32) -> RestingOrder {
         let order = &self.pool.orders[slot];
-        let Extension { traded_value, executed_quantity, hidden_quantity, display_quantity } =
-            if order.extension == NIL {
-                Extension::default()
-            } else {
-                self.pool.extensions[order.extension]
-            };
+        let Extension {
+            traded_value,
+            executed_quantity,
+            hidden_quantity,
+            first_reference,
+            display_quantity,
+        } = if order.extension == NIL {
+            Extension::default()
+        } else {
+            self.pool.extensions[order.extension]
+        };
         let QueuedOrder { is_post_only, self_trade_prevention, .. } = *order;
         RestingOrder {
             reference: order.reference,
@@ -86,6 +91,7 @@ impl<P: Deref<Target = OrderPool>> OrderStore<P> {
             traded_value,
             time_in_force: order.time_in_force,
             options: OrderOptions { display_quantity, is_post_only, self_trade_prevention },
+            first_reference,
         }
     }
 

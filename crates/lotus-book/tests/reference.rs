@@ -126,6 +126,7 @@ impl BookPair {
             traded_value: order.traded_value,
             time_in_force: order.time_in_force,
             options: order.options,
+            first_reference: order.first_reference,
         };
         let expected: Vec<_> = self.reference.iterate_orders().map(convert_order).collect();
         assert_eq!(self.book.iterate_orders().collect::<Vec<_>>(), expected);

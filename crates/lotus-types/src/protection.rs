@@ -113,7 +113,7 @@ pub enum OperatorAction {
         session: SessionId,
         /// The order's id, which its member can use again.
         order_id: OrderId,
-        /// The sequence number of the event that gave the order its queue position.
+        /// The sequence number of the event that gave the order its queue position, apart from refills.
         reference: crate::Sequence,
     },
 }

@@ -260,8 +260,8 @@ pub enum RejectReason {
          replace cannot change the options or the time in force"
     )]
     InvalidOptions,
-    /// A post-only order crosses.
-    #[error("the price of the post-only order crosses the opposite side")]
+    /// A post-only order, or any order in a probe instrument, crosses.
+    #[error("the probe order or post-only order crosses the opposite side")]
     WouldTrade,
     /// The price band check failed.
     #[error("the price is outside the price band")]

@@ -132,17 +132,18 @@ impl Plan {
         let plan_heavy_member = |kind| {
             let logins =
                 [roster.take_firm(2)?, roster.take_firm(1)?, roster.take_firm(1)?].concat();
+            let partition = load.symbols[0].get_partition(partition_count);
             anyhow::Ok(HeavyMemberPlan {
                 kind,
-                partition: load.symbols[0].get_partition(partition_count),
+                symbol: roster.list_heavy_symbol(partition, partition_count)?,
+                partition,
                 logins: logins.iter().map(|login| SessionPlan::new(login, true)).collect(),
                 scale: options.scale,
                 rate: options.heavy_rate,
             })
         };
         let heavy_member = options.heavy_member.map(plan_heavy_member).transpose()?;
-        let needs_reserved_symbols =
-            probe_count > 0 || options.replay_loop || heavy_member.is_some();
+        let needs_reserved_symbols = probe_count > 0 || options.replay_loop;
         Ok(Self {
             load,
             reserved_symbols: match needs_reserved_symbols {

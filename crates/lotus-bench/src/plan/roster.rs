@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use lotus_config::{Firm, Login, ReferenceData, generate_secret};
-use lotus_types::{FirmId, Instrument, Price, Quantity, SessionId, Symbol};
+use lotus_types::{FirmId, Instrument, PartitionId, Price, Quantity, SessionId, Symbol};
 use std::collections::{BTreeMap, BTreeSet};
 
 const FIRM_COUNT: u32 = 350;
@@ -17,6 +17,8 @@ pub(super) struct Roster {
     /// How many firms [`Self::take_firm`] has created.
     added_firm_count: u32,
 }
+
+const HEAVY_SYMBOL_PREFIX: &str = "H:";
 
 impl Roster {
     pub fn new(existing: Option<ReferenceData>) -> Self {
@@ -110,7 +112,10 @@ impl Roster {
             let symbols = (0..count).map(|index| format!("S{index:04}").parse());
             self.list_symbols(&symbols.collect::<Result<Vec<_>, _>>()?, Price(100))?;
         }
-        let tradable = self.instruments.iter().filter(|listed| !listed.symbol.is_reserved());
+        let tradable = self.instruments.iter().filter(|listed| {
+            !listed.symbol.is_reserved()
+                && !listed.symbol.0.starts_with(HEAVY_SYMBOL_PREFIX.as_bytes())
+        });
         let instruments: Vec<_> = tradable.take(count).copied().collect();
         ensure!(!instruments.is_empty(), "the cluster lists no instrument");
         Ok(instruments)
@@ -123,6 +128,25 @@ impl Roster {
             "faults, --probe and --replay-loop need a reserved symbol in every partition",
         )?;
         Ok(symbols)
+    }
+
+    /// Lists and returns the instrument of the heavy member, whose orders could not trade in a probe.
+    pub fn list_heavy_symbol(
+        &mut self,
+        partition: PartitionId,
+        partition_count: u16,
+    ) -> Result<Symbol> {
+        let mut symbols = (0..)
+            .map_while(|index: u32| format!("{HEAVY_SYMBOL_PREFIX}{index}").parse::<Symbol>().ok());
+        let symbol = symbols.find(|symbol| symbol.get_partition(partition_count) == partition);
+        let symbol = symbol.expect("six digits reach every partition");
+        self.list_symbols(&[symbol], Price(1)).with_context(|| {
+            format!(
+                "--heavy-member needs `lotus admin list-instrument {symbol} --tick-size 0.0001 \
+                     --lot-size 1`"
+            )
+        })?;
+        Ok(symbol)
     }
 
     pub fn into_reference_data(self) -> ReferenceData {

@@ -109,6 +109,7 @@ pub(crate) struct SubscriberPlan {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HeavyMemberPlan {
     pub kind: HeavyMemberKind,
+    pub symbol: Symbol,
     pub partition: PartitionId,
     /// Two sessions of the heavy firm, then one each of the counterparty and the bystander.
     pub logins: Vec<SessionPlan>,

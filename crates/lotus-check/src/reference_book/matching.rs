@@ -202,11 +202,14 @@ impl ReferenceBook {
     }
 
     /// Replaces a resting order with its copy that has traded.
-    pub(super) fn update_traded_order(&mut self, order: ReferenceOrder) {
+    pub(super) fn update_traded_order(&mut self, mut order: ReferenceOrder) {
         self.remove_order(order.session, order.order_id);
         if order.displayed_quantity.0 > 0 {
             self.insert_order(order);
         } else if order.open_quantity.0 > 0 {
+            if self.rules_version >= 4 && order.first_reference.0 == 0 {
+                order.first_reference = order.reference;
+            }
             self.rest_order(order, None);
         }
     }

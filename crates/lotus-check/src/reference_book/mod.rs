@@ -20,6 +20,8 @@ use std::collections::BTreeMap;
 pub struct ReferenceOrder {
     /// Sequence number of the event that gave the order its queue position.
     pub reference: Sequence,
+    /// That number before the first refill of an iceberg order, or 0.
+    pub first_reference: Sequence,
     /// The owner.
     pub session: SessionId,
     /// The owner's firm.

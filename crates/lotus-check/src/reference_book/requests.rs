@@ -33,6 +33,7 @@ impl ReferenceBook {
                 let worst_price = if side == Side::Buy { Price(u64::MAX) } else { Price(0) };
                 let order = ReferenceOrder {
                     reference: Sequence(0),
+                    first_reference: Sequence(0),
                     session: origin.session,
                     firm: origin.firm,
                     order_id,
@@ -102,6 +103,11 @@ impl ReferenceBook {
         require(!(order.options.is_post_only && self.is_crossing(order)), RejectReason::WouldTrade)
     }
 
+    fn validate_probe(&self, order: &ReferenceOrder) -> Result<(), RejectReason> {
+        let is_probe = self.rules_version >= 4 && self.instrument.symbol.is_reserved();
+        require(!(is_probe && self.is_crossing(order)), RejectReason::WouldTrade)
+    }
+
     fn enter_order(
         &mut self,
         origin: Origin,
@@ -116,6 +122,7 @@ impl ReferenceBook {
         if limit.is_some() {
             self.validate_new_price(&order)?;
         }
+        self.validate_probe(&order)?;
         let accepted = ReportKind::Accepted {
             request_id,
             sequence: self.get_next_sequence(),
@@ -155,6 +162,7 @@ impl ReferenceBook {
         }
         if price != old.price {
             self.validate_new_price(&new)?;
+            self.validate_probe(&new)?;
         }
         new.open_quantity.0 -= old.executed_quantity.0;
         let sequence = self.get_next_sequence();

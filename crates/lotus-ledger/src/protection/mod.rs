@@ -261,7 +261,11 @@ impl Ledger {
             OperatorAction::CancelListedOrder { symbol, session, order_id, reference } => {
                 let order = (self.find_instrument(symbol))
                     .map(|index| step.read_book(index, |book| book.get_order(session, order_id)));
-                if order.transpose()?.flatten().is_some_and(|order| order.reference == reference) {
+                if order
+                    .transpose()?
+                    .flatten()
+                    .is_some_and(|order| order.get_stable_reference() == reference)
+                {
                     let action = OperatorAction::CancelOrder { symbol, session, order_id };
                     step.sink.handle_protection(step.timestamp, ProtectionEvent::Operator(action));
                     return self.apply_operator_action(action, requester, step);

@@ -171,7 +171,11 @@ pub(super) fn run_script_with_plan(
         };
         plan.nodes = (0..PARTITION_COUNT + 2).map(create_node).collect();
         (plan.partition_count, plan.idle_login_count) = (PARTITION_COUNT, 2);
-        plan.probe_symbols = Symbol::list_probes(PARTITION_COUNT);
+        // The scripts trade these instruments, so they must not have reserved symbols.
+        plan.probe_symbols = Vec::from_iter((0..PARTITION_COUNT).filter_map(|partition| {
+            let mut symbols = (0..).map(|index| format!("P{index}").parse::<Symbol>().unwrap());
+            symbols.find(|symbol| symbol.get_partition(PARTITION_COUNT).0 == partition)
+        }));
         plan.replica.leader_return_delay = Duration::from_millis(100);
         plan.venue.order_deadline = Duration::from_millis(100);
         plan.venue.session_heartbeat_interval = Duration::from_secs(10);

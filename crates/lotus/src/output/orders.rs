@@ -14,7 +14,7 @@ pub fn create_order_view(OpenOrder { symbol, order, label }: &OpenOrder) -> Orde
         firm: order.firm,
         session: order.session,
         order_id: order.order_id.to_string(),
-        reference: order.reference,
+        reference: order.get_stable_reference(),
         client_order_id: label.map(|label| label.client_order_id.to_string()),
         venue_order_id: label.map(|label| format!("{symbol}-{}", label.entry_sequence)),
         account: label.map(|label| label.account.to_string()).filter(|text| !text.is_empty()),

@@ -4,7 +4,7 @@ use crate::common::LOTUS;
 use crate::venue::*;
 use lotus_admin::{CrashTarget, NodeFault};
 use lotus_testing::{get_repository_path, run_tool};
-use lotus_types::{Side, Symbol};
+use lotus_types::{Action, Side, Symbol, TimeInForce};
 use std::process::Command;
 use std::time::Instant;
 
@@ -47,6 +47,28 @@ fn browser_logs_in_to_a_node_and_operates_the_cluster() {
 
     let log = std::fs::read_to_string(venue.cluster.get_log_file(1)).unwrap();
     assert!(log.contains("an operator used the console") && !log.contains(&secret), "{log}");
+}
+
+#[test]
+fn browser_shows_trades_after_a_restart_and_cancels_a_refilled_iceberg() {
+    let venue = Venue::start();
+    let mut order = create_order(9, Side::Sell, 50, "10");
+    if let Action::New { options, time_in_force, .. } = &mut order {
+        (options.display_quantity, *time_in_force) = (10, TimeInForce::GoodTillCancel);
+    }
+    submit_action(&mut venue.connect_client(1, 0), order);
+    venue.run_command(&format!("order new buy AAPL 13 10 {RETRIES}"), 0);
+    // The restart then reads the refilled order from a snapshot.
+    venue.run_operator_command("admin cut-journal", 0);
+    venue.cluster.stop().unwrap();
+    venue.cluster.start().unwrap();
+    venue.cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    let config = venue.cluster.get_config();
+
+    let mut command = create_browser_command("orders.js");
+    command.arg(format!("http://{}", config.nodes[1].admin_address)).arg(venue.directory.path());
+    command.env("LOTUS_ADMIN_SECRET", config.admin_secret.expose_hex());
+    run_tool(command.env("LOTUS_EXECUTABLE", LOTUS));
 }
 
 #[test]

@@ -517,3 +517,18 @@ fn refuses_a_reference_price_for_a_delisted_instrument() {
 
     venue.assert_output("admin reference-price AAPL 100", 1, "the symbol AAPL is not listed");
 }
+
+#[test]
+fn rejects_every_order_that_would_trade_a_probe() {
+    let venue = Venue::start_with(&[SYMBOL, "_0".parse().unwrap()], |_| {});
+    venue.run_command("order new sell _0 5 10 --session 1", 0);
+    venue.run_command("order new buy _0 5 9 --order-id 1", 0);
+
+    for order in
+        ["new buy _0 5 10", "new buy _0 5 11 --tif fok", "market buy _0 5", "replace buy _0 1 5 10"]
+    {
+        venue.assert_output(&format!("order {order}"), 3, "probe order");
+    }
+
+    venue.assert_output("order new buy _0 1 0.01 --tif ioc", 0, "accepted");
+}

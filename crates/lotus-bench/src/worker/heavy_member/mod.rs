@@ -1,5 +1,5 @@
 //! The load of `--heavy-member`: a firm with costly requests, a counterparty that fills the book,
-//! and a bystander. All three trade one reserved symbol, and are recorded for the history check.
+//! and a bystander. All three trade their own symbol, and are recorded for the history check.
 
 mod behavior;
 mod bystander;
@@ -75,7 +75,7 @@ impl HeavyMember {
     pub fn new(environment: Environment, plan: HeavyMemberPlan) -> Result<Self> {
         let recorder = Recorder::new(environment.partition_count, 0);
         Ok(Self {
-            symbol: environment.reserved_symbols[usize::from(plan.partition.0)],
+            symbol: plan.symbol,
             sessions: Sessions::new(&environment, None, &plan.logins, recorder, |index| index)?,
             behavior: Behavior::new(&plan),
             bystander: Bystander::new(u64::MAX),
