@@ -75,7 +75,7 @@ impl NativeSession {
             template::HEARTBEAT => {
                 self.add_clock_sample(frame.get_u64(0)?, frame.get_u64(8)?, context.now)
             }
-            template::PENDING => {}
+            template::PENDING | template::GATEWAY_LIST | template::MOVE_REQUEST => {}
             template::REPLAY_COMPLETE => {
                 let partition = usize::from(frame.get_u16(16)?);
                 self.positions.get(partition)?;
@@ -161,7 +161,9 @@ impl Protocol for NativeSession {
     }
 
     fn handle_input(&mut self, input: &[u8], context: &mut Context) -> Result<usize, Disconnect> {
-        sbe::read_frame(input, |frame| self.handle_frame(frame, context).map(|()| true))
+        sbe::read_frame(input, |frame| {
+            self.handle_frame(frame, context).map(|()| frame.template != template::MOVE_REQUEST)
+        })
     }
 
     fn write_requests(&mut self, context: &mut Context) -> Result<(), Disconnect> {

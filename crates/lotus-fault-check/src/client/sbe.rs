@@ -28,6 +28,7 @@ pub mod template {
     pub const PENDING: u16 = 104;
     pub const HEARTBEAT: u16 = 106;
     pub const LOGOUT: u16 = 107;
+    pub const GATEWAY_LIST: u16 = 110;
     pub const ACCEPTED: u16 = 111;
     pub const REPLACED: u16 = 112;
     pub const CANCELED: u16 = 113;
@@ -35,6 +36,7 @@ pub mod template {
     pub const REJECTED: u16 = 115;
     pub const MASS_CANCELED: u16 = 117;
     pub const DROP_COPY: u16 = 119;
+    pub const MOVE_REQUEST: u16 = 120;
     pub const FEED_LOGIN_ACCEPTED: u16 = 121;
     pub const CHANNEL_INFO: u16 = 122;
     pub const SUBSCRIBED: u16 = 123;
