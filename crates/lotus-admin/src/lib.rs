@@ -46,8 +46,9 @@ pub use interrupt::Interrupt;
 pub use journals::{OpenedJournals, open_journal_copies, open_journals};
 pub use local_cluster::{LocalCluster, load_cluster_config};
 pub use market::{
-    MarketResponse, MarketSubmission, execute_market_request, fetch_market_status,
-    release_disk_reserves, select_day_to_end, wait_for_any_market_status, wait_for_market_status,
+    DaysResponse, MarketResponse, MarketSubmission, execute_market_request, fetch_day_register,
+    fetch_market_status, list_leaderless_partitions, release_disk_reserves, select_day_to_end,
+    wait_for_any_market_status, wait_for_market_status,
 };
 pub use members::{
     ConnectionList, MAX_ORDER_COUNT, OrderList, OrderView, QueryTimeouts, TraceView, cancel_order,

@@ -4,6 +4,7 @@ use crate::broadcast::{call_all_nodes, list_responsive_nodes};
 use crate::{AdminClient, ClusterStatus, CommandStart, SUPERSEDED_MESSAGE};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
+use lotus_days::DayRegister;
 use lotus_partition::{MarketRequest, MarketStatus};
 use lotus_types::PartitionId;
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,15 @@ pub struct MarketResponse {
     pub rejection: Option<String>,
 }
 
+/// A node's answer to `GET /days`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DaysResponse {
+    /// The version of the node's control records.
+    pub version: u64,
+    /// The issued days.
+    pub register: DayRegister,
+}
+
 /// The JSON body of `POST /market-commands`, which a command repeats while it waits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -32,6 +42,8 @@ pub struct MarketSubmission {
     pub request: MarketRequest,
     /// The partitions that have confirmed the command, and do not get it again.
     pub confirmed_partitions: Vec<PartitionId>,
+    /// For a phase, the latest current day of any partition when the command started.
+    pub day_number: Option<u32>,
     /// When the command started.
     pub start: CommandStart,
 }
@@ -120,7 +132,14 @@ pub fn execute_market_request(
     };
     let (start, mut completed) = (Instant::now(), Vec::new());
     let get_start = CommandStart::start_timer();
+    let day_number = match request {
+        MarketRequest::SetPhase { .. } => (fetch_market_status(config)?.iter())
+            .map(|status| status.day_number + u32::from(status.is_ending_day))
+            .max(),
+        _ => None,
+    };
     let mut submission = MarketSubmission {
+        day_number,
         command_id: getrandom::u64()?,
         request,
         confirmed_partitions: Vec::new(),
@@ -135,6 +154,7 @@ pub fn execute_market_request(
     let mut responses = submit(&submission)?;
     loop {
         let statuses = merge_responses(responses)?;
+        let waits = describe_waits(&statuses, config.partition_count);
         let confirmed = statuses.iter().filter(|status| {
             submission.confirmed_partitions.contains(&status.partition)
                 && status.listed_instrument_count > 0
@@ -159,7 +179,7 @@ pub fn execute_market_request(
             );
         } else if start.elapsed() >= timeout {
             bail!(
-                "partitions {pending:?} have not completed the request after {timeout:?}; \
+                "partitions {pending:?} have not completed the request after {timeout:?}{waits}; \
                  it may still take effect, and `lotus admin market` shows whether it has"
             );
         }
@@ -167,6 +187,33 @@ pub fn execute_market_request(
         // The request may be partly applied, so a restart of all nodes must not abort it.
         responses = submit(&submission).unwrap_or_default();
     }
+}
+
+/// Returns the partitions that `statuses` lack.
+pub fn list_leaderless_partitions(statuses: &[MarketStatus], partition_count: u16) -> Vec<u16> {
+    let is_missing = |id: &u16| statuses.iter().all(|status| status.partition.0 != *id);
+    (0..partition_count).filter(is_missing).collect()
+}
+
+/// Returns a clause with the reason why partitions cannot open, or an empty string.
+fn describe_waits(statuses: &[MarketStatus], partition_count: u16) -> String {
+    let missing = list_leaderless_partitions(statuses, partition_count);
+    match statuses.iter().find_map(|status| status.wait_cause) {
+        Some(cause) if missing.is_empty() => format!(", because {cause}"),
+        Some(cause) => format!(", because {cause}, and partitions {missing:?} have no leader"),
+        None => String::new(),
+    }
+}
+
+/// Returns the newest trading days that a node has.
+pub fn fetch_day_register(config: &ClusterConfig) -> Result<DayRegister> {
+    let answers =
+        call_all_nodes::<DaysResponse>(config, NODE_TIMEOUT, |client| client.get_json("/days"))?;
+    Ok(answers
+        .into_values()
+        .max_by_key(|answer| answer.version)
+        .context("no node answers")?
+        .register)
 }
 
 /// Calls all nodes concurrently. Fails only if none answers.

@@ -3,7 +3,8 @@
 use jiff::SignedDuration;
 use jiff::civil::{Date, Time, Weekday};
 use jiff::tz::{TimeZone, TimeZoneDatabase};
-use lotus_types::{Timestamp, TradingCalendar, TradingPhase, Transition};
+use lotus_days::{Stage, TradingCalendar, TradingHours};
+use lotus_types::Timestamp;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -17,6 +18,7 @@ struct ScheduleTable {
     time_zone: String,
     trading_days: Option<Vec<String>>,
     holidays: Option<Vec<Text>>,
+    overnight: Option<bool>,
     pre_open: Option<Text>,
     opening_auction: Option<Text>,
     open: Text,
@@ -49,8 +51,11 @@ pub struct Schedule {
     trading_days: Vec<Weekday>,
     holidays: BTreeSet<Date>,
     /// By strictly increasing time.
-    transitions: Vec<(Time, Transition)>,
+    transitions: Vec<LocalTransition>,
 }
+
+/// The local time since the start of the business date, and the stage or, for the end of day, `None`.
+type LocalTransition = (SignedDuration, Option<Stage>);
 
 impl From<Schedule> for ScheduleTable {
     fn from(schedule: Schedule) -> Self {
@@ -130,39 +135,58 @@ fn parse_time(key: &str, Text(text): &Text) -> Result<Time, String> {
     time.ok_or_else(|| format!("{key} {text:?} is not a time of day, such as \"16:00\""))
 }
 
-fn list_transitions(table: &ScheduleTable) -> Result<Vec<(Time, Transition)>, String> {
-    use {TradingPhase::*, Transition::*};
+fn list_transitions(table: &ScheduleTable) -> Result<Vec<LocalTransition>, String> {
+    const DAY: SignedDuration = SignedDuration::from_hours(24);
     let (open, close) = (parse_time("open", &table.open)?, parse_time("close", &table.close)?);
-    let mut transitions: Vec<(Time, Transition)> = Vec::new();
-    let mut previous_key = "";
-    for (key, text, (base, default_minutes), transition) in [
-        ("pre_open", &table.pre_open, (open, -30), EnterPhase(PreOpen)),
-        ("opening_auction", &table.opening_auction, (open, -5), EnterPhase(OpeningAuction)),
-        ("open", &None, (open, 0), EnterPhase(Continuous)),
-        ("closing_auction", &table.closing_auction, (close, -5), EnterPhase(ClosingAuction)),
-        ("close", &None, (close, 0), EnterPhase(Closed)),
-        ("end_of_day", &table.end_of_day, (close, 15), EndDay),
+    let is_overnight = table.overnight == Some(true);
+    let mut transitions: Vec<LocalTransition> = Vec::new();
+    let (mut previous, mut date_offset, mut close_offset) =
+        (None, SignedDuration::ZERO, SignedDuration::ZERO);
+    for (key, text, (base, default_minutes), stage) in [
+        ("pre_open", &table.pre_open, (open, -30), Some(Stage::PreOpen)),
+        ("opening_auction", &table.opening_auction, (open, -5), Some(Stage::OpeningAuction)),
+        ("open", &None, (open, 0), Some(Stage::Continuous)),
+        ("closing_auction", &table.closing_auction, (close, -5), Some(Stage::ClosingAuction)),
+        ("close", &None, (close, 0), Some(Stage::AfterClose)),
+        ("end_of_day", &table.end_of_day, (close, 15), None),
     ] {
-        let default_time = base.saturating_add(SignedDuration::from_mins(default_minutes));
+        let delay = SignedDuration::from_mins(default_minutes);
+        let default_time =
+            if is_overnight { base.wrapping_add(delay) } else { base.saturating_add(delay) };
         let time = text.as_ref().map_or(Ok(default_time), |text| parse_time(key, text))?;
-        // A phase of length zero is omitted.
-        transitions.pop_if(|(previous, _)| *previous == time && transition != EndDay);
-        if let Some((previous, _)) = transitions.last().filter(|(previous, _)| *previous >= time) {
-            return Err(format!(
-                "{key} {time} must be after {previous_key} {previous} on the same day"
-            ));
+        match previous.replace((key, time)) {
+            // A phase of length zero is omitted.
+            Some((_, previous_time)) if previous_time == time && stage.is_some() => {
+                transitions.pop();
+            }
+            Some((_, previous_time)) if previous_time >= time && is_overnight => date_offset += DAY,
+            Some((previous_key, previous_time)) if previous_time >= time => {
+                return Err(format!(
+                    "{key} {time} must be after {previous_key} {previous_time} on the same day; \
+                     for hours that span midnight, set overnight = true"
+                ));
+            }
+            _ => {}
         }
-        transitions.push((time, transition));
-        previous_key = key;
+        let offset = date_offset + time.duration_since(Time::midnight());
+        if transitions.first().is_some_and(|&(first_offset, _)| offset - first_offset >= DAY) {
+            return Err(format!(
+                "{key} {time} must be less than 24 hours after the day's first phase"
+            ));
+        } else if stage == Some(Stage::AfterClose) {
+            close_offset = date_offset;
+        }
+        transitions.push((offset, stage));
     }
-    Ok(transitions)
+    Ok(transitions.into_iter().map(|(offset, stage)| (offset - close_offset, stage)).collect())
 }
 
 impl Schedule {
     /// A local time that a clock change repeats counts at its first occurrence, and one that it
     /// skips counts at the change.
-    fn convert_time(&self, date: Date, time: Time) -> Option<Timestamp> {
-        let ambiguous = self.time_zone.to_ambiguous_timestamp(date.to_datetime(time));
+    fn convert_time(&self, date: Date, offset: SignedDuration) -> Option<Timestamp> {
+        let local_time = date.to_datetime(Time::midnight()).checked_add(offset).ok()?;
+        let ambiguous = self.time_zone.to_ambiguous_timestamp(local_time);
         let (earlier, mut instant) = (ambiguous.earlier().ok()?, ambiguous.compatible().ok()?);
         if instant != earlier {
             instant = self.time_zone.following(earlier).next()?.timestamp();
@@ -172,47 +196,45 @@ impl Schedule {
 }
 
 impl TradingCalendar for Schedule {
-    fn is_same_date(&self, first: Timestamp, second: Timestamp) -> bool {
-        let get_date = |time: Timestamp| {
-            let instant = jiff::Timestamp::from_nanosecond(time.0.into()).ok()?;
-            Some(self.time_zone.to_datetime(instant).date())
-        };
-        get_date(first) == get_date(second)
+    fn get_date(&self, time: Timestamp) -> Date {
+        let instant = jiff::Timestamp::from_nanosecond(time.0.into());
+        self.time_zone.to_datetime(instant.expect("u64 nanoseconds end in the year 2554")).date()
     }
 
-    fn find_next_transition(&self, after: Timestamp) -> Option<(Timestamp, Transition)> {
-        let instant = jiff::Timestamp::from_nanosecond(after.0.into()).ok()?;
-        let first_date = self.time_zone.to_datetime(instant).date();
-        let dates = std::iter::successors(Some(first_date), |date| date.tomorrow().ok());
-        let is_trading_day = |date: &Date| {
-            self.trading_days.contains(&date.weekday()) && !self.holidays.contains(date)
-        };
-        for date in dates.filter(is_trading_day) {
+    fn find_day(&self, first_date: Date) -> Option<(Date, TradingHours)> {
+        let date =
+            std::iter::successors(Some(first_date), |date| date.tomorrow().ok()).find(|date| {
+                self.trading_days.contains(&date.weekday()) && !self.holidays.contains(date)
+            })?;
+        let (mut stages, mut time) = (Vec::new(), Timestamp(0));
+        for &(offset, stage) in &self.transitions {
             // Skipped local times share one instant. A nanosecond between them keeps their order.
-            let mut previous = Timestamp(0);
-            for &(time, transition) in &self.transitions {
-                previous =
-                    self.convert_time(date, time)?.max(Timestamp(previous.0.checked_add(1)?));
-                if previous > after {
-                    return Some((previous, transition));
-                }
-            }
+            time = self.convert_time(date, offset)?.max(Timestamp(time.0.checked_add(1)?));
+            stages.extend(stage.map(|stage| (time, stage)));
         }
-        None
+        Some((date, TradingHours { segments: vec![stages], end_time: Some(time) }))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use lotus_types::Transition;
 
     const NEW_YORK: &str = "time_zone = 'America/New_York'\nopen = '9:30'\nclose = 16:00:00\n";
 
     fn list_next(text: &str, after: &str, count: usize) -> Vec<String> {
         let schedule: Schedule = toml::from_str(text).unwrap();
         let after = Timestamp(after.parse::<jiff::Timestamp>().unwrap().as_nanosecond() as u64);
-        let first = schedule.find_next_transition(after);
-        std::iter::successors(first, |&(time, _)| schedule.find_next_transition(time))
+        let first_day = schedule.find_day(schedule.get_date(after));
+        std::iter::successors(first_day, |(date, _)| schedule.find_day(date.tomorrow().unwrap()))
+            .flat_map(|(_, hours)| {
+                let stages = hours.segments.concat().into_iter();
+                let phases =
+                    stages.map(|(time, stage)| (time, Transition::EnterPhase(stage.get_phase())));
+                phases.chain([(hours.end_time.unwrap(), Transition::EndDay)])
+            })
+            .filter(|&(time, _)| time > after)
             .take(count)
             .map(|(time, transition)| {
                 format!(
@@ -251,6 +273,18 @@ mod tests {
     }
 
     #[test]
+    fn dates_overnight_hours_by_their_close() {
+        let text = NEW_YORK.replace("9:30", "18:00") + "overnight = true\nholidays = [2027-03-16]";
+        let actual = list_next(&text, "2027-03-13T00:00:00Z", 7);
+        assert_eq!(actual[0], "2027-03-14T21:30:00Z EnterPhase(PreOpen)");
+        assert_eq!(actual[5], "2027-03-15T20:15:00Z EndDay");
+        assert_eq!(actual[6], "2027-03-16T21:30:00Z EnterPhase(PreOpen)");
+
+        let text = NEW_YORK.replace("16:00", "23:55") + "overnight = true";
+        assert_eq!(list_next(&text, "2027-03-13T12:00:00Z", 6)[5], "2027-03-16T04:10:00Z EndDay");
+    }
+
+    #[test]
     fn parses_unambiguous_spellings_of_dates_and_times() {
         let parse = |text: &str| parse_date(&Text(text.to_owned())).ok();
         for text in
@@ -277,6 +311,10 @@ mod tests {
                 "closing_auction 15:55:00 must be after open 17:00:00",
             ),
             (format!("{NEW_YORK}end_of_day = '16:00'"), "end_of_day 16:00:00 must be after close"),
+            (
+                NEW_YORK.replace("9:30", "16:40") + "overnight = true",
+                "end_of_day 16:15:00 must be less than 24 hours",
+            ),
             (format!("{NEW_YORK}holidays = ['1/2/2027']"), "holiday \"1/2/2027\""),
             (format!("{NEW_YORK}trading_days = ['mo']"), "trading day \"mo\""),
             (format!("{NEW_YORK}trading_days = []"), "at least one day"),

@@ -37,13 +37,30 @@ export function renderUnknownHealth() {
   renderChildren("summary", [createElement("span.badge.dot.muted", "State unknown")]);
 }
 
+const WAIT_CAUSES = {
+  not_issued: "The trading day is not issued",
+  recalled: "The trading days are being changed",
+  clocks_disagree: "The nodes' clocks do not agree on the phase",
+};
+
+/** @param {import("./api.js").Market} market */
+function describeDay({ day_number, business_date, phase, next_transition }) {
+  const parts = [`Day ${day_number}`, business_date, formatName(phase)];
+  if (next_transition) {
+    const { time, transition } = next_transition;
+    const name = transition === "end_day" ? "End of day" : formatName(transition.enter_phase);
+    const date = time.slice(0, 10) === business_date ? "" : `${time.slice(0, 10)} `;
+    parts.push(`${name} at ${date}${time.slice(11, 19)} UTC`);
+  }
+  return parts.filter(Boolean).join(" · ");
+}
+
 /** @param {Overview} overview */
 function renderSummary(overview) {
   const [tone, label] = describeCluster(overview);
   const markets = Object.values(overview.markets);
-  const phases = new Set(
-    markets.map((market) => `Day ${market.day_number} · ${formatName(market.phase)}`),
-  );
+  const phases = new Set(markets.map(describeDay));
+  const waitCauses = new Set(markets.flatMap((market) => market.wait_cause ?? []));
   const instrumentCount = markets.reduce((sum, market) => sum + market.listed_instrument_count, 0);
   const allInterruptions = markets.flatMap((market) => market.interruptions);
   const interruptions = allInterruptions.filter((found) => !found.is_halted_with_all);
@@ -56,6 +73,7 @@ function renderSummary(overview) {
     ...[name, `${formatCount(instrumentCount)} instruments`, ...phases].map((text) =>
       createElement("span.muted", text),
     ),
+    ...[...waitCauses].map((cause) => createElement("span.warning", WAIT_CAUSES[cause])),
     ...(haltedCount
       ? [createElement("span.badge.bad", `Market halted: ${formatCount(haltedCount)} instruments`)]
       : []),

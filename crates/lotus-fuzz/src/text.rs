@@ -9,9 +9,10 @@ use lotus_config::{
     ClusterConfig, ConfigError, Firm, ReferenceData, SettingOverride, Settings,
     create_cluster_files, read_firms, read_instruments, read_logins,
 };
+use lotus_days::TradingCalendar;
 use lotus_node::{NodeStatus, OperatorCommand};
 use lotus_partition::{MarketRequest, TradeQuery};
-use lotus_types::{FirmId, Price, Quantity, Secret, Symbol, Timestamp, TradingCalendar};
+use lotus_types::{FirmId, Price, Quantity, Secret, Symbol, Timestamp};
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -119,13 +120,13 @@ pub fn check_cluster_file(input: &[u8]) -> bool {
         "{config:?}"
     );
     assert_settings_round_trip(&config.settings);
-    for after in [0, 1 << 60, u64::MAX].map(Timestamp) {
-        let next = config
-            .settings
-            .schedule
-            .as_ref()
-            .and_then(|schedule| schedule.find_next_transition(after));
-        assert!(next.is_none_or(|(time, _)| time > after), "{next:?} is not after {after}");
+    for time in [0, 1 << 60, u64::MAX].map(Timestamp) {
+        if let Some(schedule) = &config.settings.schedule
+            && let Some((date, hours)) = schedule.find_day(schedule.get_date(time))
+        {
+            assert!(date >= schedule.get_date(time), "{date} precedes {time}");
+            assert!(hours.get_start_time() < hours.end_time, "{hours:?}");
+        }
     }
     true
 }

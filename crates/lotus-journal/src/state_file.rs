@@ -12,7 +12,6 @@ const FILE_NAME: &str = "state";
 const CHANGES_FILE_NAME: &str = "recent-state";
 const FOUNDING_FILE_NAME: &str = "founding";
 const STOP_FILE_NAME: &str = "restart-tokens";
-const DAYS_FILE_NAME: &str = "venue-days";
 const POSITIONS_FILE_NAME: &str = "committed-positions";
 
 /// The state that a node needs before it starts any group. Every method blocks.
@@ -78,16 +77,6 @@ impl StateFile {
         self.0.write_body(POSITIONS_FILE_NAME, self.get_positions_label(), bytes)
     }
 
-    /// Returns the trading days that the node has heard of, if it stored any.
-    pub fn read_venue_days(&self) -> Result<Option<Vec<u8>>> {
-        self.read_file(DAYS_FILE_NAME, self.get_days_label())
-    }
-
-    /// Replaces those days atomically and durably.
-    pub fn write_venue_days(&self, bytes: &[u8]) -> Result<()> {
-        self.0.write_body(DAYS_FILE_NAME, self.get_days_label(), bytes)
-    }
-
     /// Verifies the state, its changes and the founding record, which must exist if `is_required`.
     pub fn verify_files(&self, is_required: bool) -> Result<()> {
         for (name, contents) in [
@@ -123,10 +112,6 @@ impl StateFile {
 
     fn get_positions_label(&self) -> FileLabel {
         FileLabel { index: 3, ..self.get_label() }
-    }
-
-    fn get_days_label(&self) -> FileLabel {
-        FileLabel { index: 16, ..self.get_label() }
     }
 
     fn get_stop_label(&self) -> FileLabel {

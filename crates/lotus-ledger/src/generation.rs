@@ -107,7 +107,7 @@ pub struct Generations {
     /// [`GenerationStart::fork_count`] of the current generation.
     pub fork_count: u64,
     /// Whether the market stays closed, because no operator has set a phase in this generation.
-    is_market_held: bool,
+    pub(crate) is_market_held: bool,
     /// Generations whose first entry is not applied yet, found by looking ahead.
     #[serde(skip)]
     pending_starts: Vec<GenerationStart>,

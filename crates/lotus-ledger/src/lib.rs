@@ -10,6 +10,7 @@ mod checkpoints;
 mod command;
 mod continuation;
 mod day_end;
+mod days;
 pub mod encoding;
 mod entries;
 mod event_allowance;
@@ -47,7 +48,7 @@ pub use firm_sessions::FirmReportCounter;
 pub use format1::Format1Attach;
 pub use generation::{Amendments, DiscardedRequests, GenerationStart, NumberedStream};
 pub use itch::{ItchChannel, ItchSessions};
-pub use market::{EXPIRIES_PER_COMMAND, MAX_UNCROSS_DELAY_MS, MarketCommand};
+pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{GatewayState, OutputSink, RoutedReport};
 pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
 pub use renames::{ChainState, Renames};
@@ -116,6 +117,9 @@ pub struct Ledger {
     pub protection: protection::ProtectionState,
     /// Rules, phases and closed days.
     pub trading_day: TradingDay,
+    /// The days that the control group has issued, and the progress of the current one.
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    pub days: Box<lotus_days::DayProgress>,
     event_accounts: EventAccounts,
     #[serde(deserialize_with = "AddedIn::<3>::deserialize")]
     breaks: protection::BreakState,

@@ -5,19 +5,16 @@ use super::trading_day::{DayEnding, InstrumentStep, TradingDay};
 use super::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_book::{BookCommand, BookReply, ExpiryCursor, Preparation, format1};
 use lotus_types::{
-    BookControl, FeedEvent, Price, RequestId, SettingsChange, Symbol, Timestamp, TradingPhase,
-    TradingRules, charge_reductions,
+    BookControl, FeedEvent, Price, RequestId, Symbol, Timestamp, TradingPhase, TradingRules,
+    charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 
 /// The most day orders that one command expires. It is part of the journal format.
 pub const EXPIRIES_PER_COMMAND: usize = 128;
 
-/// An auction is abandoned this long after the scheduled end of its day, which exceeds a failover.
-/// It is part of the journal format.
-pub const MAX_UNCROSS_DELAY_MS: u32 = 5000;
-
-/// The order of fields and variants is part of the journal format.
+/// The order of fields and variants is part of the journal format. Since format 4, [`Day`](Self::Day)
+/// replaces the other commands that set the market phase, end a day or follow the schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MarketCommand {
     /// What logs of format 1 have in place of [`SetRules`](Self::SetRules).
@@ -91,21 +88,8 @@ pub enum MarketCommand {
     /// An operator's `EndDay` that the partition starts or continues too late to uncross.
     /// It abandons auctions like a scheduled end of day, but does not advance the schedule.
     EndOverdueDay(u32),
-}
-
-impl MarketCommand {
-    /// Returns the calendar's time for the command, if it is a transition of the schedule.
-    pub fn get_scheduled_time(&self) -> Option<Timestamp> {
-        match *self {
-            Self::SetPhase { scheduled_time, .. } | Self::EndDay { scheduled_time, .. } => {
-                scheduled_time
-            }
-            Self::ContinueDay { scheduled_time, .. } | Self::SkipDay(scheduled_time) => {
-                Some(scheduled_time)
-            }
-            _ => None,
-        }
-    }
+    /// A step of the day with this number. It has no effect on another day, or on one that is ending.
+    Day(u32, lotus_days::DayCommand),
 }
 
 pub(super) fn add_milliseconds(timestamp: Timestamp, milliseconds: u32) -> Timestamp {
@@ -137,59 +121,19 @@ impl Ledger {
             return Ok(());
         }
         let previous_phase = self.trading_day.get_market_phase();
-        // A day on which this partition is held closed counts, as it does in the other partitions.
-        let opens_day = matches!(command, MarketCommand::SetPhase { phase, .. } if phase != TradingPhase::Closed);
-        self.record_scheduled_phase(command, step.timestamp);
-        match self.generations.restrict_command(command) {
-            MarketCommand::StartSchedule { change_time, start_time, phase } => {
-                let schedule = &mut self.trading_day.schedule;
-                if schedule.changes.front().is_some_and(|change| change.time == change_time) {
-                    schedule.changes.pop_front();
-                    (schedule.start_time, schedule.phase) = (start_time, phase);
-                }
+        match command {
+            MarketCommand::Day(number, command) => {
+                self.apply_day_command(number, command, step.timestamp)
             }
-            MarketCommand::SkipDay(time) => {
-                let (is_new, day) = (self.advance_schedule(Some(time)), &mut self.trading_day);
-                if is_new && day.is_awaiting_open && !day.is_ending() {
-                    day.schedule.skipped_day_number = day.get_day_number();
-                    step.sink.handle_day_skip(day.schedule.skipped_day_number);
-                    let restatement = self.itch.start_next_session(step.timestamp);
-                    self.set_continuation(Continuation::DaySkip(restatement));
-                }
-            }
+            MarketCommand::SetPhase { .. }
+            | MarketCommand::EndDay { .. }
+            | MarketCommand::ContinueDay { .. }
+            | MarketCommand::StartSchedule { .. }
+            | MarketCommand::SkipDay(_)
+            | MarketCommand::EndRequestedDay(_)
+            | MarketCommand::EndOverdueDay(_) => self.apply_legacy_schedule_command(command, step),
             MarketCommand::SetFormat1Rules(rules) => self.set_rules(rules.into()),
             MarketCommand::SetRules(rules) => self.set_rules(rules),
-            MarketCommand::ContinueDay { phase, scheduled_time } => {
-                if phase.is_market_phase()
-                    && self.advance_schedule(Some(scheduled_time))
-                    && self.trading_day.requested_phase != TradingPhase::Closed
-                {
-                    self.trading_day.requested_phase = phase;
-                }
-            }
-            MarketCommand::SetPhase { phase, scheduled_time } => {
-                if phase.is_market_phase() && self.advance_schedule(scheduled_time) {
-                    self.trading_day.requested_phase = phase;
-                    self.trading_day.is_awaiting_open &= !opens_day;
-                }
-            }
-            MarketCommand::EndDay { day_number, scheduled_time } => {
-                self.start_day_ending(day_number, scheduled_time);
-            }
-            MarketCommand::EndRequestedDay(day_number) => {
-                self.start_day_ending(day_number, None);
-                let schedule = &mut self.trading_day.schedule;
-                if day_number > schedule.operator_ended_day_number {
-                    schedule.operator_ended_day_number = day_number;
-                    schedule.operator_end_time = step.timestamp;
-                }
-            }
-            MarketCommand::EndOverdueDay(day_number) => {
-                self.start_day_ending(day_number, None);
-                if let Some(ending) = &mut self.trading_day.ending {
-                    ending.abandons_auctions |= ending.day_number == day_number;
-                }
-            }
             MarketCommand::FinishDay => {
                 if self.trading_day.can_finish_day() {
                     let restatement = self.itch.start_next_session(step.timestamp);
@@ -441,86 +385,6 @@ impl Ledger {
         Ok(is_skipped)
     }
 
-    /// Stores `settings`, and queues those of the `changes` that led to them that are new.
-    pub(super) fn change_settings(
-        &mut self,
-        settings: Box<str>,
-        mut changes: Vec<SettingsChange>,
-        now: Timestamp,
-    ) {
-        let is_changed = self.get_settings() != Some(&settings);
-        let (mut replaced, day) =
-            (self.protection.settings.replace(settings), &mut self.trading_day);
-        changes.retain(|change| change.time > day.schedule.last_change_time);
-        match changes.last() {
-            Some(change) => day.schedule.last_change_time = change.time,
-            None => changes.extend(
-                is_changed.then_some(SettingsChange { previous_settings: None, time: now }),
-            ),
-        }
-        for SettingsChange { previous_settings, time } in changes {
-            let previous_settings = previous_settings.or(replaced.take());
-            day.schedule.changes.push_back(SettingsChange { previous_settings, time });
-        }
-        day.revision += 1;
-    }
-
-    fn record_scheduled_phase(&mut self, command: MarketCommand, now: Timestamp) {
-        let day = &mut self.trading_day;
-        if self.rules_version >= 3
-            && let MarketCommand::SetPhase { phase, scheduled_time: None } = command
-        {
-            // A close keeps the date of its session, which can have opened before midnight.
-            let session_time = day.schedule.operator_phase_time.max(day.last_scheduled_time);
-            let is_open = day.requested_phase != TradingPhase::Closed;
-            day.schedule.operator_phase_time = match phase {
-                // Before any schedule, the last change is the creation of the venue.
-                TradingPhase::Closed if is_open => {
-                    session_time.or(Some(day.schedule.last_change_time))
-                }
-                TradingPhase::Closed => day.schedule.operator_phase_time,
-                TradingPhase::ClosingAuction if is_open => session_time.or(Some(now)),
-                _ => Some(now),
-            };
-        }
-        if self.rules_version >= 3 && command.get_scheduled_time() > day.last_scheduled_time {
-            day.schedule.has_ended_day =
-                matches!(command, MarketCommand::EndDay { .. } | MarketCommand::SkipDay(_));
-            day.schedule.phase = match command {
-                // A close starts no day.
-                MarketCommand::SetPhase { phase: phase @ TradingPhase::Closed, .. } => {
-                    day.schedule.phase.and(Some(phase))
-                }
-                MarketCommand::SetPhase { phase, .. }
-                | MarketCommand::ContinueDay { phase, .. } => Some(phase),
-                _ => None,
-            };
-        }
-    }
-
-    /// Returns false for a transition of the schedule that is not later than the last one.
-    fn advance_schedule(&mut self, scheduled_time: Option<Timestamp>) -> bool {
-        let last_time = self.trading_day.last_scheduled_time;
-        self.trading_day.last_scheduled_time = last_time.max(scheduled_time);
-        scheduled_time.is_none() || scheduled_time > last_time
-    }
-
-    fn start_day_ending(&mut self, day_number: u32, scheduled_time: Option<Timestamp>) {
-        let is_new = self.advance_schedule(scheduled_time);
-        let day = &mut self.trading_day;
-        if is_new && !day.is_ending() && day_number >= day.get_day_number() {
-            let phase = std::mem::replace(&mut day.requested_phase, TradingPhase::Closed);
-            (day.is_awaiting_open, day.schedule.operator_phase_time) = (true, None);
-            day.ending = Some(DayEnding {
-                day_number,
-                abandons_auctions: scheduled_time.is_some()
-                    && (self.rules_version >= 3 || phase != TradingPhase::Closed),
-                next_instrument: 0,
-                cursor: ExpiryCursor::default(),
-            });
-        }
-    }
-
     fn advance_instrument(
         &mut self,
         instrument: InstrumentIndex,
@@ -529,10 +393,7 @@ impl Ledger {
         let day = &self.trading_day;
         match day.find_step(instrument, step.timestamp) {
             Some(InstrumentStep::EnterPhase(phase)) => {
-                let end_time = day.last_scheduled_time.unwrap_or_default();
-                let is_late = step.timestamp > add_milliseconds(end_time, MAX_UNCROSS_DELAY_MS);
-                if day.ending.is_some_and(|ending| ending.abandons_auctions)
-                    && (is_late || self.rules_version < 3)
+                if self.is_uncross_overdue(step.timestamp)
                     && day.instruments[instrument as usize].phase.get_auction().is_some()
                 {
                     self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;

@@ -28,6 +28,9 @@ impl Ledger {
         } else if version <= self.rules_version {
             return Ok(());
         }
+        if !self.follows_issued_days() && version >= crate::days::ISSUED_DAYS_VERSION {
+            self.start_issued_days();
+        }
         self.rules_version = version;
         self.sessions.labels.rules_version = version;
         step.books.get_pool().rules_version = version;

@@ -23,7 +23,7 @@ pub struct TradingDay {
     pub(super) requested_phase: TradingPhase,
     /// Whether the market has stayed closed since the last day began to end.
     pub is_awaiting_open: bool,
-    /// Time of the last transition of the schedule that has been applied.
+    /// Time of the last transition that a log of formats 1 to 3 has applied.
     pub last_scheduled_time: Option<Timestamp>,
     pub(super) ending: Option<DayEnding>,
     /// The end of every closed day, oldest first.
@@ -93,8 +93,7 @@ pub struct ScheduleState {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct DayEnding {
     pub day_number: u32,
-    /// An uncross would trade orders long after their owners expect it. Since format 3 every
-    /// scheduled end of day sets it, and it applies only to an uncross that is late.
+    /// Whether a scheduled end of formats 1 to 3 began it. In format 3 only a late uncross is abandoned.
     pub abandons_auctions: bool,
     /// The day has ended for the instruments before this one.
     pub next_instrument: InstrumentIndex,
@@ -168,11 +167,6 @@ impl TradingDay {
     #[inline]
     pub fn is_ending(&self) -> bool {
         self.ending.is_some()
-    }
-
-    /// Returns whether the day is ending, and would uncross an auction however late that is.
-    pub fn allows_late_uncross(&self) -> bool {
-        self.ending.is_some_and(|ending| !ending.abandons_auctions)
     }
 
     /// Returns whether the day is ending and has ended for every instrument.

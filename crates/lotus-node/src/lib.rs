@@ -9,6 +9,7 @@
 //!
 //! `docs/internals/architecture.md` explains the design.
 
+mod days;
 mod dispatch;
 mod inspection;
 mod node;
@@ -23,4 +24,5 @@ pub use lotus_gateway::ConnectionView;
 pub use node::{MarketPass, Node};
 pub use operator::OperatorCommand;
 pub use options::{NodeOptions, RecordLoader};
+pub use reference::PrepareError;
 pub use status::{GatewayStatus, NodeStatus};

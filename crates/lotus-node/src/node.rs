@@ -1,9 +1,10 @@
 //! The supervision tree of a node.
 
+use crate::days::{DayIssuer, Days};
 use crate::dispatch::Dispatcher;
 use crate::options::NodeOptions;
 use crate::presence::{Presence, PresenceOptions};
-use crate::reference::{DayUpdater, Follower, OutageTracker, load_reference};
+use crate::reference::{Follower, OutageTracker, load_reference};
 use crate::status::{GatewayStatus, NodeStatus};
 use lotus_access::Reference;
 use lotus_feed::{FeedLink, FeedOptions, FeedPublisher};
@@ -32,6 +33,7 @@ pub struct Node {
     dispatcher: Rc<Dispatcher>,
     pub(crate) reference: Rc<Reference>,
     pub(crate) follower: Address<Follower>,
+    pub(crate) days: Rc<Days>,
 }
 
 /// The progress of [`Node::continue_market_pass`].
@@ -45,6 +47,8 @@ pub struct MarketPass {
     pub confirmed_partitions: Vec<PartitionId>,
     /// The instruments that [`MarketRequest::HaltAll`] omits.
     pub resumed_symbols: std::collections::BTreeSet<Symbol>,
+    /// The latest current day of any partition when the request was made.
+    pub day_number: Option<u32>,
     command_id: Option<u64>,
     next_id: u16,
 }
@@ -87,7 +91,6 @@ impl Node {
             &root.start_supervisor("cluster", SupervisorOptions::default()),
             cluster,
         );
-        let days = DayUpdater::load_days(store.get_state_file(), &peers);
         let replicas = Replicas::new(system, root, peers.clone(), journal.clone(), store, replica);
         let control_supervisor =
             root.start_supervisor("control-group", SupervisorOptions::default());
@@ -120,14 +123,13 @@ impl Node {
             (peers.clone(), control.clone(), logins, partitions.clone()),
         );
         let outages = Rc::new(OutageTracker::new(peers.clone(), reference.clone()));
-        let (shared_outages, shared_reference) = (outages.clone(), reference.clone());
+        let days = Rc::new(Days::new(peers.clone(), reference.clone(), rules_parser.clone()));
+        let (shared_outages, shared_days) = (outages.clone(), days.clone());
         let options = PartitionOptions {
             is_reference_current: Rc::new(move |partition, term, ledger| {
                 shared_outages.check_ledger(partition, term, ledger)
             }),
-            has_newer_schedule: Rc::new(move |ledger| {
-                crate::reference::has_newer_schedule(&shared_reference, ledger)
-            }),
+            has_newer_days: Rc::new(move |ledger| shared_days.has_newer_register(ledger)),
             peers: peers.clone(),
             venue,
             rules_parser,
@@ -164,8 +166,15 @@ impl Node {
         );
         let dispatcher =
             Rc::new(Dispatcher { partitions, gateway, presence, reference: reference.clone() });
-        let follower =
-            Follower::start(root, reference.clone(), dispatcher.clone(), outages, days, importer);
+        DayIssuer::start(root, days.clone(), dispatcher.partitions.clone());
+        let follower = Follower::start(
+            root,
+            reference.clone(),
+            dispatcher.clone(),
+            outages,
+            days.clone(),
+            importer,
+        );
         peers.register(Service::Application, dispatcher.clone());
         let node = Self {
             root: root.clone(),
@@ -177,6 +186,7 @@ impl Node {
             dispatcher,
             reference,
             follower,
+            days,
         };
         (node, feed_link)
     }
@@ -277,7 +287,7 @@ impl Node {
                 pass.next_id = partition.id.0;
                 return false;
             }
-            let mut has_applied_request = false;
+            let (mut has_applied_request, mut wait_cause) = (false, None);
             if let Some(request) = request
                 && !pass.confirmed_partitions.contains(&partition.id)
                 && (request.get_symbol())
@@ -286,15 +296,23 @@ impl Node {
                 match partition.submit_market_request(
                     request,
                     pass.command_id,
+                    pass.day_number,
                     &pass.resumed_symbols,
                 ) {
                     Ok(is_applied) => has_applied_request = is_applied,
+                    Err(MarketError::NeedsExtraDay(number, action)) => {
+                        self.days.request_extra_day(number, action);
+                        wait_cause = Some(lotus_days::WaitCause::NotIssued);
+                    }
                     Err(error) => pass.rejection = Some(error),
                 }
             }
             let status = partition.get_market_status();
-            pass.statuses
-                .extend(status.map(|status| MarketStatus { has_applied_request, ..status }));
+            pass.statuses.extend(status.map(|status| MarketStatus {
+                has_applied_request,
+                wait_cause: wait_cause.or(status.wait_cause),
+                ..status
+            }));
         }
         true
     }

@@ -1,6 +1,7 @@
 //! The rules that the venue settings define. The control group stores those settings as text.
 
-use lotus_types::{RateLimits, RiskLimits, TradingCalendar, TradingRules};
+use lotus_days::TradingCalendar;
+use lotus_types::{RateLimits, RiskLimits, TradingRules};
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;

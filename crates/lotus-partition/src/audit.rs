@@ -252,7 +252,7 @@ impl ClusterJournals {
         let ledger = self.load_start(partition)?.ledger;
         let (day, day_number) = (&ledger.trading_day, ledger.trading_day.get_day_number());
         let cut_count = day.journal_cuts.iter().filter(|cut| cut.0 == day_number).count();
-        let period_start = list_period_ends(day).last().map_or(0, |end| end.index);
+        let period_start = list_period_ends(&ledger).last().map_or(0, |end| end.index);
         Ok(StartPosition {
             period: (day_number, cut_count as u32 + 1),
             is_within_period: ledger.applied_index > period_start,

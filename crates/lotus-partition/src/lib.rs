@@ -99,8 +99,8 @@ pub struct PartitionOptions {
     pub rules_parser: Rc<RulesParser>,
     /// Decides when a leader may propose transitions and accept gateways.
     pub is_reference_current: ReferenceCheck,
-    /// Returns whether the node has a change of the schedule that a ledger has yet to apply.
-    pub has_newer_schedule: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
+    /// Returns whether the node has a newer register of the trading days than a ledger.
+    pub has_newer_days: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
     /// What happens to the journal of closed days.
     pub retention: RetentionOptions,
     /// Where market data and drop copies leave the scheduler thread.
@@ -127,7 +127,7 @@ pub struct Partition {
     pub options: VenueOptions,
     rules_parser: Rc<RulesParser>,
     is_reference_current: ReferenceCheck,
-    has_newer_schedule: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
+    has_newer_days: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
     retention: Address<Retention>,
     retention_options: RetentionOptions,
     hash_seed: u64,
@@ -172,7 +172,7 @@ impl Partition {
             options: options.venue,
             rules_parser: options.rules_parser,
             is_reference_current: options.is_reference_current,
-            has_newer_schedule: options.has_newer_schedule,
+            has_newer_days: options.has_newer_days,
             retention: system.create_address(
                 format!("retention-{id}"),
                 ProcessOptions::with_class(Class::Background),

@@ -1,26 +1,25 @@
-//! The leader's side of the trading day: it compares the applied state with the schedule and the
-//! clock, and proposes the commands that are due.
+//! The leader's side of the trading day: it compares the applied state with the day's record and the
+//! clocks, and proposes the commands that are due.
 //!
 //! It has one small batch in flight at a time, so member requests are sequenced between the
 //! uncrosses of an open. It keeps nothing that a successor needs (`journal/trading-day.md`).
 
+mod day_requests;
 mod requests;
-mod schedule;
 
 use super::Partition;
 use super::state::PartitionState;
 use crate::{Interruption, MarketStatus};
 use lotus_book::BookRef;
+use lotus_days::{DayStep, WaitCause};
 use lotus_ledger::{
     Command, EXPIRIES_PER_COMMAND, InstrumentIndex, InstrumentStep, Ledger, MarketCommand,
     TradingDay,
 };
-use lotus_options::{MarketOptions, VenueRules};
+use lotus_options::VenueRules;
 use lotus_runtime::{ExitReason, Time};
-use lotus_transport::{VenueDays, WallTimeRange};
 use lotus_types::{Timestamp, TradingPhase, charge_reductions};
 use requests::{RequestIndexes, iterate_unhalted_instruments};
-use schedule::{SchedulePlanner, add_duration};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -33,10 +32,6 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
 /// Timers are monotonic, so this bounds how late a step of the wall clock is noticed.
 const MAX_TIMER: Duration = Duration::from_secs(1);
-/// After an outage, the nodes beyond the first majority get this long to connect.
-const GOSSIP_DELAY: Duration = Duration::from_millis(500);
-/// A transition that is overdue by this much shows such an outage.
-const OUTAGE_LATENESS: Duration = Duration::from_secs(2);
 
 /// Planning makes a few passes over the array of the instruments' phases.
 const INSTRUMENTS_PER_REDUCTION: usize = 10;
@@ -53,28 +48,17 @@ pub(super) struct MarketController {
     expected_command_count: u64,
     next_poll_time: Time,
     next_batch_time: Time,
-    /// The schedule has no unproposed transition before this time.
-    next_transition_time: Timestamp,
     next_imbalance_time: Time,
     /// The instrument at which the current round of imbalance messages continues.
     imbalance_cursor: Option<InstrumentIndex>,
     has_logged_range: bool,
-    /// When the term first had current reference data.
-    start_time: Option<Time>,
-    has_passed_gossip_delay: bool,
     has_proposed_phase: bool,
-    /// Whether every transition that was due at the last poll is applied.
-    is_schedule_current: bool,
-    /// Whether the next transition was due at the last poll by only some of the clocks.
-    is_disputed: bool,
-    /// Whether the uncross of an ending day was overdue at the last plan by only some of the clocks.
-    is_uncross_disputed: bool,
-    /// The venue's `operator_ended_day_number` at the first plan of the term.
-    first_ended_day_number: Option<u32>,
-    /// The last `next_transition_time` from outside an end of day.
-    schedule_expiry_time: Timestamp,
-    /// The input of the last plan of the schedule.
-    venue_days: VenueDays,
+    /// Whether the ledger had the node's reference data at the last poll.
+    has_reference_data: bool,
+    /// Why and since when the partition has not followed its day.
+    wait: Option<(WaitCause, Time)>,
+    /// The last day that an operator had ended at the first poll of the term.
+    first_requested_day_number: Option<u32>,
     /// The logged settings at the last poll, and the rules that they define.
     rules: Option<(Box<str>, Rc<VenueRules>)>,
 }
@@ -85,20 +69,40 @@ fn get_log_time(ledger: &Ledger, partition: &Partition) -> Timestamp {
 }
 
 impl Partition {
-    /// Returns the time that stamps entries and drives the schedule. Neither can be taken back.
+    /// Returns the time that stamps entries.
     pub(super) fn get_wall_time(&self) -> Timestamp {
         Timestamp(self.peers.get_bounded_wall_time())
     }
 
-    /// Makes a leader plan again, after a change of the venue's days or an outage.
+    fn plan_day_step(&self, ledger: &Ledger, rules: &VenueRules) -> DayStep {
+        let times = self.peers.find_majority_wall_times().map(|times| times.map(Timestamp));
+        let has_schedule = rules.market.calendar.is_some();
+        ledger.days.plan_step(ledger.trading_day.get_state(), has_schedule, times)
+    }
+
+    fn parse_rules(&self, ledger: &Ledger) -> Option<Rc<VenueRules>> {
+        self.rules_parser.parse_rules(ledger.get_settings()?).ok()
+    }
+
+    /// Returns whether `ledger` has the trading rules of its settings and every due transition.
+    pub fn has_applied_settings(&self, ledger: &Ledger) -> bool {
+        self.parse_rules(ledger).is_none_or(|rules| {
+            ledger.trading_day.rules == ledger.restrict_rules(rules.market.rules)
+                && !matches!(self.plan_day_step(ledger, &rules), DayStep::Propose(_))
+        })
+    }
+
+    /// Makes a leader plan again, after an outage.
     pub fn request_market_poll(&self) {
         let _ = self.applier.call(|applier, _| applier.request_market_poll());
     }
 
     /// Returns `None` unless this replica serves.
     pub fn get_market_status(&self) -> Option<MarketStatus> {
-        let request_index = self.applier.borrow_state()?.market.requests.request_index;
-        self.read_serving_ledger(|ledger| create_status(ledger, self, request_index))
+        let (request_index, wait) = (self.applier.borrow_state())
+            .map(|applier| (applier.market.requests.request_index, applier.market.wait))?;
+        let wait_cause = wait.map(|(cause, _)| cause);
+        self.read_serving_ledger(|ledger| create_status(ledger, self, request_index, wait_cause))
     }
 }
 
@@ -111,15 +115,6 @@ impl MarketController {
 
     pub fn request_poll(&mut self) {
         self.next_poll_time = Time::ZERO;
-    }
-
-    /// Returns whether every transition that is due now is applied. The last poll can be old,
-    /// because none plans while a command is in flight.
-    fn is_schedule_current(&self, partition: &Partition) -> bool {
-        self.is_schedule_current
-            && partition.peers.get_wall_time_range().median_time < self.schedule_expiry_time.0
-            && self.venue_days.operator_ended_day_number
-                == partition.peers.get_days().operator_ended_day_number
     }
 
     /// Returns whether the log has settings, and the rules and phase that they define are proposed.
@@ -139,8 +134,7 @@ impl MarketController {
             let rules = partition.rules_parser.parse_rules(settings).map_err(stop_node).ok()?;
             let latest_time = partition.system.get_time() + rules.market.imbalance_interval;
             self.next_imbalance_time = self.next_imbalance_time.min(latest_time);
-            (self.rules, self.next_transition_time) =
-                (Some((settings.into(), rules)), Timestamp(0));
+            self.rules = Some((settings.into(), rules));
         }
         self.rules.as_ref().map(|(_, rules)| rules.clone())
     }
@@ -170,7 +164,6 @@ impl MarketController {
         now: Time,
     ) -> Time {
         let day = &ledger.trading_day;
-        partition.peers.record_days(summarize_days(ledger, partition.get_wall_time()));
         if day.command_count < self.expected_command_count {
             return Time::MAX;
         } else if now < self.next_batch_time {
@@ -179,9 +172,7 @@ impl MarketController {
         let Some(venue_rules) = self.follow_settings(ledger, partition) else { return Time::MAX };
         let options = &venue_rules.market;
         partition.peers.record_log_time(ledger.get_log_time().0);
-        let WallTimeRange { earliest_time: wall_time, median_time } =
-            partition.peers.get_wall_time_range();
-        let (log_time, clock_spread) = (get_log_time(ledger, partition), median_time - wall_time);
+        let log_time = get_log_time(ledger, partition);
         let rules = ledger.restrict_rules(options.rules);
         if rules != options.rules && !std::mem::replace(&mut self.has_logged_range, true) {
             let partition = partition.id;
@@ -189,49 +180,31 @@ impl MarketController {
         }
         let mut batch =
             Vec::from_iter((day.rules != rules).then_some(MarketCommand::SetRules(rules)));
-        if !(partition.is_reference_current)(partition.id, self.term, ledger) {
-            (self.has_proposed_phase, self.is_schedule_current) = (false, false);
+        self.has_reference_data = (partition.is_reference_current)(partition.id, self.term, ledger)
+            && ledger.follows_issued_days();
+        if !self.has_reference_data {
+            self.has_proposed_phase = false;
             return now + EXPIRY_INTERVAL;
         }
-        let transitions = self.plan_schedule(day, options, partition, clock_spread);
-        // The change may be in the log already, and a transition behind it could not be taken back.
-        if !transitions.is_empty() && (partition.has_newer_schedule)(ledger) {
-            self.is_schedule_current = false;
+        let step = partition.plan_day_step(ledger, &venue_rules);
+        let must_not_trade = self.update_wait(step, ledger, partition, now);
+        if must_not_trade && day.get_market_phase() != TradingPhase::Closed {
+            self.has_proposed_phase = false;
             return now + EXPIRY_INTERVAL;
+        } else if let DayStep::Propose(command) = step {
+            // A newer register may be in the log already, and can cancel or forbid the transition.
+            if (partition.has_newer_days)(ledger) {
+                return now + EXPIRY_INTERVAL;
+            }
+            batch.push(MarketCommand::Day(day.get_day_number(), command));
         }
-        // Neither a transition nor a trade after its time can be taken back, so the partition
-        // makes neither while the clocks disagree on whether it is due.
-        let is_disputed = self.is_uncross_disputed
-            || clock_spread > 0
-                && options.calendar.is_some()
-                && (1..=median_time).contains(&self.next_transition_time.0);
-        if std::mem::replace(&mut self.is_disputed, is_disputed) != is_disputed && is_disputed {
-            let (partition, clock_spread) = (partition.id, Duration::from_nanos(clock_spread));
-            tracing::error!(%partition, ?clock_spread, "not trading: clocks disagree on the phase");
-        }
-        if is_disputed {
-            (self.has_proposed_phase, self.is_schedule_current) = (false, false);
-            return now + EXPIRY_INTERVAL;
-        }
-        batch.extend(&transitions);
         charge_reductions(day.instruments.len() / INSTRUMENTS_PER_REDUCTION);
         let count_orders =
             |index, count: OrderCounter| partition.owners.read_book(pool, index, count);
-        if batch.is_empty() {
+        if batch.is_empty() && !(must_not_trade && has_auction(day)) {
             batch = plan_steps(day, count_orders, log_time);
         }
-        if !self.check_gossip_delay(&batch, partition, now) {
-            return now + EXPIRY_INTERVAL;
-        }
-        // While a day is ending, later transitions are not planned.
-        self.is_schedule_current =
-            transitions.is_empty() && (self.is_schedule_current || !day.is_ending());
-        if !day.is_ending() {
-            self.schedule_expiry_time = self.next_transition_time;
-        }
-        // Only a poll without transitions shows whether the next one is disputed.
-        self.has_proposed_phase |= (day.schedule.changes.is_empty() || day.is_ending())
-            && (clock_spread == 0 || self.next_transition_time.0 > 0);
+        self.has_proposed_phase = true;
         if batch.is_empty() {
             batch = self.plan_imbalances(day, count_orders, now, options.imbalance_interval);
         }
@@ -241,76 +214,56 @@ impl MarketController {
                 now + if day.is_ending() { EXPIRY_INTERVAL } else { BATCH_INTERVAL };
             return Time::MAX;
         }
-        let transition_time = Timestamp(self.next_transition_time.0.saturating_sub(clock_spread));
+        let wall_time = partition.get_wall_time();
+        let transition_delay_ns = match step {
+            DayStep::Idle(time) if self.wait.is_none() => time
+                .zip(partition.peers.find_majority_wall_times())
+                .map(|(time, [_, latest_time])| time.0.saturating_sub(latest_time)),
+            _ => Some(EXPIRY_INTERVAL.as_nanos() as u64),
+        };
         (day.instruments.iter().filter_map(|state| state.auction_end))
-            .chain(options.calendar.is_some().then_some(transition_time))
-            .map(|due| {
-                now + Duration::from_nanos(due.0.saturating_sub(wall_time))
-                    .clamp(BATCH_INTERVAL, MAX_TIMER)
-            })
+            .map(|end_time| end_time.0.saturating_sub(wall_time.0))
+            .chain(transition_delay_ns)
+            .map(|delay_ns| now + Duration::from_nanos(delay_ns).clamp(BATCH_INTERVAL, MAX_TIMER))
             .chain(has_auction(day).then_some(self.next_imbalance_time))
             .min()
             .unwrap_or(Time::MAX)
     }
 
-    fn plan_schedule(
+    /// Records whether the partition waits, and returns whether it must not trade meanwhile, because
+    /// a trade after its time cannot be taken back.
+    fn update_wait(
         &mut self,
-        day: &TradingDay,
-        options: &MarketOptions,
-        partition: &Partition,
-        clock_spread: u64,
-    ) -> Vec<MarketCommand> {
-        let (now, venue_days) = (partition.get_wall_time(), partition.peers.get_days());
-        (self.venue_days, self.is_uncross_disputed) = (venue_days, false);
-        let first_ended_day_number =
-            *self.first_ended_day_number.get_or_insert(venue_days.operator_ended_day_number);
-        let changes = &day.schedule.changes;
-        if now < self.next_transition_time
-            && changes.is_empty()
-            && !(day.is_awaiting_open && venue_days.opened_day_number >= day.get_day_number())
-            && venue_days.ended_day_number.max(venue_days.operator_ended_day_number)
-                < day.get_day_number()
-        {
-            return Vec::new();
-        }
-        let [previous_rules, next_rules] = [0, 1].map(|index| {
-            partition.rules_parser.parse_rules(changes.get(index)?.previous_settings.as_ref()?).ok()
-        });
-        let calendar =
-            next_rules.as_ref().map_or(options, |rules| &rules.market).calendar.as_deref();
-        let previous_calendar = match &previous_rules {
-            Some(rules) => rules.market.calendar.as_deref(),
-            // A log of format 1 has transitions, but not the settings behind them.
-            None => calendar.filter(|_| day.last_scheduled_time.is_some()),
-        };
-        let planner = SchedulePlanner { day, calendar, previous_calendar, venue_days, now };
-        let commands;
-        (commands, self.next_transition_time) = planner.plan_commands();
-        // The earliest clock has also dated an operator's request from this term.
-        let is_new_request =
-            day.allows_late_uncross() && first_ended_day_number < day.get_day_number();
-        let median_time = Timestamp(now.0.saturating_add(clock_spread));
-        self.is_uncross_disputed = clock_spread > 0
-            && !is_new_request
-            && !planner.is_uncross_overdue()
-            && SchedulePlanner { now: median_time, ..planner }.is_uncross_overdue()
-            && has_auction(day);
-        commands
-    }
-
-    /// Returns whether `batch` may be proposed, and orders accepted.
-    fn check_gossip_delay(
-        &mut self,
-        batch: &[MarketCommand],
+        step: DayStep,
+        ledger: &Ledger,
         partition: &Partition,
         now: Time,
     ) -> bool {
-        let (start_time, wall_time) =
-            (*self.start_time.get_or_insert(now), partition.get_wall_time());
-        let follows_outage = (batch.iter().filter_map(MarketCommand::get_scheduled_time))
-            .any(|time| add_duration(time, OUTAGE_LATENESS) < wall_time);
-        self.has_passed_gossip_delay |= !follows_outage || now >= start_time + GOSSIP_DELAY;
-        self.has_passed_gossip_delay
+        let (day, days) = (&ledger.trading_day, &ledger.days);
+        let requested_number = days.get_last_requested_end().day_number;
+        let first_number = *self.first_requested_day_number.get_or_insert(requested_number);
+        let is_new_request =
+            first_number < requested_number && requested_number == day.get_day_number();
+        let deadline = days.get_last_end().uncross_deadline;
+        let may_uncross_late = day.is_ending()
+            && !is_new_request
+            && get_log_time(ledger, partition) <= deadline
+            && partition.peers.find_majority_wall_times().is_none_or(|times| times[1] > deadline.0)
+            && has_auction(day);
+        let cause = match step {
+            DayStep::Wait(cause) => cause,
+            DayStep::Postpone => WaitCause::Recalled,
+            _ if may_uncross_late => WaitCause::ClocksDisagree,
+            _ => {
+                self.wait = None;
+                return false;
+            }
+        };
+        if self.wait.is_none_or(|(previous_cause, _)| previous_cause != cause) {
+            self.wait = Some((cause, now));
+            tracing::warn!(partition = %partition.id, "the schedule waits, because {cause}");
+        }
+        step != DayStep::Postpone && !days.ignores_clocks()
     }
 
     fn plan_imbalances(
@@ -352,23 +305,6 @@ impl MarketController {
 
 fn has_auction(day: &TradingDay) -> bool {
     day.instruments.iter().any(|state| state.phase.get_auction().is_some())
-}
-
-/// Returns one partition's contribution to the venue's days.
-fn summarize_days(ledger: &Ledger, wall_time: Timestamp) -> VenueDays {
-    // The earliest time prevails in the venue, so a slow clock must not supply it.
-    let (day, now) = (&ledger.trading_day, wall_time.max(ledger.get_log_time()));
-    let open_day_number = (!day.is_awaiting_open || day.is_ending()).then(|| day.get_day_number());
-    let boundaries = day.boundaries.iter().rev().take(u32::BITS as usize);
-    let ended = VenueDays {
-        ended_day_number: day.get_ended_day_number(),
-        operator_ended_day_number: day.schedule.operator_ended_day_number,
-        operator_end_time: day.schedule.operator_end_time.0,
-        ..VenueDays::default()
-    };
-    (boundaries.map(|boundary| boundary.day_number).chain(open_day_number))
-        .map(|number| VenueDays { opened_time: now.0, ..VenueDays::from_opened_day(number) })
-        .fold(ended, VenueDays::merge_days)
 }
 
 /// Returns the next batch of instrument steps. Every instrument closes before any order expires.
@@ -414,7 +350,12 @@ fn fill_batch(
     batch
 }
 
-fn create_status(ledger: &Ledger, partition: &Partition, request_index: u64) -> MarketStatus {
+fn create_status(
+    ledger: &Ledger,
+    partition: &Partition,
+    request_index: u64,
+    wait_cause: Option<WaitCause>,
+) -> MarketStatus {
     let (day, now) = (&ledger.trading_day, get_log_time(ledger, partition));
     let indexes = 0..day.instruments.len() as InstrumentIndex;
     charge_reductions(day.instruments.len() / INSTRUMENTS_PER_REDUCTION);
@@ -435,6 +376,9 @@ fn create_status(ledger: &Ledger, partition: &Partition, request_index: u64) -> 
         applied_index: ledger.applied_index,
         phase: day.get_market_phase(),
         day_number: day.get_day_number(),
+        business_date: ledger.days.find_day(day.get_day_number()).and_then(|record| record.date),
+        next_transition: ledger.days.find_next_transition(day.get_state()),
+        wait_cause: wait_cause.or(ledger.days.check_opening(day.get_state()).err()),
         ended_day_number: day.get_ended_day_number(),
         has_applied_request: false,
         has_pending_request: ledger.applied_index < request_index,

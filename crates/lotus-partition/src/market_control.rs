@@ -1,5 +1,6 @@
 //! An operator's view of the trading day, and requests to it.
 
+use lotus_days::{Date, ScheduledTransition, WaitCause};
 use lotus_types::{PartitionId, Price, Symbol, TradingPhase};
 use serde::{Deserialize, Serialize};
 
@@ -58,7 +59,13 @@ pub struct MarketStatus {
     pub phase: TradingPhase,
     /// Number of the current trading day, starting at 1.
     pub day_number: u32,
-    /// Number of the last day that has ended, or 0. Later ones may have passed during an outage.
+    /// The business date of that day, if a schedule has given it one.
+    pub business_date: Option<Date>,
+    /// What the schedule does next.
+    pub next_transition: Option<ScheduledTransition>,
+    /// Why the partition does not follow the schedule, or cannot open its day.
+    pub wait_cause: Option<WaitCause>,
+    /// Number of the last day that has ended, or 0.
     #[serde(default)]
     pub ended_day_number: u32,
     /// Whether the partition has applied the request with the `command_id` that this answers.
@@ -167,7 +174,7 @@ impl MarketRequest {
     }
 }
 
-/// A [`MarketRequest`] that can never take effect.
+/// A [`MarketRequest`] that cannot take effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MarketError {
     /// The leader of the symbol's partition does not list it.
@@ -176,6 +183,12 @@ pub enum MarketError {
     /// The phase is not a market phase.
     #[error("{0} is a phase of one instrument, not of the market")]
     InvalidPhase(TradingPhase),
+    /// The day in which the request was made is over.
+    #[error("trading day {0} has ended meanwhile; to open the next one, repeat the command")]
+    DayHasEnded(u32),
+    /// The request would consume a scheduled day. The node handles this by requesting an extra day.
+    #[error("the hours of trading day {0} have not started")]
+    NeedsExtraDay(u32, lotus_days::DayAction),
 }
 
 mod symbol_text {

@@ -82,7 +82,7 @@ impl Retention {
             let count = day.boundaries.len() + day.journal_cuts.len();
             let has_work = count > self.status.finished_day_count || missed_expiry.is_some();
             (has_work && !partition.is_generation_due(ledger)).then(|| {
-                let mut ends = list_period_ends(day);
+                let mut ends = list_period_ends(ledger);
                 let open_end = missed_expiry.and_then(|_| partition.find_open_end(&ends));
                 ends.extend(
                     open_end.map(|index| PeriodEnd::create_open(index, day.get_day_number())),

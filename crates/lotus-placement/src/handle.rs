@@ -181,6 +181,11 @@ impl Control {
         Some(forks.find_fork(version)?.previous_version)
     }
 
+    /// Returns the first version after the last forced recovery, or 0 if there was none.
+    pub fn get_last_fork_version(&self) -> u64 {
+        self.0.records.borrow().get_key_version(FORKS_KEY)
+    }
+
     /// Returns whether the node must start again, because it has replaced discarded records.
     #[inline]
     pub fn needs_restart(&self) -> bool {
@@ -190,11 +195,6 @@ impl Control {
     /// Returns whether the node is cut off from its peers, so that its records may be out of date.
     pub fn is_isolated(&self) -> bool {
         self.0.peers.is_isolated()
-    }
-
-    /// See [`Peers::get_bounded_wall_time`].
-    pub fn get_wall_time(&self) -> u64 {
-        self.0.peers.get_bounded_wall_time()
     }
 
     /// Returns the nodes and the target placement.

@@ -85,7 +85,6 @@ impl ControlProcess {
             }
             Message::StateAnswer(answer) => {
                 self.gossip.record_version(from, answer.version);
-                state.peers.record_days(answer.days);
                 state.peers.record_relayed_wall_times(&answer.wall_times, Time(answer.query_time));
                 state.synchronization.borrow_mut().answers.insert(from, answer);
             }

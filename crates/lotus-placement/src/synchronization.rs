@@ -3,7 +3,7 @@
 use super::Control;
 use super::message::Message;
 use lotus_runtime::Time;
-use lotus_transport::{CONTROL_GROUP, GroupId, VenueDays, WallTimeEstimate};
+use lotus_transport::{CONTROL_GROUP, GroupId, WallTimeEstimate};
 use lotus_types::{NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +17,6 @@ pub(super) struct StateAnswer {
     /// The time of the query, on the clock of its sender.
     pub query_time: u64,
     pub version: u64,
-    pub days: VenueDays,
     /// The control group's voters if the node leads it. A forced recovery changes them before the layout.
     pub control_voters: Vec<NodeId>,
     /// See [`Control::declare_synchronized`].
@@ -97,7 +96,6 @@ impl Control {
         StateAnswer {
             query_time,
             version: self.get_version(),
-            days: peers.get_days(),
             control_voters: group.map(|group| group.get_voters()).unwrap_or_default(),
             synchronized_partitions: unexpired.map(|(&partition, _)| partition).collect(),
             minority_partitions: synchronization.minority_partitions.clone(),
@@ -118,7 +116,7 @@ impl Control {
         true
     }
 
-    /// Returns whether this node has the records and [days](VenueDays) of every reachable peer that
+    /// Returns whether this node has the records of every reachable peer that
     /// has answered since `start_time`. If `requires_majority`, those must include a majority of
     /// the control group's voters or of all members, or a node that is synchronized for `partition`.
     /// If not, it queries the peers. It needs no leader of the control group.

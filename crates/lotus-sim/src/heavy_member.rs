@@ -219,7 +219,8 @@ impl Simulation {
 mod tests {
     use super::*;
     use crate::runner::run_simulation;
-    use lotus_types::{Liquidity, Timestamp, TradingCalendar, Transition, charge_reductions};
+    use lotus_days::{Date, TradingCalendar, TradingHours};
+    use lotus_types::{Liquidity, Timestamp, charge_reductions};
     use std::sync::Arc;
 
     /// Runs `command` without faults, and checks that it had an event for every share.
@@ -255,7 +256,11 @@ mod tests {
     struct UnboundedCalendar;
 
     impl TradingCalendar for UnboundedCalendar {
-        fn find_next_transition(&self, _: Timestamp) -> Option<(Timestamp, Transition)> {
+        fn get_date(&self, _: Timestamp) -> Date {
+            crate::market::create_date(0)
+        }
+
+        fn find_day(&self, _: Date) -> Option<(Date, TradingHours)> {
             charge_reductions(DEPTH as usize);
             None
         }

@@ -10,6 +10,7 @@ mod audit;
 mod client;
 mod clock;
 mod cost;
+mod days;
 mod diagnostics;
 mod disk_replacement;
 mod experience;

@@ -3,13 +3,14 @@
 use crate::clock::WALL_TIME_ORIGIN;
 use crate::random::{MILLISECOND, Random};
 use crate::simulation::Simulation;
+use lotus_days::{Date, Stage, TradingCalendar, TradingHours, WaitCause};
 use lotus_node::OperatorCommand;
 use lotus_node::{MarketPass, Node};
 use lotus_options::MarketOptions;
 use lotus_partition::{Interruption, MarketRequest, MarketStatus};
 use lotus_types::{
-    Instrument, OperatorAction, PartitionId, SelfTradePrevention, Timestamp, TradingCalendar,
-    TradingPhase, TradingRules, Transition,
+    Instrument, OperatorAction, PartitionId, SelfTradePrevention, Timestamp, TradingPhase,
+    TradingRules, Transition,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,23 +25,66 @@ pub(crate) const OVERNIGHT: [Transition; 6] = [
     Transition::EnterPhase(TradingPhase::Continuous),
 ];
 
-/// A finite calendar, so that the feed of a simulation ends.
-#[derive(Debug)]
-struct ListedCalendar(Vec<(Timestamp, Transition)>);
+/// A finite calendar, so that the feed of a simulation ends. Each date lasts until the end of its day.
+#[derive(Clone, Debug)]
+pub(crate) struct ListedCalendar {
+    pub days: Vec<(Date, TradingHours)>,
+    pub holidays: Vec<Date>,
+}
 
 impl TradingCalendar for ListedCalendar {
-    fn find_next_transition(&self, after: Timestamp) -> Option<(Timestamp, Transition)> {
-        self.0.iter().copied().find(|&(time, _)| time > after)
+    fn get_date(&self, time: Timestamp) -> Date {
+        let is_current = |day: &&(Date, TradingHours)| day.1.end_time.is_none_or(|end| time < end);
+        self.days.iter().find(is_current).map_or(create_date(self.days.len()), |day| day.0)
+    }
+
+    fn find_day(&self, first_date: Date) -> Option<(Date, TradingHours)> {
+        self.days.iter().find(|day| day.0 >= first_date && !self.holidays.contains(&day.0)).cloned()
     }
 }
 
-/// Returns a calendar that is open at the start, with `transitions` at increasing simulation times.
+/// Returns the date of the day at `index` in a [`ListedCalendar`].
+pub(crate) fn create_date(index: usize) -> Date {
+    Date::constant(2027, 3, index as i8 + 1)
+}
+
+impl ListedCalendar {
+    /// The calendar is open at the start, and has `transitions` at increasing simulation times.
+    pub fn new(transitions: impl IntoIterator<Item = (u64, Transition)>) -> Self {
+        use Stage::*;
+        let open = (0, Transition::EnterPhase(TradingPhase::Continuous));
+        let transitions = Vec::from_iter([open].into_iter().chain(transitions));
+        let create_hours = |transitions: &[(u64, Transition)]| {
+            let mut hours = TradingHours { segments: vec![Vec::new()], end_time: None };
+            for &(time, transition) in transitions {
+                let time = Timestamp(WALL_TIME_ORIGIN + time);
+                let mut stages =
+                    [PreOpen, OpeningAuction, Continuous, ClosingAuction, AfterClose].into_iter();
+                match stages.find(|stage| transition == Transition::EnterPhase(stage.get_phase())) {
+                    Some(stage) => hours.segments[0].push((time, stage)),
+                    None => hours.end_time = Some(time),
+                }
+            }
+            hours
+        };
+        let days = transitions.split_inclusive(|&(_, transition)| transition == Transition::EndDay);
+        Self {
+            days: (0..).map(create_date).zip(days.map(create_hours)).collect(),
+            holidays: Vec::new(),
+        }
+    }
+}
+
 pub(crate) fn create_calendar(
     transitions: impl IntoIterator<Item = (u64, Transition)>,
 ) -> Arc<dyn TradingCalendar> {
-    let open = (0, Transition::EnterPhase(TradingPhase::Continuous));
-    let convert = |(time, transition)| (Timestamp(WALL_TIME_ORIGIN + time), transition);
-    Arc::new(ListedCalendar([open].into_iter().chain(transitions).map(convert).collect()))
+    Arc::new(ListedCalendar::new(transitions))
+}
+
+/// Lists the days of a finite `calendar`.
+pub(crate) fn list_days(calendar: &dyn TradingCalendar) -> Vec<(Date, TradingHours)> {
+    let find_next = |day: &(Date, _)| calendar.find_day(day.0.tomorrow().ok()?);
+    std::iter::successors(calendar.find_day(create_date(0)), find_next).collect()
 }
 
 /// The workload's prices are within 5% of each other, and one tick is about 1%.
@@ -60,15 +104,19 @@ pub(crate) fn generate_market_options(random: &mut Random) -> MarketOptions {
         auction_extension_ms: collar_random.choose(&[5, 40, 150]),
         is_format_1: auction_collar_bps == 0 && collar_random.draw_chance(30),
     };
+    let calendar = generate_calendar(random);
+    let imbalance_interval = Duration::from_millis(random.choose(&[10, 50, 1000]));
+    MarketOptions { rules, imbalance_interval, calendar }
+}
+
+pub(crate) fn generate_calendar(random: &mut Random) -> Option<Arc<dyn TradingCalendar>> {
     let (day_count, mut time) = (random.choose(&[0, 0, 1, 3]), 0);
     let transitions = OVERNIGHT.repeat(day_count).into_iter().map(|transition| {
         let max_interval = if transition == OVERNIGHT[0] { 900 } else { 120 } * MILLISECOND;
         time += random.draw_uniform(1..=max_interval);
         (time, transition)
     });
-    let calendar = (day_count > 0).then(|| create_calendar(transitions));
-    let imbalance_interval = Duration::from_millis(random.choose(&[10, 50, 1000]));
-    MarketOptions { rules, imbalance_interval, calendar }
+    (day_count > 0).then(|| create_calendar(transitions))
 }
 
 pub(crate) fn draw_prevention(random: &mut Random) -> SelfTradePrevention {
@@ -126,7 +174,12 @@ impl Simulation {
         let has_stepped = self.applied_faults.contains("StepClock backward");
         let margin = if has_stepped { 1100 } else { 100 } * MILLISECOND;
         let time = Timestamp(WALL_TIME_ORIGIN + self.now - margin);
-        if self.plan.market.calendar.iter().any(|days| days.find_next_transition(time).is_some()) {
+        let calendars = self.plan.market.calendar.iter().chain(&self.plan.other_calendar);
+        let has_later_time = |(_, hours): (Date, TradingHours)| {
+            hours.end_time > Some(time)
+                || hours.segments.concat().iter().any(|stage| stage.0 > time)
+        };
+        if calendars.flat_map(|calendar| list_days(&**calendar)).any(has_later_time) {
             return Err("the calendar has not ended".to_owned());
         }
         for partition in self.plan.iterate_partitions() {
@@ -139,6 +192,9 @@ impl Simulation {
                     self.poll_operator_command(OperatorCommand { command_id, action });
                 }
             }
+            // A finite calendar has no day after its last.
+            let is_waiting = (status.wait_cause)
+                .is_some_and(|cause| cause != WaitCause::NotIssued || status.has_day_opened);
             let auctions = status.interruptions.iter().filter(|found| found.remaining_ms.is_some());
             let mut requests: Vec<_> = auctions
                 .map(|auction| MarketRequest::Resume {
@@ -150,10 +206,14 @@ impl Simulation {
                 requests.push(MarketRequest::SetPhase { phase: TradingPhase::Continuous });
             }
             requests.iter().for_each(|&request| self.submit_market_request(request));
-            if !requests.is_empty() || status.is_ending_day || status.pending_instrument_count > 0 {
+            if !requests.is_empty()
+                || is_waiting
+                || status.is_ending_day
+                || status.pending_instrument_count > 0
+            {
                 return Err(format!("the market has not settled: {status:?}"));
             }
         }
-        Ok(())
+        self.check_days()
     }
 }

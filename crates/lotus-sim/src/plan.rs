@@ -61,6 +61,8 @@ pub(crate) struct Plan {
     pub protection: ProtectionOptions,
     /// The rules of [`EDITED_SETTINGS`](crate::reference::EDITED_SETTINGS).
     pub edited_rules: VenueRules,
+    /// The schedule to which the random workload's operator changes.
+    pub other_calendar: Option<std::sync::Arc<dyn lotus_days::TradingCalendar>>,
     /// The nodes whose files have those settings and one more instrument.
     pub edited_nodes: Vec<HostIndex>,
     /// A restore changes it.
@@ -120,6 +122,7 @@ impl Plan {
             market: MarketOptions::default(),
             protection: ProtectionOptions::default(),
             edited_rules: VenueRules::default(),
+            other_calendar: None,
             edited_nodes: Vec::new(),
             cluster_id: ClusterId([1; 16]),
             idle_login_count: 0,

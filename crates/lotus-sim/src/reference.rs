@@ -15,6 +15,8 @@ use std::rc::Rc;
 
 /// The settings that stand for [`Plan::edited_rules`]. The empty text stands for the plan's own.
 pub(crate) const EDITED_SETTINGS: &str = "edited";
+/// The settings that stand for the plan's own rules with [`Plan::other_calendar`].
+pub(crate) const RESCHEDULED_SETTINGS: &str = "rescheduled";
 /// Only the files of [`Plan::edited_nodes`] have it.
 pub(crate) const EDITED_SYMBOL: Symbol = Symbol(*b"EDITED\0\0");
 
@@ -22,11 +24,13 @@ impl Plan {
     pub fn create_rules_parser(&self) -> Rc<RulesParser> {
         let rules = VenueRules { market: self.market.clone(), protection: self.protection };
         let edited_rules = self.edited_rules.clone();
+        let mut rescheduled_rules = rules.clone();
+        rescheduled_rules.market.calendar = self.other_calendar.clone();
         RulesParser::new(move |text| {
-            Ok(if text.trim_end() == EDITED_SETTINGS {
-                edited_rules.clone()
-            } else {
-                rules.clone()
+            Ok(match text.trim_end() {
+                EDITED_SETTINGS => edited_rules.clone(),
+                RESCHEDULED_SETTINGS => rescheduled_rules.clone(),
+                _ => rules.clone(),
             })
         })
     }
@@ -63,7 +67,9 @@ impl Simulation {
             let base_version = node.get_reference().get_version();
             let request =
                 ChangeRequest { command_id, base_version, first_index: 0, changes: vec![change] };
-            let prepared = node.prepare_reference_changes(&request)?.expect("a valid change");
+            let prepared = node
+                .prepare_reference_changes(&request)?
+                .expect("a valid change that needs no recall");
             Some(node.get_control().submit(Change::WriteRecords(prepared.writes)))
         });
         submission.flatten().is_some()

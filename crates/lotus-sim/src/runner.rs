@@ -61,6 +61,10 @@ fn simulate_overlapping_faults(seed: u64) -> SeedResult {
         }
         if random.draw_chance(50) {
             (plan.market, plan.has_market_features) = (generate_market_options(&mut random), true);
+            plan.other_calendar = crate::days::generate_other_calendar(
+                plan.market.calendar.as_deref(),
+                &mut random.clone().fork(),
+            );
         }
         plan.market_data = random.draw_chance(50).then(|| MarketDataPlan::generate(&mut random));
         if random.draw_chance(35) {

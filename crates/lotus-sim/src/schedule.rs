@@ -1,5 +1,6 @@
 //! The phases of one seed: overlapping faults, recovery, one tolerated fault, and recovery again.
 
+use crate::days::DayOperator;
 use crate::fault::Fault;
 use crate::fault_generator::{FaultGenerator, generate_tolerated_fault};
 use crate::random::{MILLISECOND, Random, SECOND};
@@ -50,6 +51,7 @@ pub(crate) fn run_schedule(simulation: &mut Simulation, mut random: Random) -> V
 /// Starts faults at random times and returns when all have ended.
 fn run_overlapping_faults(simulation: &mut Simulation, random: &mut Random) -> Verdict {
     let mut generator = FaultGenerator::new(random.fork());
+    let mut operator = DayOperator::new(random.clone().fork());
     // A move takes several rounds of the placement process.
     let time_scale: u64 = if simulation.plan.has_administration { 4 } else { 1 };
     let max_gap = random.choose(&[20, 100, 300]) * MILLISECOND * time_scale;
@@ -62,9 +64,12 @@ fn run_overlapping_faults(simulation: &mut Simulation, random: &mut Random) -> V
         let end_times = active_faults.iter().map(|(end_time, _)| *end_time);
         let start_time = (remaining_count > 0).then_some(next_start_time);
         let Some(time) = end_times.chain(start_time).min() else { return Ok(()) };
-        simulation.run_for(time - simulation.now)?;
+        operator.run_until(simulation, time)?;
         for (_, fault) in active_faults.extract_if(.., |(end_time, _)| *end_time == time) {
             simulation.end_fault(&fault);
+            if let Fault::Market { request } = fault {
+                operator.repeat_request(crate::market::get_reopening_request(request), time);
+            }
         }
         if start_time == Some(time) {
             let duration = random.draw_logarithmic(max_duration / 32..=max_duration);
@@ -74,6 +79,7 @@ fn run_overlapping_faults(simulation: &mut Simulation, random: &mut Random) -> V
                 false => generator.generate_fault(simulation, duration),
             };
             simulation.start_fault(&fault);
+            operator.draw_command(simulation);
             active_faults.push((time + duration, fault));
             remaining_count -= 1;
             next_start_time += random.draw_logarithmic(max_gap / 64..=max_gap);

@@ -13,10 +13,7 @@ mod transport;
 pub use cluster::{Cluster, ClusterOptions};
 pub use lotus_journal::{ClusterId, GroupId};
 use lotus_types::NodeId;
-pub use membership::{
-    DetectorOptions, LinkSpeed, LinkStatus, MembershipStatus, VenueDays, WallTimeEstimate,
-    WallTimeRange,
-};
+pub use membership::{DetectorOptions, LinkSpeed, LinkStatus, MembershipStatus, WallTimeEstimate};
 pub use node::{MAX_NODE_COUNT, NodeSet};
 pub use placement::{
     CONTROL_GROUP, NodeState, Placement, PlacementError, PlacementNode, REPLICATION_FACTOR,

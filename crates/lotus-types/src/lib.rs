@@ -34,8 +34,8 @@ pub use label::{
     OrderLabel, OrderNames, ReportLabels, RequestKind, RequestLabel, RestatedTerms, TargetState,
 };
 pub use market::{
-    Auction, BookControl, DayBoundary, SettingsChange, TradeBreak, TradingCalendar, TradingPhase,
-    TradingRules, Transition,
+    Auction, BookControl, DayBoundary, SettingsChange, TradeBreak, TradingPhase, TradingRules,
+    Transition,
 };
 pub use node::NodeId;
 pub use protection::{

@@ -166,7 +166,7 @@ pub struct DayBoundary {
     pub report_count: u64,
 }
 
-/// A change of the settings, which may include the schedule. It is part of the journal format.
+/// A change of the settings, as logs of format 3 have it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SettingsChange {
     /// The settings whose schedule applies before `time`, if they are known.
@@ -176,23 +176,11 @@ pub struct SettingsChange {
 }
 
 /// What a schedule does at one time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Transition {
     /// The market enters this phase.
     EnterPhase(TradingPhase),
     /// The trading day ends.
     EndDay,
-}
-
-/// When the market opens and closes. It reads no clock and does no I/O. Calendars with equal
-/// `Debug` output must have equal transitions.
-pub trait TradingCalendar: fmt::Debug + Send + Sync {
-    /// Returns the first transition whose time is later than `after`.
-    fn find_next_transition(&self, after: Timestamp) -> Option<(Timestamp, Transition)>;
-
-    /// Returns whether both times have the same local date. The default time zone is UTC.
-    fn is_same_date(&self, first: Timestamp, second: Timestamp) -> bool {
-        const DAY_NANOSECONDS: u64 = 86_400_000_000_000;
-        first.0 / DAY_NANOSECONDS == second.0 / DAY_NANOSECONDS
-    }
 }

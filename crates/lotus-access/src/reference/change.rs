@@ -46,6 +46,8 @@ pub enum ReferenceChange {
         previous: String,
         /// The new text.
         settings: String,
+        /// The first day of a new schedule, if the operator has chosen it.
+        schedule_start: Option<lotus_days::ScheduleStart>,
     },
     /// Writes a whole record. It can revoke an existing login, but gives it no secret.
     Import(ReferenceRecord),
@@ -120,7 +122,7 @@ impl ReferenceChange {
                 }
                 Login(session, LoginRecord { hashes, ..record })
             }
-            (Self::ReplaceSettings { previous, settings }, Some(Settings(current))) => {
+            (Self::ReplaceSettings { previous, settings, .. }, Some(Settings(current))) => {
                 if current != previous && current != settings {
                     return Err("another command has just changed the settings; try again".into());
                 }

@@ -106,6 +106,7 @@ impl Directory {
         ClusterConfig { settings: current, ..config.clone() }.check_settings(settings)?;
         let previous = self.get_settings_text()?.to_owned();
         Ok(ReferenceChange::ReplaceSettings {
+            schedule_start: None,
             previous,
             settings: settings.format_venue_settings(),
         })

@@ -70,7 +70,7 @@ pub enum ProtectionCommand {
     Delist(Symbol),
     /// Like `Revoke`, for these indexes into the firm's sessions in order of first attach.
     RevokeFirm(FirmId, Range<u32>),
-    /// What format 2 logs in place of `ChangeSettings`.
+    /// Stores the text of the venue settings, from which every leader derives the same rules.
     SetSettings(Box<str>),
     /// Sets the reference price of an instrument that has never traded. A repetition has no effect.
     SetInitialPrice(Symbol, Price),
@@ -82,8 +82,7 @@ pub enum ProtectionCommand {
     FenceSessions(Box<[SessionId]>),
     /// Breaks a trade of the current day, or else lets a later attempt do so.
     AttemptBreak(Box<BreakAttempt>),
-    /// Stores the text of the venue settings, from which every leader derives the same rules and
-    /// schedule. That schedule applies from the last of these changes, or else from now.
+    /// What format 3 logs in place of `SetSettings`, with the changes of the schedule.
     ChangeSettings(Box<str>, Vec<lotus_types::SettingsChange>),
     /// A part of an operator's market request. It has no effect after the request's last part.
     OperatorMarket {
@@ -96,6 +95,8 @@ pub enum ProtectionCommand {
     },
     /// Like `AttemptBreak`, for a trade whose volume ITCH has published in this cross.
     AttemptAuctionBreak(Box<(BreakAttempt, lotus_types::CrossTrade)>),
+    /// Stores a copy of the control group's trading days, unless the ledger has one as new.
+    SetDays(Box<(lotus_days::RegisterVersion, lotus_days::DayRegister)>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -211,6 +212,7 @@ impl Ledger {
                     command.map_or(Ok(()), |command| self.apply_market_command(command, step))?;
                 }
             }
+            ProtectionCommand::SetDays(copy) => self.set_days(*copy),
             ProtectionCommand::SetSettings(settings) => {
                 self.protection.settings = Some(settings);
                 self.trading_day.revision += 1;

@@ -1,21 +1,18 @@
 //! The process that applies the control group's reference data to this node, to its sessions and to
 //! the partitions that it leads. Each activation does one bounded piece of that.
 
-mod days;
 mod deleted_rows;
 mod outages;
 mod partitions;
 mod sessions;
 
-pub(crate) use days::DayUpdater;
 pub(crate) use outages::OutageTracker;
 
 use crate::Node;
+use crate::days::Days;
 use crate::dispatch::Dispatcher;
 use crate::options::RecordLoader;
-use lotus_access::{
-    AffectedLogins, ChangeRequest, Importer, PreparedChange, Reference, ReferenceError,
-};
+use lotus_access::{AffectedLogins, ChangeRequest, Importer, PreparedChange, Reference};
 use lotus_runtime::{
     Address, Class, Context, ExitReason, JobQueue, Outcome, Process, ProcessOptions, Restart,
     Supervisor, Waker,
@@ -34,6 +31,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The interval while a commit is awaited.
 const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
+/// Why [`Node::prepare_reference_changes`] has no writes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PrepareError {
+    /// The change is invalid.
+    Rejected(String),
+    /// A repetition of the request can succeed.
+    Waiting(String),
+}
+
 pub(crate) struct Follower {
     reference: Rc<Reference>,
     dispatcher: Rc<Dispatcher>,
@@ -42,7 +48,7 @@ pub(crate) struct Follower {
     sessions: SessionUpdater,
     partitions: PartitionUpdater,
     outages: Rc<OutageTracker>,
-    days: Rc<RefCell<DayUpdater>>,
+    days: Rc<Days>,
 }
 
 impl Follower {
@@ -51,12 +57,12 @@ impl Follower {
         reference: Rc<Reference>,
         dispatcher: Rc<Dispatcher>,
         outages: Rc<OutageTracker>,
-        days: DayUpdater,
+        days: Rc<Days>,
         importer: Option<Importer>,
     ) -> Address<Self> {
         let system = parent.get_system();
         let partition_count = outages.peers.get_placement().get_group_count() as u16;
-        let (importer, days) = (Rc::new(RefCell::new(importer)), Rc::new(RefCell::new(days)));
+        let importer = Rc::new(RefCell::new(importer));
         let options = ProcessOptions::with_class(Class::Background);
         let address = system.create_address("reference", options);
         parent.start_child(&address, Restart::Permanent, move || Self {
@@ -75,10 +81,8 @@ impl Follower {
     fn advance_work(&mut self, context: &Context<Self>) -> Result<Duration, String> {
         let (reference, now) = (&*self.reference, context.get_time());
         let Dispatcher { gateway, partitions, .. } = &*self.dispatcher;
-        let has_new_days =
-            self.days.borrow_mut().update_days(self.outages.peers.get_days(), context.get_system());
         for partition in partitions.list_partitions() {
-            if self.outages.poll_partition(&partition) || has_new_days {
+            if self.outages.poll_partition(&partition) {
                 partition.request_market_poll();
             }
         }
@@ -92,6 +96,10 @@ impl Follower {
             return Ok(COMMIT_POLL_INTERVAL);
         } else if let Some(importer) = self.importer.take() {
             drop(context.get_system().spawn_job(JobQueue::Bulk, Waker::noop(), || drop(importer)));
+        }
+        // A partition gets its days before the settings from which they derive.
+        if self.days.copy_register(partitions) {
+            return Ok(Duration::ZERO);
         }
         let delay = self.partitions.propose_commands(reference, partitions, now);
         let has_work = delay.is_zero()
@@ -112,14 +120,6 @@ pub(crate) fn load_reference(
 ) -> Result<Option<Importer>, String> {
     while reference.apply_next_version(&mut AffectedLogins::default())? {}
     if reference.is_imported() { Ok(None) } else { Ok(load_records()?.map(Importer::new)) }
-}
-
-/// Returns whether the records that `ledger` has yet to apply include a change of the schedule.
-pub(crate) fn has_newer_schedule(reference: &Reference, ledger: &lotus_ledger::Ledger) -> bool {
-    let version = ledger.protection.get_reference_version(reference.cluster_id);
-    let change_time = ledger.trading_day.schedule.last_change_time;
-    !reference.control.list_changes(version, 1).is_empty()
-        && !reference.list_schedule_changes(change_time).0.is_empty()
 }
 
 impl Process for Follower {
@@ -148,17 +148,25 @@ impl Node {
         &self.reference
     }
 
-    /// Calls [`Reference::prepare_request`], unless the node has yet to apply some records.
+    /// Calls [`Reference::prepare_request`], unless the node has yet to apply some records. A new
+    /// schedule also changes the trading days. That can start a recall, and then needs repetitions.
     pub fn prepare_reference_changes(
         &self,
         request: &ChangeRequest,
-    ) -> Option<Result<PreparedChange, ReferenceError>> {
+    ) -> Option<Result<PreparedChange, PrepareError>> {
         self.follower.wake();
         let reference = &self.reference;
-        let is_current = reference.is_imported()
-            && reference.get_version() >= request.base_version
-            && reference.control.list_changes(reference.get_version(), 1).is_empty();
-        is_current.then(|| reference.prepare_request(request))
+        (self.days.is_reference_current() && reference.get_version() >= request.base_version).then(
+            || {
+                let result = reference.prepare_request(request);
+                let mut prepared =
+                    result.map_err(|error| PrepareError::Rejected(error.to_string()))?;
+                for change in request.changes.iter().take(prepared.records.len()) {
+                    prepared.writes.extend(self.days.prepare_change(request.command_id, change)?);
+                }
+                Ok(prepared)
+            },
+        )
     }
 
     /// Returns one of `logins` whose session has traded for another firm in a partition that this node
@@ -198,8 +206,7 @@ impl Node {
         let cluster_id = self.reference.cluster_id;
         let versions = self.list_partitions().into_iter().filter_map(|partition| {
             partition.read_serving_ledger(|ledger| {
-                // A change of the settings stays pending until its rules and schedule are logged.
-                (ledger.trading_day.schedule.changes.is_empty())
+                (partition.has_applied_settings(ledger))
                     .then(|| (partition.id, ledger.protection.get_reference_version(cluster_id)))
             })?
         });

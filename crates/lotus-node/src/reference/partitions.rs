@@ -11,7 +11,7 @@ use lotus_access::{
 use lotus_ledger::{Command, Ledger, Listing, ProtectionCommand};
 use lotus_partition::Partitions;
 use lotus_runtime::Time;
-use lotus_types::{FirmId, PartitionId, Timestamp};
+use lotus_types::{FirmId, PartitionId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -28,8 +28,8 @@ struct Progress {
     recopied_version: u64,
     /// A discarded version of the ledger, and the `scan_cursor` of the search for discarded logins.
     discarded_scan: Option<(u64, Option<usize>)>,
-    /// The ledger's version and `last_change_time` at the last proposal, and when that is repeated.
-    proposal: Option<((u64, Timestamp), Time)>,
+    /// The ledger's version at the last proposal, and when that is repeated.
+    proposal: Option<(u64, Time)>,
 }
 
 impl Progress {
@@ -134,21 +134,14 @@ impl PartitionUpdater {
         if progress.term != term {
             *progress = create_progress();
         }
-        let (mut commands, change_time) =
-            (Vec::new(), ledger.trading_day.schedule.last_change_time);
-        let position = (version, change_time);
+        let mut commands = Vec::new();
         if let Some(cursor) = progress.scan_cursor.filter(|_| ledger.get_settings().is_none()) {
             progress.scan_cursor = remove_deleted_rows(reference, ledger, cursor, &mut commands);
-        } else if progress.proposal.is_some_and(|(base, time)| base == position && now < time) {
+        } else if progress.proposal.is_some_and(|(base, time)| base == version && now < time) {
             return None;
-        } else if let (changes, Some(settings)) = reference.list_schedule_changes(change_time) {
-            // The last page goes with the record of the settings.
-            progress.proposal = Some((position, now + RETRY_INTERVAL));
-            commands
-                .push(Command::Protection(ProtectionCommand::ChangeSettings(settings, changes)));
         } else if !progress.revoke_discarded_logins(reference, (ledger, version), &mut commands) {
             let (changes, next_version) = progress.read_changes(reference, version);
-            progress.proposal = next_version.map(|_| (position, now + RETRY_INTERVAL));
+            progress.proposal = next_version.map(|_| (version, now + RETRY_INTERVAL));
             self.copy_events(reference, (partition, ledger), &changes, &mut commands);
             self.copy_records(reference, (partition, ledger), changes, &mut commands);
             if next_version.is_some_and(|next_version| next_version < version) {
@@ -245,9 +238,7 @@ impl PartitionUpdater {
                 ReferenceRecord::Settings(text) => {
                     let limits = reference.get_protection().risk_limits;
                     add_command(ProtectionCommand::SetDefaultLimits(limits));
-                    let change_time = ledger.trading_day.schedule.last_change_time;
-                    let (changes, _) = reference.list_schedule_changes(change_time);
-                    add_command(ProtectionCommand::ChangeSettings(text.into(), changes));
+                    add_command(ProtectionCommand::SetSettings(text.into()));
                 }
                 ReferenceRecord::Instrument(_)
                 | ReferenceRecord::MissingRow(_)

@@ -42,7 +42,7 @@ fn create_closed_days(log: &TestLog, node: u16, complete_log: &TestLog) -> Close
     apply_log(&mut replay, &history.log, &mut (), |_, _| Ok(true)).unwrap();
     ClosedDays::new(
         log.get_history(),
-        list_period_ends(&replay.ledger.trading_day),
+        list_period_ends(&replay.ledger),
         CopyName { partition: PartitionId(0), partition_count: 1, node },
         RetentionOptions {
             archive_directory: Some(ARCHIVE_DIRECTORY.into()),

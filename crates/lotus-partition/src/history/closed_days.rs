@@ -8,7 +8,7 @@ use super::{History, HistoryError, LogView, write_due_snapshots};
 use crate::journal_copy::CopyName;
 use crate::journal_copy::{INCOMPLETE_PREFIX, UNREPLAYABLE_PREFIX, format_loss_marker};
 use lotus_journal::{Archive, Coverage};
-use lotus_ledger::TradingDay;
+use lotus_ledger::Ledger;
 use lotus_options::VenueOptions;
 use lotus_runtime::JobQueue;
 use std::ops::RangeInclusive;
@@ -57,7 +57,8 @@ impl PeriodEnd {
 }
 
 /// Returns the ends of the closed days and the cuts, oldest first.
-pub(crate) fn list_period_ends(day: &TradingDay) -> Vec<PeriodEnd> {
+pub(crate) fn list_period_ends(ledger: &Ledger) -> Vec<PeriodEnd> {
+    let day = &ledger.trading_day;
     let day_ends = day.boundaries.iter().map(|end| (end.day_number, end.index, true));
     let cuts = day.journal_cuts.iter().map(|&(day_number, index)| (day_number, index, false));
     let (mut ends, mut periods) = (Vec::from_iter(day_ends.chain(cuts)), Vec::new());
@@ -67,7 +68,10 @@ pub(crate) fn list_period_ends(day: &TradingDay) -> Vec<PeriodEnd> {
     for parts in ends.chunk_by(|left, right| left.0 == right.0) {
         for (number, &(day_number, index, is_day_end)) in (1..).zip(parts) {
             let part_number = (number > 1 || !is_day_end).then_some(number);
-            let is_counted = is_day_end || uncounted_cuts().all(|cut| cut.1 != index);
+            let is_counted = match is_day_end {
+                true => !ledger.days.has_missed_day(day_number),
+                false => uncounted_cuts().all(|cut| cut.1 != index),
+            };
             periods.push(PeriodEnd { index, day_number, part_number, is_open: false, is_counted });
         }
     }

@@ -1,8 +1,8 @@
 //! Converts an operator's requests to commands.
 
+use super::day_requests::ScheduleStatus;
 use crate::{MarketError, MarketRequest, Partition};
 use lotus_ledger::{Command, InstrumentIndex, Ledger, MarketCommand, ProtectionCommand};
-use lotus_transport::VenueDays;
 use lotus_types::{Symbol, TradingPhase, charge_reductions};
 use std::collections::BTreeSet;
 
@@ -26,10 +26,11 @@ impl Partition {
         &self,
         request: MarketRequest,
         command_id: Option<u64>,
+        venue_day_number: Option<u32>,
         resumed_symbols: &BTreeSet<Symbol>,
     ) -> Result<bool, MarketError> {
-        let (indexes, is_schedule_current) = (self.applier.borrow_state())
-            .map(|applier| (applier.market.requests, applier.market.is_schedule_current(self)))
+        let (indexes, readiness) = (self.applier.borrow_state())
+            .map(|applier| (applier.market.requests, applier.market.get_readiness()))
             .unwrap_or_default();
         let is_resume =
             matches!(request, MarketRequest::Resume { .. } | MarketRequest::ResumeAll { .. });
@@ -37,27 +38,12 @@ impl Partition {
             || matches!(request, MarketRequest::SetPhase { .. } | MarketRequest::EndDay { .. });
         let (mut result, mut has_commands) = (Ok(false), false);
         self.propose_commands(|_, ledger| {
-            // If the schedule has ended the day here, the others follow without the request too.
-            if let MarketRequest::EndDay { day_number } = request
-                && let day = &ledger.trading_day
-                && day_number
-                    == if day.is_ending() {
-                        day.get_day_number()
-                    } else {
-                        day.get_ended_day_number()
-                    }
-            {
-                let days = VenueDays {
-                    operator_ended_day_number: day_number,
-                    operator_end_time: super::get_log_time(ledger, self).0,
-                    ..Default::default()
-                };
-                self.peers.record_days(days);
-            }
+            let status = self.get_schedule_status(readiness, ledger);
             // A transition that was due before the request must not follow it in the log, and the
             // state from which its commands derive must reflect the earlier requests.
-            let must_wait =
-                can_wait && (!is_schedule_current || ledger.applied_index < indexes.request_index);
+            let must_wait = can_wait
+                && (status == ScheduleStatus::Pending
+                    || ledger.applied_index < indexes.request_index);
             if command_id.is_some_and(|id| ledger.protection.find_operator_result(id).is_some()) {
                 result = Ok(true);
                 return Vec::new();
@@ -65,13 +51,10 @@ impl Partition {
                 return Vec::new();
             }
             let has_pending_resume = ledger.applied_index < indexes.resume_index;
-            let conversion = convert_request(
-                request,
-                ledger,
-                self.peers.get_days().ended_day_number,
-                has_pending_resume,
-                resumed_symbols,
-            );
+            let convert_day =
+                || self.convert_day_request(request, ledger, (status, venue_day_number));
+            let conversion =
+                convert_request(request, ledger, convert_day, has_pending_resume, resumed_symbols);
             let (commands, is_final) =
                 conversion.map_err(|error| result = Err(error)).unwrap_or_default();
             charge_reductions(commands.len() / 2);
@@ -108,11 +91,11 @@ impl Partition {
 fn convert_request(
     request: MarketRequest,
     ledger: &Ledger,
-    venue_ended_day_number: u32,
+    convert_day: impl FnOnce() -> Result<(Vec<MarketCommand>, bool), MarketError>,
     has_pending_resume: bool,
     resumed_symbols: &BTreeSet<Symbol>,
 ) -> Result<(Vec<MarketCommand>, bool), MarketError> {
-    let (day, current_number) = (&ledger.trading_day, ledger.trading_day.get_day_number());
+    let day = &ledger.trading_day;
     let find = |symbol| {
         let index = ledger.find_instrument(symbol).filter(|&index| !ledger.is_delisted(index));
         index.ok_or(MarketError::UnknownSymbol(symbol))
@@ -121,29 +104,8 @@ fn convert_request(
         let is_resumed = resumed_symbols.contains(&ledger.get_instruments()[index as usize].symbol);
         (!is_resumed).then_some(MarketCommand::HaltWithAll(index))
     };
-    let end_day = MarketCommand::EndDay { day_number: current_number, scheduled_time: None };
     let command = match request {
-        MarketRequest::SetPhase { phase } if !phase.is_market_phase() => {
-            return Err(MarketError::InvalidPhase(phase));
-        }
-        // A day that has ended elsewhere, perhaps in a history that this partition has lost, stays over.
-        MarketRequest::SetPhase { phase }
-            if phase != TradingPhase::Closed
-                && current_number <= venue_ended_day_number
-                && starts_session(day.get_market_phase(), phase) =>
-        {
-            return Ok((vec![end_day], false));
-        }
-        MarketRequest::SetPhase { phase } => {
-            MarketCommand::SetPhase { phase, scheduled_time: None }
-        }
-        MarketRequest::EndDay { day_number } if day_number == current_number => {
-            return Ok((vec![MarketCommand::EndRequestedDay(day_number)], false));
-        }
-        MarketRequest::EndDay { day_number } => {
-            let is_behind = current_number < day_number && current_number <= venue_ended_day_number;
-            return Ok((Vec::from_iter(is_behind.then_some(end_day)), false));
-        }
+        MarketRequest::SetPhase { .. } | MarketRequest::EndDay { .. } => return convert_day(),
         MarketRequest::Halt { symbol } => MarketCommand::Halt(find(symbol)?),
         MarketRequest::Resume { symbol, auction_ms } => {
             MarketCommand::Resume { instrument: find(symbol)?, auction_ms }
@@ -173,16 +135,6 @@ fn convert_request(
         }
     };
     Ok((vec![command], true))
-}
-
-/// Returns whether the open phase `next` starts trading anew, instead of continuing from `current`.
-fn starts_session(current: TradingPhase, next: TradingPhase) -> bool {
-    match current {
-        TradingPhase::Continuous | TradingPhase::ClosingAuction => {
-            next != TradingPhase::ClosingAuction
-        }
-        _ => current == TradingPhase::Closed,
-    }
 }
 
 fn take_batch(mut commands: impl Iterator<Item = MarketCommand>) -> (Vec<MarketCommand>, bool) {

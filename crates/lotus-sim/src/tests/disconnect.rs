@@ -429,7 +429,11 @@ fn waits_for_two_attempts_of_a_stock_fix_engine_if_the_venue_ended_its_connectio
 fn applies_a_changed_default_grace_period_to_later_logins_without_a_restart() {
     run_seeds(0..2, |simulation, seed| {
         let (previous, settings) = (String::new(), crate::reference::EDITED_SETTINGS.to_owned());
-        let change = lotus_access::ReferenceChange::ReplaceSettings { previous, settings };
+        let change = lotus_access::ReferenceChange::ReplaceSettings {
+            previous,
+            settings,
+            schedule_start: None,
+        };
         assert!(simulation.change_reference(0, change));
         simulation.run_for(SECOND)?;
         start_client(simulation, SERVICES[seed as usize], 1, |_| {})?;

@@ -347,6 +347,7 @@ fn serves_neither_the_previous_day_nor_its_books_after_a_stall() {
                     message,
                     ServerMessage::FeedLoginAccepted { .. }
                         | ServerMessage::ChannelInfo { .. }
+                        | ServerMessage::ChannelHeartbeat { .. }
                         | ServerMessage::Heartbeat { .. }
                 )
             });

@@ -1,6 +1,8 @@
 //! The venue has one set of rules and logins, whatever the nodes' files say.
 
 use super::scenarios::{Roles, create_order, find_violations, list_reports, send_action};
+use super::trading_day::issued_days::execute_command;
+use crate::days::SettingsCommand;
 use crate::fault::Fault;
 use crate::market::create_calendar;
 use crate::node::Damage;
@@ -79,10 +81,9 @@ fn ignores_edited_files_after_a_restart_and_on_a_successor_that_has_lost_its_dis
 }
 
 fn apply_edited_settings(simulation: &mut Simulation, node: usize) -> Verdict {
-    let (previous, settings) = (String::new(), EDITED_SETTINGS.to_owned());
-    assert!(
-        simulation.change_reference(node, ReferenceChange::ReplaceSettings { previous, settings })
-    );
+    let command =
+        SettingsCommand { id: simulation.now, node, settings: EDITED_SETTINGS, start: None };
+    assert_eq!(execute_command(simulation, command), Ok(()));
     simulation.run_for(SECOND)
 }
 
@@ -124,58 +125,34 @@ fn applies_the_changes_of_an_outage_before_any_transition_or_request() {
 }
 
 #[test]
-fn keeps_a_day_whose_end_was_suspended_between_two_changes_of_one_outage() {
-    [0, 20].into_iter().for_each(suspend_end_during_outage);
-}
-
-#[test]
-fn keeps_a_day_whose_end_was_suspended_before_several_pages_of_schedule_changes() {
-    suspend_end_during_outage(60);
-}
-
-/// Removes the schedule across the end of the day, and then `repeat_count` more times with 2 KiB of
-/// settings, while partition 0 is down.
-fn suspend_end_during_outage(repeat_count: usize) {
+fn keeps_a_day_whose_end_was_postponed_twice_during_one_outage() {
     let adjust_plan = |plan: &mut Plan| {
-        let later_phase = (6 * SECOND, Transition::EnterPhase(TradingPhase::Continuous));
-        plan.market.calendar =
-            Some(create_calendar([(5 * SECOND, Transition::EndDay), later_phase]));
-        plan.edited_rules.market.calendar = Some(create_calendar([]));
+        let open = Transition::EnterPhase(TradingPhase::Continuous);
+        [plan.market.calendar, plan.edited_rules.market.calendar, plan.other_calendar] = [5, 9, 15]
+            .map(|second| {
+                Some(create_calendar([(second * SECOND, Transition::EndDay), (16 * SECOND, open)]))
+            });
     };
     super::administration::run_cluster((6, 2), adjust_plan, |simulation| {
         let voters =
             simulation.refresh_layout().placement.get_voters(lotus_transport::GroupId(0)).to_vec();
-        let [survivor, stopped @ ..] = [0, 1, 2].map(|index| voters[index].get_index());
+        let [node, stopped @ ..] = [0, 1, 2].map(|index| voters[index].get_index());
         simulation.start_fault(&create_stop(stopped, None));
-        apply_edited_settings(simulation, survivor)?;
-        simulation.run_for(6 * SECOND)?;
-        let padded_settings = format!("{EDITED_SETTINGS:2048}");
-        let texts =
-            [vec![EDITED_SETTINGS, ""], [padded_settings.as_str(), ""].repeat(repeat_count)]
-                .concat();
-        for pair in texts.windows(2) {
-            let (previous, settings) = (pair[0].to_owned(), pair[1].to_owned());
-            let change = ReferenceChange::ReplaceSettings { previous, settings };
-            assert!(simulation.change_reference(survivor, change));
-            simulation.run_for(SECOND / 5)?;
-        }
-        simulation.run_for(SECOND * 4 / 5)?;
+        apply_edited_settings(simulation, node)?;
+        simulation.run_for(7 * SECOND - simulation.now)?;
+        let settings = crate::reference::RESCHEDULED_SETTINGS;
+        assert_eq!(
+            execute_command(simulation, SettingsCommand { id: 2, node, settings, start: None }),
+            Ok(())
+        );
+        simulation.run_for(3 * SECOND)?;
 
         simulation.end_fault(&create_stop(stopped, None));
-        simulation.run_for(4 * SECOND)?;
 
-        let day_number = simulation.get_market_status(PartitionId(0)).unwrap().day_number;
-        assert_eq!(day_number, 1, "the day has ended");
-        let leader = simulation.find_leader(PartitionId(0)).unwrap();
-        let state = simulation.nodes[leader].access_venue(simulation.now, |node| {
-            node.find_partition(PartitionId(0))?.access_ledger(|ledger| {
-                let schedule = &ledger.trading_day.schedule;
-                let (missing, _) =
-                    node.get_reference().list_schedule_changes(schedule.last_change_time);
-                (ledger.get_settings().map(str::len), schedule.changes.len(), missing.len())
-            })
-        });
-        assert_eq!(state.flatten(), Some((Some(0), 0, 0)));
+        for (delay, expected) in [(4 * SECOND, 1), (2 * SECOND, 2)] {
+            simulation.run_for(delay)?;
+            assert_eq!(simulation.get_market_status(PartitionId(0)).unwrap().day_number, expected);
+        }
         Ok(())
     });
 }
@@ -215,9 +192,10 @@ fn confirms_changed_settings_only_once_their_rules_are_applied() {
         let faults = [0, 1, 2].map(|node| Fault::SlowDisk { node, delay: SECOND / 20 });
         faults.iter().for_each(|fault| simulation.start_fault(fault));
         let (previous, settings) = (String::new(), EDITED_SETTINGS.to_owned());
-        assert!(
-            simulation.change_reference(3, ReferenceChange::ReplaceSettings { previous, settings })
-        );
+        assert!(simulation.change_reference(
+            3,
+            ReferenceChange::ReplaceSettings { previous, settings, schedule_start: None }
+        ));
 
         let read_confirmed_value = |node: &lotus_node::Node| {
             let (partition, version) = *node.list_reference_versions().first()?;

@@ -9,7 +9,7 @@ const EXPECTED_FAULTS: &str = "Delay, Cut full, Cut one way, Cut single link, Re
     PauseInTurn, SlowProcessor, SlowJobs, Stop kill, Stop power loss, MajorityPowerLoss, Stop Wipe, \
     Stop Rollback, Stop Corrupt, BackUpDisk, SlowDisk, HangDisk, FillDisk, FailDisk, \
     StepClock forward, StepClock backward, Overload, Reconnect, PauseMember, Resubscribe, Poison, \
-    Market end of day, Market halt, Market phase, \
+    Market end of day, Market halt, Market phase, ChangeSchedule, \
     Admin Join, Admin Drain, Admin Remove, Admin WriteRecord, PermanentLoss, LossDuringBackfill, \
     SlowNode, StutteringNode, FlappingNode, \
     HeavyMember, Operator, ChangeReference, CrashConnection session, CrashConnection subscriber";
@@ -17,7 +17,7 @@ const EXPECTED_FAULTS: &str = "Delay, Cut full, Cut one way, Cut single link, Re
 const EXPECTED_CRASHES: &str = "journal, membership, peer-listener, peer-loopback, peer-relay, \
     peer-bulk, peer-link, replica, applier, sequencer, publisher, instrument, router, \
     sessions, order-listener, presence, reference, feed-listener, soup-listener, mold, gateway, \
-    partitions, control, placement";
+    partitions, control, placement, days";
 
 #[test]
 fn keeps_every_promise_under_every_kind_of_fault_on_the_first_seeds() {

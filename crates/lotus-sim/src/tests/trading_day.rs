@@ -1,6 +1,7 @@
 //! Auctions, halts and the end of the day, across failures of the leader.
 
 mod early_close;
+pub(super) mod issued_days;
 mod limits;
 mod operator;
 mod outages;
@@ -165,7 +166,7 @@ fn ends_the_day_once_and_abandons_the_close_after_an_outage_of_two_nights() {
         simulation.wait_until_healthy()?;
         simulation.run_for(SECOND)?;
 
-        assert_eq!(describe_days(simulation), "closing-auction halted closed end continuous");
+        assert_eq!(describe_days(simulation), "closing-auction halted closed end end continuous");
         assert_eq!(list_expired_orders(simulation), [1, 2]);
         assert_eq!(simulation.get_market_status(PARTITION).unwrap().day_number, 3);
         Ok(())

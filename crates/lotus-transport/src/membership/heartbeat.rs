@@ -73,7 +73,6 @@ impl Peers {
                 .clone(),
             link_speed: self.get_link_speed(self.get_local_node()),
             is_gateway: self.get_peer(self.get_local_node()).borrow().is_gateway,
-            days: self.get_days(),
             idle_after: None,
             probe: None,
         }
@@ -105,7 +104,6 @@ impl Peers {
     }
 
     pub(crate) fn handle_heartbeat(&self, node: NodeId, heartbeat: Heartbeat) {
-        self.record_days(heartbeat.days);
         // A round trip that spans a pause or a cut would only delay the next detection.
         let is_sample_valid =
             !self.is_suspected(node) && !self.is_late(node) && self.has_listened_to(node);

@@ -6,7 +6,6 @@
 
 mod activity;
 mod clock;
-mod days;
 mod detector;
 mod heartbeat;
 mod lateness;
@@ -19,7 +18,6 @@ mod wall_time;
 pub(crate) use activity::LinkActivity;
 pub(crate) use clock::RemoteClock;
 pub use clock::WallTimeEstimate;
-pub use days::VenueDays;
 pub use detector::DetectorOptions;
 pub(crate) use detector::{RoundTrip, SilentTicks};
 pub(crate) use heartbeat::MembershipProcess;
@@ -27,4 +25,3 @@ pub(crate) use lateness::Silence;
 pub use speed::LinkSpeed;
 pub use status::{LinkStatus, MembershipStatus};
 pub(crate) use view::View;
-pub use wall_time::WallTimeRange;

@@ -1,7 +1,7 @@
 //! A wall time that a minority of wrong clocks cannot move (`journal/wall-clock-guard.md`).
 
 use super::WallTimeEstimate;
-use crate::{NodeId, Peers};
+use crate::{NodeId, NodeSet, Peers};
 use lotus_runtime::Time;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -12,59 +12,93 @@ const MAX_CLOCK_OFFSET_NS: u64 = 1_000_000_000;
 /// How long after its start a node may have links to only some of the running nodes.
 const CONNECTION_PERIOD: Duration = Duration::from_secs(3);
 
-/// The venue's time. The two values differ only if clocks disagree and others are unknown.
-#[derive(Clone, Copy, Debug)]
-pub struct WallTimeRange {
-    /// By the earliest clock that can be right if at most a minority is wrong, or by the median.
-    pub earliest_time: u64,
-    /// By the median of the known clocks.
-    pub median_time: u64,
+/// The known wall clocks of the members.
+struct MemberClocks {
+    /// In ascending order.
+    times: SmallVec<[u64; 32]>,
+    /// It includes the members whose clocks are unknown.
+    member_count: usize,
+    local_time: u64,
+    /// The earliest and the latest of the clocks that are not relayed.
+    direct_range: (u64, u64),
+}
+
+impl MemberClocks {
+    /// Returns the local time, but within [`MAX_CLOCK_OFFSET_NS`] of the clock at `index`.
+    fn get_time(&self, index: usize) -> u64 {
+        // A relayed clock can be outdated by any time, so it only decides among the others.
+        let time = self.times[index].clamp(self.direct_range.0, self.direct_range.1);
+        (self.local_time).clamp(
+            time.saturating_sub(MAX_CLOCK_OFFSET_NS),
+            time.saturating_add(MAX_CLOCK_OFFSET_NS),
+        )
+    }
+
+    fn find_majority_range(&self) -> Option<[u64; 2]> {
+        let majority_count = self.member_count / 2 + 1;
+        let indexes = [self.times.len().checked_sub(majority_count)?, majority_count - 1];
+        let [earliest_time, latest_time] = indexes.map(|index| self.get_time(index));
+        // Relayed clocks that contradict all others are either right or outdated.
+        Some([
+            earliest_time.min(self.times[indexes[0]].saturating_add(MAX_CLOCK_OFFSET_NS)),
+            latest_time.max(self.times[indexes[1]].saturating_sub(MAX_CLOCK_OFFSET_NS)),
+        ])
+    }
 }
 
 impl Peers {
-    /// Returns [`WallTimeRange::earliest_time`], for what cannot be taken back.
-    pub fn get_bounded_wall_time(&self) -> u64 {
-        self.get_wall_time_range().earliest_time
-    }
-
-    /// Returns the local wall time, but within one second of what the members' wall clocks show.
     /// A silent node's clock continues from its last heartbeat, to this node or to a peer.
-    pub fn get_wall_time_range(&self) -> WallTimeRange {
+    fn read_member_clocks(&self) -> MemberClocks {
         let (placement, now) = (self.get_placement(), self.get_time());
-        let local_time = self.state.system.get_wall_time();
-        let (mut times, mut member_count) =
-            (SmallVec::<[u64; 32]>::from_elem(local_time, 1), 1_usize);
-        let (mut earliest_time, mut latest_time) = (local_time, local_time);
+        let (local_time, lost_nodes) =
+            (self.state.system.get_wall_time(), self.state.view.borrow().lost_nodes);
+        let (mut times, mut member_count) = (SmallVec::from_elem(local_time, 1), 1);
+        let mut direct_range = (local_time, local_time);
         for node in self.iterate_remote_nodes().filter(|&node| placement.is_member(node)) {
+            if lost_nodes.contains(node) && self.is_suspected(node) {
+                continue;
+            }
             let clock = self.get_peer(node).borrow().clock;
             let estimate = clock.estimate_wall_time(now).map(|estimate| estimate.wall_time);
             if let Some(time) = estimate.filter(|_| clock.has_heartbeat()) {
-                (earliest_time, latest_time) = (earliest_time.min(time), latest_time.max(time));
+                direct_range = (direct_range.0.min(time), direct_range.1.max(time));
             }
             times.extend(estimate);
             member_count += 1;
         }
         times.sort_unstable();
+        MemberClocks { times, member_count, local_time, direct_range }
+    }
+
+    /// Returns a time that most members' clocks have reached and one that most have not passed, each
+    /// within one second. While the wrong clocks are a minority, the true time is between them. Both
+    /// equal the local time if that is within a second of most clocks. Returns `None` unless most
+    /// clocks are known.
+    pub fn find_majority_wall_times(&self) -> Option<[u64; 2]> {
+        self.read_member_clocks().find_majority_range()
+    }
+
+    /// Omits `nodes` from the members whose clocks count, while they are suspected.
+    pub fn set_lost_nodes(&self, nodes: NodeSet) {
+        self.state.view.borrow_mut().lost_nodes = nodes;
+    }
+
+    /// Returns the time for timestamps: the local wall time, but within one second of the earliest
+    /// clock that can be right if at most a minority is wrong, or of the median of the known ones.
+    pub fn get_bounded_wall_time(&self) -> u64 {
+        let (clocks, now) = (self.read_member_clocks(), self.get_time());
+        let (times, member_count) = (&clocks.times, clocks.member_count);
         // Time cannot be taken back, so the earlier of two medians counts, and so do the unknown
         // clocks, as early ones, while their nodes may be about to connect.
         let (view, median_index) = (self.state.view.borrow(), (times.len() - 1) / 2);
-        let index = if now < view.start_time + CONNECTION_PERIOD {
+        clocks.get_time(if now < view.start_time + CONNECTION_PERIOD {
             times.len().saturating_sub(member_count / 2 + 1)
         } else {
             // A clock is wrong if half of the members' clocks are later, or if it precedes a log.
             let min_time = view.min_wall_offset + i128::from(now.0);
             let slow_count = times.partition_point(|&time| i128::from(time) < min_time);
             times.len().saturating_sub(member_count.div_ceil(2)).max(slow_count).min(median_index)
-        };
-        let [earliest_time, median_time] = [index, median_index].map(|index| {
-            // A relayed clock can be outdated by any time, so it only decides among the others.
-            let time = times[index].clamp(earliest_time, latest_time);
-            local_time.clamp(
-                time.saturating_sub(MAX_CLOCK_OFFSET_NS),
-                time.saturating_add(MAX_CLOCK_OFFSET_NS),
-            )
-        });
-        WallTimeRange { earliest_time, median_time }
+        })
     }
 
     /// Records that a log has an entry stamped `log_time`, which shows that earlier clocks are slow.
@@ -96,6 +130,47 @@ impl Peers {
             if let Some(&estimate) = wall_times.get(&node) {
                 let mut peer = self.get_peer(node).borrow_mut();
                 peer.clock.record_relayed_wall_time(estimate, query_time, now);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn brackets_the_true_time_whenever_the_wrong_clocks_are_a_minority() {
+        const TRUE_TIME: u64 = 100 * MAX_CLOCK_OFFSET_NS;
+        // Each clock is slow, right or fast, and direct or relayed, or else unknown.
+        for member_count in 1..=7 {
+            for code in 0..7_u64.pow(member_count) {
+                let kinds =
+                    Vec::from_iter((0..member_count).map(|node| code / 7_u64.pow(node) % 7));
+                let get_time = |kind: &u64| (kind % 3) * TRUE_TIME;
+                let mut times =
+                    SmallVec::from_iter(kinds.iter().filter(|&&kind| kind < 6).map(get_time));
+                let direct_times = || kinds.iter().filter(|&&kind| kind < 3).map(get_time);
+                let right_count = times.iter().filter(|&&time| time == TRUE_TIME).count();
+                if kinds[0] >= 3 || 2 * (times.len() - right_count) > kinds.len() {
+                    continue;
+                }
+                times.sort_unstable();
+                let direct_range = (direct_times().min().unwrap(), direct_times().max().unwrap());
+                let (member_count, local_time) = (kinds.len(), get_time(&kinds[0]));
+
+                let actual = MemberClocks { times, member_count, local_time, direct_range }
+                    .find_majority_range();
+
+                let [earliest_time, latest_time] = actual.unwrap_or([0, u64::MAX]);
+                assert!(earliest_time <= TRUE_TIME + MAX_CLOCK_OFFSET_NS, "{kinds:?}");
+                assert!(latest_time >= TRUE_TIME - MAX_CLOCK_OFFSET_NS, "{kinds:?}");
+                assert!(
+                    2 * right_count <= member_count
+                        || !kinds.contains(&1)
+                        || earliest_time == latest_time,
+                    "{kinds:?}"
+                );
             }
         }
     }

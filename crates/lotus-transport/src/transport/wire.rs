@@ -174,8 +174,6 @@ pub struct Heartbeat {
     pub link_speed: crate::LinkSpeed,
     /// Whether members can log in at the sender.
     pub is_gateway: bool,
-    /// See [`Peers::get_days`](crate::Peers::get_days).
-    pub days: crate::VenueDays,
     /// If the sender is idle, the number of data frames and probes that it has received on this
     /// connection, modulo 2^32. It sends heartbeats at the lower rate until it receives another.
     pub idle_after: Option<u32>,

@@ -24,7 +24,7 @@ impl Venue {
     fn wait_for_market(&self, expected: &str) {
         retry_until_ok(|| {
             let output = self.read_output("admin market");
-            (output == expected).then_some(()).ok_or(output)
+            output.starts_with(expected).then_some(()).ok_or(output)
         });
     }
 }
@@ -92,19 +92,49 @@ fn runs_a_day_by_hand_and_exports_it() {
     assert!(requests.contains(",gtc,3,true,,,\n") && requests.contains(",Closed\n"), "{requests}");
 }
 
-#[test]
-fn opens_on_schedule() {
-    // A zone in which it is about noon, so that the day neither starts nor ends during the test.
-    let now = UNIX_EPOCH.elapsed().unwrap().as_secs();
-    let (offset_hours, open) = (12 - (now / 3600 % 24) as i64, 12 * 3600 + now % 3600 + 6);
-    let schedule = format!(
+/// Returns a schedule that opens at the Unix time `open_time`. It is then about noon in its zone, so
+/// that no date changes during a test.
+fn format_schedule(open_time: u64) -> String {
+    let (offset_hours, open) = (12 - (open_time / 3600 % 24) as i64, 12 * 3600 + open_time % 3600);
+    format!(
         "{{ time_zone = 'Etc/GMT{:+}', open = '{}:{:02}:{:02}', close = '18:00', \
          trading_days = ['mon', 'tue', 'wed', 'thu', 'fri', 'sat', 'sun'] }}",
         -offset_hours,
         open / 3600,
         open / 60 % 60,
         open % 60
-    );
+    )
+}
+
+#[test]
+fn asks_for_the_start_of_a_first_schedule_and_inserts_a_second_day_on_its_date() {
+    let venue = Venue::start();
+    let schedule = format_schedule(UNIX_EPOCH.elapsed().unwrap().as_secs()).replace(' ', "");
+    let set_schedule = format!("admin set schedule={schedule}");
+    venue.run_steps(&[
+        ("admin phase closed", 0, "closed"),
+        (&set_schedule, 1, "nothing was changed. Add `--start now`"),
+        (&format!("{set_schedule} --start now"), 0, "The schedule applies from trading day 1, 2"),
+        ("order new buy AAPL 1 10", 0, "accepted"),
+    ]);
+    let first_output = venue.read_output("admin market");
+    assert!(first_output.contains("; next: closing-auction at "), "{first_output}");
+
+    venue.run_steps(&[
+        ("admin end-day", 0, "Trading day 1 has ended."),
+        ("admin phase continuous", 0, "continuous"),
+        ("admin set schedule.close=17:00 --start next-day", 0, "applies from trading day 3, 2"),
+    ]);
+
+    assert_eq!(venue.read_output("admin market"), first_output.replace("day 1", "day 2"));
+    venue.run_steps(&[("admin set schedule=default", 0, "From trading day 2 on, only operators")]);
+    assert_eq!(venue.read_output("admin market"), "day 2: continuous\n");
+}
+
+#[test]
+fn opens_on_schedule() {
+    let now = UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let schedule = format_schedule(now + 6);
     let venue =
         Venue::start_with(&[SYMBOL], |settings| settings.set("schedule", &schedule).unwrap());
 

@@ -47,7 +47,7 @@ fn counts_only_the_missed_day_after_an_early_end_and_an_outage_of_two_nights() {
         simulation.wait_until_healthy()?;
         simulation.run_for(SECOND)?;
 
-        assert_eq!(describe_days(simulation), "closed end continuous");
+        assert_eq!(describe_days(simulation), "closed end end continuous");
         assert_eq!(simulation.get_market_status(PARTITION).unwrap().day_number, 3);
         Ok(())
     });

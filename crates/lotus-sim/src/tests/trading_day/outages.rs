@@ -6,20 +6,23 @@ use crate::tests::administration::run_cluster;
 use lotus_access::ReferenceChange;
 use lotus_transport::{CONTROL_GROUP, GroupId};
 
-fn list_voters(simulation: &Simulation, group: GroupId) -> Vec<usize> {
+pub(super) fn list_voters(simulation: &Simulation, group: GroupId) -> Vec<usize> {
     simulation.layout.placement.get_voters(group).iter().map(|voter| voter.get_index()).collect()
 }
 
-fn list_other_nodes(simulation: &Simulation, nodes: &[usize]) -> Vec<usize> {
+pub(super) fn list_other_nodes(simulation: &Simulation, nodes: &[usize]) -> Vec<usize> {
     (0..simulation.plan.nodes.len()).filter(|node| !nodes.contains(node)).collect()
 }
 
-fn get_day_and_phase(simulation: &Simulation, partition: PartitionId) -> (u32, TradingPhase) {
+pub(super) fn get_day_and_phase(
+    simulation: &Simulation,
+    partition: PartitionId,
+) -> (u32, TradingPhase) {
     let status = simulation.get_market_status(partition).expect("the partition has a leader");
     (status.day_number, status.phase)
 }
 
-fn repeat_request(simulation: &mut Simulation, request: MarketRequest) -> Verdict {
+pub(super) fn repeat_request(simulation: &mut Simulation, request: MarketRequest) -> Verdict {
     (0..10).try_for_each(|_| {
         simulation.submit_market_request(request);
         simulation.run_for(50 * MILLISECOND)
@@ -27,7 +30,7 @@ fn repeat_request(simulation: &mut Simulation, request: MarketRequest) -> Verdic
 }
 
 /// Returns the partition whose replicas include the fewest voters of the control group.
-fn find_remote_partition(simulation: &Simulation) -> PartitionId {
+pub(super) fn find_remote_partition(simulation: &Simulation) -> PartitionId {
     let control_voters = list_voters(simulation, CONTROL_GROUP);
     let count_shared_nodes = |partition: &PartitionId| {
         let voters = list_voters(simulation, GroupId(partition.0));
@@ -264,31 +267,6 @@ fn ends_a_missed_day_although_the_operators_request_is_not_repeated() {
 }
 
 #[test]
-fn exits_after_a_failed_write_of_the_venues_days() {
-    for operation_count in 0..12 {
-        assert_correct(
-            0,
-            |_| {},
-            |simulation, _| {
-                simulation.run_for(SECOND)?;
-                let fault = Fault::FailDisk { node: GATEWAY, operation_count };
-                simulation.start_fault(&fault);
-                execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
-                simulation.run_for(100 * MILLISECOND)?;
-
-                let node = &simulation.nodes[GATEWAY];
-                assert!(
-                    !node.has_failed_disk() || !node.is_running(simulation.now),
-                    "the node runs after disk operation {operation_count} has failed"
-                );
-                simulation.end_fault(&fault);
-                Ok(())
-            },
-        );
-    }
-}
-
-#[test]
 fn ends_a_day_that_an_operator_has_ended_during_an_outage() {
     for (phase, restarts_all) in [(PreOpen, false), (Continuous, false), (Closed, true)] {
         run_cluster(
@@ -357,7 +335,7 @@ fn ends_a_missed_day_that_another_partition_has_opened_before_a_restart_of_all_n
 }
 
 #[test]
-fn skips_a_missed_day_that_the_other_partitions_have_skipped() {
+fn ends_a_day_that_every_partition_has_missed_without_opening_it() {
     let schedule_days = |plan: &mut Plan| {
         let transitions = [Transition::EndDay, Transition::EnterPhase(Continuous)].repeat(3);
         let times = [3, 5, 6, 7, 12, 13].map(|second| second * SECOND);
@@ -378,13 +356,9 @@ fn skips_a_missed_day_that_the_other_partitions_have_skipped() {
             simulation.end_fault(&stops[1]);
             run_until(simulation, 16 * SECOND)?;
 
-            let leader = simulation.find_leader(partition).unwrap();
-            let ended_days = simulation.nodes[leader].access_venue(simulation.now, |node| {
-                node.find_partition(partition)?.access_ledger(|ledger| {
-                    Vec::from_iter(ledger.trading_day.boundaries.iter().map(|end| end.day_number))
-                })
-            });
-            assert_eq!(ended_days.flatten(), Some(vec![1, 3]), "return_time: {return_time}");
+            let days = simulation.list_closed_days(partition).unwrap();
+            let actual = Vec::from_iter(days.iter().map(|day| (day.number, day.has_opened)));
+            assert_eq!(actual, [(1, true), (2, false), (3, return_time < 12 * SECOND)]);
             Ok(())
         });
     }
@@ -460,30 +434,36 @@ fn assert_day_number(simulation: &mut Simulation, time_seconds: u64, expected: u
 }
 
 #[test]
-fn neither_ends_the_day_nor_trades_while_restarted_nodes_disagree_on_the_time() {
-    restart_with_wrong_clocks([86_400, 86_400, 0], |simulation, kill| {
-        assert_day_number(simulation, 8, 1)?;
-        assert!(!is_trading(simulation, PARTITION), "it trades although the day may have ended");
+fn neither_ends_the_day_nor_trades_until_most_clocks_agree_after_a_restart() {
+    for signs in [[1, 1, 0], [-1, -1, 0], [0, 0, 1], [0, 0, -1], [0, 0, 0]] {
+        restart_with_wrong_clocks(signs.map(|sign| sign * 86_400), |simulation, kill| {
+            assert_day_number(simulation, 8, 1)?;
+            assert!(
+                !is_trading(simulation, PARTITION),
+                "it trades although the day may have ended"
+            );
 
-        simulation.end_fault(kill);
+            simulation.end_fault(kill);
 
-        assert_day_number(simulation, 12, 1)?;
-        assert!(is_trading(simulation, PARTITION));
-        assert_day_number(simulation, 22, 2)
-    });
+            assert_day_number(simulation, 12, 1)?;
+            assert!(is_trading(simulation, PARTITION));
+            assert_day_number(simulation, 18, 1)?;
+            assert_day_number(simulation, 22, 2)
+        });
+    }
 }
 
 #[test]
-fn ends_the_day_on_time_when_one_restarted_clock_is_fast_or_precedes_the_log() {
-    for offset_seconds in [86_400, -86_400] {
-        restart_with_wrong_clocks([0, 0, offset_seconds], |simulation, kill| {
-            assert_day_number(simulation, 18, 1)?;
-            assert!(is_trading(simulation, PARTITION));
-            assert_day_number(simulation, 22, 2)?;
-            simulation.end_fault(kill);
-            Ok(())
-        });
-    }
+fn trades_in_an_operators_phase_without_a_majority_of_clocks() {
+    restart_with_wrong_clocks([-86_400, -86_400, 0], |simulation, kill| {
+        run_until(simulation, 8 * SECOND)?;
+
+        repeat_request(simulation, MarketRequest::SetPhase { phase: Continuous })?;
+
+        assert!(is_trading(simulation, PARTITION));
+        simulation.end_fault(kill);
+        assert_day_number(simulation, 22, 2)
+    });
 }
 
 /// Returns whether the closing auction uncrosses if three of six nodes restart a day later, and the
@@ -563,15 +543,6 @@ fn abandons_the_auction_of_an_interrupted_end_that_only_a_slow_clock_finds_on_ti
 #[test]
 fn uncrosses_at_an_end_that_an_operator_requests_while_the_clocks_disagree() {
     assert!(check_uncross_with_slow_clock(Some(9 * SECOND)));
-}
-
-/// The three nodes that run cannot tell two slow clocks from one fast clock.
-#[test]
-#[should_panic(expected = "the day number at 22 s")]
-fn known_issue_wrong_clocks_prevail_after_restart() {
-    restart_with_wrong_clocks([-86_400, -86_400, 0], |simulation, _| {
-        assert_day_number(simulation, 22, 2)
-    });
 }
 
 #[test]

@@ -10,7 +10,7 @@ use lotus_admin::{
     wait_for_market_status,
 };
 use lotus_partition::{Interruption, MarketRequest, MarketStatus};
-use lotus_types::{Symbol, TradingPhase};
+use lotus_types::{Symbol, TradingPhase, Transition};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -182,19 +182,15 @@ fn cut_journal(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
     Ok((format!("{result}, and the trading day continues. {effect}"), statuses))
 }
 
-fn list_missing_partitions(statuses: &[MarketStatus], partition_count: u16) -> Vec<u16> {
-    let is_missing = |id: &u16| statuses.iter().all(|status| status.partition.0 != *id);
-    (0..partition_count).filter(is_missing).collect()
-}
-
 fn format_market(statuses: &[MarketStatus], partition_count: u16) -> String {
     let mut groups = BTreeMap::<String, Vec<u16>>::new();
     for status in statuses {
         let suffix = if status.is_ending_day { ", expiring day orders" } else { "" };
-        let state = format!("day {}: {}{suffix}", status.day_number, status.phase);
+        let mut state = format!("day {}: {}{suffix}", status.day_number, status.phase);
+        state.extend(status.wait_cause.map(|cause| format!(", waiting because {cause}")));
         groups.entry(state).or_default().push(status.partition.0);
     }
-    let missing = list_missing_partitions(statuses, partition_count);
+    let missing = lotus_admin::list_leaderless_partitions(statuses, partition_count);
     groups.extend((!missing.is_empty()).then(|| ("no leader".to_owned(), missing)));
     let states = groups.iter().map(|(state, partitions)| match groups.len() {
         1 => state.clone(),
@@ -203,8 +199,18 @@ fn format_market(statuses: &[MarketStatus], partition_count: u16) -> String {
     let interruptions = statuses.iter().flat_map(|status| &status.interruptions);
     let (halted, others): (Vec<_>, _) = interruptions.partition(|found| found.is_halted_with_all);
     let summary = format!("{} instruments: halted until `lotus admin resume --all`", halted.len());
-    let states = states.chain((!halted.is_empty()).then_some(summary));
+    let schedule = statuses.iter().max_by_key(|status| status.day_number).and_then(format_schedule);
+    let states = states.chain(schedule).chain((!halted.is_empty()).then_some(summary));
     states.chain(others.into_iter().map(format_interruption)).collect::<Vec<_>>().join("\n")
+}
+
+fn format_schedule(status: &MarketStatus) -> Option<String> {
+    let mut line = format!("business date {}", status.business_date?);
+    line.extend(status.next_transition.map(|next| match next.transition {
+        Transition::EnterPhase(phase) => format!("; next: {phase} at {:.0}", next.time),
+        Transition::EndDay => format!("; next: end of day at {:.0}", next.time),
+    }));
+    Some(line)
 }
 
 fn format_instrument(symbol: Symbol, status: &MarketStatus) -> String {

@@ -9,6 +9,7 @@ mod protection;
 mod recovery;
 mod reference;
 mod restart;
+mod schedule;
 mod settings;
 mod target;
 mod trade_file;

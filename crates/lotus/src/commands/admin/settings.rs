@@ -3,6 +3,7 @@
 
 use super::Target;
 use super::reference::{report_change, warn_of_stale_files};
+use super::schedule::{ScheduleArguments, describe_schedule_start};
 use crate::commands::UsageError;
 use crate::output::{open_text_output, print_result};
 use anyhow::{Result, anyhow};
@@ -29,6 +30,8 @@ pub enum Command {
         #[arg(value_name = "KEY=VALUE", required = true)]
         settings: Vec<SettingOverride>,
         #[command(flatten)]
+        schedule: ScheduleArguments,
+        #[command(flatten)]
         target: Target,
     },
     /// Show how the files in DIR differ from the venue and, with --confirm, change the venue to match
@@ -36,6 +39,8 @@ pub enum Command {
         /// Make the changes. A missing row revokes or delists its subject and cancels its orders
         #[arg(long = "confirm")]
         is_confirmed: bool,
+        #[command(flatten)]
+        schedule: ScheduleArguments,
         #[command(flatten)]
         target: Target,
     },
@@ -50,13 +55,21 @@ pub fn run(command: Command) -> Result<()> {
             let settings = Directory::fetch(&config)?.resolve_settings(&config.settings)?;
             print_result(settings.format_venue_settings().trim_end(), settings.create_venue_table())
         }
-        Command::Set { settings, target } => change_settings(&target, &settings),
-        Command::ApplyFiles { is_confirmed, target } => apply_files(&target, is_confirmed),
+        Command::Set { settings, schedule, target } => {
+            change_settings(&target, &settings, schedule)
+        }
+        Command::ApplyFiles { is_confirmed, schedule, target } => {
+            apply_files(&target, is_confirmed, schedule)
+        }
         Command::WriteFiles(target) => write_files(&target),
     }
 }
 
-fn change_settings(target: &Target, overrides: &[SettingOverride]) -> Result<()> {
+fn change_settings(
+    target: &Target,
+    overrides: &[SettingOverride],
+    schedule: ScheduleArguments,
+) -> Result<()> {
     if let Some(SettingOverride { key, .. }) =
         overrides.iter().find(|item| !item.is_venue_setting())
     {
@@ -70,7 +83,8 @@ fn change_settings(target: &Target, overrides: &[SettingOverride]) -> Result<()>
     let start_settings = Directory::fetch(&config)?.resolve_settings(&config.settings)?;
     let has_read_stalled = read_start.elapsed() >= READ_STALL_DURATION;
     let (lock, config) = (target.lock_directory()?, target.load_config()?);
-    let (change, settings) = prepare_settings_change(&config, overrides)?;
+    let (mut change, settings) = prepare_settings_change(&config, overrides)?;
+    let has_new_schedule = schedule.apply_start(&mut change, &config.settings)?;
     if let ReferenceChange::ReplaceSettings { previous, .. } = &change {
         let current_settings = settings.with_venue_settings(previous)?;
         for SettingOverride { key, .. } in overrides {
@@ -97,7 +111,8 @@ fn change_settings(target: &Target, overrides: &[SettingOverride]) -> Result<()>
         file_settings.apply_overrides(overrides).map_or(settings, |()| file_settings);
     warn_of_stale_files(update_cluster_file(&config, &file_settings));
     drop(lock);
-    report_change(target, &config, (version, &[]), None)
+    let notice = has_new_schedule.then(|| describe_schedule_start(&config)).flatten();
+    report_change(target, &config, (version, &[]), notice)
 }
 
 fn describe_effect(Difference { description, change }: &Difference) -> String {
@@ -110,7 +125,7 @@ fn describe_effect(Difference { description, change }: &Difference) -> String {
     format!("{effect}: {description}")
 }
 
-fn apply_files(target: &Target, is_confirmed: bool) -> Result<()> {
+fn apply_files(target: &Target, is_confirmed: bool, schedule: ScheduleArguments) -> Result<()> {
     let lock = is_confirmed.then(|| target.lock_directory()).transpose()?;
     let config = target.load_config()?;
     let directory = Directory::fetch_with_logins(&config)?;
@@ -145,6 +160,8 @@ fn apply_files(target: &Target, is_confirmed: bool) -> Result<()> {
     let mut changes = changes.map_err(|cause| anyhow!("nothing was changed: {cause}"))?;
     changes.sort_by_cached_key(|change| change.get_key().get_commit_order());
     changes.dedup_by_key(|change| change.get_key());
+    let has_new_schedule = (changes.last_mut())
+        .map_or(Ok(false), |change| schedule.apply_start(change, &config.settings))?;
     // Generated secrets are stored before the venue learns their hashes.
     let logins = ReferenceFiles { logins: files.logins, ..ReferenceFiles::default() };
     if lacks_secrets {
@@ -159,7 +176,8 @@ fn apply_files(target: &Target, is_confirmed: bool) -> Result<()> {
     }
     let (version, _) = commit_changes_since(&config, directory.version, &changes, target.timeout)?;
     drop(lock);
-    report_change(target, &config, (version, &changes), None)
+    let notice = has_new_schedule.then(|| describe_schedule_start(&config)).flatten();
+    report_change(target, &config, (version, &changes), notice)
 }
 
 fn write_files(target: &Target) -> Result<()> {

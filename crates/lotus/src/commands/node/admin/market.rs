@@ -1,19 +1,30 @@
-//! `GET /market`, `POST /market`, `POST /market-commands` and `POST /end-day-start`.
+//! `GET /days`, `GET /market`, `POST /market`, `POST /market-commands` and `POST /end-day-start`.
 
 use super::{Answer, Api, ApiError};
 use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use lotus_admin::{CommandStart, MarketResponse, MarketSubmission, SUPERSEDED_MESSAGE};
+use lotus_admin::{
+    CommandStart, DaysResponse, MarketResponse, MarketSubmission, SUPERSEDED_MESSAGE,
+};
 use lotus_node::MarketPass;
 use lotus_partition::MarketRequest;
 use lotus_types::TradingPhase;
 
 pub(super) fn create_routes() -> Router<Api> {
     Router::new()
+        .route("/days", get(get_days))
         .route("/market", get(get_market).post(submit_request))
         .route("/market-commands", post(submit_command))
         .route("/end-day-start", post(admit_end_of_day))
+}
+
+async fn get_days(State(api): State<Api>) -> Answer<DaysResponse> {
+    let read_days = api.execute(|running| DaysResponse {
+        version: running.node.get_control().get_version(),
+        register: running.node.get_day_register(),
+    });
+    read_days.await.map(Json)
 }
 
 async fn get_market(State(api): State<Api>) -> Answer<MarketResponse> {
@@ -33,10 +44,11 @@ async fn submit_command(
     State(api): State<Api>,
     Json(submission): Json<MarketSubmission>,
 ) -> Answer<MarketResponse> {
-    let MarketSubmission { command_id, request, confirmed_partitions, start } = submission;
+    let MarketSubmission { command_id, request, confirmed_partitions, day_number, start } =
+        submission;
     tracing::info!(?request, command_id, "an operator sent a market request");
     let mut pass = MarketPass::new(Some(command_id));
-    pass.confirmed_partitions = confirmed_partitions;
+    (pass.confirmed_partitions, pass.day_number) = (confirmed_partitions, day_number);
     run_market_pass(&api, Some((request, start)), pass).await.map(Json)
 }
 

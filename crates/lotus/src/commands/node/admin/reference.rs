@@ -7,6 +7,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use lotus_access::ChangeRequest;
 use lotus_admin::{ChangeResponse, MAX_CHANGE_COUNT, RecordPage, ReferenceVersions};
+use lotus_node::PrepareError;
 use lotus_placement::Change;
 use lotus_types::{FirmId, PartitionId, SessionId};
 use std::collections::BTreeMap;
@@ -46,7 +47,12 @@ async fn submit_changes(
                 let version = api.submit_change(Change::WriteRecords(prepared.writes)).await?;
                 return Ok(Json(ChangeResponse::Committed { version, records: prepared.records }));
             }
-            Some(Err(error)) => return Ok(Json(ChangeResponse::Rejected(error.to_string()))),
+            Some(Err(PrepareError::Rejected(cause))) => {
+                return Ok(Json(ChangeResponse::Rejected(cause)));
+            }
+            Some(Err(PrepareError::Waiting(cause))) => {
+                return Err((StatusCode::SERVICE_UNAVAILABLE, cause));
+            }
             None => tokio::time::sleep(RETRY_INTERVAL).await,
         }
     }

@@ -1,0 +1,345 @@
+//! The control group's side: the one record that all changes of the days compare and set.
+
+use crate::calendar::iterate_days;
+use crate::{DayAction, DayPlan, DayRecord, TradingCalendar, TradingHours};
+use jiff::civil::Date;
+use lotus_types::{Timestamp, TradingPhase};
+use serde::{Deserialize, Serialize};
+
+/// The scheduled days of a longer outage get no numbers.
+const MAX_COUNTED_OUTAGE_NS: u64 = 31 * 86_400 * 1_000_000_000;
+
+/// The venue's days. It and the types of its fields are part of the journal format.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DayRegister {
+    /// `None` until [`issue_first_days`](Self::issue_first_days). A partition then keeps its own.
+    pub plan: Option<DayPlan>,
+    /// The last day that every partition must end whatever its clock shows, because one has.
+    pub last_end: DayEnd,
+    /// The recall in progress.
+    pub recall: Option<Recall>,
+}
+
+/// Identifies one state of a [`DayRegister`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegisterVersion {
+    /// A restored journal comes from another cluster, whose versions are unrelated.
+    pub cluster_id: [u8; 16],
+    /// The version of the control group's record, or 0 if there is none.
+    pub version: u64,
+}
+
+/// The end of one day.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DayEnd {
+    /// The day, or 0 for none.
+    pub day_number: u32,
+    /// An auction that has not uncrossed by this time is abandoned.
+    pub uncross_deadline: Timestamp,
+}
+
+impl DayEnd {
+    /// Returns the end that the schedule makes at `time`. Its 5 s for an uncross exceed a failover.
+    pub fn from_schedule(day_number: u32, time: Timestamp) -> Self {
+        Self { day_number, uncross_deadline: Timestamp(time.0.saturating_add(5_000_000_000)) }
+    }
+
+    /// Returns the end that an operator requests at `time`. Its 10 minutes exceed any uncross.
+    pub fn from_request(day_number: u32, time: Timestamp) -> Self {
+        Self { day_number, uncross_deadline: Timestamp(time.0.saturating_add(600_000_000_000)) }
+    }
+}
+
+/// Asks every partition to give back the days that it has not started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recall {
+    /// Differs from that of every earlier recall, whose reports are void.
+    pub id: u64,
+    /// The change that waits for it.
+    pub purpose: RecallPurpose,
+}
+
+/// A change that needs a [`Recall`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RecallPurpose {
+    /// [`DayRegister::issue_first_days`].
+    FirstDays,
+    /// [`DayRegister::insert_extra_day`] with this day number.
+    ExtraDay(u32, DayAction),
+    /// [`DayRegister::change_schedule`] by the operator's command with this id.
+    Command(u64),
+}
+
+/// A partition's answer to a [`Recall`], or the merged answers of all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DayPosition {
+    /// The last day that has ended or is ending. The other fields describe the next one.
+    pub last_end: DayEnd,
+    /// Whether the day has opened.
+    pub has_opened: bool,
+    /// Whether its date is final: its hours have started, or it is an extra day that has opened.
+    pub is_bound: bool,
+    /// Its phase, unless the schedule or the creation of the venue has set that.
+    pub manual_phase: Option<TradingPhase>,
+    /// The partition's own plan, for [`RecallPurpose::FirstDays`].
+    pub plan: Option<DayPlan>,
+    /// How far a log of formats 1 to 3 has followed its schedule, until it gets a plan.
+    pub legacy_time: Option<Timestamp>,
+}
+
+impl DayPosition {
+    fn get_day_number(&self) -> u32 {
+        self.last_end.day_number + 1
+    }
+
+    fn is_manually_closed(&self) -> bool {
+        matches!(self.manual_phase, Some(TradingPhase::Closed | TradingPhase::ClosingAuction))
+    }
+
+    /// Returns the position of the venue, which is that of its most advanced partition.
+    pub fn merge_positions(positions: impl IntoIterator<Item = Self>) -> Self {
+        let get_key = |it: &Self| {
+            let flags = (it.is_bound, it.has_opened, it.is_manually_closed());
+            (it.get_day_number(), flags, it.manual_phase.is_some(), it.legacy_time)
+        };
+        positions.into_iter().max_by_key(get_key).unwrap_or_default()
+    }
+}
+
+/// An operator's choice of the first day of a new schedule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ScheduleStart {
+    /// Hours that are in progress apply, even to a closed market or on a date whose day has ended.
+    Now,
+    /// Hours that are in progress do not apply, and the current day keeps those that it has.
+    NextDay,
+}
+
+/// A new schedule would open a market that an operator may have closed for the day.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the market phase is {current_phase}, but the new schedule has {scheduled_phase} now; nothing \
+     was changed. Add `--start now` to enter that phase, or `--start next-day` to omit {date}"
+)]
+pub struct AmbiguousStart {
+    current_phase: TradingPhase,
+    scheduled_phase: TradingPhase,
+    date: Date,
+}
+
+fn get_lookback_time(now: Timestamp) -> Timestamp {
+    Timestamp(now.0.saturating_sub(MAX_COUNTED_OUTAGE_NS))
+}
+
+/// Gives `day` the hours that `calendar` has for its date, if it has any.
+fn update_hours(day: &mut DayRecord, calendar: &dyn TradingCalendar, now: Timestamp) {
+    if let Some((date, hours)) = day.date.and_then(|date| calendar.find_day(date))
+        && day.date == Some(date)
+        && !day.hours.has_ended(now)
+        && day.hours != TradingHours::default()
+    {
+        day.hours = delay_end(hours, now);
+    }
+}
+
+/// An end that a change puts into the past is due now, so that the closing auction uncrosses.
+fn delay_end(hours: TradingHours, now: Timestamp) -> TradingHours {
+    TradingHours { end_time: hours.end_time.map(|end_time| end_time.max(now)), ..hours }
+}
+
+impl DayRegister {
+    /// Records that a partition has ended a day. Returns whether that is new.
+    pub fn record_end(&mut self, end: DayEnd) -> bool {
+        let is_new = end.day_number > self.last_end.day_number;
+        if is_new {
+            self.last_end = end;
+        }
+        is_new
+    }
+
+    /// Appends the days that are due at `now`, and returns whether there were any.
+    pub fn extend_plan(&mut self, calendar: &dyn TradingCalendar, now: Timestamp) -> bool {
+        let (Some(plan), None) = (&mut self.plan, self.recall) else { return false };
+        let previous_count = plan.days.len();
+        if previous_count > 0 {
+            plan.append_days(calendar, 0, (get_lookback_time(now), now));
+        }
+        if plan.days.len() == previous_count {
+            return false;
+        }
+        let ended_count =
+            plan.days.iter().take_while(|day| plan.has_ended(day.number, now)).count();
+        plan.days.drain(..ended_count.saturating_sub(1));
+        true
+    }
+
+    /// Starts the plan where the partitions are, after the creation of the venue, an upgrade, a
+    /// restore or a forced recovery of the control group. It ends the recall.
+    pub fn issue_first_days(
+        &mut self,
+        position: &DayPosition,
+        calendar: &dyn TradingCalendar,
+        now: Timestamp,
+    ) {
+        let (number, mut plan) =
+            (position.get_day_number(), position.plan.clone().unwrap_or_default());
+        let find_legacy_day = || {
+            let time = position.legacy_time?;
+            // Hours that had started before a day opened belong to a day that an operator has ended.
+            let (date, hours) = iterate_days(calendar, time, None)
+                .find(|(_, hours)| position.has_opened || !hours.has_started(time))?;
+            Some(DayRecord { number, date: Some(date), hours, is_extra: false })
+        };
+        if let Some(mut day) = plan.find_day(number).cloned().or_else(find_legacy_day) {
+            update_hours(&mut day, calendar, now);
+            plan.keep_previous_day(number);
+            plan.change_time = now;
+            plan.days.push(day);
+            plan.append_days(calendar, number, (get_lookback_time(now), now));
+        } else {
+            plan = create_plan(plan, position, calendar, now, None);
+        }
+        self.end_recall(position, plan);
+    }
+
+    /// Applies a new schedule without a recall, and returns true, if that changes no number's date
+    /// and starts no day at once.
+    pub fn change_hours(
+        &mut self,
+        calendar: &dyn TradingCalendar,
+        now: Timestamp,
+        start: Option<ScheduleStart>,
+    ) -> bool {
+        let (Some(plan), None) = (&self.plan, self.recall) else { return false };
+        let remaining_days = plan.days.iter().skip_while(|day| {
+            day.number <= self.last_end.day_number || plan.has_ended(day.number, now)
+        });
+        let Some(current) = remaining_days.clone().next() else { return false };
+        let position = DayPosition {
+            last_end: DayEnd { day_number: current.number - 1, ..DayEnd::default() },
+            has_opened: current.date.is_none(),
+            is_bound: current.is_extra,
+            ..DayPosition::default()
+        };
+        let new_plan = create_plan(plan.clone(), &position, calendar, now, start);
+        let is_compatible = remaining_days.clone().all(|old| {
+            new_plan.find_day(old.number).is_some_and(|new| {
+                new.date == old.date && (old.hours.has_started(now) || !new.hours.has_started(now))
+            })
+        });
+        if is_compatible {
+            self.plan = Some(new_plan);
+        }
+        is_compatible
+    }
+
+    /// Applies a new schedule, or its removal, to the venue at `position`. It ends the recall.
+    pub fn change_schedule(
+        &mut self,
+        position: &DayPosition,
+        calendar: Option<&dyn TradingCalendar>,
+        now: Timestamp,
+        start: Option<ScheduleStart>,
+    ) -> Result<(), AmbiguousStart> {
+        let (number, old_plan) = (position.get_day_number(), self.plan.clone().unwrap_or_default());
+        let had_started = old_plan.find_day(number).is_some_and(|day| day.hours.has_started(now));
+        let plan = match calendar {
+            Some(calendar) => create_plan(old_plan, position, calendar, now, start),
+            None => DayPlan { first_changed_number: number, ..DayPlan::default() },
+        };
+        if start.is_none()
+            && position.is_manually_closed()
+            && let Some(current_phase) = position.manual_phase
+            && let Some(day @ DayRecord { date: Some(date), hours, .. }) =
+                plan.days.iter().rfind(|day| day.hours.has_started(now))
+            && day.number >= number + u32::from(position.is_bound || had_started)
+            && let scheduled_phase = hours.find_stage(now).get_phase()
+            && ![TradingPhase::Closed, current_phase].contains(&scheduled_phase)
+        {
+            return Err(AmbiguousStart { current_phase, scheduled_phase, date: *date });
+        }
+        self.end_recall(position, plan);
+        Ok(())
+    }
+
+    /// Makes day `number` an extra day of the current date, unless a partition has bound it. One that
+    /// is to open gets the rest of that date's hours. It ends the recall.
+    pub fn insert_extra_day(
+        &mut self,
+        (number, action): (u32, DayAction),
+        position: &DayPosition,
+        calendar: &dyn TradingCalendar,
+        now: Timestamp,
+    ) {
+        let mut plan = self.plan.clone().unwrap_or_default();
+        if position.get_day_number() == number && !position.is_bound {
+            let today = calendar.get_date(now);
+            let current = iterate_days(calendar, now, None).next();
+            let current = current.filter(|(date, hours)| *date <= today || hours.has_started(now));
+            let (date, hours) = current.unwrap_or((today, TradingHours::default()));
+            let hours = if action == DayAction::Open { hours } else { TradingHours::default() };
+            plan.keep_previous_day(number);
+            plan.days.push(DayRecord { number, date: Some(date), hours, is_extra: true });
+            plan.append_days(calendar, number, (now, now));
+        }
+        self.end_recall(position, plan);
+    }
+
+    fn end_recall(&mut self, position: &DayPosition, plan: DayPlan) {
+        self.record_end(position.last_end);
+        (self.plan, self.recall) = (Some(plan), None);
+    }
+}
+
+/// Returns the plan with which `calendar` replaces `plan` at `now`.
+fn create_plan(
+    mut plan: DayPlan,
+    position: &DayPosition,
+    calendar: &dyn TradingCalendar,
+    now: Timestamp,
+    start: Option<ScheduleStart>,
+) -> DayPlan {
+    let number = position.get_day_number();
+    let old_day = plan.find_day(number).filter(|day| day.date.is_some()).cloned();
+    let is_undated = old_day.is_none() && position.has_opened;
+    plan.keep_previous_day(number);
+    (plan.first_changed_number, plan.change_time) = (number, now);
+    let previous_date = plan.find_last_date();
+    let create_day = |(date, hours)| DayRecord { number, date: Some(date), hours, is_extra: false };
+    let mut current = old_day.filter(|day| position.is_bound || day.hours.has_started(now));
+    let mut start_time = now;
+    if start == Some(ScheduleStart::NextDay) {
+        let hours = TradingHours::default();
+        current = current.or(is_undated.then_some(DayRecord {
+            number,
+            date: None,
+            hours,
+            is_extra: false,
+        }));
+        plan.first_changed_number += u32::from(current.is_some());
+        let started = iterate_days(calendar, now, None).next().filter(|day| day.1.has_started(now));
+        start_time =
+            started.map_or(now, |(_, hours)| hours.end_time.unwrap_or(Timestamp(u64::MAX)));
+    } else if let Some(day) = &mut current {
+        update_hours(day, calendar, now);
+        let stages = day.date.and_then(|date| calendar.find_day(date)).map(|day| day.1.segments);
+        plan.first_changed_number += u32::from(stages.as_ref() != Some(&day.hours.segments));
+    } else if is_undated
+        && position.manual_phase.is_some()
+        && let Some((date, hours)) = calendar.find_day(calendar.get_date(now))
+        && hours.has_ended(now)
+    {
+        // The day orders of an operator's day must not last into the next date.
+        current = Some(create_day((date, delay_end(hours, now))));
+    } else {
+        let repeated = iterate_days(calendar, now, None).next();
+        let repeated = repeated.filter(|_| start == Some(ScheduleStart::Now));
+        current =
+            repeated.or_else(|| iterate_days(calendar, now, previous_date).next()).map(create_day);
+    }
+    plan.days.extend(current);
+    plan.append_days(calendar, number, (start_time, now));
+    plan
+}

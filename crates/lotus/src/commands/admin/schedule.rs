@@ -1,0 +1,50 @@
+//! Chooses and reports the first day to which a new schedule applies.
+
+use anyhow::Result;
+use lotus_access::ReferenceChange;
+use lotus_config::{ClusterConfig, Settings};
+use lotus_days::ScheduleStart;
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct ScheduleArguments {
+    /// When a new schedule starts to apply [default: now, unless that would reopen a closed market]
+    #[arg(long, value_name = "WHEN", ignore_case = true)]
+    start: Option<StartArgument>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum StartArgument {
+    /// Hours in progress apply, even after an operator's close outside a schedule or today's end of day
+    Now,
+    /// Hours in progress do not apply, and the current day keeps its own
+    NextDay,
+}
+
+impl ScheduleArguments {
+    /// Adds the choice to `change`, and returns whether that has a new schedule.
+    pub fn apply_start(
+        self,
+        change: &mut ReferenceChange,
+        node_settings: &Settings,
+    ) -> Result<bool> {
+        let ReferenceChange::ReplaceSettings { previous, settings, schedule_start } = change else {
+            return Ok(false);
+        };
+        *schedule_start = self.start.map(|start| match start {
+            StartArgument::Now => ScheduleStart::Now,
+            StartArgument::NextDay => ScheduleStart::NextDay,
+        });
+        let parse_schedule = |text| node_settings.with_venue_settings(text).map(|it| it.schedule);
+        Ok(parse_schedule(previous)? != parse_schedule(settings)?)
+    }
+}
+
+/// Returns a sentence with the first day of the last change, unless no node answers.
+pub fn describe_schedule_start(config: &ClusterConfig) -> Option<String> {
+    let plan = lotus_admin::fetch_day_register(config).ok()?.plan?;
+    let number = plan.first_changed_number;
+    Some(match plan.find_day(number).and_then(|day| day.date) {
+        Some(date) => format!("The schedule applies from trading day {number}, {date}."),
+        None => format!("From trading day {number} on, only operators open and end the days."),
+    })
+}

@@ -1,0 +1,51 @@
+# The control group issues the trading days
+
+## Problem
+
+Each partition counted its own days from the schedule, its clock, a history of settings and six numbers that heartbeats spread.
+Schedules had 56 bugs, many of them in earlier fixes, and six stayed open. Each inferred a fact that nobody had recorded: which date a
+day number stands for, or whether an operator's close was meant for today.
+
+## Invariant
+
+All partitions that start the hours of a day number do so under the same business date. `lotus-days` states the four rules that keep it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep counting, and renumber after a cut | built earlier: [day orders expire in mid-session](bugs/cut_off_partition_misnumbers_day.md) |
+| Ask the control group at each open | an open would need its quorum |
+| Derive the number from the date | no number is left for a second day on one date, and existing venues' numbers would jump |
+| Issue days ahead, and overwrite them at a change | the model finds two dates for one number (`AcceptsOneAnswer`) |
+| **Issue seven days ahead, and recall them from every partition before a date changes** | chosen |
+
+The recall is a two-phase commit whose decision is a compare-and-set of one record, so no coordinator has state. Its price: a partition
+that is cut off between its answer and the decision cannot open until it learns the decision. No protocol avoids that, because it
+observes the same whether the change committed or not. A recall therefore starts only while every partition has a leader, and is aborted after 5 s.
+New hours for the same dates need no recall, because postponing the close is most useful while a partition is down.
+
+The model in `lotus-days` runs the real rules for two partitions, three times, two calendars, an extra day and two recalls. It has about 200,000 states and no
+violation. It finds one if an old answer counts, if one answer suffices, or if a partition opens during a recall.
+
+## Decisions within it
+
+- **A schedule that would reopen a manually closed market asks.** Four open bugs were guesses at this answer, and each uniform guess had one of them.
+- **Every issued day gets a boundary in every partition,** also one that passed during an outage. Skipping it needs to know that no other partition
+  opened it, which was the purpose of the gossip. Retention does not count a day that did not open in the partition.
+- **Only an operator's end of day is shared.** If scheduled ends were, a partition that was cut off from longer hours would end everyone's day on its return.
+- **One path starts a plan:** after creation, upgrade, restore and a forced recovery of the control group, a recall collects the partitions' positions.
+  A backup therefore needs no copy of the record.
+- **A majority of all members' clocks must show a stage.** Before, the known clocks decided. Now three right clocks of six stop a scheduled market
+  if all three nodes restart while the others are down, because they cannot be told from three equally wrong ones. An operator's phase overrides that.
+
+## Wrong guesses
+
+- An operator's open on a holiday first took the next record. Its `end-day` then consumed Monday. Hence extra days.
+- I expected only opens to need an extra day. The test of all sequences of five commands found that a venue created in the evening has day 1 open
+  under tomorrow's date, so `end-day` consumed tomorrow. An end before the hours now inserts one too.
+- The same test found that an extra day without hours hid which date was used last, and that new hours could start the next day over an
+  operator's close of it.
+- Relayed clocks were clamped to the range of the direct ones. One slow node with two right relayed clocks then formed a false majority. The range now includes both.
+- A partition whose due transition a recall held back first refused all requests. Simulator seed 768 showed that an abandoned command then stops a market
+  that an operator has opened early. It now keeps its phase, and still closes on time.
