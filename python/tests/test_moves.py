@@ -1,6 +1,7 @@
 """When sessions change gateways, against mock gateways in the test's own event loop."""
 
 import asyncio
+import itertools
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 
 import pytest
@@ -14,6 +15,7 @@ class MockGateway:
     def __init__(self):
         self.is_silent = self.is_refusing = False
         self.writers = {}
+        self.first_request_ids = itertools.count(2**62, -(2**40))
 
     async def serve_connection(self, reader, writer):
         buffer = bytearray()
@@ -33,10 +35,9 @@ class MockGateway:
                     heartbeat_interval_ms=10_000,
                     firm=1,
                     partition_count=1,
+                    first_request_id=next(self.first_request_ids),
                 )
-                yield messages.ReplayComplete(
-                    last_report_number=0, highest_request_id=0, partition=0
-                )
+                yield messages.ReplayComplete(last_report_number=0, reserved=0, partition=0)
             case messages.Probe() | messages.HeartbeatRequest():
                 yield messages.Heartbeat(
                     client_time=getattr(message, "client_time", 0), gateway_time=0

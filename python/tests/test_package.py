@@ -162,9 +162,7 @@ def create_cancel(request_id, symbol, order_id=1):
 
 
 def create_replay_complete(last_report_number):
-    return messages.ReplayComplete(
-        partition=0, last_report_number=last_report_number, highest_request_id=0
-    )
+    return messages.ReplayComplete(partition=0, last_report_number=last_report_number, reserved=0)
 
 
 @pytest.mark.parametrize(
@@ -178,14 +176,14 @@ def create_replay_complete(last_report_number):
 )
 def test_takes_any_part_of_a_replay_as_proof_of_the_attach(message):
     ledger = Ledger(SessionPosition())
-    ledger.accept_login(1)
+    ledger.accept_login(1, first_request_id=1)
     ledger.handle_message(message)
     assert ledger.has_attached
 
 
 async def test_voids_only_earlier_requests_that_their_partition_did_not_replay():
     ledger = Ledger(SessionPosition())
-    ledger.accept_login(2)
+    ledger.accept_login(2, first_request_id=1)
     replayed, lost, other_partition, current = (asyncio.Future() for _ in range(4))
     ledger.add_request(create_cancel(1, "*0"), replayed)
     ledger.add_request(create_cancel(2, "*0"), lost)
@@ -225,24 +223,21 @@ async def test_waits_for_a_silent_replica_before_it_reports_an_expiry(monkeypatc
         handle_expiry(104)
 
 
-@pytest.mark.parametrize("is_first_replay", [True, False])
-async def test_takes_no_report_of_another_order_as_an_outcome_in_a_replay(is_first_replay):
-    ledger, outcome = Ledger(SessionPosition()), asyncio.Future()
-    ledger.accept_login(1)
-    if not is_first_replay:
-        ledger.handle_message(create_replay_complete(0))
-    ledger.add_request(create_cancel(1, "*0", order_id=2), outcome)
+async def test_takes_no_report_of_the_process_that_saved_its_position_as_an_outcome():
+    ledger, outcome = Ledger(SessionPosition(last_request_id=2**62)), asyncio.Future()
+    ledger.accept_login(1, first_request_id=2**55)
+    ledger.add_request(create_cancel(ledger.assign_request_id(), "*0"), outcome)
     ledger.begin_login()
 
-    ledger.handle_message(create_report(1, request_id=1))
+    ledger.handle_message(create_report(1, request_id=2**62 + 1))
     ledger.handle_message(create_replay_complete(1))
 
-    assert outcome.result() == Voided(1)
+    assert outcome.result() == Voided(2**55)
 
 
 async def test_does_not_void_a_request_whose_report_may_have_expired():
     ledger, outcome = Ledger(SessionPosition()), asyncio.Future()
-    ledger.accept_login(1)
+    ledger.accept_login(1, first_request_id=1)
     ledger.add_request(create_cancel(1, "*0"), outcome)
     ledger.begin_login()
 

@@ -21,14 +21,12 @@ from lotus_exchange import (
     LoggedOutError,
     NotConnectedError,
     Session,
-    SessionPosition,
     Side,
     connection,
     failover,
     messages,
 )
 from lotus_exchange.codec import encode_message
-from lotus_exchange.ledger import Ledger
 
 
 class RecordingGateway(MockGateway):
@@ -95,22 +93,22 @@ async def test_sends_a_cancel_after_its_held_order():
         assert gateway.list_request_classes() == [messages.NewOrder, messages.Cancel]
 
 
-async def test_sends_held_requests_above_the_ids_of_a_client_during_the_outage():
+async def test_sends_held_requests_with_the_ids_of_the_new_connection():
     async with start_session() as (gateway, session):
         await gateway.start_outage(session)
         calls = asyncio.gather(
             session.cancel_order("AAPL", Side.BUY, 1), session.set_kill_switch(True)
         )
         await asyncio.sleep(0)
-        other_request_id = time.time_ns() // 1000
 
         gateway.is_accepting.set()
         await calls
         await enter_order(session)
 
-        first_id, second_id, third_id = (request.request_id for request in gateway.requests)
-        assert other_request_id < first_id < second_id < third_id
-        assert session.get_position().last_request_id == third_id
+        second_login_id = 2**62 - 2**40
+        actual = [request.request_id - second_login_id for request in gateway.requests]
+        assert actual == [0, 1, 2]
+        assert session.get_position().last_request_id == second_login_id + 2
 
 
 async def test_sends_requests_to_all_partitions_before_an_order_that_starts_later():
@@ -349,8 +347,3 @@ async def test_starts_sixteen_unanswered_tls_handshakes_per_100_ms(monkeypatch):
         while len(writers) < 48:
             await asyncio.sleep(0.001)
             assert len(writers) <= 16 * (1 + (time.monotonic() - start_time) // 0.1)
-
-
-def test_skips_the_request_ids_above_the_clock_that_may_follow_a_saved_position():
-    position = SessionPosition(login_epoch=time.time_ns() // 1000 - 10**6, last_request_id=2**62)
-    assert Ledger(position).last_request_id >= 2**62 + 10**6

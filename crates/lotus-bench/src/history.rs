@@ -26,12 +26,8 @@ pub fn check_recording_files(
             .with_context(|| format!("cannot use the recording {}", path.display()))?;
     }
     let recordings = partitions.into_iter().map(PartitionRecording::from_bytes).collect();
-    let options = CheckOptions {
-        has_unrecorded_history: true,
-        omits_max_request_id: true,
-        clock_tolerance,
-        ..CheckOptions::default()
-    };
+    let options =
+        CheckOptions { has_unrecorded_history: true, clock_tolerance, ..CheckOptions::default() };
     check_history(config, recordings, options, interrupt)
 }
 

@@ -51,8 +51,6 @@ pub enum HeavyMemberKind {
     UnknownCancel,
     /// Engages its kill switch 1 million times a second
     KillSwitch,
-    /// Uses the highest request id, and then needs to cancel its orders
-    MaxRequestId,
 }
 
 /// What to run.

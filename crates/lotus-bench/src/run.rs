@@ -161,8 +161,6 @@ impl Benchmark {
         eprintln!("Checking the history");
         let check_options = CheckOptions {
             has_unrecorded_history: !is_new_cluster,
-            omits_max_request_id: !is_new_cluster
-                || options.heavy_member == Some(crate::HeavyMemberKind::MaxRequestId),
             delivery_end_time: Some(outcome.delivery_end_time),
             ..CheckOptions::default()
         };

@@ -19,9 +19,6 @@ pub struct CheckOptions {
     /// The journal may hold requests of unrecorded sessions, and requests and reports of recorded
     /// sessions from before the recording.
     pub has_unrecorded_history: bool,
-    /// Recorded sessions may have sent request id `u64::MAX`, which a recording omits because lower
-    /// ids follow it.
-    pub omits_max_request_id: bool,
     /// Commands were poisoned on purpose, so `InternalError` is not a violation.
     pub has_poisoned_commands: bool,
     /// How far the log's clock may be ahead of the clock of the recorded expiries.

@@ -15,6 +15,10 @@ use lotus_types::{
 };
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// A larger step between two request ids starts a run, so that no run encloses another.
+const MAX_RUN_STEP: u64 = 1 << 32;
 
 /// A request's outcome as the member saw it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,8 +52,12 @@ struct TrackedRequest {
 
 pub(crate) struct SessionHistory {
     session: SessionId,
-    /// Sorted by request id.
+    /// In the order in which they were sent.
     requests: Vec<TrackedRequest>,
+    /// The indexes of each run of ascending ids, by its first id. A login can start a run anywhere.
+    runs: BTreeMap<RequestId, Range<usize>>,
+    /// Whether the journal has shown any of `requests`.
+    has_journaled_request: bool,
     id_changes: cancels::IdChanges,
     /// The index after the last result of [`find_request`](Self::find_request).
     next_index: usize,
@@ -60,10 +68,10 @@ pub(crate) struct SessionHistory {
     is_caught_up: bool,
     /// The resolution of the timestamps in `reports`, in nanoseconds.
     timestamp_resolution: u64,
-    /// The last order or replace applied in each instrument.
-    last_order_requests: FxHashMap<Symbol, RequestId>,
-    /// The applied protection requests, by request id.
-    protection_requests: BTreeMap<RequestId, Request>,
+    /// The index of the last order or replace applied in each instrument.
+    last_order_requests: FxHashMap<Symbol, usize>,
+    /// The applied protection requests, by index.
+    protection_requests: BTreeMap<usize, Request>,
 }
 
 impl SessionHistory {
@@ -71,6 +79,8 @@ impl SessionHistory {
         Self {
             session,
             requests: Vec::new(),
+            runs: BTreeMap::new(),
+            has_journaled_request: false,
             id_changes: Default::default(),
             next_index: 0,
             reports: CompactQueue::default(),
@@ -119,10 +129,22 @@ impl SessionHistory {
     }
 
     fn load_request(&mut self, sent: SentRequest, violations: &mut Violations) {
-        let previous = self.requests.last().map(|request| request.sent.request.request_id);
-        if previous >= Some(sent.request.request_id) {
-            let session = self.session;
-            return add_violation!(violations, "session {session} reused a request id: {sent:?}");
+        let (request_id, index) = (sent.request.request_id, self.requests.len());
+        let run = self.runs.range_mut(..=request_id).next_back().map(|(_, run)| run);
+        match run.map(|run| (self.requests[run.end - 1].sent.request.request_id, run)) {
+            Some((last_id, _)) if last_id >= request_id => {
+                let session = self.session;
+                return add_violation!(
+                    violations,
+                    "session {session} reused a request id: {sent:?}"
+                );
+            }
+            Some((last_id, run))
+                if run.end == index && request_id.0 - last_id.0 <= MAX_RUN_STEP =>
+            {
+                run.end += 1
+            }
+            _ => _ = self.runs.insert(request_id, index..index + 1),
         }
         self.requests.push(TrackedRequest {
             sent,
@@ -155,7 +177,8 @@ impl SessionHistory {
         let index = if self.requests.get(self.next_index).map(get_id) == Some(request_id) {
             self.next_index
         } else {
-            self.requests.binary_search_by_key(&request_id, get_id).ok()?
+            let (_, run) = self.runs.range(..=request_id).next_back()?;
+            run.start + self.requests[run.clone()].binary_search_by_key(&request_id, get_id).ok()?
         };
         self.next_index = index + 1;
         Some(index)
@@ -171,16 +194,12 @@ impl SessionHistory {
     ) {
         let request = applied.request;
         let Some(index) = self.find_request(request.request_id) else {
-            let first = self.requests.first().map(|first| first.sent.request.request_id);
-            let is_earlier = first.is_none_or(|first| request.request_id < first);
-            let is_highest = request.request_id == RequestId(u64::MAX);
-            if !(options.has_unrecorded_history && is_earlier
-                || options.omits_max_request_id && is_highest)
-            {
+            if !options.has_unrecorded_history || self.has_journaled_request {
                 add_violation!(violations, "journaled but never sent: {applied:?}");
             }
             return;
         };
+        self.has_journaled_request = true;
         let TrackedRequest { sent, outcome, state, .. } = self.requests[index];
         match state {
             JournalState::Absent => {}
@@ -201,8 +220,9 @@ impl SessionHistory {
         }
         // Only cancels overtake, so nothing is applied after a later order or replace.
         if let Some(&later) = self.last_order_requests.get(&request.symbol)
-            && later > request.request_id
+            && later > index
         {
+            let later = self.requests[later].sent.request.request_id;
             add_violation!(violations, "applied after the later request {later}: {applied:?}");
         }
 
@@ -210,13 +230,15 @@ impl SessionHistory {
         if let Action::Cancel { order_id, .. } = &mut expected.action {
             *order_id = self.check_cancel(index, applied, book, violations);
         } else if let Action::Protection(_) = request.action {
-            self.protection_requests.insert(request.request_id, request);
+            self.protection_requests.insert(index, request);
         } else {
-            let mut later = self.protection_requests.range(request.request_id..);
-            if let Some((id, _)) = later.find(|(_, later)| is_selected_by(&request, later)) {
+            let mut later = self.protection_requests.range(index..);
+            if let Some((_, Request { request_id: id, .. })) =
+                later.find(|(_, later)| is_selected_by(&request, later))
+            {
                 add_violation!(violations, "missed by the mass cancel {id}: {applied:?}");
             }
-            self.last_order_requests.insert(request.symbol, request.request_id);
+            self.last_order_requests.insert(request.symbol, index);
             let tolerance = options.clock_tolerance.as_nanos();
             let is_late =
                 |expiry: u64| u128::from(applied.timestamp.0) >= expiry as u128 + tolerance;

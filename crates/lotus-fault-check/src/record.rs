@@ -245,7 +245,6 @@ pub enum SessionEvent {
     },
     ReplayComplete {
         last_report_number: u64,
-        highest_request_id: u64,
     },
 }
 

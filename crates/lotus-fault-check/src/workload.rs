@@ -112,6 +112,11 @@ impl Workload {
         Some(request)
     }
 
+    /// Continues with the ids directly above `first_request_id`.
+    pub fn restart_request_ids(&mut self, first_request_id: u64, partition_count: usize) {
+        self.request_count = first_request_id as usize / partition_count;
+    }
+
     fn advance_schedule(&mut self, load_time: f64) {
         let interval = -(1.0 - self.random.random::<f64>()).ln() / self.rate;
         *self.next_arrival.get_or_insert(load_time) += interval;

@@ -104,11 +104,7 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
         Some(Box::new(ReportLabels { request: Some(create_label()), ..Default::default() }));
     let report = Report { number: 5, timestamp: Timestamp(1), symbol, kind };
     let reason = DeclineReason::Refused(RefuseReason::Overloaded);
-    let attached = Attached {
-        initial_report_number: 3,
-        initial_request_id: request_id,
-        last_report_number: 4,
-    };
+    let attached = Attached { initial_report_number: 3, last_report_number: 4 };
     let downstream = [
         Downstream::Opened { position: Default::default(), is_complete: true },
         Downstream::Attached(AttachReply {

@@ -150,7 +150,11 @@ pub fn check_member_ports(input: &[u8]) -> bool {
     let (session, _, secret) = OTHER_MEMBER;
     let protocol_version = lotus_protocol::PROTOCOL_VERSION;
     let action = Action::Cancel { order_id: OrderId(1), side: Side::Buy };
-    let request = Request { request_id: RequestId(1), symbol: INSTRUMENT.symbol, action };
+    let request = Request {
+        request_id: RequestId(lotus_protocol::FIRST_REQUEST_ID_RANGE.start),
+        symbol: INSTRUMENT.symbol,
+        action,
+    };
     let socket = connect(0);
     for message in [
         ClientMessage::Login {
@@ -161,6 +165,7 @@ pub fn check_member_ports(input: &[u8]) -> bool {
             cancel_on_disconnect: true,
             is_auxiliary: false,
             disconnect_grace_period_ms: 0,
+            next_request_id: Some(request.request_id),
             partitions: Vec::new(),
         },
         ClientMessage::Request { request, expiry: 0 },

@@ -62,7 +62,7 @@ pub fn get_address(index: u16) -> SocketAddr {
 }
 
 pub fn list_requests() -> impl Iterator<Item = Request> {
-    (1..).zip(ACTIONS).map(|(id, action)| Request {
+    (lotus_protocol::FIRST_REQUEST_ID_RANGE.start..).zip(ACTIONS).map(|(id, action)| Request {
         request_id: RequestId(id),
         symbol: SYMBOL,
         action,
@@ -92,6 +92,7 @@ pub fn create_login(login_epoch: u64) -> ClientMessage {
         cancel_on_disconnect: true,
         is_auxiliary: false,
         disconnect_grace_period_ms: 0,
+        next_request_id: Some(RequestId(lotus_protocol::FIRST_REQUEST_ID_RANGE.start)),
         partitions,
     }
 }
@@ -127,13 +128,9 @@ pub fn list_order_responses() -> Vec<ServerMessage> {
             gateway_time: 1,
             order_deadline_ns: 5_000_000,
             heartbeat_interval_ms: 10_000,
-            first_request_id: RequestId(1),
+            first_request_id: RequestId(lotus_protocol::FIRST_REQUEST_ID_RANGE.start),
         },
-        ServerMessage::ReplayComplete {
-            partition: PARTITION,
-            last_report_number: 0,
-            highest_request_id: RequestId(0),
-        },
+        ServerMessage::ReplayComplete { partition: PARTITION, last_report_number: 0, reserved: 0 },
     ];
     let mut number = 0;
     for (request_id, event) in create_book().1 {

@@ -113,9 +113,7 @@ impl Member {
         expiry: Time,
     ) {
         let partition = symbol.get_partition(self.gateway.get_partition_count());
-        let last_id = self.last_request_id.max(self.get_attachment(partition).highest_request_id);
-        let request_id =
-            min_request_id.max(RequestId(last_id.max(self.initial_request_id).0.saturating_add(1)));
+        let request_id = min_request_id.max(RequestId(self.last_request_id.0.saturating_add(1)));
         let (request, now) = (Request { request_id, symbol, action }, self.get_time());
         let adapter = self.adapter.get_or_insert_default();
         adapter.labels.insert(request_id, Box::new(label));

@@ -5,7 +5,7 @@
 //! in which its acknowledgement could be. Orders wait until it is filled, and cancels do not.
 //!
 //! The first requests follow their attach without waiting for its reply. The reply tells which reports
-//! and request ids precede this connection, also when the attach had to be repeated.
+//! precede this connection, also when the attach had to be repeated.
 
 use super::member::Member;
 use super::requests::InFlight;
@@ -41,8 +41,6 @@ pub(super) struct Attachment {
     pub first_held_id: RequestId,
     /// The number of the last report that precedes this connection, once an attach was answered.
     initial_number: Option<u64>,
-    /// The highest request id at that point.
-    pub initial_request_id: RequestId,
     /// The route's generation, as long as `known` includes every report that a fence has brought.
     route_generation: Option<u32>,
     /// The nonce of the last stream on which this connection sent an attach of its own.
@@ -61,7 +59,7 @@ pub(super) struct Attachment {
     missed_number: u64,
     /// The nonce of the last stream for which the void cancels were determined during a gap.
     void_check_nonce: u64,
-    /// No order at or below this id may be sent: it would enter twice, or after a later one.
+    /// This connection's last journaled order or replace. No earlier one may be sent after it.
     pub highest_request_id: RequestId,
     /// The highest cancel that may be journaled. No earlier order or replace may be sent again: if
     /// its refusal was lost, it would follow a cancel that named it.
@@ -266,7 +264,7 @@ impl Member {
         let message = ServerMessage::ReplayComplete {
             partition,
             last_report_number: attachment.delivered,
-            highest_request_id: attachment.highest_request_id,
+            reserved: 0,
         };
         self.unannounced_count -= 1;
         match is_urgent || self.unannounced_count == 0 {
@@ -309,10 +307,6 @@ impl Member {
         if !attachment.is_confirmed() {
             attachment.initial_number = Some(attached.initial_report_number);
             attachment.observed_number = attached.initial_report_number.max(attachment.delivered);
-            attachment.highest_request_id = attached.initial_request_id;
-            attachment.initial_request_id = attached.initial_request_id;
-            self.initial_request_id = self.initial_request_id.max(attached.initial_request_id);
-            self.reject_resent_requests(partition);
             self.announce_lease();
         }
         self.announce_replay_complete(partition);

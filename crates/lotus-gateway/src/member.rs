@@ -58,8 +58,6 @@ pub(super) struct Member {
     pub windows: FirmWindows,
     pub renames: Renames,
     pub last_request_id: RequestId,
-    /// The highest id of the earlier connections, in the partitions that have attached this one.
-    pub initial_request_id: RequestId,
     /// The last mass cancel and kill switch engagement that were admitted beyond a full window.
     pub exempt_ids: BTreeMap<(PartitionId, usize), RequestId>,
     /// Each instrument's last order that was journaled before an earlier request was answered.
@@ -113,7 +111,6 @@ impl Member {
             attachments: (0..partition_count).map(|_| Attachment::default()).collect(),
             windows,
             renames: Renames::default(),
-            initial_request_id: RequestId(0),
             exempt_ids: BTreeMap::new(),
             overtaking_ids: BTreeMap::new(),
             last_request_id: RequestId(0),

@@ -3,7 +3,9 @@
 use super::presence::compute_native_timeouts;
 use super::session::{MESSAGES_PER_ACTIVATION, Session};
 use lotus_access::{Logout, authenticate};
-use lotus_protocol::{ClientMessage, LogoutReason, ServerMessage};
+use lotus_protocol::{
+    ClientMessage, FIRST_REQUEST_ID_RANGE, LogoutReason, ServerMessage, issue_first_request_id,
+};
 use lotus_runtime::{Context, Time};
 use lotus_types::{DisconnectPolicy, GRACE_PERIOD_RANGE, RequestId};
 use std::time::Duration;
@@ -80,6 +82,7 @@ impl Session {
             cancel_on_disconnect,
             is_auxiliary,
             disconnect_grace_period_ms,
+            next_request_id,
             ref partitions,
         } = message
         else {
@@ -99,6 +102,12 @@ impl Session {
                 [GRACE_PERIOD_RANGE.start(), GRACE_PERIOD_RANGE.end()].map(Duration::as_millis);
             let text = format_args!(
                 "disconnect_grace_period_ms is {disconnect_grace_period_ms}, expected 0 or {min} to {max}"
+            );
+            return Err(Logout::with_text(LogoutReason::ProtocolError, text));
+        }
+        if let Some(id) = next_request_id.filter(|id| !FIRST_REQUEST_ID_RANGE.contains(&id.0)) {
+            let text = format_args!(
+                "next_request_id is {id}, expected 0 or an id that continues from a first_request_id"
             );
             return Err(Logout::with_text(LogoutReason::ProtocolError, text));
         }
@@ -123,13 +132,16 @@ impl Session {
             gateway.options.session_heartbeat_interval.min(grace_period.unwrap_or(Duration::MAX));
         self.connection.set_heartbeat_interval(heartbeat_interval);
         context.set_timer(context.get_time() + heartbeat_interval);
+        let first_request_id =
+            next_request_id.unwrap_or_else(|| issue_first_request_id(member.login.token));
+        member.last_request_id = RequestId(first_request_id.0 - 1);
         self.connection.send(&ServerMessage::LoginAccepted {
             firm,
             partition_count,
             gateway_time: context.get_time().0,
             order_deadline_ns: gateway.options.order_deadline.as_nanos() as u64,
             heartbeat_interval_ms: heartbeat_interval.as_millis() as u32,
-            first_request_id: RequestId(1),
+            first_request_id,
         });
         member.listing_revision = Some(0);
         member.update_gateway_list();

@@ -9,7 +9,7 @@ use super::window::Permit;
 use lotus_frames::{DeclineReason, RequestEnvelope};
 use lotus_ledger::packing::RecordFields;
 use lotus_options::CANCEL_CAPACITY_FACTOR;
-use lotus_protocol::ServerMessage;
+use lotus_protocol::{ServerMessage, is_next_request_id};
 use lotus_runtime::Time;
 use lotus_types::{
     Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, ReportKind, Request,
@@ -28,9 +28,6 @@ const MAX_SPARE_QUEUE_COUNT: usize = 1024;
 const MAX_SPARE_QUEUE_CAPACITY: usize = 256;
 /// An answered request further than this from both ends of its queue is removed with a batch of others.
 const MAX_SHIFT_COUNT: usize = 32;
-
-/// The ids from this one on do not raise a session's highest id, so no order may have one.
-const FIRST_RESERVED_REQUEST_ID: RequestId = RequestId(u64::MAX << 32);
 
 /// Examining this many requests in flight costs one reduction.
 const REQUESTS_PER_REDUCTION: usize = 8;
@@ -163,12 +160,8 @@ impl Member {
         let request_id = request.request_id;
         charge_reductions(2);
         self.gateway.metrics.count_request(request.action.is_cancel());
-        let last_id = self.last_request_id.max(self.get_attachment(partition).highest_request_id);
-        let is_valid_for_order =
-            request_id > self.initial_request_id && request_id < FIRST_RESERVED_REQUEST_ID;
-        if (request_id <= last_id && !self.can_repeat_last_id(partition, request))
-            || (!is_valid_for_order && !request.action.is_cancel())
-        {
+        // The gateway itself assigns the ids of a FIX connection.
+        if !is_next_request_id(self.last_request_id, request_id) && self.adapter.is_none() {
             return self.send(&ServerMessage::Invalid {
                 request_id,
                 reason: RejectReason::DuplicateRequestId,
@@ -290,15 +283,6 @@ impl Member {
     pub fn prefetch_partition(&self, partition: PartitionId) {
         lotus_types::prefetch(&self.attachments[usize::from(partition.0)]);
         self.windows.prefetch_window(partition);
-    }
-
-    /// A connection that has run out of request ids can cancel with the last one, one at a time.
-    #[cold]
-    fn can_repeat_last_id(&mut self, partition: PartitionId, request: &Request) -> bool {
-        let newest = self.get_attachment(partition).in_flight.back();
-        request.request_id == RequestId(u64::MAX)
-            && removes_orders(&request.action)
-            && newest.is_none_or(|entry| entry.request.request_id != request.request_id)
     }
 
     #[inline]
@@ -435,11 +419,6 @@ impl Member {
         None
     }
 
-    /// Rejects the requests whose ids an earlier connection has passed. The partition ignores them.
-    pub fn reject_resent_requests(&mut self, partition: PartitionId) {
-        self.retain_requests(partition, 0, |_, _| None);
-    }
-
     /// Refuses expired held requests, sends `Pending`, and fences if a request seems lost.
     pub fn check_request_timeouts(&mut self, partition: PartitionId) {
         let (now, options) = (self.get_time(), self.gateway.options);
@@ -449,7 +428,6 @@ impl Member {
         if let Some(oldest) = attachment.in_flight.front()
             && open_nonce.is_some()
             && attachment.settled_nonce == open_nonce
-            && oldest.request.request_id > attachment.initial_request_id
             && let pending_time = oldest.arrival_time + options.order_deadline * 2
             && now < pending_time
         {
@@ -493,8 +471,8 @@ impl Member {
         self.request_timer(next_check_time.max(now + MIN_CHECK_INTERVAL));
     }
 
-    /// Removes and declines each request in flight, from the index `start` on, whose id is not new
-    /// or for which `decide` returns a reason.
+    /// Removes and declines each request in flight, from the index `start` on, for which `decide`
+    /// returns a reason.
     /// Returns false, and requests a timer, if it had to yield before the last.
     fn retain_requests(
         &mut self,
@@ -504,15 +482,10 @@ impl Member {
     ) -> bool {
         self.get_attachment(partition).remove_answered_requests();
         let mut in_flight = std::mem::take(&mut self.get_attachment(partition).in_flight);
-        let initial_request_id = self.get_attachment(partition).initial_request_id;
         let (mut index, mut retained_count) = (start, start);
         while index < in_flight.len() && !self.gateway.system.should_yield() {
             let entry = &mut in_flight[index];
-            let reason = match entry.request.request_id <= initial_request_id {
-                true => Some(DeclineReason::Invalid(RejectReason::DuplicateRequestId)),
-                false => decide(self, entry),
-            };
-            if let Some(reason) = reason {
+            if let Some(reason) = decide(self, entry) {
                 self.decline(&entry.request, reason);
             } else {
                 in_flight.swap(retained_count, index);

@@ -13,9 +13,6 @@ use lotus_types::{
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// Since format 3 an id from this one on never counts as the session's highest, so cancels cannot
-/// run out of ids. A session that has used one in an earlier format starts again at 1.
-pub(crate) const FIRST_EXHAUSTED_REQUEST_ID: RequestId = RequestId(u64::MAX << 32);
 const PREFETCH_LENGTH: usize = 8;
 
 /// Makes one client connection the only one through which a session trades in the partition.
@@ -86,19 +83,13 @@ pub struct ReportClaim {
 pub struct Attached {
     /// The session's last report before the connection could send a request.
     pub initial_report_number: u64,
-    /// Its highest request id at that time. The connection's requests up to this id have no effect.
-    pub initial_request_id: RequestId,
     /// Its last report now, which differs from the initial one only if the attach is a repetition.
     pub last_report_number: u64,
 }
 
 impl Attached {
     fn create_empty(generation: u64) -> Self {
-        Self {
-            initial_report_number: generation,
-            initial_request_id: RequestId(0),
-            last_report_number: generation,
-        }
+        Self { initial_report_number: generation, last_report_number: generation }
     }
 }
 
@@ -138,6 +129,7 @@ pub(crate) struct IdleSession {
 pub(crate) struct InitialPosition {
     session: SessionId,
     pub report_number: u64,
+    /// Before rules 4, the requests of the connection up to this id had no effect.
     pub request_id: RequestId,
 }
 
@@ -249,11 +241,8 @@ impl SessionTable {
         let Attach { session, firm, login, policy, .. } = *attach;
         if let Some(record) = self.move_record(gateway, attach) {
             record.accepts_token = true;
-            if record.highest_request_id >= FIRST_EXHAUSTED_REQUEST_ID {
-                record.highest_request_id = RequestId(0);
-            }
             let (report_number, request_id) =
-                (record.last_report_number, record.highest_request_id);
+                (record.last_report_number, record.start_request_ids());
             self.initial_positions.insert(InitialPosition { session, report_number, request_id });
         } else {
             let mut record = SessionRecord::new(session, firm, gateway, login);
@@ -280,7 +269,6 @@ impl SessionTable {
         let position = position.ok_or(AttachError::Revoked)?;
         Ok(Attached {
             initial_report_number: position.report_number,
-            initial_request_id: position.request_id,
             last_report_number: record.last_report_number,
         })
     }

@@ -1,6 +1,6 @@
 //! A partition's table of sessions and gateways: who may send, and where reports go.
 
-use super::attach::{FIRST_EXHAUSTED_REQUEST_ID, IdleSession, InitialPosition};
+use super::attach::{IdleSession, InitialPosition};
 use super::exempt_orders::ExemptOrders;
 use super::firm_sessions::FirmSessions;
 use super::labels::LabelTable;
@@ -297,7 +297,7 @@ impl SessionTable {
     }
 
     /// Returns the sender's firm and its number of live orders, if the command's connection and
-    /// gateway epoch are both current, and no earlier connection has passed its request id.
+    /// gateway epoch are both current.
     #[inline(always)]
     pub fn admit_request(&mut self, command: &RequestCommand) -> Option<(FirmId, u32)> {
         let Some(record) = self.records.get_mut(command.session) else {
@@ -312,14 +312,9 @@ impl SessionTable {
         if !is_current {
             return None;
         }
-        if command.request_id > record.highest_request_id {
-            if command.request_id < FIRST_EXHAUSTED_REQUEST_ID || self.labels.rules_version < 3 {
-                record.highest_request_id = command.request_id;
-            }
-        } else if (self.initial_positions.get(command.session))
-            .is_some_and(|position| command.request_id <= position.request_id)
-        {
-            return None;
+        if self.labels.rules_version < 4 {
+            let position = self.initial_positions.get(command.session);
+            record.admit_request_id(command.request_id, position, self.labels.rules_version)?;
         }
         if let Some(label) = &command.label {
             self.labels.start_request(command, label);

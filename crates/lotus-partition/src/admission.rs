@@ -3,7 +3,7 @@
 use foldhash::fast::FixedState;
 use lotus_ledger::{InstrumentIndex, RequestCommand, get_wildcard_symbol};
 use lotus_runtime::{Histogram, Time};
-use lotus_types::{Action, FirmId, NodeId, OrderId, RequestId, SessionId};
+use lotus_types::{Action, FirmId, NodeId, OrderId, RequestId};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -58,25 +58,27 @@ fn iterate_named_ids(order: &RequestCommand, created_id: OrderId) -> impl Iterat
 
 impl Submission {
     fn get_order_key(&self, order_id: OrderId) -> OrderKey {
-        (self.command.session, self.command.gateway_epoch, self.command.instrument, order_id)
+        (self.command.login_token, self.command.gateway_epoch, self.command.instrument, order_id)
     }
 
     fn get_cancel_key(&self) -> CancelKey {
-        let RequestCommand { session, gateway_epoch, instrument, request_id, .. } = self.command;
-        (session, gateway_epoch, instrument, request_id)
+        let RequestCommand { login_token, gateway_epoch, instrument, request_id, .. } =
+            self.command;
+        (login_token, gateway_epoch, instrument, request_id)
     }
 }
 
 /// After a fence a gateway resends requests whose void copies may still be queued. Keys include the
-/// gateway epoch, so that a void copy does not release the cancels that wait for the new one.
-type OrderKey = (SessionId, u32, InstrumentIndex, OrderId);
-type CancelKey = (SessionId, u32, InstrumentIndex, RequestId);
+/// gateway epoch, so that a void copy does not release the cancels that wait for the new one. They
+/// start with the login token, because the request ids of two connections are unordered.
+type OrderKey = (u64, u32, InstrumentIndex, OrderId);
+type CancelKey = (u64, u32, InstrumentIndex, RequestId);
 
 /// The orders and replaces in a partition's mailboxes, and the cancels that wait behind them.
 pub(super) struct QueuedOrders {
     /// For each order id, the latest queued request that names it or has a cancel of it waiting.
     targets: HashMap<OrderKey, RequestId, FixedState>,
-    waiting_cancels: BTreeMap<(SessionId, u32, RequestId), Vec<Submission>>,
+    waiting_cancels: BTreeMap<(u64, u32, RequestId), Vec<Submission>>,
     /// The cancels and order status requests that are queued or wait, each with the mass status
     /// requests that wait behind it.
     waiting_lists: BTreeMap<CancelKey, Vec<Submission>>,
@@ -119,7 +121,7 @@ impl QueuedOrders {
 
     /// Forgets an order, and returns the cancels that must directly follow it.
     pub fn remove_order(&mut self, order: &Submission, order_id: OrderId) -> Vec<Submission> {
-        let RequestCommand { session, gateway_epoch, request_id, .. } = order.command;
+        let RequestCommand { login_token, gateway_epoch, request_id, .. } = order.command;
         if let Entry::Occupied(mut count) = self.counts_by_firm.entry(order.firm) {
             *count.get_mut() -= 1;
             if *count.get() == 0 {
@@ -127,8 +129,10 @@ impl QueuedOrders {
             }
         }
         self.order_count -= 1;
-        let cancels =
-            self.waiting_cancels.remove(&(session, gateway_epoch, request_id)).unwrap_or_default();
+        let cancels = self
+            .waiting_cancels
+            .remove(&(login_token, gateway_epoch, request_id))
+            .unwrap_or_default();
         self.waiting_cancel_count -= cancels.len();
         let cancel_ids = cancels.iter().flat_map(|cancel| iterate_order_ids(&cancel.command));
         for order_id in iterate_named_ids(&order.command, order_id).chain(cancel_ids) {
@@ -155,8 +159,9 @@ impl QueuedOrders {
 
     /// Returns whether `cancel` may wait behind the queued request `target`.
     pub fn has_capacity_behind(&self, target: RequestId, cancel: &Submission) -> bool {
-        let RequestCommand { session, gateway_epoch, action, .. } = cancel.command;
-        let count = self.waiting_cancels.get(&(session, gateway_epoch, target)).map_or(0, Vec::len);
+        let RequestCommand { login_token, gateway_epoch, action, .. } = cancel.command;
+        let count =
+            self.waiting_cancels.get(&(login_token, gateway_epoch, target)).map_or(0, Vec::len);
         count < MAX_FOLLOWER_COUNT / if action.is_status_request() { 2 } else { 1 }
     }
 
@@ -166,7 +171,7 @@ impl QueuedOrders {
                 self.targets.insert(cancel.get_order_key(order_id), target);
             }
         }
-        let key = (cancel.command.session, cancel.command.gateway_epoch, target);
+        let key = (cancel.command.login_token, cancel.command.gateway_epoch, target);
         self.waiting_cancels.entry(key).or_default().push(cancel);
         self.waiting_cancel_count += 1;
     }
@@ -186,12 +191,13 @@ impl QueuedOrders {
     /// Makes `list` wait behind an earlier cancel in its scope. Otherwise returns it, and whether
     /// that is because too many wait there.
     pub fn try_hold_list(&mut self, list: Submission) -> Option<(Submission, bool)> {
-        let (session, epoch, instrument, request_id) = list.get_cancel_key();
+        let (login_token, epoch, instrument, request_id) = list.get_cancel_key();
         let [first, last] = match get_wildcard_symbol(instrument) {
             Some(_) => [0, InstrumentIndex::MAX],
             None => [instrument; 2],
         };
-        let scope = (session, epoch, first, RequestId(0))..(session, epoch, last, request_id);
+        let scope =
+            (login_token, epoch, first, RequestId(0))..(login_token, epoch, last, request_id);
         let mut cancels = self.waiting_lists.range_mut(scope).rev();
         match cancels.find(|(key, _)| key.3 < request_id) {
             Some((_, lists)) if lists.len() < MAX_FOLLOWER_COUNT / 2 => lists.push(list),
@@ -262,7 +268,7 @@ impl CommitWindow {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lotus_types::{ProtectionAction, Side};
+    use lotus_types::{ProtectionAction, SessionId, Side};
 
     fn create_submission(firm: u32, request_id: u64, order_id: u64) -> Submission {
         let command = RequestCommand {
@@ -311,6 +317,19 @@ mod tests {
 
         assert_eq!(queued.remove_order(&order, OrderId(10)).len(), 0);
         assert_eq!(queued.remove_order(&replace, OrderId(11)).len(), 1);
+    }
+
+    #[test]
+    fn holds_a_cancel_behind_its_own_order_although_an_earlier_login_had_higher_ids() {
+        let mut queued = QueuedOrders::new(1);
+        let mut earlier = create_submission(1, 900, 10);
+        earlier.command.login_token = 2;
+        queued.insert_order(&earlier, OrderId(10));
+        queued.insert_order(&create_submission(1, 1, 11), OrderId(11));
+        let mut cancel = create_submission(1, 2, 11);
+        cancel.command.previous_order_ids = [OrderId(10)].into();
+
+        assert_eq!(queued.find_target(&cancel), Some(RequestId(1)));
     }
 
     #[test]

@@ -20,6 +20,7 @@ mod frame;
 mod layout;
 mod message;
 mod report_frame;
+mod request_ids;
 #[cfg(test)]
 mod schema_tests;
 mod tail;
@@ -31,6 +32,9 @@ pub use message::{
     ClientMessage, LogoutReason, PartitionPosition, ServerMessage, SubscribeRejectReason,
 };
 pub use report_frame::{ReportFrame, encode_report};
+pub use request_ids::{
+    FIRST_REQUEST_ID_RANGE, MAX_REQUEST_ID_STEP, is_next_request_id, issue_first_request_id,
+};
 
 /// The only `protocol_version` that the venue accepts, and the `version` of the schema.
 pub const PROTOCOL_VERSION: u16 = 3;

@@ -29,6 +29,9 @@ pub enum ClientMessage {
         /// How long the session may then be without a connection: 1 s to 1 h, or 0
         /// for the venue's default.
         disconnect_grace_period_ms: u32,
+        /// `None` asks for new request ids. A process that reconnects may instead continue those that
+        /// it was issued, at an id above all that it has sent.
+        next_request_id: Option<RequestId>,
         /// Where replay starts. An omitted partition has `last_report_number` 0 and is not urgent.
         partitions: Vec<PartitionPosition>,
     },
@@ -112,7 +115,8 @@ pub enum ServerMessage {
         order_deadline_ns: u64,
         /// The client sends a message at least this often.
         heartbeat_interval_ms: u32,
-        /// The lowest request id that this connection may use.
+        /// The lowest request id that this connection may use: the login's `next_request_id`, or
+        /// else a random one.
         first_request_id: RequestId,
     },
     /// A committed report, live or replayed, in `number` order within its partition.
@@ -124,8 +128,8 @@ pub enum ServerMessage {
         partition: PartitionId,
         /// Number of the partition's last report that precedes this message.
         last_report_number: u64,
-        /// Highest request id of the session in the partition when this connection attached, or 0.
-        highest_request_id: RequestId,
+        /// Always 0.
+        reserved: u64,
     },
     /// The session's reports up to `last_report_number` are no longer retained, and the replay
     /// continues after them. `ReplayComplete` then says nothing about requests that they answered.

@@ -68,6 +68,7 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
                 cancel_on_disconnect: is_set,
                 is_auxiliary: !is_set,
                 disconnect_grace_period_ms: session.0,
+                next_request_id: Some(RequestId(numbers[2])).filter(|id| id.0 > 0),
                 partitions,
             },
             create_request(Action::New { order_id, side, price, quantity, time_in_force, options }),
@@ -220,11 +221,7 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
                 heartbeat_interval_ms,
                 first_request_id: request_id,
             },
-            ReplayComplete {
-                partition,
-                last_report_number: numbers[1],
-                highest_request_id: request_id,
-            },
+            ReplayComplete { partition, last_report_number: numbers[1], reserved: 0 },
             Refused {
                 request_id,
                 reason: RefuseReason::Overloaded,
@@ -399,6 +396,7 @@ fn create_login(partition_count: u16) -> ClientMessage {
         cancel_on_disconnect: true,
         is_auxiliary: false,
         disconnect_grace_period_ms: 0,
+        next_request_id: None,
         login_epoch: 1,
         partitions: partitions.collect(),
     }
@@ -422,9 +420,9 @@ fn names_the_field_and_value_in_errors() {
         (&order, 6, 1, "schema_id 1 is not 19544"),
         (&order, 58, 0x0103, "NewOrder: side has the undefined value 3"),
         (&order, 58, 0x0001, "NewOrder: time_in_force has the undefined value 0"),
-        (&login, 0, 62, "Login: the frame ends before partitions"),
-        (&login, 62, 10, "Login: group block_length 10 is outside 11..=22"),
-        (&login, 64, 65_535, "Login: num_in_group 65535 is outside 0..=2"),
+        (&login, 0, 70, "Login: the frame ends before partitions"),
+        (&login, 70, 10, "Login: group block_length 10 is outside 11..=22"),
+        (&login, 72, 65_535, "Login: num_in_group 65535 is outside 0..=2"),
     ] {
         let mut bytes = message.encode_frame();
         write_u16(&mut bytes, offset, value);
@@ -436,16 +434,16 @@ fn names_the_field_and_value_in_errors() {
 fn skips_group_fields_of_later_versions() {
     let mut bytes = create_login(2).encode_frame();
     bytes.push(0xff);
-    bytes.insert(66 + 11, 0xff);
-    write_u16(&mut bytes, 0, 90);
-    write_u16(&mut bytes, 62, 12);
-    assert_eq!(ClientMessage::decode(&bytes), Ok(Some((create_login(2), 90))));
+    bytes.insert(74 + 11, 0xff);
+    write_u16(&mut bytes, 0, 98);
+    write_u16(&mut bytes, 70, 12);
+    assert_eq!(ClientMessage::decode(&bytes), Ok(Some((create_login(2), 98))));
 }
 
 #[test]
-fn decodes_a_login_without_the_fields_of_version_2() {
+fn decodes_a_login_without_the_fields_of_later_versions() {
     let mut bytes = create_login(2).encode_frame();
-    bytes.drain(57..62);
+    bytes.drain(57..70);
     write_u16(&mut bytes, 0, 83);
     write_u16(&mut bytes, 2, 47);
     assert_eq!(ClientMessage::decode(&bytes), Ok(Some((create_login(2), 83))));

@@ -33,6 +33,7 @@ fn encodes_the_worked_example() {
         cancel_on_disconnect: true,
         is_auxiliary: false,
         disconnect_grace_period_ms: 0,
+        next_request_id: None,
         partitions: vec![PartitionPosition { partition, last_report_number: 3, is_urgent: false }],
     }
     .encode(&mut frames[0]);
@@ -47,8 +48,7 @@ fn encodes_the_worked_example() {
     .encode(&mut frames[1]);
     let request = Request { request_id, symbol, action };
     ClientMessage::Request { request, expiry: 1_011_000_000 }.encode(&mut frames[2]);
-    let highest_request_id = RequestId(41);
-    ServerMessage::ReplayComplete { partition, last_report_number: 3, highest_request_id }
+    ServerMessage::ReplayComplete { partition, last_report_number: 3, reserved: 0 }
         .encode(&mut frames[3]);
     let sequence = Sequence(500);
     let kind = ReportKind::Accepted {

@@ -233,7 +233,6 @@ impl Simulation {
     fn check_journals(&mut self, journals: &[Vec<JournalRecord>]) -> Verdict {
         let options = CheckOptions {
             has_unrecorded_history: false,
-            omits_max_request_id: false,
             delivery_end_time: None,
             skips_grace_check: self
                 .applied_faults

@@ -248,7 +248,7 @@ pub enum RejectReason {
     #[error("the symbol is not listed")]
     UnknownSymbol,
     /// The request id does not increase. Such a request is not journaled.
-    #[error("the request id is not above the session's previous request id")]
+    #[error("the request id does not follow the connection's previous request id")]
     DuplicateRequestId,
     /// The market is closed.
     #[error("the market is closed and accepts only cancels")]

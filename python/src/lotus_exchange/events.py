@@ -36,6 +36,7 @@ class SessionPosition:
 
     login_epoch: int = 0
     last_request_id: int = 0
+    """For information. Each login is issued new ids."""
     last_report_numbers: Sequence[int] = ()
     """Indexed by partition."""
 

@@ -114,11 +114,13 @@ class FailoverSession(Client[SessionEvent]):
             lifetime_ns = self._order_lifetime_ns or 2 * self._order_deadline_ns
             batch.expiry_ns = time.monotonic_ns() + lifetime_ns
             expiry = max(self._clock.convert_expiry(batch.expiry_ns), 1)
+        is_logged_in = self._is_logged_in()
         for symbol in symbols:
-            request_id = self._ledger.assign_request_id()
+            # A held request gets its id from the connection that sends it.
+            request_id = self._ledger.assign_request_id() if is_logged_in else 0
             request = request_class(request_id=request_id, symbol=symbol, expiry=expiry, **values)
             batch.requests.append((request, asyncio.get_running_loop().create_future()))
-        if self._is_logged_in():
+        if is_logged_in:
             for request, outcome in batch.requests:
                 self._send_request(request, outcome)
         else:
@@ -141,20 +143,13 @@ class FailoverSession(Client[SessionEvent]):
             self._attempt.raise_priority()
 
     def _send_held_requests(self) -> None:
-        batches, now_us = self._held.take_batches(), time.time_ns() // 1000
-        # Another client, which starts at the current time, may have used the session meanwhile.
-        has_outdated_ids = bool(batches) and self._ledger.last_request_id < now_us
-        if has_outdated_ids:
-            self._ledger.last_request_id = now_us
-        for batch in batches:
+        for batch in self._held.take_batches():
             expiry = 0
             if batch.expiry_ns is not None:
                 # The upper bound would add the duration of the login to the lifetime.
                 expiry = max(self._clock.convert_deadline(batch.expiry_ns), 1)
             for request, outcome in batch.requests:
-                request_id = request.request_id
-                if has_outdated_ids:
-                    request_id = self._ledger.assign_request_id()
+                request_id = self._ledger.assign_request_id()
                 self._send_request(replace(request, request_id=request_id, expiry=expiry), outcome)
 
     def _is_logged_in(self) -> bool:
@@ -307,7 +302,7 @@ class FailoverSession(Client[SessionEvent]):
         )
         connection.send_message(login)
         accepted = await connection.expect_message(LoginAccepted)
-        self._ledger.accept_login(accepted.partition_count)
+        self._ledger.accept_login(accepted.partition_count, accepted.first_request_id)
         self._record_exchange(send_time_ns, is_login=True)
         self._clock = GatewayClock(send_time_ns, accepted.gateway_time, self._shortest_exchange_ns)
         self._order_deadline_ns = accepted.order_deadline_ns

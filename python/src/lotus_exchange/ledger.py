@@ -13,24 +13,12 @@ from .errors import InDoubtError, ProtocolError
 from .events import Outcome, SessionEvent, SessionPosition, Voided
 from .held import Request
 from .messages import (
-    Accepted,
-    Cancel,
-    Canceled,
     GenerationStarted,
     Invalid,
-    KillSwitch,
     LoginEntry,
-    MassCancel,
-    MassCanceled,
-    MassStatusRequest,
-    NewOrder,
     OrderStatus,
-    OrderStatusRequest,
     Pending,
     Refused,
-    Rejected,
-    Replace,
-    Replaced,
     ReplayComplete,
     Report,
     ReportsExpired,
@@ -40,7 +28,6 @@ from .values import get_partition
 
 @dataclass
 class _Request:
-    message: Request
     partition: int
     outcome: Future[Outcome]
     is_pending: bool = False
@@ -51,53 +38,15 @@ class _Request:
         return not (self.is_pending or self.is_in_doubt)
 
 
-def _may_have_outcome(request: Request, report: Report, has_sent_replace: bool) -> bool:
-    """Returns False if the content of `report` shows that it answers another request.
-
-    After `has_sent_replace`, a cancel or status request can be answered under an earlier order id.
-    """
-    order_id, named_id = getattr(report, "order_id", 0), getattr(request, "order_id", 0)
-    match request, report:
-        case (MassCancel() | KillSwitch(), MassCanceled()) | (MassStatusRequest(), OrderStatus()):
-            return True
-        case MassCancel() | KillSwitch() | MassStatusRequest(), Rejected():
-            return order_id == named_id
-        case (Cancel(), Canceled() | Rejected()) | (
-            OrderStatusRequest(),
-            OrderStatus() | Rejected(),
-        ):
-            is_match = order_id == named_id or has_sent_replace
-        case Replace(new_order_id=new_order_id), Replaced() | Canceled():
-            is_match = order_id in (named_id, new_order_id)
-        case (NewOrder(), Accepted()) | (_, Rejected()):
-            is_match = order_id == named_id
-        case _:
-            is_match = False
-    return is_match and report.symbol == request.symbol
-
-
-def _skip_unsaved_request_ids(position: SessionPosition) -> int:
-    """Returns an id above those that a process can have used after it saved `position`.
-
-    It has sent less than one request per microsecond since the login at `login_epoch`.
-    """
-    now_us = time.time_ns() // 1000
-    if position.last_request_id <= now_us:
-        return now_us
-    request_id = position.last_request_id + abs(now_us - position.login_epoch)
-    return request_id if request_id < 2**64 else position.last_request_id
-
-
 class Ledger:
     """Resolves the future of each request with its one outcome."""
 
     def __init__(self, position: SessionPosition) -> None:
         self.login_epoch = position.login_epoch
-        self.last_request_id = _skip_unsaved_request_ids(position)
+        self.last_request_id = position.last_request_id
         self.last_report_numbers = list(position.last_report_numbers)
         self.has_attached = False
         self._replayed_partitions: set[int] = set()
-        self._has_sent_replace = False
         self._requests: dict[int, _Request] = {}
         self._partial_listings: dict[int, list[OrderStatus]] = {}
         self.listings: dict[int, list[OrderStatus]] = {}
@@ -122,8 +71,9 @@ class Ledger:
             for index, number in enumerate(self.last_report_numbers)
         )
 
-    def accept_login(self, partition_count: int) -> None:
-        """Records the venue's number of partitions."""
+    def accept_login(self, partition_count: int, first_request_id: int) -> None:
+        """Records the venue's number of partitions, and the request ids of the new connection."""
+        self.last_request_id = first_request_id - 1
         self.last_report_numbers = self.last_report_numbers or [0] * partition_count
         if (expected_count := len(self.last_report_numbers)) != partition_count:
             raise ValueError(
@@ -131,15 +81,14 @@ class Ledger:
             )
 
     def assign_request_id(self) -> int:
-        """Returns the next unused request id."""
+        """Returns the next request id of the current connection."""
         self.last_request_id += 1
         return self.last_request_id
 
     def add_request(self, request: Request, outcome: Future[Outcome]) -> None:
         """Records a request that was sent on the current connection."""
-        self._has_sent_replace |= isinstance(request, Replace)
         partition = self.get_partition(request.symbol)
-        self._requests[request.request_id] = _Request(request, partition, outcome)
+        self._requests[request.request_id] = _Request(partition, outcome)
 
     def has_requests(self) -> bool:
         """Returns whether a request has no outcome."""
@@ -199,16 +148,11 @@ class Ledger:
             return
         listing = self._partial_listings.pop(partition, None)
         request = self._requests.get(request_id)
-        # A replayed report with the id of this connection's request is from an earlier client.
-        # Another client can also have used the id of a lost request between any two connections.
+        # A report that precedes `ReplayComplete` is older than this connection.
         if (
             request is not None
             and request.partition == partition
             and (request.is_in_doubt or partition in self._replayed_partitions)
-            and (
-                partition in self._replayed_partitions
-                or _may_have_outcome(request.message, report, self._has_sent_replace)
-            )
         ):
             if listing and not request.outcome.cancelled():
                 self.listings[request_id] = listing
@@ -239,7 +183,6 @@ class Ledger:
         if partition >= len(numbers) or message.last_report_number > numbers[partition]:
             raise ProtocolError(f"reports are missing before {message}")
         self._replayed_partitions.add(partition)
-        self.last_request_id = max(self.last_request_id, message.highest_request_id)
         for request_id, request in list(self._requests.items()):
             if request.is_in_doubt and request.partition == partition:
                 self._resolve_request(request_id, Voided(request_id))

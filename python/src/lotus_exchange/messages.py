@@ -173,6 +173,7 @@ class Login:
     cancel_on_disconnect: bool
     is_auxiliary: bool = False
     disconnect_grace_period_ms: Uint32 = 0
+    next_request_id: OptionalRequestId = None
     partitions: tuple[LoginEntry, ...]
 
 
@@ -348,7 +349,7 @@ class ReplayComplete:
 
     TEMPLATE_ID: ClassVar[int] = 102
     last_report_number: Uint64
-    highest_request_id: Uint64
+    reserved: Uint64
     partition: Uint16
 
 

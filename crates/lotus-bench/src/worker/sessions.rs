@@ -32,7 +32,7 @@ impl<Tag: Copy> Session<Tag> {
     }
 
     fn find_tag(&mut self, request_id: RequestId, is_outcome: bool) -> Option<Tag> {
-        // Ids are consecutive, except where a login raised them.
+        // Native ids are consecutive, and those of FIX have gaps.
         let distance = request_id.0.checked_sub(self.requests.front()?.0.0)? as usize;
         let index = match self.requests.get(distance) {
             Some(entry) if entry.0 == request_id => distance,
@@ -242,10 +242,7 @@ impl<Tag: Copy> Sessions<Tag> {
             sent_at: Timestamp(now),
             expiry: sent.latest_expiry.map(Timestamp),
         });
-        // The checker needs ascending ids, but a session continues with lower ones after this one.
-        if sent.request_id != RequestId(u64::MAX) {
-            self.recorder.get_partition(sent.partition).record_session_event(session.id, event);
-        }
+        self.recorder.get_partition(sent.partition).record_session_event(session.id, event);
         true
     }
 

@@ -50,7 +50,7 @@ pub struct History {
     pub connection: u32,
     pub expiry: Timestamp,
     book: ReferenceBook,
-    last_request_id: u64,
+    pub last_request_id: u64,
     report_numbers: BTreeMap<SessionId, u64>,
 }
 

@@ -279,18 +279,18 @@ fn lets_no_cancel_remove_an_order_that_has_reused_the_old_id() {
 }
 
 #[test]
-fn exempts_only_the_max_request_id_if_the_recording_omits_it() {
+fn follows_a_session_whose_logins_are_issued_unordered_request_ids() {
     let mut history = History::with_trade();
-    let (request_id, action) = (RequestId(u64::MAX), create_cancel(2));
-    history.apply_request(MAKER, Request { request_id, symbol: SYMBOL, action });
-    history.assert_violation("journaled but never sent");
-    history.options.omits_max_request_id = true;
+    for (order_id, last_request_id) in (10..).zip([1 << 54, 1 << 60, 1 << 56, 1 << 53]) {
+        history.last_request_id = last_request_id;
+        history.submit_request(MAKER, create_order(order_id, Side::Buy, 90, 10));
+        history.submit_request(MAKER, create_cancel(order_id));
+    }
     history.assert_correct();
 
-    history.session_events.retain(|(_, event)| !matches!(event, SessionEvent::Report(_)));
-    history.assert_violation("never received");
-    history.session_events.retain(|(session, _)| *session == MAKER);
-    history.assert_violation("journaled but never sent");
+    history.last_request_id = 1 << 60;
+    history.submit_request(MAKER, create_cancel(10));
+    history.assert_violation("reused a request id");
 }
 
 #[test]

@@ -56,7 +56,7 @@ impl Client {
             driver,
             in_doubt_ids: BTreeSet::new(),
         };
-        client.wait_until_ready(timeout, None)?;
+        client.wait_for_login(timeout)?;
         // A session that stays unmeasured is safe to use, and a later call reports any stop.
         let elapsed_ns = client.driver.poller.get_time() - client.last_receive_time;
         let timeout = timeout.saturating_sub(Duration::from_nanos(elapsed_ns));
@@ -89,13 +89,36 @@ impl Client {
         timeout: Duration,
     ) -> Result<Outcome, ClientError> {
         let start_time = self.driver.poller.get_time();
-        match self.submit_once(symbol, action, start_time, timeout, None)? {
-            // An earlier client used higher ids, which only the end of the replay reveals.
-            Outcome::Invalid(RejectReason::DuplicateRequestId) => {
-                let partition = symbol.get_partition(self.get_partition_count());
-                self.submit_once(symbol, action, start_time, timeout, Some(partition))
+        // The connection may have ended since the last call.
+        self.driver.poll(Duration::ZERO)?;
+        let expiry = self.get_state().compute_expiry(start_time, &action);
+        let get_remaining_lifetime = |client: &Self| {
+            let now = client.driver.poller.get_time();
+            expiry.map_or(Duration::MAX, |time| Duration::from_nanos(time.saturating_sub(now)))
+        };
+        match self.wait_for_login(timeout.min(get_remaining_lifetime(self))) {
+            Err(ClientError::Timeout { .. }) if get_remaining_lifetime(self).is_zero() => {
+                let reason = RefuseReason::Unavailable;
+                return Ok(Outcome::Refused { reason, retry_after: RETRY_INTERVAL });
             }
-            outcome => Ok(outcome),
+            result => result?,
+        }
+        let SentRequest { request_id, .. } = self
+            .driver
+            .update(|session, now| session.send_with_start_time(now, symbol, action, start_time))?;
+        let is_outcome = |event: &SessionEvent| event.get_resolved_request_id() == Some(request_id);
+        match self.driver.wait_for_event(timeout, is_outcome) {
+            Ok(Some(SessionEvent::Report { report, .. })) => Ok(Outcome::Report(report)),
+            Ok(Some(SessionEvent::Invalid { reason, .. })) => Ok(Outcome::Invalid(reason)),
+            Ok(Some(SessionEvent::Refused { reason, retry_after, .. })) => {
+                Ok(Outcome::Refused { reason, retry_after })
+            }
+            Ok(Some(SessionEvent::Voided { .. })) => Ok(Outcome::Voided),
+            Ok(Some(event)) => unreachable!("{event:?} resolves request {request_id}"),
+            result => {
+                self.in_doubt_ids.insert(request_id);
+                Err(ClientError::InDoubt { request_id, cause: result.err().map(Box::new) })
+            }
         }
     }
 
@@ -252,58 +275,9 @@ impl Client {
         self.driver.poll_while(timeout, |session, _| !session.is_logged_in())
     }
 
-    /// Waits for a login, and for the replay of `partition` if there is one.
-    fn wait_until_ready(
-        &mut self,
-        timeout: Duration,
-        partition: Option<PartitionId>,
-    ) -> Result<(), ClientError> {
-        let is_ready = |session: &SessionState| {
-            session.is_logged_in() && partition.is_none_or(|id| session.is_partition_replayed(id))
-        };
-        let result = self.driver.wait_until(timeout, |state, _| is_ready(state).then_some(()))?;
-        let awaited = if self.get_state().is_logged_in() { "end of the replay" } else { "login" };
-        result.ok_or_else(|| self.driver.create_timeout_error(awaited, timeout))
-    }
-
-    fn submit_once(
-        &mut self,
-        symbol: Symbol,
-        action: Action,
-        start_time: u64,
-        timeout: Duration,
-        awaited_partition: Option<PartitionId>,
-    ) -> Result<Outcome, ClientError> {
-        // The connection may have ended since the last call.
-        self.driver.poll(Duration::ZERO)?;
-        let expiry = self.get_state().compute_expiry(start_time, &action);
-        let get_remaining_lifetime = |client: &Self| {
-            let now = client.driver.poller.get_time();
-            expiry.map_or(Duration::MAX, |time| Duration::from_nanos(time.saturating_sub(now)))
-        };
-        match self.wait_until_ready(timeout.min(get_remaining_lifetime(self)), awaited_partition) {
-            Err(ClientError::Timeout { .. }) if get_remaining_lifetime(self).is_zero() => {
-                let reason = RefuseReason::Unavailable;
-                return Ok(Outcome::Refused { reason, retry_after: RETRY_INTERVAL });
-            }
-            result => result?,
-        }
-        let SentRequest { request_id, .. } = self
-            .driver
-            .update(|session, now| session.send_with_start_time(now, symbol, action, start_time))?;
-        let is_outcome = |event: &SessionEvent| event.get_resolved_request_id() == Some(request_id);
-        match self.driver.wait_for_event(timeout, is_outcome) {
-            Ok(Some(SessionEvent::Report { report, .. })) => Ok(Outcome::Report(report)),
-            Ok(Some(SessionEvent::Invalid { reason, .. })) => Ok(Outcome::Invalid(reason)),
-            Ok(Some(SessionEvent::Refused { reason, retry_after, .. })) => {
-                Ok(Outcome::Refused { reason, retry_after })
-            }
-            Ok(Some(SessionEvent::Voided { .. })) => Ok(Outcome::Voided),
-            Ok(Some(event)) => unreachable!("{event:?} resolves request {request_id}"),
-            result => {
-                self.in_doubt_ids.insert(request_id);
-                Err(ClientError::InDoubt { request_id, cause: result.err().map(Box::new) })
-            }
-        }
+    fn wait_for_login(&mut self, timeout: Duration) -> Result<(), ClientError> {
+        let result =
+            self.driver.wait_until(timeout, |state, _| state.is_logged_in().then_some(()))?;
+        result.ok_or_else(|| self.driver.create_timeout_error("login", timeout))
     }
 }

@@ -1,7 +1,7 @@
 //! Requests that wait while their session changes gateways. None of them has been sent.
 
 use super::SessionEvent;
-use lotus_types::{PartitionId, RefuseReason, Request};
+use lotus_types::{PartitionId, RefuseReason, Request, RequestId};
 use std::time::Duration;
 
 /// The `retry_after` of a request that the library refuses.
@@ -27,6 +27,10 @@ pub(super) struct HeldRequests {
 impl HeldRequests {
     pub fn get_count(&self) -> usize {
         self.requests.len()
+    }
+
+    pub fn get_first_id(&self) -> Option<RequestId> {
+        self.requests.first().map(|held| held.request.request_id)
     }
 
     pub fn get_deadline(&self) -> Option<u64> {

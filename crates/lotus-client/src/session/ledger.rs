@@ -10,7 +10,7 @@ use super::{
 };
 use crate::DisconnectReason;
 use lotus_protocol::{MAX_PARTITION_COUNT, PartitionPosition, ServerMessage};
-use lotus_types::{Action, PartitionId, Report, Request, RequestId, Symbol};
+use lotus_types::{PartitionId, Report, RequestId, Symbol};
 use std::time::Duration;
 
 #[derive(Debug)]
@@ -21,10 +21,9 @@ pub(super) struct Ledger {
     pub has_attached: bool,
     /// Whether the current login has had its `ReplayComplete`, for each of the venue's partitions.
     is_replayed: Vec<bool>,
-    has_sent_replace: bool,
-    /// The first and last id of each run of assigned ones. Only another client of the session, to
-    /// which the remaining ids belong, ends a run.
-    assigned_ids: Vec<(RequestId, RequestId)>,
+    /// What the first login was issued. This instance has assigned every id from it up to
+    /// `position.last_request_id`, and no other client has any of them.
+    first_request_id: Option<RequestId>,
 }
 
 impl Ledger {
@@ -39,8 +38,7 @@ impl Ledger {
             outstanding: OutstandingRequests::default(),
             has_attached: false,
             is_replayed: Vec::new(),
-            has_sent_replace: false,
-            assigned_ids: Vec::new(),
+            first_request_id: None,
         }
     }
 
@@ -61,14 +59,20 @@ impl Ledger {
     }
 
     /// Starts a login at a venue with `partition_count` partitions. Returns `false` if that is
-    /// invalid or differs from the count that the position was recorded with.
-    pub fn begin_login(&mut self, partition_count: u16) -> bool {
+    /// invalid or differs from the count that the position was recorded with, or if
+    /// `first_request_id` is 0.
+    pub fn begin_login(&mut self, partition_count: u16, first_request_id: RequestId) -> bool {
         let numbers = &mut self.position.last_report_numbers;
         let is_valid = (1..=MAX_PARTITION_COUNT).contains(&partition_count)
+            && first_request_id.0 > 0
             && (numbers.is_empty() || numbers.len() == usize::from(partition_count));
         if is_valid {
             numbers.resize(partition_count.into(), 0);
             self.is_replayed = vec![false; partition_count.into()];
+            if self.first_request_id.is_none() {
+                self.first_request_id = Some(first_request_id);
+                self.position.last_request_id = RequestId(first_request_id.0 - 1);
+            }
         }
         is_valid
     }
@@ -81,22 +85,15 @@ impl Ledger {
         self.is_replayed.get(usize::from(partition.0)) == Some(&true)
     }
 
-    /// Assigns the next request id, unless none is left.
-    pub fn assign_request_id(&mut self, symbol: Symbol) -> Option<(RequestId, PartitionId)> {
-        let request_id = RequestId(self.position.last_request_id.0.checked_add(1)?);
-        let partition = self.get_partition(symbol);
-        self.position.last_request_id = request_id;
-        match self.assigned_ids.last_mut() {
-            Some((_, last_id)) if last_id.0 + 1 == request_id.0 => *last_id = request_id,
-            _ => self.assigned_ids.push((request_id, request_id)),
-        }
-        Some((request_id, partition))
+    /// Returns the id of the next request, unless none was issued yet or none is left.
+    pub fn get_next_request_id(&self) -> Option<RequestId> {
+        self.first_request_id.and(self.position.last_request_id.0.checked_add(1).map(RequestId))
     }
 
-    /// Records a request that is sent on the current connection.
-    pub fn add_request(&mut self, request: Request, partition: PartitionId) {
-        self.has_sent_replace |= matches!(request.action, Action::Replace { .. });
-        self.outstanding.push(request, partition);
+    /// Assigns the next request id, unless none is left.
+    pub fn assign_request_id(&mut self, symbol: Symbol) -> Option<(RequestId, PartitionId)> {
+        self.position.last_request_id = self.get_next_request_id()?;
+        Some((self.position.last_request_id, self.get_partition(symbol)))
     }
 
     /// Handles a report, a `ReplayComplete` or an unnumbered response.
@@ -135,11 +132,9 @@ impl Ledger {
             ServerMessage::Report(report) => {
                 return self.handle_report(report, message.get_name(), events);
             }
-            ServerMessage::ReplayComplete { partition, last_report_number, highest_request_id }
+            ServerMessage::ReplayComplete { partition, last_report_number, .. }
                 if self.is_replayed.get(usize::from(partition.0)) == Some(&false) =>
             {
-                self.position.last_request_id =
-                    self.position.last_request_id.max(highest_request_id);
                 return self.complete_replay(partition, last_report_number, events);
             }
             ServerMessage::ReportsExpired { partition, last_report_number }
@@ -189,14 +184,10 @@ impl Ledger {
 
         let mut is_outcome = false;
         if let Some(request_id) = report.kind.get_request_id() {
-            // A report that precedes `ReplayComplete` is older than this connection. If it has the
-            // id of a request of this connection, an earlier client used that id too. Another client
-            // can also have used the id of a lost request between any two connections.
+            // A report that precedes `ReplayComplete` is older than this connection.
             let is_replayed = self.is_replayed[usize::from(partition.0)];
             let is_match = |entry: &Entry| {
-                entry.partition == partition
-                    && (is_replayed || entry.status == Status::InDoubt)
-                    && (is_replayed || entry.may_have_outcome(&report, self.has_sent_replace))
+                entry.partition == partition && (is_replayed || entry.status == Status::InDoubt)
             };
             is_outcome = self.outstanding.update(request_id, Status::Resolved, is_match).is_some();
             if !is_outcome && (is_replayed || self.has_outcome(request_id)) {
@@ -209,7 +200,8 @@ impl Ledger {
     }
 
     fn has_outcome(&self, request_id: RequestId) -> bool {
-        self.assigned_ids.iter().any(|&(first, last)| (first..=last).contains(&request_id))
+        self.first_request_id
+            .is_some_and(|first| (first..=self.position.last_request_id).contains(&request_id))
             && !self.outstanding.contains(request_id)
     }
 

@@ -34,6 +34,7 @@ impl SessionState {
             // An invalid period must stay invalid, so that the venue refuses it.
             disconnect_grace_period_ms: (self.options.disconnect_grace_period)
                 .map_or(0, |period| period.as_millis().clamp(1, u32::MAX.into()) as u32),
+            next_request_id: self.held.get_first_id().or(self.ledger.get_next_request_id()),
             partitions: self.ledger.list_positions(),
         };
         self.commands.send(connection, &login);
@@ -60,12 +61,13 @@ impl SessionState {
             gateway_time,
             order_deadline_ns,
             heartbeat_interval_ms,
-            ..
+            first_request_id,
         } = message
         else {
             return false;
         };
-        if heartbeat_interval_ms == 0 || !self.ledger.begin_login(partition_count) {
+        if heartbeat_interval_ms == 0 || !self.ledger.begin_login(partition_count, first_request_id)
+        {
             return false;
         }
         let order_deadline = Duration::from_nanos(order_deadline_ns);

@@ -83,10 +83,8 @@ impl SessionState {
     /// Creates a stopped session; [`connect`](Self::connect) starts it. `wall_time` is the Unix
     /// time at `now`.
     ///
-    /// Without a saved `position`, all the session's reports are replayed. Request ids start above
-    /// the Unix time in microseconds, and above those of any earlier run of this library. They
-    /// rise above each `highest_request_id` that the venue reports, so if an earlier client used
-    /// higher ones, only requests sent before `ReplayComplete` can be invalid for that reason.
+    /// Without a saved `position`, all the session's reports are replayed. Request ids start at the
+    /// random value that the first login is issued, and are consecutive across reconnections.
     ///
     /// # Panics
     ///
@@ -98,11 +96,9 @@ impl SessionState {
         wall_time: Timestamp,
     ) -> Self {
         let random = Pcg32::seed_from_u64(options.seed);
-        let mut position = position.unwrap_or_default();
-        position.skip_unsaved_request_ids(wall_time.0 / 1000);
         Self {
             phase: Phase::Stopped,
-            ledger: Ledger::new(position),
+            ledger: Ledger::new(position.unwrap_or_default()),
             commands: CommandQueue::default(),
             backoff: Backoff::default(),
             remaining_failover_count: 0,
@@ -121,6 +117,11 @@ impl SessionState {
             random,
             options,
         }
+    }
+
+    /// Returns the options that the session was created with.
+    pub fn get_options(&self) -> &SessionOptions {
+        &self.options
     }
 
     /// Returns what the session knows about the gateways.

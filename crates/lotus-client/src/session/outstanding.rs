@@ -4,7 +4,7 @@
 //! front or tombstones outnumber the rest, so every operation on one request is O(1) amortized
 //! while ids are consecutive and O(log n) otherwise.
 
-use lotus_types::{Action, PartitionId, Report, ReportKind, Request, RequestId, Symbol};
+use lotus_types::{PartitionId, RequestId};
 use std::collections::VecDeque;
 
 /// Tombstones that are always tolerated, to keep compaction rare.
@@ -26,45 +26,6 @@ pub(super) struct Entry {
     pub request_id: RequestId,
     pub partition: PartitionId,
     pub status: Status,
-    symbol: Symbol,
-    action: Action,
-}
-
-impl Entry {
-    /// Returns false if the content of `report` shows that it answers another request. After
-    /// `has_sent_replace`, a cancel or status request can be answered under an earlier order id.
-    pub fn may_have_outcome(&self, report: &Report, has_sent_replace: bool) -> bool {
-        use lotus_types::ProtectionAction::{KillSwitch, MassCancel, MassStatus, OrderStatus};
-        let named_id = self.action.get_order_id();
-        let is_match = match (self.action, report.kind) {
-            (
-                Action::Protection(MassCancel { .. } | KillSwitch { .. }),
-                ReportKind::MassCanceled { .. },
-            )
-            | (Action::Protection(MassStatus { .. }), ReportKind::OrderStatus { .. }) => {
-                return true;
-            }
-            (
-                Action::Cancel { .. },
-                ReportKind::Canceled { order_id, .. } | ReportKind::Rejected { order_id, .. },
-            )
-            | (
-                Action::Protection(OrderStatus { .. }),
-                ReportKind::OrderStatus { order_id, .. } | ReportKind::Rejected { order_id, .. },
-            ) => order_id == named_id || has_sent_replace,
-            (
-                Action::Replace { new_order_id, .. },
-                ReportKind::Replaced { order_id, .. } | ReportKind::Canceled { order_id, .. },
-            ) => [named_id, new_order_id].contains(&order_id),
-            (Action::Protection(_), ReportKind::Rejected { order_id, .. }) => {
-                return order_id == named_id;
-            }
-            (Action::New { .. }, ReportKind::Accepted { order_id, .. })
-            | (_, ReportKind::Rejected { order_id, .. }) => order_id == named_id,
-            _ => false,
-        };
-        is_match && report.symbol == self.symbol
-    }
 }
 
 #[derive(Debug, Default)]
@@ -90,18 +51,8 @@ impl OutstandingRequests {
     }
 
     /// Adds a request whose id is above all earlier ones.
-    pub fn push(
-        &mut self,
-        Request { request_id, symbol, action }: Request,
-        partition: PartitionId,
-    ) {
-        self.entries.push_back(Entry {
-            request_id,
-            partition,
-            status: Status::Sent,
-            symbol,
-            action,
-        });
+    pub fn push(&mut self, request_id: RequestId, partition: PartitionId) {
+        self.entries.push_back(Entry { request_id, partition, status: Status::Sent });
         self.unresolved_count += 1;
     }
 
@@ -185,14 +136,10 @@ mod tests {
     #[test]
     fn bounds_memory_when_the_oldest_request_stays_pending() {
         let mut requests = OutstandingRequests::default();
-        let action =
-            Action::Cancel { order_id: lotus_types::OrderId(1), side: lotus_types::Side::Buy };
-        let create_request =
-            |request_id| Request { request_id, symbol: "A".parse().unwrap(), action };
-        requests.push(create_request(RequestId(1)), PartitionId(0));
+        requests.push(RequestId(1), PartitionId(0));
         requests.update(RequestId(1), Status::Pending, |_| true).unwrap();
         for id in (2..10_000).map(RequestId) {
-            requests.push(create_request(id), PartitionId(1));
+            requests.push(id, PartitionId(1));
             assert_eq!(requests.find_oldest_sent(), Some(id));
             assert_eq!(requests.update(id, Status::Resolved, |_| true), Some(PartitionId(1)));
             assert_eq!(requests.update(id, Status::Resolved, |_| true), None);

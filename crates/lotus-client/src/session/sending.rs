@@ -98,7 +98,7 @@ impl SessionState {
         let Phase::LoggedIn { connection, liveness, .. } = &mut self.phase else {
             unreachable!("request {} is written without a login", request.request_id);
         };
-        self.ledger.add_request(request, partition);
+        self.ledger.outstanding.push(request.request_id, partition);
         let message = ClientMessage::Request { request, expiry: expiry.unwrap_or(0) };
         self.commands.send(*connection, &message);
         liveness.record_request(now, request.request_id);

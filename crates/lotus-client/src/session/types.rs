@@ -85,25 +85,10 @@ pub enum OrderLifetime {
 pub struct SessionPosition {
     /// Epoch of the latest login.
     pub login_epoch: u64,
-    /// The next request takes a higher id.
+    /// The id of the latest request, for information. Another process is issued new ids.
     pub last_request_id: RequestId,
     /// Number of the last report passed on, indexed by partition.
     pub last_report_numbers: Vec<u64>,
-}
-
-impl SessionPosition {
-    /// Skips the ids that a process can have used after it saved this position, because their
-    /// replayed reports would be taken for outcomes. It has sent less than one request per
-    /// microsecond since the login at `login_epoch`.
-    pub(super) fn skip_unsaved_request_ids(&mut self, wall_time_us: u64) {
-        let RequestId(saved_id) = self.last_request_id;
-        self.last_request_id = RequestId(match saved_id <= wall_time_us {
-            true => wall_time_us,
-            false => {
-                saved_id.checked_add(wall_time_us.abs_diff(self.login_epoch)).unwrap_or(saved_id)
-            }
-        });
-    }
 }
 
 /// A request that was queued for sending. Exactly one outcome event follows.
@@ -130,7 +115,7 @@ pub enum SendError {
     /// See [`SessionOptions::max_outstanding_count`].
     #[error("{0} requests have no outcome yet, which is max_outstanding_count")]
     TooManyOutstanding(usize),
-    /// An earlier client of the session used the highest possible id.
+    /// The session was issued ids up to the highest possible one, which no correct venue does.
     #[error("the session has used request id 18446744073709551615")]
     RequestIdsExhausted,
     /// Only a [`FixSessionState`](crate::FixSessionState) returns this.

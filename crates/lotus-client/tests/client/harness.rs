@@ -43,11 +43,11 @@ pub fn create_login_accepted_with_deadline(gateway_time: u64, deadline_ns: u64) 
     }
 }
 
-pub fn create_replay_complete(partition: u16, last_number: u64, highest_id: u64) -> ServerMessage {
+pub fn create_replay_complete(partition: u16, last_number: u64) -> ServerMessage {
     ServerMessage::ReplayComplete {
         partition: PartitionId(partition),
         last_report_number: last_number,
-        highest_request_id: RequestId(highest_id),
+        reserved: 0,
     }
 }
 
@@ -170,7 +170,7 @@ impl Harness<SessionState> {
         let position = Some(SessionPosition::default());
         let mut harness = Self::start_session(create_session_options(), position);
         harness.deliver(create_login_accepted(0));
-        (0..PARTITION_COUNT).for_each(|index| harness.deliver(create_replay_complete(index, 0, 0)));
+        (0..PARTITION_COUNT).for_each(|index| harness.deliver(create_replay_complete(index, 0)));
         assert!(harness.machine.is_replay_complete());
         harness.take_events();
         harness.take_messages();

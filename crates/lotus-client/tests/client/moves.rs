@@ -22,7 +22,7 @@ fn suspect_gateway() -> [Session; 2] {
     detector.send_order(0);
     detector.advance_time(16 * MILLISECOND);
     detector.deliver(create_login_accepted(0));
-    detector.deliver(create_replay_complete(0, 0, 0));
+    detector.deliver(create_replay_complete(0, 0));
     idle.advance_time(16 * MILLISECOND);
     assert_eq!(idle.events, []);
     [detector, idle]

@@ -19,7 +19,7 @@ fn resolves_in_doubt_requests_by_replay_or_voids_them() {
 
     let (partition, report) = (PartitionId(0), create_report(0, 1, journaled));
     harness.deliver(ServerMessage::Report(report));
-    harness.deliver(create_replay_complete(0, 1, journaled.0));
+    harness.deliver(create_replay_complete(0, 1));
 
     let expected = [
         SessionEvent::Report { partition, report, is_outcome: true },
@@ -27,7 +27,7 @@ fn resolves_in_doubt_requests_by_replay_or_voids_them() {
         SessionEvent::ReplayComplete(partition),
     ];
     assert_eq!(harness.take_events(), expected);
-    harness.deliver(create_replay_complete(1, 0, 0));
+    harness.deliver(create_replay_complete(1, 0));
     assert_eq!(harness.take_events()[0].get_resolved_request_id(), Some(other));
     assert_eq!(harness.machine.get_outstanding_count(), 1);
 }
@@ -41,7 +41,7 @@ fn voids_nothing_when_replay_complete_reveals_a_gap() {
     harness.deliver(create_login_accepted(0));
     harness.take_events();
 
-    harness.deliver(create_replay_complete(0, 1, 1));
+    harness.deliver(create_replay_complete(0, 1));
 
     assert!(matches!(
         harness.take_events()[..],
@@ -64,7 +64,7 @@ fn continues_after_expired_reports_unless_they_may_answer_a_request_in_doubt() {
 
     let (partition, last_report_number) = (PartitionId(0), 7);
     harness.deliver(ServerMessage::ReportsExpired { partition, last_report_number });
-    harness.deliver(create_replay_complete(0, 7, 0));
+    harness.deliver(create_replay_complete(0, 7));
     let expired = SessionEvent::ReportsExpired { partition, last_report_number };
     assert_eq!(harness.take_events(), [expired, SessionEvent::ReplayComplete(partition)]);
 
@@ -131,16 +131,30 @@ fn replay_report(harness: &mut Harness<SessionState>, report: Report) -> Vec<Ses
     harness.take_events()
 }
 
+/// Starts a process whose clock shows `WALL_TIME`, and issues it the ids from `first_id`.
+fn start_process(position: Option<SessionPosition>, first_id: u64) -> Harness<SessionState> {
+    let mut harness = Harness::start_session(create_session_options(), position);
+    assert!(matches!(harness.wait_for_login(), ClientMessage::Login { next_request_id: None, .. }));
+    let mut accepted = create_login_accepted(0);
+    let ServerMessage::LoginAccepted { first_request_id, .. } = &mut accepted else { panic!() };
+    *first_request_id = RequestId(first_id);
+    harness.deliver(accepted);
+    harness
+}
+
 #[test]
 fn takes_no_report_of_a_client_between_two_connections_as_an_outcome_or_anomaly() {
-    for id_distance in [0, 1] {
-        let mut harness = Harness::log_in();
-        let cancel = Action::Cancel { order_id: OrderId(2), side: Side::Buy };
-        let SentRequest { partition, request_id, .. } = harness.send_action(0, cancel);
-        let report = create_report(0, 1, RequestId(request_id.0 + id_distance));
+    for other_first_id in [1 << 54, 1 << 56] {
+        let mut harness = start_process(None, 1 << 55);
+        let position = Some(harness.machine.get_position().clone());
+        let refused_id = harness.send_order(0).request_id;
+        harness.deliver(create_refused(refused_id));
+        let SentRequest { partition, request_id, .. } = harness.send_order(0);
+        let other_id = start_process(position, other_first_id).send_order(0).request_id;
+        let report = create_report(0, 1, other_id);
 
         let events = replay_report(&mut harness, report);
-        harness.deliver(create_replay_complete(0, 1, request_id.0 + id_distance));
+        harness.deliver(create_replay_complete(0, 1));
 
         assert_eq!(events, [SessionEvent::Report { partition, report, is_outcome: false }]);
         assert_eq!(harness.take_events()[0], SessionEvent::Voided { partition, request_id });
@@ -159,19 +173,6 @@ fn surfaces_a_replayed_report_of_a_refused_request_as_an_anomaly() {
 }
 
 #[test]
-#[should_panic(expected = "UnexpectedResponse")]
-fn known_issue_reused_refused_id_is_anomaly() {
-    let mut harness = Harness::log_in();
-    let cancel = Action::Cancel { order_id: OrderId(2), side: Side::Buy };
-    let request_id = harness.send_action(0, cancel).request_id;
-    harness.deliver(create_refused(request_id));
-
-    let events = replay_report(&mut harness, create_report(0, 1, request_id));
-
-    assert!(matches!(events[..], [SessionEvent::Report { is_outcome: false, .. }]), "{events:?}");
-}
-
-#[test]
 fn does_not_take_an_earlier_clients_report_as_an_outcome() {
     let position = Some(SessionPosition::default());
     let mut harness = Harness::start_session(create_session_options(), position);
@@ -179,20 +180,28 @@ fn does_not_take_an_earlier_clients_report_as_an_outcome() {
     let request_id = harness.send_order(0).request_id;
 
     harness.deliver(ServerMessage::Report(create_report(0, 1, request_id)));
-    harness.deliver(create_replay_complete(0, 1, request_id.0));
+    harness.deliver(create_replay_complete(0, 1));
 
     assert!(harness.events.iter().all(|event| event.get_resolved_request_id().is_none()));
     assert_eq!(harness.machine.get_outstanding_count(), 1);
 }
 
 #[test]
-fn picks_request_ids_above_the_clock_and_the_venues_highest_without_saved_state() {
-    let mut harness = Harness::start_session(create_session_options(), None);
-    harness.deliver(create_login_accepted(0));
-    assert!(harness.send_order(0).request_id.0 > WALL_TIME.0 / 1000);
+fn continues_its_issued_request_ids_at_the_first_held_request() {
+    let mut harness = start_process(None, 1 << 55);
+    assert_eq!(harness.send_order(0).request_id, RequestId(1 << 55));
+    harness.close();
+    let held_ids = [0, 1].map(|partition| harness.send_order(partition).request_id);
 
-    harness.deliver(create_replay_complete(1, 0, u64::MAX - 1));
+    let ClientMessage::Login { next_request_id, .. } = harness.wait_for_login() else { panic!() };
 
+    assert_eq!(held_ids.map(|id| id.0 - (1 << 55)), [1, 2]);
+    assert_eq!(next_request_id, Some(held_ids[0]));
+}
+
+#[test]
+fn fails_to_send_after_the_highest_possible_request_id() {
+    let mut harness = start_process(None, u64::MAX);
     assert_eq!(harness.send_order(0).request_id, RequestId(u64::MAX));
     assert_eq!(harness.machine.send(0, get_symbol(0), ORDER), Err(SendError::RequestIdsExhausted));
 }
@@ -213,23 +222,6 @@ fn continues_from_a_saved_position() {
     let partition = PartitionId(1);
     let expected = PartitionPosition { partition, last_report_number: 1, is_urgent: false };
     assert_eq!(partitions, [expected]);
-    second.deliver(create_login_accepted(0));
-    assert_eq!(second.send_order(0).request_id.0, request_id.0 + 1);
-}
-
-#[test]
-fn takes_no_report_from_after_a_saved_position_as_an_outcome() {
-    restart_from_saved_position(Timestamp(WALL_TIME.0 + MILLISECOND), ORDER);
-}
-
-#[test]
-fn takes_no_report_of_another_order_as_an_outcome_after_a_clock_step() {
-    let mass_cancel = ProtectionAction::MassCancel { scope: CancelScope::Session, side: None };
-    restart_from_saved_position(WALL_TIME, Action::Protection(mass_cancel));
-    restart_from_saved_position(
-        WALL_TIME,
-        Action::Cancel { order_id: OrderId(2), side: Side::Buy },
-    );
 }
 
 #[test]
@@ -250,35 +242,21 @@ fn takes_a_report_under_an_earlier_id_as_the_outcome_of_a_cancel_behind_a_replac
     assert_eq!(harness.take_events()[0].get_resolved_request_id(), Some(cancel.request_id));
 }
 
-/// The clock has gone back to the time at which the first process started, and both send `ORDER`.
+/// Both processes start at the same wall time, as after a clock step, and send the same order.
 #[test]
-#[should_panic(expected = "the request was not voided")]
-fn known_issue_clock_step_repeats_request_id() {
-    restart_from_saved_position(WALL_TIME, ORDER);
-}
-
-/// Starts a second process at `wall_time`, whose first request has `action` and is lost.
-fn restart_from_saved_position(wall_time: Timestamp, action: Action) {
-    for highest_id in [0, WALL_TIME.0] {
-        let mut first = Harness::start_session(create_session_options(), None);
-        first.deliver(create_login_accepted(0));
-        first.deliver(create_replay_complete(0, 0, highest_id));
+fn takes_no_report_from_after_a_saved_position_as_an_outcome() {
+    for second_first_id in [1 << 54, 1 << 56] {
+        let mut first = start_process(None, 1 << 55);
         let position = Some(first.machine.get_position().clone());
         let unsaved_id = first.send_order(0).request_id;
-        let mut session = SessionState::new(create_session_options(), position, 0, wall_time);
-        session.connect(0);
-        let mut second = Harness::new(session);
-        second.deliver(create_login_accepted(0));
-        let SentRequest { partition, request_id, .. } = second.send_action(0, action);
+        let mut second = start_process(position, second_first_id);
+        let SentRequest { partition, request_id, .. } = second.send_order(0);
 
-        second.close();
-        second.wait_for_login();
-        second.deliver(create_login_accepted(0));
-        second.deliver(ServerMessage::Report(create_report(0, 1, unsaved_id)));
-        second.deliver(create_replay_complete(0, 1, unsaved_id.0));
+        replay_report(&mut second, create_report(0, 1, unsaved_id));
+        second.deliver(create_replay_complete(0, 1));
 
-        let voided = SessionEvent::Voided { partition, request_id };
-        assert!(second.events.contains(&voided), "the request was not voided");
+        assert_eq!(request_id, RequestId(second_first_id));
+        assert_eq!(second.take_events()[0], SessionEvent::Voided { partition, request_id });
     }
 }
 
@@ -319,7 +297,7 @@ impl Venue {
         for &report in &journal[last_number as usize..] {
             harness.deliver(ServerMessage::Report(report));
         }
-        harness.deliver(create_replay_complete(partition, journal.len() as u64, 0));
+        harness.deliver(create_replay_complete(partition, journal.len() as u64));
     }
 
     fn record_request(&mut self, partition: u16, request_id: RequestId) -> Report {

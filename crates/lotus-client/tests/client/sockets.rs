@@ -158,20 +158,16 @@ fn connects_after_a_slow_login_without_waiting_for_the_heartbeat_interval() {
 }
 
 #[test]
-fn submits_again_above_the_request_ids_of_an_earlier_client() {
-    const HIGHEST_ID: u64 = 1 << 62;
-    let gateway = start_gateway(1, |message| match get_request_id(&message) {
-        request_id if request_id.0 <= HIGHEST_ID => vec![
-            create_replay_complete(0, 0, HIGHEST_ID),
-            ServerMessage::Invalid { request_id, reason: RejectReason::DuplicateRequestId },
-        ],
-        request_id => vec![ServerMessage::Report(create_report(0, 1, request_id))],
+fn returns_the_outcome_of_a_submitted_request_and_queues_the_other_events() {
+    let gateway = start_gateway(1, |message| {
+        let report = create_report(0, 1, get_request_id(&message));
+        vec![create_replay_complete(0, 0), ServerMessage::Report(report)]
     });
     let mut client = Client::connect(create_options(&[gateway]), None, TIMEOUT).unwrap();
 
     let outcome = client.submit(get_symbol(0), ORDER, TIMEOUT).unwrap();
 
-    assert_eq!(outcome, Outcome::Report(create_report(0, 1, RequestId(HIGHEST_ID + 1))));
+    assert_eq!(outcome, Outcome::Report(create_report(0, 1, RequestId(1))));
     let (events, position) = client.log_out().unwrap();
     assert!(matches!(events[..], [SessionEvent::LoggedIn { .. }, SessionEvent::ReplayComplete(_)]));
     assert_eq!(position.last_report_numbers, [1, 0]);
@@ -182,7 +178,7 @@ fn awaits_the_outcomes_of_sent_requests_before_a_logout() {
     // Only the replay of the second gateway resolves the request.
     let gateways = [
         start_gateway(1, |_| vec![create_logout(LogoutReason::Move, 0)]),
-        start_scripted_gateway(60_000, vec![create_replay_complete(0, 0, 0)], |stream| {
+        start_scripted_gateway(60_000, vec![create_replay_complete(0, 0)], |stream| {
             let _ = serve_connection(stream, |_| Vec::new());
         }),
     ];
@@ -355,7 +351,7 @@ fn moves_the_idle_sessions_of_a_poller_after_one_session_has_found_their_gateway
             first_request_id: RequestId(1),
         }
         .encode(&mut output);
-        create_replay_complete(0, 0, 0).encode(&mut output);
+        create_replay_complete(0, 0).encode(&mut output);
         thread::spawn(move || {
             for stream in listener.incoming().take(SESSION_COUNT) {
                 let (mut stream, output) = (stream.unwrap(), output.clone());
@@ -452,35 +448,6 @@ fn read_message(stream: &mut TcpStream) -> Option<ClientMessage> {
             return Some(message);
         }
     }
-}
-
-#[test]
-fn submits_again_only_after_the_replay_has_revealed_the_highest_request_id() {
-    const HIGHEST_ID: u64 = 1 << 62;
-    let gateway = start_scripted_gateway(10_000, Vec::new(), |stream| {
-        let mut replay_stream = stream.try_clone().ok();
-        let _ = serve_connection(stream, |message| {
-            if let Some(mut stream) = replay_stream.take() {
-                thread::spawn(move || {
-                    thread::sleep(Duration::from_millis(200));
-                    stream.write_all(&create_replay_complete(0, 0, HIGHEST_ID).encode_frame())
-                });
-            }
-            let request_id = get_request_id(&message);
-            vec![match request_id.0 <= HIGHEST_ID {
-                true => {
-                    ServerMessage::Invalid { request_id, reason: RejectReason::DuplicateRequestId }
-                }
-                false => ServerMessage::Report(create_report(0, 1, request_id)),
-            }]
-        });
-    });
-    let mut client = Client::connect(create_options(&[gateway]), None, TIMEOUT).unwrap();
-    let cancel = Action::Cancel { order_id: OrderId(1), side: Side::Buy };
-
-    let outcome = client.submit(get_symbol(0), cancel, TIMEOUT).unwrap();
-
-    assert_eq!(outcome, Outcome::Report(create_report(0, 1, RequestId(HIGHEST_ID + 1))));
 }
 
 #[test]

@@ -65,9 +65,8 @@ pub struct SessionChecker {
     /// The old order id and the last login index of each replace, by its new order id.
     replaces: RecentMap<(u64, u32), 1024>,
     live_orders: HashSet<(Symbol, u64)>,
-    /// The highest id of a sequenced order, replace or mass cancel.
-    last_request_ids: HashMap<Symbol, u64>,
-    highest_request_id: u64,
+    /// The login index and id of the last sequenced order, replace or mass cancel.
+    last_request_ids: HashMap<Symbol, (u32, u64)>,
     last_timestamp: u64,
     /// Orders canceled by a mass cancel whose `MassCanceled` has yet to arrive.
     mass_canceled_count: u64,
@@ -128,12 +127,11 @@ impl SessionChecker {
                     self.refuse_request(time, request_id, reason, findings);
                 }
             }
-            SessionEvent::ReplayComplete { last_report_number, highest_request_id } => {
+            SessionEvent::ReplayComplete { last_report_number } => {
                 self.replay_end_time = time;
-                let expected = (self.get_highest_number(), self.highest_request_id);
-                let is_valid = take(&mut self.is_replaying)
-                    && last_report_number <= self.position.length
-                    && highest_request_id == self.highest_request_id;
+                let expected = self.get_highest_number();
+                let is_valid =
+                    take(&mut self.is_replaying) && last_report_number <= self.position.length;
                 findings.check_rule(Rule::ReportReplay, is_valid, || {
                     format!("session {session}: expected {expected:?} once, got {event:?}")
                 });
@@ -336,7 +334,6 @@ impl SessionChecker {
         use ReportBody::{Accepted, Canceled, MassCanceled, Rejected, Replaced};
         let (session, Request { id, symbol, action, .. }) = (self.session, entry.request);
         let describe = || format!("session {session}: {entry:?} got {report:?}");
-        self.highest_request_id = self.highest_request_id.max(id);
         let counter = match (action, report.body) {
             _ if ![symbol, Symbol::NONE].contains(&report.symbol) => {
                 return findings.add_violation(Rule::Outcome, describe());
@@ -387,8 +384,9 @@ impl SessionChecker {
             if entry.is_canceled {
                 findings.add_violation(Rule::Cancel, describe());
             }
-            let previous_id = self.last_request_ids.insert(symbol, id);
-            findings.check_rule(Rule::Ordering, previous_id < Some(id), describe);
+            let position = (entry.login_index, id);
+            let previous = self.last_request_ids.insert(symbol, position);
+            findings.check_rule(Rule::Ordering, previous < Some(position), describe);
         }
     }
 

@@ -70,6 +70,7 @@ impl NativeSession {
                 context.shared.order_deadline.store(frame.get_u64(8)?, SeqCst);
                 context.record_login(session, self.last_input_time, &self.login_positions);
                 self.workload.reset_schedule();
+                self.workload.restart_request_ids(frame.get_u64(26)?, self.positions.len());
             }
             _ if !self.is_logged_in() => return None,
             template::HEARTBEAT => {
@@ -84,12 +85,11 @@ impl NativeSession {
                 }) {
                     self.workload.handle_refusal(request.id);
                 }
-                let (last_report_number, highest_request_id) =
-                    (frame.get_u64(0)?, frame.get_u64(8)?);
+                let last_report_number = frame.get_u64(0)?;
                 context.record_event(
                     partition,
                     session,
-                    SessionEvent::ReplayComplete { last_report_number, highest_request_id },
+                    SessionEvent::ReplayComplete { last_report_number },
                 );
             }
             template::REFUSED => {
@@ -137,6 +137,8 @@ impl Protocol for NativeSession {
         block.push(has_cancel_on_disconnect(self.credentials.session).into());
         // `is_auxiliary` is false, and the grace period is the default.
         block.extend([0; 5]);
+        // Every login asks for new request ids.
+        block.extend([0; 8]);
         let mut group = [11, self.positions.len() as u16].map(u16::to_le_bytes).concat();
         for (partition, position) in self.login_positions.iter().enumerate() {
             let is_urgent = self

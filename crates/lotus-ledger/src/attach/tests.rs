@@ -58,19 +58,19 @@ impl Fixture {
         output
     }
 
-    /// Returns the initial report number, the initial request id and the last report number.
+    /// Returns the initial report number and the last report number.
     fn attach_login(
         &mut self,
         epoch: u64,
         last_report_number: u64,
-    ) -> Result<[u64; 3], AttachError> {
+    ) -> Result<[u64; 2], AttachError> {
         let (login, policy) = (create_login(epoch), DisconnectPolicy::KeepOrders);
         let attach = Attach { session: SESSION, firm: FIRM, login, policy, last_report_number };
         let reply = self.apply_command(Command::Attach(GATEWAY, attach.into())).reply.unwrap();
-        let Attached { initial_report_number, initial_request_id, last_report_number } =
+        let Attached { initial_report_number, last_report_number } =
             reply.get_outcome(login.token)?;
         assert_eq!(reply.exceptions.is_empty(), last_report_number == 0);
-        Ok([initial_report_number, initial_request_id.0, last_report_number])
+        Ok([initial_report_number, last_report_number])
     }
 
     /// Returns whether the request has a report.
@@ -93,7 +93,7 @@ impl Fixture {
 #[test]
 fn creates_the_record_at_the_first_request_of_the_attached_login() {
     let mut fixture = Fixture::new();
-    assert_eq!([1, 2].map(|epoch| fixture.attach_login(epoch, 0)), [Ok([0; 3]); 2]);
+    assert_eq!([1, 2].map(|epoch| fixture.attach_login(epoch, 0)), [Ok([0; 2]); 2]);
     assert_eq!(fixture.attach_login(1, 0), Err(AttachError::Superseded(create_login(2))));
     assert!(!fixture.send_request(1001, 1));
     assert!(fixture.0.ledger.sessions.get(SESSION).is_none());
@@ -104,17 +104,22 @@ fn creates_the_record_at_the_first_request_of_the_attached_login() {
 }
 
 #[test]
-fn repeats_the_initial_position_and_ignores_the_ids_up_to_it() {
-    let mut fixture = Fixture::new();
-    fixture.attach_login(1, 0).unwrap();
-    assert!(fixture.send_request(1001, 10));
-    assert_eq!(fixture.attach_login(1, 0), Ok([0, 0, 1]));
-    assert_eq!(fixture.attach_login(2, 0), Ok([1, 10, 1]));
+fn repeats_the_initial_position_and_ignores_earlier_ids_only_before_rules_4() {
+    for (start, accepts_earlier_id) in
+        [(Command::StartFormat3, false), (Command::SetRules(4), true)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.apply_command(start);
+        fixture.attach_login(1, 0).unwrap();
+        assert!(fixture.send_request(1001, 10));
+        assert_eq!(fixture.attach_login(1, 0), Ok([0, 1]));
+        assert_eq!(fixture.attach_login(2, 0), Ok([1, 1]));
 
-    let outcomes = [10, 13, 9, 11].map(|request_id| fixture.send_request(1002, request_id));
+        let outcomes = [10, 13, 9, 11].map(|request_id| fixture.send_request(1002, request_id));
 
-    assert_eq!(outcomes, [false, true, false, true]);
-    assert_eq!(fixture.attach_login(2, 0), Ok([1, 10, 3]));
+        assert_eq!(outcomes, [accepts_earlier_id, true, accepts_earlier_id, true]);
+        assert_eq!(fixture.attach_login(2, 0), Ok([1, if accepts_earlier_id { 5 } else { 3 }]));
+    }
 }
 
 #[test]
@@ -129,13 +134,13 @@ fn keeps_the_connection_when_a_login_claims_an_unknown_report() {
 
 #[test]
 fn restarts_exhausted_request_ids_at_the_next_login() {
-    for (request_id, expected) in [(u64::MAX, 0), (u64::MAX - 9, 0), (1 << 63, 1 << 63)] {
+    for (request_id, is_exhausted) in [(u64::MAX, true), (u64::MAX - 9, true), (1 << 63, false)] {
         let mut fixture = Fixture::new();
         fixture.attach_login(1, 0).unwrap();
         assert!(fixture.send_request(1001, request_id));
 
-        assert_eq!(fixture.attach_login(2, 0), Ok([1, expected, 1]));
-        assert_eq!(fixture.send_request(1002, 1), expected == 0);
+        assert_eq!(fixture.attach_login(2, 0), Ok([1, 1]));
+        assert_eq!(fixture.send_request(1002, 1), is_exhausted);
     }
 }
 

@@ -2,3 +2,4 @@
 
 pub(crate) mod offer_check;
 mod schedule;
+mod request_ids;

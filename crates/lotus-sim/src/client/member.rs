@@ -32,6 +32,9 @@ pub(crate) struct Member {
     next_burst_time: Option<u64>,
     /// The member does not run before this time.
     paused_until: u64,
+    /// Whether the member continues as a new process once it has every outcome.
+    is_restart_due: bool,
+    restart_count: u32,
     /// The last accepted order of each partition.
     last_accepted: Vec<Option<RequestId>>,
     /// Every report, in order of arrival.
@@ -60,6 +63,8 @@ impl Member {
             random,
             next_burst_time: None,
             paused_until: 0,
+            is_restart_due: false,
+            restart_count: 0,
             last_accepted: Vec::new(),
             reports: Vec::new(),
             send_times: BTreeMap::new(),
@@ -97,6 +102,18 @@ impl Member {
         state.connect(context.now);
         self.driver.machine = state;
         self.share_directory(&mut directory);
+    }
+
+    /// Continues a native session from its position, so that it is issued new request ids.
+    fn restart_process(&mut self, context: &mut ClientContext<'_>) {
+        self.is_restart_due = false;
+        let OrderSession::Native(state) = &self.driver.machine else { return };
+        self.restart_count += 1;
+        let (options, position) = (state.get_options().clone(), state.get_position().clone());
+        let wall_time = Timestamp(WALL_TIME_ORIGIN + context.now);
+        let state =
+            lotus_client::SessionState::new(options, Some(position), context.now, wall_time);
+        self.replace_session(OrderSession::Native(state), context);
     }
 
     /// Returns whether the member has every outcome and has completed every replay.
@@ -169,7 +186,7 @@ impl Member {
         let convert_time = |time| Timestamp(WALL_TIME_ORIGIN + time);
         let event = Recorded::Sent(SentRequest {
             request: Request { request_id: sent.request_id, symbol, action },
-            connection: sent.connection,
+            connection: sent.connection ^ self.restart_count.reverse_bits(),
             sent_at: convert_time(context.now),
             expiry: sent.latest_expiry.map(convert_time),
         });
@@ -185,6 +202,9 @@ impl Member {
         for event in self.driver.poll_events(context.network, now) {
             self.handle_event(event, context);
         }
+        if self.is_restart_due && self.next_burst_time.is_some() && self.is_idle() {
+            self.restart_process(context);
+        }
         if self.next_burst_time.is_some_and(|time| time <= now) {
             let request_count = self.random.draw_logarithmic(1..=self.options.max_burst_size);
             self.send_burst(request_count, context);
@@ -193,6 +213,7 @@ impl Member {
             {
                 let is_graceful = self.random.draw_chance(50);
                 self.reconnect(is_graceful, context);
+                self.is_restart_due = is_graceful;
             }
             // A short gap sends the next burst while this one is in flight.
             let max_gap = match self.random.draw_chance(30) {

@@ -167,7 +167,7 @@ fn executes_a_cancel_that_fills_a_gap_after_an_idle_period() {
 }
 
 #[test]
-fn keeps_the_label_of_a_held_order_whose_request_id_another_partition_replays() {
+fn keeps_the_label_of_an_order_that_is_held_during_a_replay_with_higher_request_ids() {
     run_scenario(|simulation| {
         let epoch = (WALL_TIME_ORIGIN + simulation.now) / 1000;
         let mut native =
@@ -175,7 +175,7 @@ fn keeps_the_label_of_a_held_order_whose_request_id_another_partition_replays() 
         // The last id of partition 0 follows that of `TARGET`, whose replay takes longer.
         for offset in 0..=1300 {
             let partition = if (300..1300).contains(&offset) { TARGET } else { 0 };
-            native.send_order(simulation, partition, (1 << 62) + offset);
+            native.send_order(simulation, partition, 1 + offset);
             native.receive_messages(simulation, MILLISECOND)?;
         }
         native.close(simulation);

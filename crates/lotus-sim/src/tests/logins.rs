@@ -23,6 +23,10 @@ pub(super) const PARTITION_COUNT: u16 = 9;
 pub(super) const GATEWAYS: [HostIndex; 2] = [9, 10];
 const SESSION: SessionId = SessionId(0);
 pub(super) const TARGET: u16 = 7;
+const BASE_EPOCH: u64 = (crate::clock::WALL_TIME_ORIGIN + 3600 * SECOND) / 1000;
+
+/// A script counts request ids from this one, and each of its logins continues them.
+pub(super) const BASE_REQUEST_ID: u64 = lotus_protocol::FIRST_REQUEST_ID_RANGE.start;
 
 /// One connection of `SESSION`.
 pub(super) struct Connection {
@@ -59,8 +63,18 @@ impl Connection {
         serial: u64,
         partitions: Vec<PartitionPosition>,
     ) -> Self {
-        let login_epoch = (crate::clock::WALL_TIME_ORIGIN + 3600 * SECOND) / 1000 + serial;
-        Self::log_in_as(simulation, SESSION, gateway, login_epoch, partitions)
+        Self::log_in_as(simulation, SESSION, gateway, BASE_EPOCH + serial, partitions)
+    }
+
+    /// `next_id` is the login's `next_request_id`.
+    pub fn log_in_at_id(
+        simulation: &mut Simulation,
+        gateway: HostIndex,
+        serial: u64,
+        next_id: Option<u64>,
+    ) -> Self {
+        let (epoch, next_id) = (BASE_EPOCH + serial, next_id.map(RequestId));
+        Self::send_login(simulation, SESSION, gateway, epoch, next_id, Vec::new())
     }
 
     pub fn log_in_as(
@@ -68,6 +82,18 @@ impl Connection {
         session: SessionId,
         gateway: HostIndex,
         login_epoch: u64,
+        partitions: Vec<PartitionPosition>,
+    ) -> Self {
+        let next_request_id = Some(RequestId(BASE_REQUEST_ID + 1));
+        Self::send_login(simulation, session, gateway, login_epoch, next_request_id, partitions)
+    }
+
+    pub fn send_login(
+        simulation: &mut Simulation,
+        session: SessionId,
+        gateway: HostIndex,
+        login_epoch: u64,
+        next_request_id: Option<RequestId>,
         partitions: Vec<PartitionPosition>,
     ) -> Self {
         let (host, address) =
@@ -82,6 +108,7 @@ impl Connection {
             cancel_on_disconnect: false,
             is_auxiliary: false,
             disconnect_grace_period_ms: 0,
+            next_request_id,
             partitions,
         };
         connection.send_message(simulation, &login);
@@ -114,7 +141,7 @@ impl Connection {
     ) {
         let mut bytes = Vec::new();
         for ((symbol, action), id) in requests.into_iter().zip(first_id..=u64::MAX) {
-            let request = Request { request_id: RequestId(id), symbol, action };
+            let request = Request { request_id: RequestId(BASE_REQUEST_ID + id), symbol, action };
             ClientMessage::Request { request, expiry: 0 }.encode(&mut bytes);
         }
         assert_eq!(simulation.network.send(self.endpoint, &bytes, simulation.now), bytes.len());
@@ -272,7 +299,8 @@ fn attaches_each_login_everywhere_and_declines_a_used_request_id() {
         first.close(simulation);
         simulation.run_for(ROUND_TRIP)?;
 
-        let mut second = Connection::log_in(simulation, GATEWAYS[1], 2);
+        let mut second =
+            Connection::log_in_at_id(simulation, GATEWAYS[1], 2, Some(BASE_REQUEST_ID + 6));
         second.send_order(simulation, TARGET, 5);
         let messages = second.receive_messages(simulation, 3 * ROUND_TRIP)?;
         assert!(messages.iter().any(|message| matches!(message, ServerMessage::Invalid { .. })));
@@ -325,15 +353,18 @@ fn repeats_a_first_order_with_its_attach_directly_after_a_fence() {
 
 /// Names the messages that concern `TARGET` or a request.
 pub(super) fn describe_messages(messages: &[ServerMessage]) -> Vec<String> {
+    let name_request = |name, id: RequestId| {
+        Some(format!("{name} {}", id.0.checked_sub(BASE_REQUEST_ID).unwrap_or(id.0)))
+    };
     let describe = |message: &ServerMessage| match *message {
-        ServerMessage::Report(report) => Some(format!("Report {}", report.kind.get_request_id()?)),
-        ServerMessage::Invalid { request_id, .. } => Some(format!("Invalid {request_id}")),
-        ServerMessage::Refused { request_id, .. } => Some(format!("Refused {request_id}")),
+        ServerMessage::Report(report) => name_request("Report", report.kind.get_request_id()?),
+        ServerMessage::Invalid { request_id, .. } => name_request("Invalid", request_id),
+        ServerMessage::Refused { request_id, .. } => name_request("Refused", request_id),
         ServerMessage::ReplayComplete {
             partition: PartitionId(TARGET),
             last_report_number,
-            highest_request_id,
-        } => Some(format!("ReplayComplete {last_report_number} {highest_request_id}")),
+            ..
+        } => Some(format!("ReplayComplete {last_report_number}")),
         ServerMessage::Logout { reason, .. } => Some(format!("{reason:?}")),
         _ => None,
     };
@@ -364,14 +395,16 @@ fn lose_an_attach(simulation: &mut Simulation, is_reply_lost: bool) -> Verdict {
     let links =
         if is_reply_lost { list_links(&leader, &GATEWAYS) } else { list_links(&GATEWAYS, &leader) };
     simulation.start_fault(&Fault::Cut { links });
-    let mut connection = Connection::log_in(simulation, GATEWAYS[0], 2);
+    let mut connection =
+        Connection::log_in_at_id(simulation, GATEWAYS[0], 2, Some(BASE_REQUEST_ID + 2));
     (1..=2).for_each(|id| connection.send_order(simulation, TARGET, id));
-    check_messages(&describe_messages(&connection.receive_messages(simulation, ROUND_TRIP)?), &[])?;
+    let messages = describe_messages(&connection.receive_messages(simulation, ROUND_TRIP)?);
+    check_messages(&messages, &["Invalid 1"])?;
 
     simulation.start_fault(&create_kill(&leader));
 
     let messages = describe_messages(&connection.receive_messages(simulation, SECOND)?);
-    check_messages(&messages, &["Invalid 1", "Report 1", "ReplayComplete 1 1", "Report 2"])
+    check_messages(&messages, &["Report 1", "ReplayComplete 1", "Report 2"])
 }
 
 #[test]
@@ -430,7 +463,7 @@ fn cancel_during_a_replay(
     }
     let mut messages = describe_messages(&messages);
     messages.retain(|text| !(1..=2000).contains(&text.replace("Report ", "").parse().unwrap_or(0)));
-    check_messages(&messages, &["Refused 2001", "ReplayComplete 2000 2000", "Report 2002"])
+    check_messages(&messages, &["Refused 2001", "ReplayComplete 2000", "Report 2002"])
 }
 
 fn check_cancel_during_a_replay(seed: u64, cancel: Action, has_failover: bool) {
@@ -576,53 +609,7 @@ fn takes_no_attach_reply_from_before_a_restart_of_the_attacher() {
         let mut connection = Connection::log_in(simulation, GATEWAYS[1], 2);
 
         let messages = describe_messages(&connection.receive_messages(simulation, SECOND)?);
-        check_messages(&messages, &["Report 1", "ReplayComplete 1 1"])
-    });
-}
-
-#[test]
-fn cancels_after_the_last_request_id_and_keeps_the_highest_id_for_the_next_login() {
-    run_login_scenario(|simulation| {
-        create_history(simulation, 2)?;
-        let create_cancel = |id| Action::Cancel { order_id: OrderId(id), side: Side::Sell };
-        let mut first = Connection::log_in(simulation, GATEWAYS[0], 2);
-        first.receive_messages(simulation, 2 * ROUND_TRIP)?;
-        let order = create_order(3, Side::Sell, 10);
-        for (action, outcome) in
-            [(create_cancel(3), "Report"), (order, "Invalid"), (create_cancel(1), "Report")]
-        {
-            first.send_action(simulation, TARGET, u64::MAX, action);
-            let messages = describe_messages(&first.receive_messages(simulation, ROUND_TRIP)?);
-            check_messages(&messages, &[&format!("{outcome} {}", u64::MAX)])?;
-        }
-
-        let mut second = Connection::log_in(simulation, GATEWAYS[1], 3);
-        second.send_action(simulation, TARGET, 3, create_cancel(2));
-
-        let messages = describe_messages(&second.receive_messages(simulation, 2 * ROUND_TRIP)?);
-        check_messages(&messages[4..], &["ReplayComplete 4 2", "Report 3"])
-    });
-}
-
-#[test]
-#[should_panic(expected = "no request id remains for an order")]
-fn known_issue_session_runs_out_of_request_ids() {
-    run_login_scenario(|simulation| {
-        let last_id = (u64::MAX << 32) - 1;
-        let mut first = Connection::log_in(simulation, GATEWAYS[0], 1);
-        first.send_order(simulation, TARGET, last_id);
-        first.receive_messages(simulation, 2 * ROUND_TRIP)?;
-        let mut second = Connection::log_in(simulation, GATEWAYS[1], 2);
-        second.receive_messages(simulation, 2 * ROUND_TRIP)?;
-
-        for id in [1, last_id + 1] {
-            second.send_order(simulation, TARGET, id);
-        }
-
-        let messages = describe_messages(&second.receive_messages(simulation, ROUND_TRIP)?);
-        let has_report = messages.iter().any(|message| message.starts_with("Report"));
-        assert!(has_report, "no request id remains for an order: {messages:?}");
-        Ok(())
+        check_messages(&messages, &["Report 1", "ReplayComplete 1"])
     });
 }
 

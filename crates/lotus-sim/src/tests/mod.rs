@@ -26,6 +26,7 @@ mod rare_faults;
 mod readiness;
 mod reference;
 mod regressions;
+mod request_ids;
 mod requests;
 mod retention;
 mod scale;

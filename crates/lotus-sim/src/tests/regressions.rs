@@ -150,6 +150,7 @@ fn logs_out_a_superseded_connection_whose_notice_was_lost_in_a_failover() {
                 cancel_on_disconnect: true,
                 is_auxiliary: false,
                 disconnect_grace_period_ms: 0,
+                next_request_id: None,
                 partitions: vec![position],
             }
             .encode(&mut login);

@@ -1,7 +1,7 @@
 //! The order of one session's requests, the ids that a cancel may name, and the gateway's limits.
 
 use super::logins::{
-    Connection, GATEWAYS, TARGET, check_messages, describe_messages, find_leader,
+    BASE_REQUEST_ID, Connection, GATEWAYS, TARGET, check_messages, describe_messages, find_leader,
     run_script_with_options, run_script_with_plan,
 };
 use super::scenarios::{ROUND_TRIP, create_kill, create_order, run_fault};
@@ -11,7 +11,7 @@ use crate::simulation::{Simulation, Verdict};
 use lotus_options::VenueOptions;
 use lotus_protocol::ServerMessage;
 use lotus_types::{
-    Action, OrderId, Price, ProtectionAction, Quantity, RefuseReason, ReportKind, RequestId, Side,
+    Action, OrderId, Price, ProtectionAction, Quantity, RefuseReason, ReportKind, Side,
 };
 use std::time::Duration;
 
@@ -93,21 +93,6 @@ fn ends_the_alias_of_a_failed_replace_only_when_its_order_id_is_used_again_succe
 }
 
 #[test]
-fn declines_an_order_whose_request_id_is_reserved_for_cancels() {
-    run_connected(set_default_limits, |simulation, mut connection| {
-        let first_id = u64::MAX << 32;
-        connection.send_order(simulation, TARGET, first_id);
-        connection.send_order(simulation, TARGET, first_id - 1);
-
-        let messages = describe_messages(&connection.receive_messages(simulation, ROUND_TRIP)?);
-        check_messages(
-            &messages,
-            &[&format!("Invalid {first_id}"), &format!("Report {}", first_id - 1)],
-        )
-    });
-}
-
-#[test]
 fn lists_orders_only_after_the_sessions_earlier_cancels() {
     run_connected(set_default_limits, |simulation, mut connection| {
         let symbol = simulation.plan.probe_symbols[0];
@@ -131,7 +116,9 @@ fn slow_down_disks(simulation: &mut Simulation) {
 
 fn list_refusals(messages: &[ServerMessage]) -> Vec<(u64, RefuseReason)> {
     let find_refusal = |message: &ServerMessage| match *message {
-        ServerMessage::Refused { request_id, reason, .. } => Some((request_id.0, reason)),
+        ServerMessage::Refused { request_id, reason, .. } => {
+            Some((request_id.0 - BASE_REQUEST_ID, reason))
+        }
         _ => None,
     };
     messages.iter().filter_map(find_refusal).collect()
@@ -343,33 +330,6 @@ fn sequences_a_cancel_and_a_kill_switch_while_another_firm_fills_the_commit_wind
 }
 
 #[test]
-fn declines_an_order_whose_request_id_an_earlier_login_has_used_in_another_partition() {
-    repeat_request_id(2 * ROUND_TRIP);
-}
-
-#[test]
-#[should_panic(expected = "Report 1")]
-fn known_issue_request_id_repeats_across_partitions() {
-    repeat_request_id(0);
-}
-
-/// Asserts that an id of another partition is declined `delay` after a login.
-fn repeat_request_id(delay: u64) {
-    run_connected(set_default_limits, |simulation, first| {
-        first.send_order(simulation, TARGET, 1);
-        simulation.run_for(ROUND_TRIP)?;
-        let mut second = Connection::log_in(simulation, GATEWAYS[1], 2);
-        second.receive_messages(simulation, delay)?;
-
-        second.send_order(simulation, 0, 1);
-
-        let messages = describe_messages(&second.receive_messages(simulation, ROUND_TRIP)?);
-        assert!(messages.contains(&"Invalid 1".to_owned()), "{messages:?}");
-        Ok(())
-    });
-}
-
-#[test]
 fn reads_another_firms_request_before_the_backlogs_of_a_firm_with_many_sessions() {
     let adjust_plan = |plan: &mut crate::plan::Plan| {
         (plan.idle_login_count, plan.activation_cost) = (60, 20_000);
@@ -381,15 +341,15 @@ fn reads_another_firms_request_before_the_backlogs_of_a_firm_with_many_sessions(
             Vec::from_iter((1..=60).map(|offset| log_in_idle_session(simulation, offset)));
         let mut other = Connection::log_in(simulation, GATEWAYS[0], 1);
         other.receive_messages(simulation, 10 * ROUND_TRIP)?;
-        // The gateway itself answers an order with a reserved request id.
+        // The gateway itself answers an order whose request id is out of range.
         let request = (simulation.plan.probe_symbols[0], create_order(1, SIDE, 10));
         for flooder in &mut flooders {
             flooder.receive_messages(simulation, 0)?;
-            flooder.send_requests(simulation, u64::MAX << 32, [request; 50]);
+            flooder.send_requests(simulation, 1 << 32, [request; 50]);
         }
         simulation.run_for(MILLISECOND / 100)?;
 
-        other.send_requests(simulation, u64::MAX << 32, [request]);
+        other.send_requests(simulation, 1 << 32, [request]);
         simulation.poll_until(SECOND, MILLISECOND / 100, |simulation| {
             other
                 .receive_messages(simulation, 0)
@@ -496,7 +456,7 @@ fn cancels_a_live_order_although_the_chain_of_its_id_exceeds_the_rate() {
             connection.send_requests(simulation, 38, actions.map(|action| (symbol, action)));
 
             let messages = connection.receive_messages(simulation, ROUND_TRIP)?;
-            let is_canceled = |message: &ServerMessage| matches!(message, ServerMessage::Report(report) if matches!(report.kind, ReportKind::Canceled { request_id: Some(RequestId(100)), .. }));
+            let is_canceled = |message: &ServerMessage| matches!(message, ServerMessage::Report(report) if matches!(report.kind, ReportKind::Canceled { request_id: Some(id), .. } if id.0 == BASE_REQUEST_ID + 100));
             assert!(messages.iter().any(is_canceled), "{:?}", describe_messages(&messages));
             let refusals = list_refusals(&messages);
             assert!(refusals.contains(&(99, RefuseReason::Throttled)), "{refusals:?}");

@@ -250,7 +250,7 @@ fn detects_a_dropped_request_also_when_a_later_login_voids_it() {
     });
     let sent = SessionEvent::Sent { request: request.unwrap(), deadline: None };
     let login = SessionEvent::LoggedIn { last_report_number: 0, offline_duration: 0 };
-    let replay_end = SessionEvent::ReplayComplete { last_report_number: 0, highest_request_id: 0 };
+    let replay_end = SessionEvent::ReplayComplete { last_report_number: 0 };
     let events = [(0, login), (0, replay_end), (1, sent), (40, login), (40, replay_end)];
     let planted = events.map(|(seconds, event)| Record::Session {
         session: 1001,

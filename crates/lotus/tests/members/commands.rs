@@ -259,7 +259,7 @@ fn uses_no_retry_for_an_order_that_is_refused_during_the_replay() {
         send(ServerMessage::ReplayComplete {
             partition: PartitionId(0),
             last_report_number: 2,
-            highest_request_id: RequestId(1),
+            reserved: 0,
         });
         send_report(request_id);
     });

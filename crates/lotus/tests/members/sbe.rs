@@ -2,7 +2,9 @@
 
 use crate::venue::*;
 use lotus_sbe_check::generated::{accepted::Accepted, executed::Executed, logout::Logout, types};
-use lotus_sbe_check::generated::{login::LoginBuilder, logout_request::LogoutRequestBuilder};
+use lotus_sbe_check::generated::{
+    login::LoginBuilder, login_accepted::LoginAccepted, logout_request::LogoutRequestBuilder,
+};
 use lotus_sbe_check::generated::{message_header::MessageHeader, new_order::NewOrderBuilder};
 use lotus_types::Side;
 use std::io::{Read, Write};
@@ -52,14 +54,16 @@ fn independently_generated_codec_logs_in_and_trades() {
     login.protocol_version(3).session(1).secret(venue.get_credentials(1).secret.0).login_epoch(1);
     login.partitions(|group| _ = group.entry(|entry| _ = entry.partition(2))).unwrap();
     member.send_message(login.finish_with_header());
+    let body = member.receive_body(LoginAccepted::TEMPLATE_ID);
+    let request_id = LoginAccepted::parse_prefix(&body).unwrap().0.first_request_id.get();
     let mut order = NewOrderBuilder::new();
-    order.request_id(5).symbol(SYMBOL.0).order_id(9).price(100_500.into()).quantity(30);
+    order.request_id(request_id).symbol(SYMBOL.0).order_id(9).price(100_500.into()).quantity(30);
     order.side(types::Side::BUY).time_in_force(types::TimeInForce::DAY);
     member.send_message(order.finish_with_header());
 
     let body = member.receive_body(Accepted::TEMPLATE_ID);
     let (accepted, _) = Accepted::parse_prefix(&body).unwrap();
-    assert_eq!([accepted.request_id, accepted.order_id, accepted.price], [5, 9, 100_500]);
+    assert_eq!([accepted.request_id, accepted.order_id, accepted.price], [request_id, 9, 100_500]);
     let body = member.receive_body(Executed::TEMPLATE_ID);
     let (executed, _) = Executed::parse_prefix(&body).unwrap();
     assert_eq!([executed.price, executed.quantity, executed.open_quantity], [100_000, 30, 0]);

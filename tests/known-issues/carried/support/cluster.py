@@ -266,18 +266,20 @@ class OrderConnection(Connection):
         positions = dict(positions)
         group = struct.pack("<HH", 11, len(positions))
         group += b"".join(struct.pack("<HQB", *position, 1) for position in positions.items())
-        self.request_id = time.time_ns() // 1000
+        epoch = time.time_ns() // 1000
+        self.request_id = 2**53 + epoch
         self.socket.sendall(
             encode_frame(
                 1,
-                "HI32sQBBI",
+                "HI32sQBBIQ",
                 3,
                 session,
                 bytes.fromhex(get_secret(session)),
-                self.request_id,
+                epoch,
                 cancel_on_disconnect,
                 0,
                 1000,
+                self.request_id + 1,
                 group=group,
             )
         )

@@ -80,7 +80,7 @@ def encode_frame(template, layout, *values, group=b""):
     )
 
 
-def encode_login(session, version=3, report_numbers=None):
+def encode_login(session, next_request_id=0, report_numbers=None):
     entries = [
         struct.pack("<HQB", partition, number, 1)
         for partition, number in (report_numbers or {}).items()
@@ -88,7 +88,17 @@ def encode_login(session, version=3, report_numbers=None):
     group = struct.pack("<HH", 11, len(entries)) + b"".join(entries)
     secret = bytes.fromhex(get_secret(session))
     return encode_frame(
-        LOGIN, "HI32sQBBI", version, session, secret, time.time_ns() // 1000, 0, 0, 0, group=group
+        LOGIN,
+        "HI32sQBBIQ",
+        3,
+        session,
+        secret,
+        time.time_ns() // 1000,
+        0,
+        0,
+        0,
+        next_request_id,
+        group=group,
     )
 
 
@@ -348,18 +358,18 @@ class Cluster:
                 f"the cluster is not ready after {timeout} s:\n{self.run_command('status').stdout}"
             )
 
-    def log_in(self, node, session, version=3, report_numbers=None):
+    def log_in(self, node, session, next_request_id=0, report_numbers=None):
         connection = Connection(self.get_address(node, "order"), self.tls_context)
-        connection.send_bytes(encode_login(session, version, report_numbers))
+        connection.send_bytes(encode_login(session, next_request_id, report_numbers))
         return connection
 
     def measure_acceptance_delays(self, node, session, timeout):
         """Sends orders through `node`. Returns the seconds until each partition accepted one, by partition."""
-        start_time, first_id = time.monotonic(), time.time_ns() // 1000
+        start_time, first_id = time.monotonic(), 2**53 + time.time_ns() // 1000
         request_ids, delays, connection = itertools.count(first_id), {}, None
         while len(delays) < self.partition_count and time.monotonic() < start_time + timeout:
             if connection is None or connection.is_closed:
-                connection = self.log_in(node, session)
+                connection = self.log_in(node, session, next(request_ids))
             connection.send_bytes(
                 b"".join(
                     encode_order(next(request_ids), symbol)
@@ -402,7 +412,11 @@ class OrderStream:
         self.thread.start()
 
     def send_orders(self, cluster, node, session, interval, batch_size):
-        request_ids, report_numbers, connection = itertools.count(time.time_ns() // 1000), {}, None
+        request_ids, report_numbers, connection = (
+            itertools.count(2**53 + time.time_ns() // 1000),
+            {},
+            None,
+        )
         partitions = {
             symbol.encode().ljust(8, b"\0"): partition
             for partition, symbol in enumerate(cluster.symbols)
@@ -411,7 +425,7 @@ class OrderStream:
             time.sleep(interval)
             try:
                 if connection is None or connection.is_closed:
-                    connection = cluster.log_in(node, session, report_numbers=report_numbers)
+                    connection = cluster.log_in(node, session, next(request_ids), report_numbers)
             except OSError:
                 continue
             connection.send_bytes(

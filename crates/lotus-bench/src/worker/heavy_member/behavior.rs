@@ -6,7 +6,7 @@ use crate::{
     worker::{HeavyMemberPlan, prober::PROBE_ORDER},
 };
 use lotus_types::{
-    Action, CancelScope, OrderId, OrderOptions, Price, ProtectionAction, Quantity, RequestId,
+    Action, CancelScope, OrderId, OrderOptions, Price, ProtectionAction, Quantity,
     SelfTradePrevention, Side, TimeInForce,
 };
 
@@ -34,8 +34,6 @@ pub(super) enum Stage {
         count: u64,
         create_action: fn(u64) -> Action,
     },
-    /// Logs the bystander in again, to continue after this request id, or else after the time.
-    RestartBystander(Option<RequestId>),
     DisconnectBystander,
 }
 
@@ -99,12 +97,11 @@ impl Behavior {
     /// preparation moves that report into the partition's history.
     pub fn new(plan: &HeavyMemberPlan) -> Self {
         let mut behavior = Self::create_for_kind(plan);
-        let mut stages = vec![create_stage(BYSTANDER_SESSION, 2, bystander::create_bid)];
-        if plan.kind == HeavyMemberKind::MaxRequestId {
-            stages.append(&mut behavior.stages);
-        }
-        stages.push(Stage::DisconnectBystander);
-        stages.push(create_stage(COUNTERPARTY_SESSION, 1, create_sale_to_bystander));
+        let mut stages = vec![
+            create_stage(BYSTANDER_SESSION, 2, bystander::create_bid),
+            Stage::DisconnectBystander,
+            create_stage(COUNTERPARTY_SESSION, 1, create_sale_to_bystander),
+        ];
         stages.append(&mut behavior.stages);
         let rate = plan.rate.unwrap_or(behavior.rate);
         Self { stages, rate, burst_size: behavior.burst_size.min(rate.ceil() as u64), ..behavior }
@@ -184,17 +181,6 @@ impl Behavior {
             HeavyMemberKind::KillSwitch => {
                 let action = Action::Protection(ProtectionAction::KillSwitch { is_engaged: true });
                 repeat_action(action, flood_rate, Vec::new())
-            }
-            HeavyMemberKind::MaxRequestId => {
-                let stages = vec![
-                    Stage::RestartBystander(Some(RequestId(u64::MAX - 1))),
-                    create_stage(BYSTANDER_SESSION, 1, |_| Action::Cancel {
-                        order_id: OrderId(3),
-                        side: Side::Buy,
-                    }),
-                    Stage::RestartBystander(None),
-                ];
-                Self { request_limit: 0, ..repeat_action(PROBE_ORDER, 1.0, stages) }
             }
         }
     }

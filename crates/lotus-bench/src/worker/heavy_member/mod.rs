@@ -18,7 +18,7 @@ use behavior::{BYSTANDER_SESSION, Behavior, HEAVY_SESSIONS, Stage};
 use bystander::Bystander;
 use lotus_client::{SessionEvent, SessionPosition};
 use lotus_types::{
-    Action, OrderId, ProtectionAction, RejectReason, Report, ReportKind, RequestId, Side, Symbol,
+    Action, OrderId, ProtectionAction, RejectReason, Report, ReportKind, Side, Symbol,
 };
 use replay_check::ReplayCheck;
 use std::time::Duration;
@@ -98,12 +98,6 @@ impl HeavyMember {
         match stage {
             Stage::Send { count, .. } => self.unsent_indexes.extend((0..count).rev()),
             Stage::DisconnectBystander => self.sessions.disconnect(BYSTANDER_SESSION),
-            Stage::RestartBystander(request_id) => {
-                let request_id = request_id.unwrap_or(RequestId(self.sessions.get_time() / 1_000));
-                self.restart_session(BYSTANDER_SESSION, |position| {
-                    position.last_request_id = request_id
-                });
-            }
         }
     }
 

@@ -33,6 +33,7 @@ fn open_streams(venue: &Venue) -> [TcpStream; 3] {
         cancel_on_disconnect: false,
         is_auxiliary: false,
         disconnect_grace_period_ms: 0,
+        next_request_id: None,
         partitions: Vec::new(),
     };
     let feed_login = ClientMessage::FeedLogin { protocol_version, session, secret };

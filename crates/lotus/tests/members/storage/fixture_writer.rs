@@ -43,8 +43,13 @@ impl Member {
             cancel_on_disconnect: false,
             is_auxiliary: false,
             disconnect_grace_period_ms: 0,
+            next_request_id: None,
             partitions: Vec::new(),
         });
+        let ServerMessage::LoginAccepted { first_request_id, .. } = member.receive_message() else {
+            panic!("the login of session {session} was refused")
+        };
+        member.last_request_id = first_request_id.0 - 1;
         member
     }
 
