@@ -8,6 +8,7 @@ use lotus_runtime::{
     Context, ExitReason, Listener, Outcome, Process, SLICE_REDUCTIONS, Socket, Time,
 };
 use lotus_types::{FirmId, Secret, SessionId, get_reduction_count};
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -140,7 +141,9 @@ pub struct Connection {
     /// The member's socket.
     pub socket: Socket,
     idle_timer: IdleTimer,
-    idle_timeout: std::cell::Cell<Duration>,
+    idle_timeout: Cell<Duration>,
+    /// Whether `idle_timer` has the login timeout.
+    is_awaiting_login: Cell<bool>,
 }
 
 impl Connection {
@@ -148,17 +151,24 @@ impl Connection {
     pub fn new(socket: Socket, now: Time, heartbeat_interval: Duration) -> Self {
         socket.set_output_limit(MAX_OUTPUT_BYTES);
         let idle_timeout = (heartbeat_interval * IDLE_INTERVAL_COUNT).into();
-        Self { socket, idle_timer: IdleTimer::new(now + LOGIN_TIMEOUT), idle_timeout }
+        Self {
+            socket,
+            idle_timer: IdleTimer::new(now + LOGIN_TIMEOUT),
+            idle_timeout,
+            is_awaiting_login: true.into(),
+        }
     }
 
-    /// Changes the idle timeout, from the message that is being read on.
-    pub fn set_heartbeat_interval(&self, interval: Duration) {
+    /// Starts the idle timeout of a login that is accepted at `now`, with the heartbeat `interval`.
+    pub fn start_heartbeats(&self, now: Time, interval: Duration) {
         self.idle_timeout.set(interval * IDLE_INTERVAL_COUNT);
+        self.idle_timer.set_deadline(now + self.idle_timeout.get());
     }
 
     /// Starts the login timeout again.
     pub fn restart_login(&self, now: Time) {
         self.idle_timer.set_deadline(now + LOGIN_TIMEOUT);
+        self.is_awaiting_login.set(true);
     }
 
     /// Passes at most `max_count` complete messages to `handle`, each with its earliest possible
@@ -194,6 +204,7 @@ impl Connection {
             offset
         });
         if consumed_count > 0 {
+            self.is_awaiting_login.set(false);
             self.idle_timer.set_deadline(now + self.idle_timeout.get());
         }
         result
@@ -219,7 +230,26 @@ impl Connection {
     pub fn check_idle(&self, now: Time) -> Result<Time, Logout> {
         let deadline =
             self.idle_timer.poll_deadline(now, &self.socket, || self.has_unread_message());
-        deadline.ok_or_else(|| LogoutReason::IdleTimeout.into())
+        deadline.ok_or_else(|| self.explain_timeout())
+    }
+
+    /// Says what this node has received, because it cannot know what the client has sent.
+    #[cold]
+    fn explain_timeout(&self) -> Logout {
+        if self.has_unread_message() {
+            return Logout::with_text(
+                LogoutReason::Move,
+                "the node has not read this connection's messages in time",
+            );
+        }
+        let text = match self.is_awaiting_login.get() {
+            true => format!("no login was received within {LOGIN_TIMEOUT:?}"),
+            false => format!(
+                "no complete message was received for {IDLE_INTERVAL_COUNT} heartbeat intervals ({:?})",
+                self.idle_timeout.get()
+            ),
+        };
+        Logout::with_text(LogoutReason::IdleTimeout, text)
     }
 
     fn has_unread_message(&self) -> bool {
@@ -302,6 +332,45 @@ mod tests {
         let times = std::iter::successors(Some(Time::ZERO), |&now| connection.check_idle(now).ok());
 
         assert!(times.take(10_000).last().unwrap() <= IDLE_DEADLINE + LOGIN_TIMEOUT);
+    }
+
+    /// Runs the timers of `connection`, and returns its logout with the time.
+    fn wait_for_logout(connection: &Connection) -> (Time, LogoutReason, String) {
+        let times = std::iter::successors(Some(Time::ZERO), |&now| connection.check_idle(now).ok());
+        let now = times.last().unwrap();
+        let Logout { reason, text, .. } = connection.check_idle(now).err().unwrap();
+        (now, reason, text)
+    }
+
+    #[test]
+    fn tells_a_login_timeout_from_missing_heartbeats() {
+        let (_runtime, _port, connection) = open_connection();
+        assert_eq!(
+            wait_for_logout(&connection).2,
+            "no complete message was received for 3 heartbeat intervals (3s)"
+        );
+
+        connection.restart_login(Time::ZERO);
+
+        assert_eq!(wait_for_logout(&connection).2, "no login was received within 5s");
+    }
+
+    #[test]
+    fn moves_a_client_whose_heartbeat_stays_unread() {
+        let (_runtime, port, connection) = open_connection();
+
+        port.deliver_input(&HEARTBEAT.encode_frame(), Time::ZERO);
+
+        assert_eq!(wait_for_logout(&connection).1, LogoutReason::Move);
+    }
+
+    #[test]
+    fn counts_heartbeat_intervals_from_the_acceptance_of_a_slow_login() {
+        let (_runtime, _port, connection) = open_connection();
+
+        connection.start_heartbeats(IDLE_DEADLINE, Duration::from_secs(10));
+
+        assert!(wait_for_logout(&connection).0 >= IDLE_DEADLINE + Duration::from_secs(30));
     }
 
     #[test]

@@ -130,7 +130,7 @@ impl Session {
         // A short grace period needs both ends to notice silence as quickly.
         let heartbeat_interval =
             gateway.options.session_heartbeat_interval.min(grace_period.unwrap_or(Duration::MAX));
-        self.connection.set_heartbeat_interval(heartbeat_interval);
+        self.connection.start_heartbeats(context.get_time(), heartbeat_interval);
         context.set_timer(context.get_time() + heartbeat_interval);
         let first_request_id =
             next_request_id.unwrap_or_else(|| issue_first_request_id(member.login.token));

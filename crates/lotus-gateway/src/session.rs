@@ -199,9 +199,12 @@ impl Process for Session {
         if self.fix.as_ref().is_some_and(FixState::is_logged_on) {
             return self.finish_activation(Ok(()), context);
         }
-        let idle_deadline = self.connection.check_idle(context.get_time());
-        let result = idle_deadline.map(|deadline| context.set_timer(deadline));
-        let result = result.and_then(|()| self.poll_claims(context));
+        // A client sends no heartbeat while its login is unanswered.
+        let result = match self.pending_login {
+            Some(_) => self.poll_claims(context),
+            None => (self.connection.check_idle(context.get_time()))
+                .map(|deadline| context.set_timer(deadline)),
+        };
         self.finish_activation(result, context)
     }
 

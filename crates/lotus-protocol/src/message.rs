@@ -294,8 +294,8 @@ pub enum LogoutReason {
     /// The client's saved position belongs to another session or venue, or to a lost history.
     #[error("the login names a partition or a report that does not exist")]
     InvalidReportNumber,
-    /// See [`IDLE_INTERVAL_COUNT`](crate::IDLE_INTERVAL_COUNT).
-    #[error("the client sent nothing for three heartbeat intervals")]
+    /// `text` names the limit: that of the login, or [`IDLE_INTERVAL_COUNT`](crate::IDLE_INTERVAL_COUNT).
+    #[error("the venue received no message in time")]
     IdleTimeout,
     /// The connection's output buffer overflowed.
     #[error("the client did not read its messages fast enough")]

@@ -1,5 +1,5 @@
 //! The rules that only logs before the current rules version need. None of them may change.
 
 pub(crate) mod offer_check;
-mod schedule;
 mod request_ids;
+mod schedule;
