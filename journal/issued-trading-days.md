@@ -28,6 +28,8 @@ New hours for the same dates need no recall, because postponing the close is mos
 The model in `lotus-days` runs the real rules for two partitions, three times, two calendars, an extra day and two recalls. It has about 200,000 states and no
 violation. It finds one if an old answer counts, if one answer suffices, or if a partition opens during a recall.
 
+In one run of a test build on a busy host, a change with a recall took 0.3 s on 6 nodes and 0.5 to 0.7 s on 16. One without took 0.2 s and 0.4 s.
+
 ## Decisions within it
 
 - **A schedule that would reopen a manually closed market asks.** Four open bugs were guesses at this answer, and each uniform guess had one of them.
@@ -49,3 +51,5 @@ violation. It finds one if an old answer counts, if one answer suffices, or if a
 - Relayed clocks were clamped to the range of the direct ones. One slow node with two right relayed clocks then formed a false majority. The range now includes both.
 - A partition whose due transition a recall held back first refused all requests. Simulator seed 768 showed that an abandoned command then stops a market
   that an operator has opened early. It now keeps its phase, and still closes on time.
+- Counting every member's clock would stop a scheduled market of three nodes once three more had joined but not started. The control group
+  records which joined nodes have started, and only those count.

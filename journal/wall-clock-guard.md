@@ -1,5 +1,7 @@
 # Bounding a leader's wall clock
 
+This still governs timestamps. Transitions now need [a majority of all members' clocks](issued-trading-days.md).
+
 ## Problem
 
 A partition's leader runs the schedule and stamps log entries from its own wall clock. With that clock a

@@ -121,7 +121,8 @@ pub enum ScheduleStart {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "the market phase is {current_phase}, but the new schedule has {scheduled_phase} now; nothing \
-     was changed. Add `--start now` to enter that phase, or `--start next-day` to omit {date}"
+     was changed. Add `--start now` to `lotus admin set` to enter that phase, or \
+     `--start next-day` to omit {date}"
 )]
 pub struct AmbiguousStart {
     current_phase: TradingPhase,

@@ -205,6 +205,7 @@ impl Partition {
         PartitionStatus {
             partition: self.id,
             phase: self.get_phase(),
+            wait_cause: self.get_wait_cause().filter(|_| replica.is_serving),
             instrument_count,
             feed_number,
             replica,

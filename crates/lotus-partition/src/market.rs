@@ -97,11 +97,14 @@ impl Partition {
         let _ = self.applier.call(|applier, _| applier.request_market_poll());
     }
 
+    pub(super) fn get_wait_cause(&self) -> Option<WaitCause> {
+        self.applier.borrow_state()?.market.wait.map(|(cause, _)| cause)
+    }
+
     /// Returns `None` unless this replica serves.
     pub fn get_market_status(&self) -> Option<MarketStatus> {
-        let (request_index, wait) = (self.applier.borrow_state())
-            .map(|applier| (applier.market.requests.request_index, applier.market.wait))?;
-        let wait_cause = wait.map(|(cause, _)| cause);
+        let request_index = self.applier.borrow_state()?.market.requests.request_index;
+        let wait_cause = self.get_wait_cause();
         self.read_serving_ledger(|ledger| create_status(ledger, self, request_index, wait_cause))
     }
 }

@@ -11,6 +11,8 @@ pub struct PartitionStatus {
     pub partition: PartitionId,
     /// What the replica does with its log.
     pub phase: PartitionPhase,
+    /// Why this leader does not follow the schedule.
+    pub wait_cause: Option<lotus_days::WaitCause>,
     /// The number of instruments, including probes and delisted ones.
     pub instrument_count: usize,
     /// The number of the last feed message.

@@ -1,6 +1,7 @@
 //! The state of one replica group, merged from the answers of its nodes.
 
 use super::{DIVERGENCE_WARNING, NodeReport, format_variant};
+use lotus_days::WaitCause;
 use lotus_node::NodeStatus;
 use lotus_partition::PartitionPhase;
 use lotus_placement::Layout;
@@ -23,6 +24,8 @@ pub struct PartitionSummary {
     /// Whether a replica has won the election of `term`. It need not accept orders yet.
     #[serde(skip)]
     is_elected: bool,
+    /// Why that replica does not follow the schedule.
+    pub wait_cause: Option<WaitCause>,
     /// The highest term of any replica.
     pub term: u64,
     /// The highest commit index of any replica.
@@ -123,6 +126,8 @@ impl PartitionSummary {
         };
         if self.leader.is_some() {
             "replicas whose disks are stalled or low on space".to_owned()
+        } else if let Some(cause) = self.wait_cause {
+            format!("their schedule, because {cause}; `lotus admin phase` needs no schedule")
         } else if self.is_elected {
             "their leader to catch up with its log and with the reference data, which after an \
              outage needs a majority of the control group's voters or of all nodes"
@@ -306,6 +311,9 @@ pub(super) fn summarize_group(
         leader,
         is_trading,
         is_unknown,
+        wait_cause: views().filter(|(_, view)| view.replica.term == term).find_map(|(node, _)| {
+            get_status(node)?.partitions.iter().find(|view| view.partition.0 == group.0)?.wait_cause
+        }),
         is_elected: views().any(|(_, ReplicaView { phase, replica })| {
             phase == PartitionPhase::Standby && replica.is_serving && replica.term == term
         }),
@@ -339,6 +347,7 @@ mod tests {
             is_trading: false,
             is_unknown: false,
             is_elected: false,
+            wait_cause: None,
             term: 1,
             commit_index: 1,
             is_settled: false,

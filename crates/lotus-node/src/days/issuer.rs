@@ -1,7 +1,7 @@
 //! The process that reports for this node's partitions and, on the control group's leader, issues
 //! the days.
 
-use super::lost_nodes::LostNodes;
+use super::absent_nodes::AbsentNodes;
 use super::recall::format_answer_key;
 use super::{Days, create_write};
 use lotus_days::{DayRegister, Recall, RecallPurpose};
@@ -23,7 +23,7 @@ const ANSWER_BATCH_LENGTH: usize = 12;
 pub(crate) struct DayIssuer {
     days: Rc<Days>,
     partitions: Partitions,
-    lost_nodes: LostNodes,
+    absent_nodes: AbsentNodes,
     /// The last recall that this node has seen, and when it aborts that.
     recall_deadline: Option<(Recall, Time)>,
 }
@@ -35,7 +35,7 @@ impl DayIssuer {
         parent.start_child(&address, Restart::Permanent, move || Self {
             days: days.clone(),
             partitions: partitions.clone(),
-            lost_nodes: LostNodes::default(),
+            absent_nodes: AbsentNodes::default(),
             recall_deadline: None,
         });
     }
@@ -94,14 +94,14 @@ impl DayIssuer {
     /// Returns the delay until the next call.
     fn advance_days(&mut self, now: Time) -> Duration {
         let days = self.days.clone();
-        let lost_nodes_write = self.lost_nodes.update_nodes(&days, &self.partitions);
+        let absent_nodes_write = self.absent_nodes.update_nodes(&days, &self.partitions);
         let Some((leader, _)) = days.peers.get_leader(CONTROL_GROUP) else { return POLL_INTERVAL };
         if !days.reference.is_imported() {
             return POLL_INTERVAL;
         } else if !days.is_reference_current() || days.is_submitting() {
             return RECALL_POLL_INTERVAL;
         }
-        days.submit_writes(Vec::from_iter(lost_nodes_write));
+        days.submit_writes(Vec::from_iter(absent_nodes_write));
         let mut register = days.read_register();
         self.report_partitions(&mut register);
         if leader == days.peers.get_local_node() && self.issue_days(&mut register, now).is_some() {

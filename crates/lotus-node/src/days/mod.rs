@@ -3,8 +3,8 @@
 //! [`lotus_days`] has the rules. Every write of the register is a compare-and-set, so any node can
 //! make or continue a change, and none keeps state that another needs.
 
+mod absent_nodes;
 mod issuer;
-mod lost_nodes;
 mod recall;
 
 pub(crate) use issuer::DayIssuer;

@@ -545,3 +545,18 @@ fn finds_the_forced_entries_that_a_term_of_the_same_fork_has_replaced() {
     assert_eq!(find_entries(index + 1, term + 1, 0), None, "it contradicts a committed entry");
     assert_eq!(find_entries(index - 1, term + 1, 1), None, "a generation has published them");
 }
+
+#[test]
+fn counts_no_day_toward_retention_that_has_ended_without_opening() {
+    let mut log = TestLog::new();
+    log.append_commands([Command::SetRules(4)]);
+    for day_number in [1, 2] {
+        let end = MarketCommand::Day(day_number, lotus_days::DayCommand::EndOnRequest);
+        let steps = [MarketCommand::Advance(0); 4].into_iter().chain([MarketCommand::FinishDay]);
+        log.append_commands([end].into_iter().chain(steps).map(Command::Market));
+    }
+
+    let ends = list_period_ends(&log.apply_entries(&mut ()).ledger);
+
+    assert_eq!(Vec::from_iter(ends.iter().map(|end| end.is_counted)), [true, false]);
+}

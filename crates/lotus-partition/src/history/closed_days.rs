@@ -34,7 +34,7 @@ pub(crate) struct PeriodEnd {
     /// Whether the period continues, up to an end that this replica has not received.
     is_open: bool,
     /// Whether it counts toward `retained_day_count`.
-    is_counted: bool,
+    pub(super) is_counted: bool,
 }
 
 impl PeriodEnd {

@@ -31,8 +31,8 @@ pub(crate) struct View {
     /// See [`Peers::find_absence_end_time`].
     pub(super) absence_end_time: Time,
     is_stopping: bool,
-    /// See [`Peers::set_lost_nodes`].
-    pub(super) lost_nodes: NodeSet,
+    /// See [`Peers::set_absent_nodes`].
+    pub(super) absent_nodes: NodeSet,
     suspicion_subscribers: Vec<Waker>,
     leader_subscribers: Vec<Waker>,
 }
@@ -53,7 +53,7 @@ impl View {
             is_isolated: false,
             absence_end_time: now,
             is_stopping: false,
-            lost_nodes: NodeSet::default(),
+            absent_nodes: NodeSet::default(),
             suspicion_subscribers: Vec::new(),
             leader_subscribers: Vec::new(),
         }

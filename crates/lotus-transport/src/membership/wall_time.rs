@@ -50,12 +50,12 @@ impl Peers {
     /// A silent node's clock continues from its last heartbeat, to this node or to a peer.
     fn read_member_clocks(&self) -> MemberClocks {
         let (placement, now) = (self.get_placement(), self.get_time());
-        let (local_time, lost_nodes) =
-            (self.state.system.get_wall_time(), self.state.view.borrow().lost_nodes);
+        let (local_time, absent_nodes) =
+            (self.state.system.get_wall_time(), self.state.view.borrow().absent_nodes);
         let (mut times, mut member_count) = (SmallVec::from_elem(local_time, 1), 1);
         let mut direct_range = (local_time, local_time);
         for node in self.iterate_remote_nodes().filter(|&node| placement.is_member(node)) {
-            if lost_nodes.contains(node) && self.is_suspected(node) {
+            if absent_nodes.contains(node) && self.is_suspected(node) {
                 continue;
             }
             let clock = self.get_peer(node).borrow().clock;
@@ -79,8 +79,8 @@ impl Peers {
     }
 
     /// Omits `nodes` from the members whose clocks count, while they are suspected.
-    pub fn set_lost_nodes(&self, nodes: NodeSet) {
-        self.state.view.borrow_mut().lost_nodes = nodes;
+    pub fn set_absent_nodes(&self, nodes: NodeSet) {
+        self.state.view.borrow_mut().absent_nodes = nodes;
     }
 
     /// Returns the time for timestamps: the local wall time, but within one second of the earliest

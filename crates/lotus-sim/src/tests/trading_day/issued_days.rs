@@ -272,3 +272,61 @@ fn follows_the_schedule_by_the_clock_of_a_restarted_sole_survivor() {
     );
     assert_eq!(violations.violations, Vec::<String>::new());
 }
+
+#[test]
+fn keeps_the_scheduled_day_whose_end_an_operator_requests_before_its_hours() {
+    run_cluster((3, 2), schedule_three_days, |simulation| {
+        run_until(simulation, 3 * SECOND)?;
+        repeat_request(simulation, MarketRequest::SetPhase { phase: Continuous })?;
+
+        repeat_request(simulation, MarketRequest::EndDay { day_number: 2 })?;
+
+        run_until(simulation, 9 * SECOND)?;
+        assert_days(simulation, (3, 1, Continuous));
+        run_until(simulation, 21 * SECOND)
+    });
+}
+
+#[test]
+fn rejects_an_opening_whose_day_has_ended_while_it_waited() {
+    run_cluster((3, 2), schedule_three_days, |simulation| {
+        run_until(simulation, 3 * SECOND)?;
+        let (leader, mut pass) =
+            (simulation.find_leader(PARTITION).unwrap(), lotus_node::MarketPass::default());
+        pass.day_number = Some(1);
+
+        simulation.nodes[leader].access_venue(simulation.now, |node| {
+            node.continue_market_pass(
+                &mut pass,
+                Some(MarketRequest::SetPhase { phase: Continuous }),
+            )
+        });
+
+        assert_eq!(pass.rejection, Some(lotus_partition::MarketError::DayHasEnded(1)));
+        run_until(simulation, 21 * SECOND)
+    });
+}
+
+#[test]
+fn follows_the_schedule_while_half_the_nodes_have_joined_but_not_started() {
+    let adjust_plan = |plan: &mut Plan| {
+        schedule_three_days(plan);
+        (0..3).for_each(|zone| crate::administration::add_spare_node(plan, zone));
+    };
+    run_cluster((3, 2), adjust_plan, |simulation| {
+        let kill = create_kill(&[3, 4, 5]);
+        simulation.start_fault(&kill);
+        for node in 0..3 {
+            assert!(simulation.start_admin_action(node, crate::administration::AdminAction::Join));
+            simulation.run_for(200 * MILLISECOND)?;
+        }
+        assert!(simulation.refresh_layout().placement.is_member(NodeId(5)));
+
+        run_until(simulation, 9 * SECOND)?;
+
+        assert_days(simulation, (2, 1, Continuous));
+        simulation.end_fault(&kill);
+        simulation.complete_administration()?;
+        simulation.run_for(12 * SECOND)
+    });
+}

@@ -293,6 +293,7 @@ mod tests {
             let status = PartitionStatus {
                 partition: PartitionId(0),
                 phase: PartitionPhase::Trading,
+                wait_cause: None,
                 instrument_count: 0,
                 feed_number: 0,
                 replica: GroupStatus {

@@ -1,22 +1,23 @@
-//! Records the nodes that were unreachable when an operator declared a group's majority lost. Their
-//! clocks do not count until they return, so the survivors can follow the schedule.
+//! Records the members whose clocks do not count until they connect: those that have joined but never
+//! started, and those that were unreachable when an operator declared a group's majority lost.
 
 use super::{Days, create_write};
 use lotus_partition::Partitions;
 use lotus_placement::RecordWrite;
 use lotus_transport::{CONTROL_GROUP, GroupId, NodeSet};
 
-const LOST_NODES_KEY: &str = "lost-nodes";
+/// The lost nodes, and the joined nodes that have started.
+const NODES_KEY: &str = "clock-nodes";
 
 #[derive(Default)]
-pub(super) struct LostNodes {
+pub(super) struct AbsentNodes {
     /// The groups of which this node was one of several voters at the last update.
     shared_groups: Vec<GroupId>,
     /// The lost nodes that the control group may not have recorded.
     unrecorded_nodes: NodeSet,
 }
 
-impl LostNodes {
+impl AbsentNodes {
     /// Passes the lost nodes to the node's clock. Returns the write that their record needs.
     pub fn update_nodes(&mut self, days: &Days, partitions: &Partitions) -> Option<RecordWrite> {
         let (peers, placement) = (&days.peers, days.peers.get_placement());
@@ -33,14 +34,20 @@ impl LostNodes {
                 self.unrecorded_nodes = suspected_nodes;
             }
         }
-        let recorded_nodes: NodeSet = days.read_value(LOST_NODES_KEY).unwrap_or_default();
-        self.unrecorded_nodes = (self.unrecorded_nodes & suspected_nodes) - recorded_nodes;
-        let mut nodes = recorded_nodes | self.unrecorded_nodes;
-        peers.set_lost_nodes(nodes);
+        let recorded: (NodeSet, NodeSet) = days.read_value(NODES_KEY).unwrap_or_default();
+        self.unrecorded_nodes = (self.unrecorded_nodes & suspected_nodes) - recorded.0;
+        let (mut lost_nodes, mut started_nodes) = (recorded.0 | self.unrecorded_nodes, recorded.1);
+        let joined_nodes: NodeSet =
+            days.reference.control.get_layout().joined_nodes.keys().copied().collect();
+        let known_nodes = NodeSet::from_iter(placement.iterate_nodes());
+        // A node that joins before the next update has not started either.
+        let counted_nodes = known_nodes - lost_nodes - (joined_nodes - started_nodes);
+        peers.set_absent_nodes(NodeSet(u128::MAX) - counted_nodes);
         if control_group.is_some_and(|group| group.get_serving_term().is_some()) {
-            nodes = nodes & suspected_nodes;
+            lost_nodes = lost_nodes & suspected_nodes;
+            started_nodes = started_nodes | (joined_nodes - suspected_nodes);
         }
-        let version = Some(days.get_stored_version(LOST_NODES_KEY));
-        (nodes != recorded_nodes).then(|| create_write(LOST_NODES_KEY.to_owned(), &nodes, version))
+        let (nodes, version) = ((lost_nodes, started_nodes), days.get_stored_version(NODES_KEY));
+        (nodes != recorded).then(|| create_write(NODES_KEY.to_owned(), &nodes, Some(version)))
     }
 }
