@@ -96,6 +96,10 @@ async def test_trades_with_every_kind_of_request(venue):
         book = await follow_book(feed, lambda book: book.last_sequence == fill.sequence)
         assert book.list_levels(Side.SELL) == [Level(PRICE, 15, 1)]
 
+        replaced = await maker.replace_order(
+            "AAPL", Side.SELL, iceberg.order_id, quantity=60, price=PRICE
+        )
+        assert replaced.new_order_id == iceberg.order_id
         await maker.replace_order(
             "AAPL", Side.SELL, iceberg.order_id, quantity=50, price=PRICE, new_order_id=7
         )

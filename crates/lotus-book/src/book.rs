@@ -275,7 +275,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         match *action {
             Action::Protection(_) => unreachable!("the partition answers {action:?} itself"),
             Action::New { order_id, side, price: limit, quantity, time_in_force, options } => {
-                self.validate_order(key, limit, quantity)?;
+                self.validate_order(Some(key), limit, quantity)?;
                 let can_rest = limit.is_some() && time_in_force.can_rest();
                 if options.is_post_only || options.display_quantity != 0 {
                     self.check_options(options, quantity, can_rest)?;
@@ -331,7 +331,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
     #[inline(always)]
     fn validate_order(
         &self,
-        key: OrderKey,
+        new_key: Option<OrderKey>,
         limit: Option<Price>,
         quantity: Quantity,
     ) -> Result<(), RejectReason> {
@@ -346,7 +346,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         if limit.is_some_and(|price| !is_valid(price.0, max_price.0, tick_size.0)) {
             return Err(RejectReason::InvalidPrice);
         }
-        if self.store.find_slot(key).is_some() {
+        if new_key.is_some_and(|key| self.store.find_slot(key).is_some()) {
             return Err(RejectReason::DuplicateOrderId);
         }
         Ok(())
@@ -464,7 +464,9 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         let is_reduction =
             previous.is_reduced_by(price, total_quantity) && !self.head.state.rules.is_format_1;
         let keeps_price = is_reduction && price == previous.price;
-        self.validate_order(key, Some(price).filter(|_| !keeps_price), total_quantity)?;
+        let keeps_id = order_id == previous.order_id && self.store.pool.rules_version >= 4;
+        let new_key = Some(key).filter(|_| !keeps_id);
+        self.validate_order(new_key, Some(price).filter(|_| !keeps_price), total_quantity)?;
         if previous.options.display_quantity != 0 && !is_reduction {
             self.check_options(previous.options, total_quantity, true)?;
         }
@@ -500,7 +502,9 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         let reference = self.emit_event(kind, events);
         if effect == ReplaceEffect::KeepsPriority {
             self.store.reduce_order(slot, &order);
-            self.store.rename_order(slot, key);
+            if !keeps_id {
+                self.store.rename_order(slot, key);
+            }
             return Ok(());
         }
         self.store.remove_order(slot);

@@ -172,6 +172,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
                 Action::New { order_id, side, price: Some(price), quantity, time_in_force, options }
             }
             10..13 => Action::Cancel { order_id: new_order_id, side },
+            13..16 => Action::create_replace(order_id, side, price, quantity),
             _ => Action::Replace { order_id, new_order_id, side, price, quantity },
         };
         Step::Apply(SessionId(session), action)

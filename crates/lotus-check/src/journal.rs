@@ -123,9 +123,14 @@ impl JournalModel {
         } else if let Some(terms) = applied.restated_terms
             && let Some(book) = self.books.get(&request.symbol)
             && let Some(order) = book.get_order(session, request.action.get_order_id())
-            && terms.changes_order(order.time_in_force, order.options)
+            && let changes_terms = terms.changes_order(order.time_in_force, order.options)
+            && (changes_terms || book.rules_version >= 4 && !request.action.changes_order_id())
         {
-            Err(RejectReason::InvalidOptions)
+            Err(if changes_terms {
+                RejectReason::InvalidOptions
+            } else {
+                RejectReason::DuplicateOrderId
+            })
         } else {
             let Some(book) = self.books.get_mut(&request.symbol) else {
                 return add_violation!(violations, "the symbol is not listed: {applied:?}");

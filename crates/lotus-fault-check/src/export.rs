@@ -110,7 +110,12 @@ fn parse_request(symbol: Symbol, fields: [&[u8]; 15]) -> Option<JournalRow> {
         }
         b"replace" => (
             parse_number(new_order_id)?,
-            Action::Replace { order_id: order_id?, price: price?, quantity: quantity? },
+            Action::Replace {
+                order_id: order_id?,
+                price: price?,
+                quantity: quantity?,
+                keeps_id: parse_number(new_order_id) == order_id,
+            },
         ),
         b"cancel" => (0, Action::Cancel { order_id: order_id? }),
         b"mass_cancel" => (0, Action::MassCancel),

@@ -132,6 +132,8 @@ pub enum Action {
         order_id: u64,
         price: u64,
         quantity: u64,
+        /// Otherwise the order gets the request's id.
+        keeps_id: bool,
     },
     /// Both sides of the session's orders in one instrument.
     MassCancel,

@@ -105,7 +105,10 @@ impl Workload {
         };
         if can_rest && self.random.random_bool(0.11) {
             let due = elapsed + self.random.random_range(0..5) * MILLISECOND;
-            let action = Action::Cancel { order_id: request.id };
+            let action = match request.action {
+                Action::Replace { order_id, keeps_id: true, .. } => Action::Cancel { order_id },
+                _ => Action::Cancel { order_id: request.id },
+            };
             self.early_cancels.push_back((due, Request { action, ..request }));
         }
         self.outstanding.insert(request.id, request);
@@ -136,11 +139,15 @@ impl Workload {
             && let Some((order_id, LiveOrder { symbol, side, price })) = self.take_target()
         {
             let quantity = self.choose_quantity();
+            let keeps_id = !is_fix_session(self.session) && !self.request_count.is_multiple_of(3);
             let action = match self.random.random_range(0..100) {
-                0..6 => Action::Replace { order_id, price, quantity },
-                6..18 => {
-                    Action::Replace { order_id, price: self.move_price(side, price), quantity }
-                }
+                0..6 => Action::Replace { order_id, price, quantity, keeps_id },
+                6..18 => Action::Replace {
+                    order_id,
+                    price: self.move_price(side, price),
+                    quantity,
+                    keeps_id,
+                },
                 _ => Action::Cancel { order_id },
             };
             return Request { id: 0, symbol, side, action };
@@ -226,15 +233,18 @@ impl Workload {
         if let Some(order_id) = report.get_removed_order_id() {
             self.live_orders.remove(&order_id);
         }
-        let (side, price) = match report.body {
-            ReportBody::Accepted { side, order } if order.can_rest() => (side, order.price),
-            ReportBody::Replaced { side, price, .. } => (side, Some(price)),
+        let (order_id, side, price) = match report.body {
+            ReportBody::Accepted { side, order } if order.can_rest() => {
+                (report.request_id, side, order.price)
+            }
+            ReportBody::Replaced { side, new_order_id, price, .. } => {
+                (new_order_id, side, Some(price))
+            }
             _ => return,
         };
         if is_first_outcome && let Some(price) = price {
-            self.live_orders
-                .insert(report.request_id, LiveOrder { symbol: report.symbol, side, price });
-            self.target_ids.push(report.request_id);
+            self.live_orders.insert(order_id, LiveOrder { symbol: report.symbol, side, price });
+            self.target_ids.push(order_id);
         }
     }
 

@@ -128,8 +128,10 @@ impl Member {
             }
         }
         self.handle_request(&request, arrival_time, expiry);
-        self.renames
-            .set_native_id(&request, OrderId::parse_native_id(&label.original_client_order_id));
+        if let Some(aliases) = self.aliases.as_mut().filter(|_| action.changes_order_id()) {
+            let native_id = OrderId::parse_native_id(&label.original_client_order_id);
+            aliases.set_native_id(&request, native_id);
+        }
     }
 
     /// Records a request that the front end has refused. Its id follows those of the requests that
@@ -138,9 +140,13 @@ impl Member {
         self.last_request_id =
             RequestId(self.last_request_id.0.max(u32::MAX.into()).saturating_add(1));
         let request = Request { request_id: self.last_request_id, symbol, action };
-        self.renames.handle_request(&request);
-        self.renames.set_native_id(&request, native_id);
-        self.renames.handle_outcome(&request);
+        if action.changes_order_id() {
+            self.update_aliases(|aliases| {
+                aliases.record_replace(&request);
+                aliases.set_native_id(&request, native_id);
+                aliases.handle_outcome(&request);
+            });
+        }
     }
 
     /// Returns the `message_number` of the oldest request in flight.

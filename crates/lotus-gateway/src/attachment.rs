@@ -49,7 +49,7 @@ pub(super) struct Attachment {
     replay_nonce: Option<u64>,
     /// The number of the last report that the client has.
     delivered: u64,
-    /// The number of the last report that `Member::renames` reflects, even if it is undelivered.
+    /// The number of the last report that `Member::aliases` reflects, even if it is undelivered.
     pub observed_number: u64,
     /// The highest value of `delivered` before a rewind.
     rewound_number: u64,
@@ -231,7 +231,7 @@ impl Member {
         // replace removes, so they do not wait for the client.
         let fetches_missed_reports = (missed_number > observed_number
             && attachment.has_cancel_in_doubt(stream))
-            || (is_output_full && known > observed_number && !self.renames.is_empty());
+            || (is_output_full && known > observed_number && self.has_aliases());
         if is_output_full && !fetches_missed_reports {
             return self.request_timer(now + OUTPUT_POLL_INTERVAL);
         }
@@ -371,6 +371,7 @@ impl Member {
     #[inline(always)]
     pub fn try_copy_report(&mut self, partition: PartitionId, frame: ReportFrame) -> bool {
         self.prefetch_partition(partition);
+        let has_aliases = self.has_aliases();
         let (attachment, socket) =
             (&mut self.attachments[usize::from(partition.0)], &self.connection.socket);
         attachment.in_flight.front().map(lotus_types::prefetch);
@@ -378,7 +379,7 @@ impl Member {
             || attachment.has_gap()
             || frame.number != attachment.delivered + 1
             || self.adapter.is_some()
-            || !self.renames.is_empty()
+            || has_aliases
             || !self.deferred_output.is_empty()
             || socket.get_output_length() > REPORT_OUTPUT_LIMIT
         {
@@ -411,9 +412,12 @@ impl Member {
             let attachment = &mut self.attachments[usize::from(partition.0)];
             if report.number == attachment.observed_number + 1 {
                 attachment.observed_number = report.number;
-                let count = self.gateway.get_partition_count();
-                self.renames
-                    .handle_report(&report, |symbol| symbol.get_partition(count) == partition);
+                if let Some(aliases) = &mut self.aliases {
+                    let count = self.gateway.get_partition_count();
+                    aliases.handle_report(&report, attachment.get_oldest_request_id(), |symbol| {
+                        symbol.get_partition(count) == partition
+                    });
+                }
             }
             if report.number > attachment.known + 1 {
                 attachment.missed_number = report.number - 1;

@@ -13,6 +13,7 @@
 //! ```
 
 mod adapter;
+mod aliases;
 mod attacher;
 mod attachment;
 mod claims;
@@ -73,6 +74,9 @@ pub struct Gateway {
     /// The attacher's next serial number. Replies to a crashed attacher can still arrive.
     next_attach_serial: Cell<u64>,
     watchdog: Address<Watchdog>,
+    mover: Address<moves::Mover>,
+    /// The sessions that need a new connection, each with the token of its present one.
+    requested_moves: RefCell<Vec<(SessionId, u64)>>,
     system: System,
     peers: Peers,
     options: VenueOptions,
@@ -128,6 +132,8 @@ impl Gateway {
             attacher: system.create_address("attacher", ProcessOptions::default()),
             next_attach_serial: Cell::default(),
             watchdog: system.create_address("watchdog", ProcessOptions::default()),
+            mover: system.create_address("mover", ProcessOptions::default()),
+            requested_moves: RefCell::default(),
             system: system.clone(),
             fence_positions: (0..partition_count).map(|_| Cell::default()).collect(),
             routes: (0..partition_count).map(|_| Cell::default()).collect(),
@@ -159,12 +165,11 @@ impl Gateway {
         supervisor.start_child(&gateway.forwarder, Restart::Permanent, move || {
             Forwarder::new(shared.clone())
         });
-        let (mover, shared) =
-            (system.create_address("mover", ProcessOptions::default()), gateway.clone());
+        let (mover, shared) = (&gateway.mover, gateway.clone());
         gateway.peers.subscribe_leaders(mover.get_waker());
         gateway.peers.subscribe_suspicion(mover.get_waker());
         supervisor
-            .start_child(&mover, Restart::Permanent, move || moves::Mover::new(shared.clone()));
+            .start_child(mover, Restart::Permanent, move || moves::Mover::new(shared.clone()));
         let shared = gateway.clone();
         supervisor.start_child(&gateway.attacher, Restart::Permanent, move || {
             Attacher::new(shared.clone())

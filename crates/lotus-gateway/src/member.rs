@@ -2,6 +2,7 @@
 
 use super::Gateway;
 use super::adapter::Adapter;
+use super::aliases::Aliases;
 use super::attachment::Attachment;
 use super::moves::MovePhase;
 use super::presence::LeaseGuard;
@@ -11,7 +12,7 @@ use super::session::Session;
 use super::throttle::Throttle;
 use super::window::FirmWindows;
 use lotus_access::{Connection, Grant, Logout};
-use lotus_ledger::{Attach, Login, Renames};
+use lotus_ledger::{Attach, Login};
 use lotus_protocol::{LogoutReason, PartitionPosition, ServerMessage};
 use lotus_runtime::{Address, Time};
 use lotus_types::{
@@ -56,7 +57,8 @@ pub(super) struct Member {
     pub attachments: Box<[Attachment]>,
     pub read_lock: ReadLock,
     pub windows: FirmWindows,
-    pub renames: Renames,
+    /// `None` until a replace changes an order's id.
+    pub aliases: Option<Box<Aliases>>,
     pub last_request_id: RequestId,
     /// The last mass cancel and kill switch engagement that were admitted beyond a full window.
     pub exempt_ids: BTreeMap<(PartitionId, usize), RequestId>,
@@ -110,7 +112,7 @@ impl Member {
             login,
             attachments: (0..partition_count).map(|_| Attachment::default()).collect(),
             windows,
-            renames: Renames::default(),
+            aliases: None,
             exempt_ids: BTreeMap::new(),
             overtaking_ids: BTreeMap::new(),
             last_request_id: RequestId(0),
@@ -178,6 +180,26 @@ impl Member {
             true => Err(Logout::with_value(LogoutReason::Superseded, winner.epoch)),
             false => Ok(()),
         }
+    }
+
+    /// Calls `record` with the aliases, and returns whether they have overflowed.
+    #[inline(never)]
+    pub fn update_aliases(&mut self, record: impl FnOnce(&mut Aliases)) -> bool {
+        let has_labels = self.adapter.is_some();
+        let aliases = self.aliases.get_or_insert_with(|| Box::new(Aliases::new(has_labels)));
+        let had_overflowed = aliases.has_overflowed();
+        record(aliases);
+        let has_overflowed = aliases.has_overflowed();
+        if has_overflowed && !had_overflowed {
+            self.request_move();
+        }
+        has_overflowed
+    }
+
+    /// Returns whether a report can change the aliases.
+    #[inline(always)]
+    pub fn has_aliases(&self) -> bool {
+        self.aliases.as_ref().is_some_and(|aliases| aliases.has_links())
     }
 
     #[inline]

@@ -4,7 +4,6 @@ use super::attachment::Attachment;
 use super::member::Member;
 use super::moves::MovePhase;
 use super::route::Stream;
-use super::throttle::Throttle;
 use super::window::Permit;
 use lotus_frames::{DeclineReason, RequestEnvelope};
 use lotus_ledger::packing::RecordFields;
@@ -89,6 +88,11 @@ pub(super) struct InFlight {
 }
 
 impl Attachment {
+    /// Returns the id below which every request has had its outcome.
+    pub fn get_oldest_request_id(&self) -> RequestId {
+        self.in_flight.front().map_or(RequestId(u64::MAX), |entry| entry.request.request_id)
+    }
+
     /// Ends the request at `index`, and returns its permit and its `sent`.
     #[inline(never)]
     fn remove_out_of_order(&mut self, index: usize) -> Option<(Permit, (u64, Time))> {
@@ -168,7 +172,11 @@ impl Member {
             });
         }
         self.last_request_id = request_id;
-        self.renames.handle_request(request);
+        if request.action.changes_order_id()
+            && self.update_aliases(|aliases| aliases.record_replace(request))
+        {
+            return self.decline(request, DeclineReason::Refused(RefuseReason::Overloaded));
+        }
         let (options, now) = (&self.gateway.options, self.get_time());
         let order_deadline = arrival_time + options.order_deadline;
         let pending_time = order_deadline + options.order_deadline;
@@ -185,8 +193,7 @@ impl Member {
             return self.refuse(request, RefuseReason::Unavailable, Duration::ZERO);
         }
         if let Some(throttle) = &self.throttle
-            && let Err(delay) =
-                throttle.admit(request, self.count_status_ids(request, throttle), now)
+            && let Err(delay) = throttle.admit(request, now)
         {
             return self.refuse(request, RefuseReason::Throttled, delay);
         }
@@ -202,7 +209,7 @@ impl Member {
         let Some(permit) = permit.flatten().or_else(|| self.try_exempt(partition, request)) else {
             return self.decline(request, DeclineReason::Refused(RefuseReason::Overloaded));
         };
-        let exceeds_rate = !self.renames.is_empty() && self.charge_cancel(request, now);
+        let exceeds_rate = self.has_aliases() && self.charge_cancel(request, now);
         let route = self.get_route(partition);
         let attachment = &mut self.attachments[usize::from(partition.0)];
         if attachment.in_flight.capacity() == 0
@@ -237,30 +244,17 @@ impl Member {
         }
     }
 
-    /// Returns the number of earlier ids for which `throttle` must admit `request`.
-    #[inline]
-    fn count_status_ids(&self, request: &Request, throttle: &Throttle) -> usize {
-        match request.action {
-            Action::Protection(ProtectionAction::OrderStatus { .. })
-                if !self.renames.is_empty() =>
-            {
-                let max_count = throttle.count_affordable_ids(&request.action, self.get_time());
-                self.renames.count_status_ids(request, max_count)
-            }
-            _ => 0,
-        }
-    }
-
     /// Charges for the earlier ids of an admitted cancel. Returns whether the rate has cut its chain.
     /// It is sent all the same, because only the ledger knows whether it needs the other ids.
     #[inline(never)]
     fn charge_cancel(&mut self, request: &Request, now: Time) -> bool {
-        let (Action::Cancel { .. }, Some(throttle)) = (request.action, &self.throttle) else {
+        let (Action::Cancel { .. }, Some(throttle), Some(aliases)) =
+            (request.action, &self.throttle, &mut self.aliases)
+        else {
             return false;
         };
-        let max_count = throttle.count_affordable_ids(&request.action, now);
-        let (id_count, is_cut) = self.renames.charge_cancel(request, max_count);
-        throttle.admit(request, id_count, now).is_err() || is_cut
+        let (id_count, is_cut) = aliases.charge_cancel(request, throttle.count_affordable_ids(now));
+        throttle.charge_ids(id_count, now).is_err() || is_cut
     }
 
     /// Admits one mass cancel and one kill switch engagement at a time beyond a full window.
@@ -309,8 +303,10 @@ impl Member {
         let Request { request_id, symbol, ref action } = *request;
         let label = self.adapter.as_ref().and_then(|adapter| adapter.get_label(request_id));
         let report_number = self.attachments[usize::from(partition.0)].observed_number;
-        let (previous_order_ids, chain_state) =
-            self.renames.find_chain(request, label.is_some(), report_number);
+        let (previous_order_ids, chain_state) = match &self.aliases {
+            Some(aliases) => aliases.find_chain(request, label.is_some(), report_number),
+            None => (Vec::new(), None),
+        };
         let fields = RecordFields {
             session: self.session,
             login_token: self.login.token,
@@ -506,7 +502,7 @@ impl Member {
     }
 
     /// Ends the request, if any, whose outcome is the report that was just delivered. `outcome` may
-    /// be `None` for a native connection whose `renames` is empty.
+    /// be `None` for a native connection without aliases.
     #[inline]
     pub fn complete_request(
         &mut self,
@@ -543,10 +539,10 @@ impl Member {
         if let Some(adapter) = &mut self.adapter {
             adapter.remove_label(request.request_id);
         }
-        if let Some(outcome) = outcome.filter(|_| !self.renames.is_empty()) {
-            self.renames.record_absent_ids(&request, outcome);
+        if let Some(aliases) = &mut self.aliases {
+            outcome.inspect(|outcome| aliases.record_absent_ids(&request, outcome));
+            aliases.handle_outcome(&request);
         }
-        self.renames.handle_outcome(&request);
         self.remove_request(partition, index);
     }
 
@@ -633,7 +629,9 @@ impl Member {
         match reason {
             DeclineReason::Invalid(reason) => {
                 self.gateway.metrics.invalid_count.increment();
-                self.renames.handle_outcome(request);
+                if let Some(aliases) = &mut self.aliases {
+                    aliases.handle_outcome(request);
+                }
                 self.send(&ServerMessage::Invalid { request_id: request.request_id, reason });
             }
             DeclineReason::Throttled(delay) => self.refuse(request, RefuseReason::Throttled, delay),
@@ -646,10 +644,12 @@ impl Member {
 
     fn refuse(&mut self, request: &Request, reason: RefuseReason, retry_after: Duration) {
         self.gateway.metrics.count_refusal(reason);
-        if matches!(reason, RefuseReason::Unavailable | RefuseReason::DeadlineExpired) {
-            self.renames.refund_cancel(request);
+        if let Some(aliases) = &mut self.aliases {
+            if matches!(reason, RefuseReason::Unavailable | RefuseReason::DeadlineExpired) {
+                aliases.refund_cancel(request);
+            }
+            aliases.handle_outcome(request);
         }
-        self.renames.handle_outcome(request);
         let retry_after_us = retry_after.as_nanos().div_ceil(1000).try_into().unwrap_or(u32::MAX);
         self.send(&ServerMessage::Refused {
             request_id: request.request_id,

@@ -108,10 +108,9 @@ impl Throttle {
         })
     }
 
-    /// Counts a request that carries `id_count` earlier order ids, or returns the time after which it
-    /// would pass. A refusal costs nothing.
+    /// Counts a request, or returns the time after which it would pass. A refusal costs nothing.
     #[inline]
-    pub fn admit(&self, request: &Request, id_count: usize, now: Time) -> Result<(), Duration> {
+    pub fn admit(&self, request: &Request, now: Time) -> Result<(), Duration> {
         let is_wildcard = request.symbol.get_wildcard_partition().is_some();
         let part_count = if is_wildcard { self.partition_count } else { 1 };
         let mut limits = self.iterate_limits(&request.action, part_count);
@@ -121,22 +120,23 @@ impl Throttle {
                 is_wildcard.then(|| self.find_wildcard_delay(&request.action, now));
             return Err(wildcard_delay.flatten().unwrap_or(delay));
         }
-        if id_count > FREE_ID_COUNT {
-            self.borrow_tokens((id_count - FREE_ID_COUNT) as u32, now)?;
-        }
         for (rate, bucket) in self.iterate_limits(&request.action, part_count) {
             bucket.set(bucket.get().max(now) + rate.interval);
         }
         Ok(())
     }
 
-    /// Returns the number of earlier ids beyond which [`admit`](Self::admit) refuses `action` now.
-    pub fn count_affordable_ids(&self, action: &Action, now: Time) -> usize {
-        let credit = (self.get_credit(), &self.session_buckets.requests, 0);
-        let limits = self.iterate_limits(action, 1).map(|(rate, bucket)| (rate, bucket, 1));
-        let is_limited = (limits.chain([credit]))
-            .any(|(rate, bucket, count)| rate.reserve(bucket, count, now).is_err());
-        if is_limited { FREE_ID_COUNT } else { usize::MAX }
+    /// Counts the `id_count` earlier order ids of a cancel, or returns the time until it could.
+    pub fn charge_ids(&self, id_count: usize, now: Time) -> Result<(), Duration> {
+        match id_count > FREE_ID_COUNT {
+            true => self.borrow_tokens((id_count - FREE_ID_COUNT) as u32, now),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns the `id_count` beyond which [`charge_ids`](Self::charge_ids) fails now.
+    pub fn count_affordable_ids(&self, now: Time) -> usize {
+        if self.get_credit_delay(now).is_zero() { usize::MAX } else { FREE_ID_COUNT }
     }
 
     /// Returns the time until a cancel may borrow tokens for its earlier ids.
@@ -228,7 +228,7 @@ mod tests {
     const LIMITS: RateLimits = RateLimits { session_rate: 10, firm_rate: 16, mass_cancel_rate: 1 };
 
     fn count_admitted(throttle: &Throttle, action: Action, now: Time) -> usize {
-        (0..1000).filter(|_| throttle.admit(&create_request(action), 0, now).is_ok()).count()
+        (0..1000).filter(|_| throttle.admit(&create_request(action), now).is_ok()).count()
     }
 
     fn create_request(action: Action) -> Request {
@@ -242,9 +242,9 @@ mod tests {
             let throttle = Throttle::new(LIMITS, Default::default(), 20).unwrap();
             let symbol = Symbol::create_wildcard(PartitionId(0));
             let request = Request { symbol, ..create_request(Action::Protection(action)) };
-            let delay = (0..).find_map(|_| throttle.admit(&request, 0, Time(0)).err()).unwrap();
+            let delay = (0..).find_map(|_| throttle.admit(&request, Time(0)).err()).unwrap();
 
-            assert!((0..20).all(|_| throttle.admit(&request, 0, Time(0) + delay).is_ok()));
+            assert!((0..20).all(|_| throttle.admit(&request, Time(0) + delay).is_ok()));
         }
     }
 
@@ -277,22 +277,20 @@ mod tests {
     fn charges_the_ids_of_a_long_chain_and_lets_only_cancels_borrow() {
         let limits = RateLimits { session_rate: 10_000, firm_rate: 50_000, ..LIMITS };
         let throttle = Throttle::new(limits, Default::default(), 4).unwrap();
-        let cancel = Action::Cancel { order_id: OrderId(1), side: Side::Buy };
+        let order_count: usize = (0..11).map(|_| count_admitted(&throttle, STATUS, Time(0))).sum();
 
-        let counts = [(STATUS, 1007), (cancel, 1008), (cancel, 8)].map(|(action, id_count)| {
-            (0..1000)
-                .filter(|_| throttle.admit(&create_request(action), id_count, Time(0)).is_ok())
-                .count()
+        let cancel_counts = [1008, 8].map(|id_count| {
+            (0..1000).filter(|_| throttle.charge_ids(id_count, Time(0)).is_ok()).count()
         });
 
-        assert_eq!(counts, [10, 11, 1000]);
+        assert_eq!((order_count, cancel_counts), (10_000, [11, 1000]));
     }
 
     #[test]
     fn admits_one_second_at_once_and_then_the_rate() {
         let throttle = Throttle::new(LIMITS, Default::default(), 4).unwrap();
         assert_eq!(count_admitted(&throttle, STATUS, Time(5)), 10);
-        let retry_after = throttle.admit(&create_request(STATUS), 0, Time(5)).unwrap_err();
+        let retry_after = throttle.admit(&create_request(STATUS), Time(5)).unwrap_err();
 
         assert_eq!(retry_after, Duration::from_millis(100));
         assert_eq!(count_admitted(&throttle, STATUS, Time(4) + retry_after), 0);

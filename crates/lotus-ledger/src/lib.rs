@@ -26,8 +26,9 @@ mod market;
 mod output;
 pub mod packing;
 mod protection;
-mod renames;
+pub mod renames;
 mod rules_version;
+mod session_filter;
 mod session_map;
 mod sessions;
 mod snapshot;
@@ -51,7 +52,7 @@ pub use itch::{ItchChannel, ItchSessions};
 pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{GatewayState, OutputSink, RoutedReport};
 pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
-pub use renames::{ChainState, Renames};
+pub use renames::ChainState;
 pub use rules_version::RULES_VERSION;
 pub use sessions::SessionRecord;
 pub use snapshot::Replay;
@@ -307,6 +308,9 @@ impl Ledger {
         {
             return Ok(());
         }
+        if command.needs_id_history() && self.rules_version >= 4 {
+            self.sessions.id_history.sessions.insert(command.session);
+        }
         let (native_command, mut command) = (&mut None, command);
         if command.label.is_some()
             && command.previous_order_ids.len() > 1
@@ -426,9 +430,13 @@ impl Ledger {
         if let (Some(terms), Ok(())) = (restated_terms, result)
             && let Some(order) =
                 step.read_book(instrument, |book| book.get_order(session, action.get_order_id()))?
-            && terms.changes_order(order.time_in_force, order.options)
         {
-            result = Err(RejectReason::InvalidOptions);
+            if terms.changes_order(order.time_in_force, order.options) {
+                result = Err(RejectReason::InvalidOptions);
+            } else if !action.changes_order_id() && self.rules_version >= 4 {
+                // FIX identifies a replace by its new `ClOrdID`.
+                result = Err(RejectReason::DuplicateOrderId);
+            }
         }
         self.events.clear();
         let (symbol, result) = match result {

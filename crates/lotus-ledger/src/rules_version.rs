@@ -31,6 +31,9 @@ impl Ledger {
         if !self.follows_issued_days() && version >= crate::days::ISSUED_DAYS_VERSION {
             self.start_issued_days();
         }
+        if self.rules_version < 4 {
+            self.sessions.id_history = Default::default();
+        }
         self.rules_version = version;
         self.sessions.labels.rules_version = version;
         step.books.get_pool().rules_version = version;

@@ -367,9 +367,7 @@ impl SessionTable {
                 if record.is_auxiliary {
                     self.exempt_orders.handle_report(record, symbol, &routed.report.kind);
                 }
-                if self.labels.rules_version >= 3 {
-                    self.id_history.append_report(routed);
-                }
+                self.id_history.handle_report(routed, self.labels.rules_version);
                 self.labels.handle_report(routed);
             },
         );

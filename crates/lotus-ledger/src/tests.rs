@@ -1,7 +1,6 @@
 //! Long commands on a deep book, the last check of a listing, and limits under each format.
 
 mod bounded_work;
-mod cancel_chains;
 mod event_allowance;
 mod format_3;
 mod look_ahead;

@@ -181,7 +181,7 @@
     <field name="side" id="15" type="Side" offset="32"/>
   </sbe:message>
 
-  <sbe:message name="Replace" id="4" blockLength="57" description="Renames an order and changes its price and total quantity">
+  <sbe:message name="Replace" id="4" blockLength="57" description="Changes the price and total quantity of an order, and optionally its id">
     <field name="request_id" id="9" type="uint64" offset="0"/>
     <field name="symbol" id="10" type="Symbol" offset="8"/>
     <field name="expiry" id="11" type="uint64" offset="16"/>

@@ -75,9 +75,9 @@ impl OrderFlow {
             if random.draw_chance(80) {
                 return (symbol, Action::Cancel { order_id, side });
             }
-            self.resting_orders.push((symbol, new_order_id, side));
+            self.resting_orders.push((symbol, order_id, side));
             let price = get_price(side);
-            return (symbol, Action::Replace { order_id, new_order_id, side, price, quantity });
+            return (symbol, Action::create_replace(order_id, side, price, quantity));
         }
         let rank = random.draw_logarithmic(1..=INSTRUMENT_COUNT as u64);
         let symbol = plan.instruments[rank as usize - 1].symbol;

@@ -173,11 +173,11 @@ pub enum Action {
         /// Recorded for audit only: a cancel is never rejected because of it.
         side: Side,
     },
-    /// Renames an order and changes its price and total quantity.
+    /// Changes an order's price and total quantity, and optionally its id.
     Replace {
         /// The live order.
         order_id: OrderId,
-        /// Name of the order afterwards.
+        /// Name of the order afterwards. Usually `order_id`, so that a cancel cannot miss the order.
         new_order_id: OrderId,
         /// Must equal the side of the live order.
         side: Side,
@@ -191,6 +191,17 @@ pub enum Action {
 }
 
 impl Action {
+    /// Returns a replace that keeps the order's id. `quantity` includes what has executed.
+    pub fn create_replace(order_id: OrderId, side: Side, price: Price, quantity: Quantity) -> Self {
+        Self::Replace { order_id, new_order_id: order_id, side, price, quantity }
+    }
+
+    /// Returns whether the action is a replace that gives its order another id.
+    #[inline(always)]
+    pub fn changes_order_id(&self) -> bool {
+        matches!(self, Self::Replace { order_id, new_order_id, .. } if order_id != new_order_id)
+    }
+
     /// Returns the order that the action enters, cancels, replaces or asks for, or else 0.
     pub fn get_order_id(&self) -> OrderId {
         match *self {

@@ -114,6 +114,27 @@ fn script_keeps_a_stub_quote_beyond_the_range_of_itch() {
     assert_eq!(get_counts(&workspace.run_bench("--script script.csv")), [1, 1, 0, 0]);
 }
 
+/// The rate admits the two orders and refuses the replaces, or else their quantity gets them rejected.
+#[test]
+fn cancels_orders_by_the_new_ids_of_the_first_and_the_last_of_10_000_failed_replaces() {
+    let chain =
+        (100..10_099).map(|id| format!("{},0,0,replace,{id},{},B,S,9,0,\n", id * 10_000, id + 1));
+    let workspace = Workspace::new();
+    workspace.write_script(&format!(
+        "0,0,0,new,1,,A,S,9,1,day\n0,0,0,new,100,,B,S,9,1,day\n0,0,0,replace,1,2,A,S,9,0,\n{}\
+         1000000000,0,0,cancel,2,,A,S,,,\n1000000000,0,0,cancel,10099,,B,S,,,\n",
+        String::from_iter(chain)
+    ));
+
+    for protocol in ["native", "fix"] {
+        let report = workspace.run_bench(&format!(
+            "--script script.csv --partitions 1 --set session_rate=2 --protocol {protocol}"
+        ));
+
+        assert_eq!(report["accepted"], 4, "{report}");
+    }
+}
+
 #[test]
 fn script_has_exact_outcomes_and_trades() {
     let workspace = Workspace::new();

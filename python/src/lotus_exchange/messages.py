@@ -209,7 +209,7 @@ class Cancel:
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Replace:
-    """Renames an order and changes its price and total quantity."""
+    """Changes the price and total quantity of an order, and optionally its id."""
 
     TEMPLATE_ID: ClassVar[int] = 4
     request_id: Uint64

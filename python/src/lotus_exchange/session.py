@@ -90,12 +90,15 @@ class Session(FailoverSession):
         price: int,
         new_order_id: int | None = None,
     ) -> Outcome:
-        """Gives an order a new id, a price and a total `quantity` that includes its fills."""
+        """Gives an order a `price` and a total `quantity` that includes its fills.
+
+        The order keeps its id unless `new_order_id` names another.
+        """
         return await self._submit_request(
             Replace,
             symbol,
             order_id=order_id,
-            new_order_id=self.generate_order_id() if new_order_id is None else new_order_id,
+            new_order_id=order_id if new_order_id is None else new_order_id,
             side=side,
             quantity=quantity,
             price=price,

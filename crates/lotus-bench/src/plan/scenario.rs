@@ -218,6 +218,8 @@ impl Traffic<'_> {
             let mut busy_sessions: Vec<_> = logins.iter().map(|login| login.session).collect();
             let other_sessions =
                 busy_sessions.split_off((self.busy_count - index).div_ceil(self.generator_count));
+            let mut shape = options.shape;
+            shape.change_order_ids |= options.protocol == crate::Protocol::Fix;
             let workload = SyntheticPlan {
                 seed: options.seed.rotate_left(32) ^ u64::from(logins[0].session.0),
                 rates: self.rates.multiply(1.0 / self.generator_count as f64),
@@ -227,7 +229,7 @@ impl Traffic<'_> {
                 is_preloaded: options.preload && !self.is_flood,
                 first_order_serial,
                 auction_end_ns,
-                shape: options.shape,
+                shape,
             };
             GeneratorPlan {
                 sessions: logins.iter().map(|login| SessionPlan::new(login, true)).collect(),

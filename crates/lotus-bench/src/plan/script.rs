@@ -107,9 +107,10 @@ fn parse_cancel(row: &Row) -> Result<Action, ConfigError> {
 }
 
 fn parse_replace(row: &Row) -> Result<Action, ConfigError> {
+    let new_id_column = if row.is_empty(NEW_ORDER_ID) { ORDER_ID } else { NEW_ORDER_ID };
     Ok(Action::Replace {
         order_id: OrderId(row.parse_integer(ORDER_ID)?),
-        new_order_id: OrderId(row.parse_integer(NEW_ORDER_ID)?),
+        new_order_id: OrderId(row.parse_integer(new_id_column)?),
         side: parse_side(row)?,
         price: Price(row.parse_integer(PRICE)?),
         quantity: Quantity(row.parse_integer(QUANTITY)?),
@@ -221,6 +222,17 @@ pub(super) fn plan_script(
 ) -> Result<Load> {
     let Script { steps, symbols, sessions, .. } = Script::read(path)?;
     ensure!(!steps.is_empty(), "{}: the script has no rows", path.display());
+    let keeps_order_id = |step: &Step| match step.operation {
+        Operation::Send { action: action @ Action::Replace { .. }, .. } => {
+            !action.changes_order_id()
+        }
+        _ => false,
+    };
+    ensure!(
+        options.protocol != crate::Protocol::Fix || !steps.iter().any(keeps_order_id),
+        "{}: with --protocol fix, each replace needs a new_order_id that differs from its order_id",
+        path.display()
+    );
     if let Some([first, second]) = find_similar_symbols(&symbols) {
         eprintln!("warning: {}: {first} and {second} are separate instruments", path.display());
     }
@@ -288,6 +300,14 @@ mod tests {
     }
 
     #[test]
+    fn keeps_the_order_id_of_a_replace_without_a_new_one() {
+        let steps = read_rows("0,4,1,replace,7,,ACME,B,1100,5,\n").unwrap().steps;
+
+        let action = Action::create_replace(OrderId(7), Side::Buy, Price(1100), Quantity(5));
+        assert_eq!(steps[0].operation, Operation::Send { symbol_index: 0, action });
+    }
+
+    #[test]
     fn reads_every_action() {
         let script = read_rows(
             "0,4,1,new,1,,ACME,B,1000,5,day\n\
@@ -340,7 +360,7 @@ mod tests {
             ("5,0,0,new,2,,A,X,1,1,day", "side \"X\" is not one of"),
             ("5,0,0,new,2,,A,B,1,1,", "time_in_force"),
             ("5,0,0,new,2,,A,B,1.5,1,day", "price"),
-            ("5,0,0,replace,1,,A,B,1,1,", "new_order_id"),
+            ("5,0,0,replace,1,x,A,B,1,1,", "new_order_id"),
             ("5,0,0,new,2,,_A,B,1,1,day", "is reserved"),
         ] {
             let error = read_rows(&format!("5,0,0,new,1,,A,B,1,1,day\n{row}\n")).unwrap_err();

@@ -20,11 +20,19 @@ pub struct TrafficShape {
     /// Share of the liquidity-taking orders that are large enough to fill 100 resting ones
     #[arg(long, value_name = "F", default_value_t = 0.0, value_parser = parse_share)]
     pub sweep_share: f64,
+    /// Gives an order a new id at each replace, as FIX sessions always do
+    #[arg(long)]
+    pub change_order_ids: bool,
 }
 
 impl Default for TrafficShape {
     fn default() -> Self {
-        Self { busy_share: BUSY_SESSION_SHARE, hot_interval: None, sweep_share: 0.0 }
+        Self {
+            busy_share: BUSY_SESSION_SHARE,
+            hot_interval: None,
+            sweep_share: 0.0,
+            change_order_ids: false,
+        }
     }
 }
 

@@ -171,7 +171,10 @@ impl SyntheticWorkload {
             true => order.price,
             false => self.choose_passive_price(symbol_index, side),
         };
-        let new_order_id = self.orders.create_replacement_id(order_id);
+        let new_order_id = match self.plan.shape.change_order_ids {
+            true => self.orders.create_replacement_id(order_id),
+            false => order_id,
+        };
         (order, Action::Replace { order_id, new_order_id, side, price, quantity })
     }
 

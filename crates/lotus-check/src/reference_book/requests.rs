@@ -62,12 +62,13 @@ impl ReferenceBook {
     }
 
     /// Checks `order`, whose open quantity is the total quantity of the request. `reduced` is the
-    /// order that it reduces.
+    /// order that it reduces, and `keeps_id` says that it replaces the order with its id.
     fn validate_order(
         &self,
         order: &ReferenceOrder,
         is_market: bool,
         reduced: Option<ReferenceOrder>,
+        keeps_id: bool,
     ) -> Result<(), RejectReason> {
         let is_valid = |value: u64, maximum: u64, step: u64| {
             (1..=maximum).contains(&value) && value.is_multiple_of(step)
@@ -83,7 +84,7 @@ impl ReferenceBook {
             RejectReason::InvalidPrice,
         )?;
         let is_unique = self.get_order(order.session, order.order_id).is_none();
-        require(is_unique, RejectReason::DuplicateOrderId)?;
+        require(is_unique || keeps_id, RejectReason::DuplicateOrderId)?;
         let may_rest = !is_market && order.time_in_force.can_rest();
         let display = u64::from(options.display_quantity);
         let is_valid_iceberg =
@@ -118,7 +119,7 @@ impl ReferenceBook {
         let may_rest = limit.is_some() && order.time_in_force.can_rest();
         let is_continuous = self.phase == TradingPhase::Continuous;
         require(may_rest || is_continuous, RejectReason::AuctionInProgress)?;
-        self.validate_order(&order, limit.is_none(), None)?;
+        self.validate_order(&order, limit.is_none(), None, false)?;
         if limit.is_some() {
             self.validate_new_price(&order)?;
         }
@@ -155,7 +156,8 @@ impl ReferenceBook {
         let mut new =
             ReferenceOrder { order_id: new_order_id, price, open_quantity: total_quantity, ..old };
         let reduced = Some(old).filter(|old| self.is_reduction(old, price, total_quantity));
-        self.validate_order(&new, false, reduced)?;
+        let keeps_id = self.rules_version >= 4 && new_order_id == old.order_id;
+        self.validate_order(&new, false, reduced, keeps_id)?;
         if total_quantity <= old.executed_quantity {
             self.delete_order(&old, Some(request_id), CancelReason::Requested);
             return Ok(());

@@ -27,7 +27,7 @@ struct IdChange {
     new_order_id: Option<OrderId>,
 }
 
-/// The journal's changes of each id that a replace names.
+/// The journal's changes of each id that a replace with a new id names.
 #[derive(Default)]
 pub(super) struct IdChanges {
     changes: FxHashMap<(Symbol, OrderId), Vec<IdChange>>,
@@ -60,7 +60,7 @@ impl IdChanges {
             report.kind.get_request_id() != last_request.map(|request| request.request_id);
         let (lost_id, created_id) = match report.kind {
             ReportKind::Accepted { order_id, .. } => (None, Some(order_id)),
-            ReportKind::Replaced { order_id, new_order_id, .. } => {
+            ReportKind::Replaced { order_id, new_order_id, .. } if order_id != new_order_id => {
                 (Some(order_id), Some(new_order_id))
             }
             ReportKind::Canceled { order_id, .. }
@@ -112,7 +112,7 @@ impl SessionHistory {
             if created_id.is_some() {
                 last_indexes.extend(keys.map(|key| (key, index)));
             }
-            if let Action::Replace { .. } = action {
+            if action.changes_order_id() {
                 self.id_changes.changes.extend(keys.map(|key| (key, Vec::new())));
             }
         }

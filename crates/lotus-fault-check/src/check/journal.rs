@@ -43,7 +43,10 @@ impl JournalDigests {
         let (symbol, kind, sequence) = match &mut row {
             JournalRow::Request { request, sequence, .. } => {
                 // The export has no request ids.
-                if !matches!(request.action, Action::New(_) | Action::Replace { .. }) {
+                if !matches!(
+                    request.action,
+                    Action::New(_) | Action::Replace { keeps_id: false, .. }
+                ) {
                     request.id = 0;
                 }
                 (request.symbol, "requests", *sequence)

@@ -223,8 +223,9 @@ fn apply_cause(book: &mut Book, delivery: &Delivery) -> Option<()> {
             Some(())
         }
         Action::Cancel { .. } => book.cancel_order(session, report.order_id, id, Requested),
-        Action::Replace { order_id, price, quantity } => {
-            book.replace_order(session, order_id, id, price, quantity)
+        Action::Replace { order_id, price, quantity, keeps_id } => {
+            let new_order_id = if keeps_id { order_id } else { id };
+            book.replace_order(session, id, [order_id, new_order_id], price, quantity)
         }
         Action::MassCancel | Action::KillSwitch { .. } => None,
     }

@@ -106,7 +106,7 @@ impl SessionChecker {
                     "sent natively"
                 });
                 let login_index = self.login_index;
-                if let Action::Replace { order_id, .. } = request.action {
+                if let Action::Replace { order_id, keeps_id: false, .. } = request.action {
                     self.replaces.insert(request.id, (order_id, login_index));
                 }
                 let entry = Outstanding {
@@ -300,7 +300,11 @@ impl SessionChecker {
             self.live_orders.remove(&(report.symbol, order_id));
         }
         match report.body {
-            ReportBody::Accepted { .. } | ReportBody::Replaced { .. } => {
+            // The matching checker verifies the new id.
+            ReportBody::Replaced { new_order_id, .. } => {
+                self.live_orders.insert((report.symbol, new_order_id));
+            }
+            ReportBody::Accepted { .. } => {
                 self.live_orders.insert((report.symbol, report.request_id));
             }
             ReportBody::Canceled { reason: CancelReason::MassCancel, .. } => {
@@ -427,7 +431,10 @@ mod tests {
         };
         let events = [
             Some(login),
-            Some(create_send(2, Action::Replace { order_id: 1, price: 1, quantity: 1 })),
+            Some(create_send(
+                2,
+                Action::Replace { order_id: 1, price: 1, quantity: 1, keeps_id: false },
+            )),
             Some(SessionEvent::Refused { request_id: 2, reason: "Unavailable" }),
             Some(login),
             is_resent.then_some(SessionEvent::ReplaceResent { request_id: 2, order_id: 1 }),

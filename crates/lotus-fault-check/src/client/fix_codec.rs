@@ -49,7 +49,7 @@ pub fn format_request(request: &Request, time: u64) -> (&'static str, String) {
             ("D", fields)
         }
         Action::Cancel { order_id } => ("F", format!("41={order_id}|")),
-        Action::Replace { order_id, price, quantity } => {
+        Action::Replace { order_id, price, quantity, .. } => {
             ("G", format!("41={order_id}|38={quantity}|{}", format_limit(price)))
         }
         Action::MassCancel | Action::KillSwitch { .. } => {

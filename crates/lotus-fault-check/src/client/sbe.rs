@@ -85,8 +85,9 @@ pub fn write_request(output: &mut Vec<u8>, request: &Request, expiry: u64) {
         Action::Cancel { order_id } => {
             write_frame(output, template::CANCEL, &[id, symbol, 0, order_id], &[side], &[])
         }
-        Action::Replace { order_id, price, quantity } => {
-            let words = [id, symbol, expiry, order_id, id, price, quantity];
+        Action::Replace { order_id, price, quantity, keeps_id } => {
+            let new_order_id = if keeps_id { order_id } else { request.id };
+            let words = [id, symbol, expiry, order_id, new_order_id, price, quantity];
             write_frame(output, template::REPLACE, &words, &[side], &[]);
         }
         Action::KillSwitch { is_engaged } => {

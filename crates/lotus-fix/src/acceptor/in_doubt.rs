@@ -8,7 +8,7 @@ use super::requests::get_message_type;
 use crate::SECOND;
 use lotus_types::{
     CancelReason, Liquidity, OrderId, PartitionId, Quantity, Report, ReportKind, Request,
-    RequestKind, RequestLabel, Symbol, Timestamp,
+    RequestKind, RequestLabel, Sequence, Symbol, Timestamp,
 };
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -58,10 +58,21 @@ pub(super) struct ResentRequest {
 #[derive(Debug)]
 struct IdChange {
     is_loss: bool,
-    /// The message number of its request.
+    /// The message number of the request that has caused it.
     message_number: Option<u32>,
     /// The highest of `InDoubt::numbers` whose request has this report or an earlier one.
     highest_number: u32,
+}
+
+/// What a partition's replay has shown so far.
+#[derive(Debug, Default)]
+struct ReplayProgress {
+    /// The highest of `InDoubt::numbers` whose request has had a report.
+    highest_number: u32,
+    /// The message number of the last request with a report, if it came through FIX.
+    last_number: Option<u32>,
+    /// The last trade that has filled a resting order, and that order.
+    last_fill: Option<(Sequence, OrderId)>,
 }
 
 #[derive(Debug, Default)]
@@ -74,8 +85,7 @@ pub(super) struct InDoubt {
     replayed_requests: BTreeSet<RequestIdentity>,
     /// By order id and report number.
     id_changes: BTreeMap<(Symbol, OrderId, u64), IdChange>,
-    /// The highest of `numbers` whose request has had a report in each partition's replay so far.
-    highest_numbers: BTreeMap<PartitionId, u32>,
+    progress: BTreeMap<PartitionId, ReplayProgress>,
     /// When input is read again, while `waiting` is full.
     overflow_time: Option<u64>,
     /// The resent requests that wait for a replay, in order.
@@ -132,20 +142,35 @@ impl InDoubt {
             return;
         }
         let message_number = label.map(|label| label.message_number);
-        let highest_number = self.highest_numbers.entry(partition).or_default();
+        let ReplayProgress { highest_number, last_number, last_fill } =
+            self.progress.entry(partition).or_default();
+        if report.kind.get_request_id().is_some() {
+            *last_number = message_number;
+        }
         if let Some(number) = message_number.filter(|number| self.numbers.contains(number)) {
             *highest_number = number.max(*highest_number);
         }
         let (lost_id, created_id) = match report.kind {
             ReportKind::Accepted { order_id, .. } => (None, Some(order_id)),
+            // Like a loss, a replace that keeps the id shows that an order had it.
             ReportKind::Replaced { order_id, new_order_id, .. } => {
-                (Some(order_id), Some(new_order_id))
+                (Some(order_id), Some(new_order_id).filter(|&new_id| new_id != order_id))
             }
             // The order ends in the command that has created its id.
-            ReportKind::Canceled { reason: CancelReason::Unfilled, .. }
-            | ReportKind::Executed { liquidity: Liquidity::Taker, .. } => return,
-            ReportKind::Canceled { order_id, .. }
-            | ReportKind::Executed { order_id, open_quantity: Quantity(0), .. } => {
+            ReportKind::Canceled { reason: CancelReason::Unfilled, .. } => return,
+            ReportKind::Executed { sequence, liquidity: Liquidity::Taker, .. } => {
+                // If the session has traded with itself, its last request has caused the maker's fill.
+                if let Some((_, maker_id)) = last_fill.take().filter(|fill| fill.0 == sequence)
+                    && let Some(change) =
+                        self.id_changes.get_mut(&(report.symbol, maker_id, report.number - 1))
+                {
+                    change.message_number = *last_number;
+                }
+                return;
+            }
+            ReportKind::Canceled { order_id, .. } => (Some(order_id), None),
+            ReportKind::Executed { sequence, order_id, open_quantity: Quantity(0), .. } => {
+                *last_fill = Some((sequence, order_id));
                 (Some(order_id), None)
             }
             _ => return,

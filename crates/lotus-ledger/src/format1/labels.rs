@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 #[derive(Deserialize)]
 pub(super) struct LabelTable {
     orders: BTreeMap<(SessionId, OrderId, Symbol), OrderLabel>,
-    session_filter: Vec<u64>,
+    session_filter: crate::session_filter::SessionFilter,
 }
 
 impl From<LabelTable> for labels::LabelTable {

@@ -2,6 +2,7 @@
 
 mod recent_orders;
 
+use crate::session_filter::SessionFilter;
 use crate::versioned::RemovedIn;
 use crate::{RequestCommand, RoutedReport};
 use lotus_types::{
@@ -12,7 +13,6 @@ use recent_orders::{RecentOrderTable, Resolution};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-const FILTER_WORD_COUNT: usize = 1024;
 /// Bounds the work of rejecting a cancel that follows a long chain of failed replaces.
 const MAX_LOOKUP_COUNT: usize = 8;
 
@@ -20,9 +20,8 @@ const MAX_LOOKUP_COUNT: usize = 8;
 pub(crate) struct LabelTable {
     /// A tree, because growing a hash table of this size would stall the scheduler.
     pub(crate) orders: BTreeMap<(SessionId, OrderId, Symbol), OrderLabel>,
-    /// One bit for each session id modulo 65,536 that has sent a label, so that the reports of
-    /// other sessions skip the tree. Empty until the first label.
-    pub(crate) session_filter: Vec<u64>,
+    /// The sessions that have sent a label, so that the reports of the others skip the tree.
+    pub(crate) session_filter: SessionFilter,
     /// The labeled request that is being applied, until its outcome is reported.
     #[serde(skip)]
     pub(crate) request: Option<PendingRequest>,
@@ -53,16 +52,8 @@ impl crate::Ledger {
 }
 
 impl LabelTable {
-    /// Returns the index of the session's word in the filter, and its bit.
-    #[inline]
-    fn get_filter_position(session: SessionId) -> (usize, u64) {
-        (session.0 as usize / 64 % FILTER_WORD_COUNT, 1 << (session.0 % 64))
-    }
-
     pub fn start_request(&mut self, command: &RequestCommand, label: &RequestLabel) {
-        let (index, bit) = Self::get_filter_position(command.session);
-        self.session_filter.resize(FILTER_WORD_COUNT, 0);
-        self.session_filter[index] |= bit;
+        self.session_filter.insert(command.session);
         self.request = Some(PendingRequest {
             key: (command.session, Some(command.request_id)),
             label: *label,
@@ -128,8 +119,7 @@ impl LabelTable {
     /// Follows a report's change to its order, and sets its labels.
     #[inline(always)]
     pub fn handle_report(&mut self, routed: &mut RoutedReport) {
-        let (index, bit) = Self::get_filter_position(routed.session);
-        let has_labels = self.session_filter.get(index).is_some_and(|&word| word & bit != 0);
+        let has_labels = self.session_filter.may_contain(routed.session);
         if has_labels || self.rules_version < 2 {
             self.set_labels(routed);
         }

@@ -1,8 +1,12 @@
-//! The partition's last reports, with which the ledger updates the chain of a cancel.
+//! The last reports of the sessions that change order ids, with which the ledger updates the chain of
+//! a cancel. Before rules version 4 it has the reports of every session.
 //!
 //! The constants decide outcomes, so they are part of the journal format.
 
-use super::{ChainState, IdChange, NewIdState, Renames};
+use super::{ChainState, IdChange, Links, NewIdState};
+use crate::session_filter::SessionFilter;
+use crate::session_map::{SessionKey, SessionMap};
+use crate::versioned::AddedIn;
 use crate::{ApplyError, Books, Ledger, RequestCommand, RoutedReport, Step};
 use lotus_types::{OrderId, RequestId, SessionId, Symbol, charge_reductions};
 use serde::{Deserialize, Serialize};
@@ -24,6 +28,19 @@ struct Entry {
     change: IdChange,
 }
 
+/// The value of `IdHistory::entry_count` after a session's last entry.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct LastEntry {
+    session: SessionId,
+    position: u64,
+}
+
+impl SessionKey for LastEntry {
+    fn get_session(&self) -> SessionId {
+        self.session
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct IdHistory {
     /// One for each of the last reports, oldest first.
@@ -31,12 +48,33 @@ pub(crate) struct IdHistory {
     last_time_ms: u64,
     /// The sum of `interval_ms` over `entries`.
     age_ms: u64,
+    /// The sessions whose reports get entries since rules version 4.
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    pub sessions: SessionFilter,
+    /// The entries that were added since then.
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    entry_count: u64,
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    last_entries: SessionMap<LastEntry>,
 }
 
 impl IdHistory {
     #[inline(always)]
-    pub fn append_report(&mut self, routed: &RoutedReport) {
-        let RoutedReport { position, previous_position, ref report, .. } = *routed;
+    pub fn handle_report(&mut self, routed: &RoutedReport, rules_version: u16) {
+        if rules_version == 3 || self.sessions.may_contain(routed.session) {
+            self.append_report(routed, rules_version);
+        }
+    }
+
+    #[inline(never)]
+    fn append_report(&mut self, routed: &RoutedReport, rules_version: u16) {
+        let RoutedReport { session, mut position, mut previous_position, ref report, .. } = *routed;
+        if rules_version >= 4 {
+            self.entry_count += 1;
+            position = self.entry_count;
+            let last_entry = self.last_entries.get_or_insert(LastEntry { session, position: 0 });
+            previous_position = std::mem::replace(&mut last_entry.position, position);
+        }
         let time_ms = report.timestamp.0 / 1_000_000;
         let interval = time_ms.saturating_sub(std::mem::replace(&mut self.last_time_ms, time_ms));
         let interval_ms = interval.try_into().unwrap_or(u8::MAX);
@@ -59,6 +97,14 @@ impl IdHistory {
     }
 }
 
+/// Returns whether `changes` have the outcome of each of the descending `replace_ids`. An outcome
+/// overrides the earlier reports, which have no entries if they precede the session's first such replace.
+fn has_outcomes(changes: &[IdChange], replace_ids: &[RequestId]) -> bool {
+    let is_listed = |id: &RequestId| replace_ids.binary_search_by(|other| id.cmp(other)).is_ok();
+    let outcome_ids = changes.iter().filter_map(|change| change.get_replace_id());
+    outcome_ids.filter(is_listed).count() == replace_ids.len()
+}
+
 impl Ledger {
     /// Returns the bytes that the history takes in a snapshot.
     pub fn measure_id_history(&self) -> usize {
@@ -77,29 +123,36 @@ impl Ledger {
     ) -> Result<Option<OrderId>, ApplyError> {
         let (session, named_id) = (cancel.session, cancel.action.get_order_id());
         let symbol = self.get_symbol(cancel.instrument, step.position)?;
-        match step.find_live_id(cancel)? {
+        let first_live_id = step.find_live_id(cancel)?;
+        match first_live_id {
             None if state.is_incomplete && self.sessions.get(session).is_some() => {}
             Some(live_id) if live_id != named_id => {}
             _ => return Ok(Some(named_id)),
         }
-        let (mut renames, mut new_id, mut request_id) =
-            (Renames::default(), named_id, cancel.request_id);
-        for (&order_id, &(distance, state)) in cancel.previous_order_ids.iter().zip(&state.links) {
-            request_id = RequestId(request_id.0.saturating_sub(distance));
-            renames.insert_link((symbol, new_id, request_id), order_id, state);
-            if state == NewIdState::MassCanceled {
-                renames.mass_canceled_keys.push((symbol, new_id, request_id));
-            }
-            new_id = order_id;
-        }
         let mut order_ids = [&[named_id], &*cancel.previous_order_ids].concat();
         order_ids.sort_unstable();
-        let changes = self.list_changes(session, state.report_number, |entry| match entry.change {
-            IdChange::MassCancelFinished(_) => true,
-            change => entry.symbol == symbol && change.affects_ids(&order_ids),
-        });
-        let Some(changes) = changes else { return Ok(None) };
+        let (changes, has_all_changes) =
+            self.list_changes(session, state.report_number, |entry| match entry.change {
+                IdChange::MassCancelFinished(_) => true,
+                change => entry.symbol == symbol && change.affects_ids(&order_ids),
+            });
+        let replace_ids = Vec::from_iter(state.links.iter().scan(cancel.request_id, |id, link| {
+            id.0 = id.0.saturating_sub(link.0);
+            Some(*id)
+        }));
+        if !(has_all_changes || self.rules_version >= 4 && has_outcomes(&changes, &replace_ids)) {
+            return Ok(None);
+        } else if changes.is_empty() && state.links.iter().all(|link| link.1 == NewIdState::Unused)
+        {
+            return Ok(first_live_id);
+        }
         charge_reductions(order_ids.len() + changes.len());
+        let (mut renames, mut new_id) = (Links::<()>::default(), named_id);
+        let links = cancel.previous_order_ids.iter().zip(replace_ids).zip(&state.links);
+        for ((&order_id, request_id), &(_, state)) in links {
+            renames.insert_link((symbol, new_id, request_id), Some(order_id), state);
+            new_id = order_id;
+        }
         for &change in changes.iter().rev() {
             renames.apply_change(symbol, change, |_| true);
         }
@@ -126,29 +179,32 @@ impl Ledger {
     }
 
     /// Returns the selected changes of the connection's reports after `report_number`, newest first,
-    /// or `None` if one of those reports is not retained.
+    /// and whether all of those reports are retained.
     fn list_changes(
         &self,
         session: SessionId,
         report_number: u64,
         is_selected: impl Fn(&Entry) -> bool,
-    ) -> Option<Vec<IdChange>> {
+    ) -> (Vec<IdChange>, bool) {
         let (sessions, mut changes) = (&self.sessions, Vec::new());
         let (Some(record), Some(initial)) =
             (sessions.get(session), sessions.initial_positions.get(session))
         else {
-            return Some(changes);
+            return (changes, true);
         };
         let known_number = report_number.max(initial.report_number).max(sessions.generation);
         let count = record.last_report_number.saturating_sub(known_number) as usize;
         charge_reductions(count.min(CAPACITY) / ENTRIES_PER_REDUCTION);
-        let entries = &sessions.id_history.entries;
-        let mut distance = (sessions.report_count - record.last_report_position) as usize;
+        let IdHistory { entries, entry_count, last_entries, .. } = &sessions.id_history;
+        let mut distance = match self.rules_version >= 4 {
+            true => entry_count - last_entries.get(session).map_or(0, |entry| entry.position),
+            false => sessions.report_count - record.last_report_position,
+        } as usize;
         for _ in 0..count {
-            let entry = &entries[entries.len().checked_sub(distance + 1)?];
+            let Some(entry) = entries.iter().nth_back(distance) else { return (changes, false) };
             changes.extend(is_selected(entry).then_some(entry.change));
             distance += usize::from(entry.previous_distance);
         }
-        Some(changes)
+        (changes, true)
     }
 }

@@ -9,8 +9,8 @@ pub(super) enum IdChange {
     None,
     /// The request has given the first id to a new order, or to the order that had the second.
     Created(RequestId, OrderId, Option<OrderId>),
-    /// The request has canceled the order.
-    Removed(RequestId, OrderId),
+    /// The request has canceled the order, or replaced it under the same id.
+    Found(RequestId, OrderId),
     /// The order has ended, and the report names no request.
     Ended(OrderId),
     /// Like `Ended`. If the session has caused it, `MassCancelFinished` follows.
@@ -21,14 +21,11 @@ pub(super) enum IdChange {
 }
 
 impl IdChange {
-    /// Returns the id that it takes from an order.
-    pub fn get_lost_id(self) -> Option<OrderId> {
+    /// Returns the request, if the report can be the outcome of a replace that changes an id.
+    pub fn get_replace_id(self) -> Option<RequestId> {
         match self {
-            Self::Created(.., source_id) => source_id,
-            Self::Removed(_, order_id) | Self::Ended(order_id) | Self::MassCanceled(order_id) => {
-                Some(order_id)
-            }
-            Self::None | Self::MassCancelFinished(_) | Self::Rejected(..) => None,
+            Self::Created(request_id, ..) | Self::Rejected(request_id, _) => Some(request_id),
+            _ => None,
         }
     }
 
@@ -41,7 +38,7 @@ impl IdChange {
             Self::Created(_, order_id, source_id) => {
                 contains_id(order_id) || source_id.is_some_and(contains_id)
             }
-            Self::Removed(_, order_id)
+            Self::Found(_, order_id)
             | Self::Ended(order_id)
             | Self::MassCanceled(order_id)
             | Self::Rejected(_, order_id) => contains_id(order_id),
@@ -55,13 +52,16 @@ impl From<&ReportKind> for IdChange {
         use ReportKind::{Accepted, Canceled, Executed, MassCanceled, Rejected, Replaced};
         match *kind {
             Accepted { request_id, order_id, .. } => Self::Created(request_id, order_id, None),
+            Replaced { request_id, order_id, new_order_id, .. } if order_id == new_order_id => {
+                Self::Found(request_id, order_id)
+            }
             Replaced { request_id, order_id, new_order_id, .. } => {
                 Self::Created(request_id, new_order_id, Some(order_id))
             }
             Canceled { request_id: Some(request_id), order_id, .. } => {
-                Self::Removed(request_id, order_id)
+                Self::Found(request_id, order_id)
             }
-            // The order ends in the command that has created its id, so before every later replace.
+            // The order ends in the command of a `Created` or `Found`, so before every later replace.
             Canceled { reason: CancelReason::Unfilled, .. }
             | Executed { liquidity: Liquidity::Taker, .. } => Self::None,
             Canceled {

@@ -90,30 +90,13 @@ fn refuses_none_of_two_million_requests_per_second_whose_cancels_are_often_too_l
 
 #[test]
 fn takes_no_live_order_behind_a_duplicated_id_for_the_target_of_a_cancel() {
-    use lotus_types::{CancelReason, Price, Quantity, Report, ReportKind, Request, RequestId};
-    let (order_id, new_order_id, side) = (OrderId(LIVE_ORDER_ID), OrderId(9), Side::Sell);
-    let (symbol, mut renames) = ("A".parse().unwrap(), lotus_ledger::Renames::default());
-    let (price, quantity) = (Price(1), Quantity(1));
-    let action = Action::Replace { order_id, new_order_id, side, price, quantity };
-    renames.handle_request(&Request { request_id: RequestId(1), symbol, action });
-    let kind = ReportKind::Canceled {
-        request_id: None,
-        sequence: Default::default(),
-        order_id: new_order_id,
-        side,
-        canceled_quantity: quantity,
-        executed_quantity: Quantity(0),
-        average_price: Default::default(),
-        reason: CancelReason::Operator,
-    };
+    use lotus_ledger::renames::{ChainState, NewIdState};
+    let order_id = OrderId(LIVE_ORDER_ID);
 
-    let targets = [(); 2].map(|()| {
-        let request = Request { request_id: RequestId(2), symbol, action: create_cancel(9) };
-        let (order_ids, state) = renames.find_chain(&request, false, 0);
-        let mut cancel = create_request(1, request.action);
-        (cancel.previous_order_ids, cancel.chain_state) = (order_ids.into(), state.map(Box::new));
-        let report = Report { number: 1, timestamp: Default::default(), symbol, kind };
-        renames.handle_report(&report, |_| true);
+    let targets = [NewIdState::Unused, NewIdState::Ended].map(|state| {
+        let state = ChainState { report_number: 0, links: vec![(1, state)], is_incomplete: false };
+        let mut cancel = create_request(1, create_cancel(9));
+        (cancel.previous_order_ids, cancel.chain_state) = ([order_id].into(), Some(state.into()));
         find_live_target(&cancel)
     });
 

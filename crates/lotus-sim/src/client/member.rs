@@ -169,7 +169,8 @@ impl Member {
 
     pub fn send_burst(&mut self, request_count: u64, context: &mut ClientContext<'_>) {
         for _ in 0..request_count {
-            let (symbol, action) = self.workload.generate_request();
+            let (symbol, action) =
+                self.workload.generate_request(matches!(self.driver.machine, OrderSession::Fix(_)));
             self.send_request(symbol, action, context);
         }
     }

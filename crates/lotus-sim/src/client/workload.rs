@@ -30,6 +30,8 @@ pub(crate) struct Workload {
     last_order_id: u64,
     cancel_percent: u32,
     replace_percent: u32,
+    /// One in this many native replaces keeps its order's id.
+    kept_id_interval: u64,
     protection_percent: u32,
     partition_count: u16,
     has_order_options: bool,
@@ -41,8 +43,8 @@ impl Workload {
     pub fn new(plan: &Plan, mut random: Random) -> Self {
         let Plan { protection_percent, partition_count, .. } = *plan;
         let instruments = plan.instruments.clone();
-        let (cancel_percent, replace_percent) =
-            random.choose(&[(43, 14), (10, 10), (20, 70), (30, 40)]);
+        let (cancel_percent, replace_percent, kept_id_interval) =
+            random.choose(&[(43, 14, 1), (10, 10, 2), (20, 70, 3), (30, 40, 5)]);
         let targets = Vec::new();
         Self {
             random,
@@ -51,6 +53,7 @@ impl Workload {
             last_order_id: 0,
             cancel_percent,
             replace_percent,
+            kept_id_interval,
             protection_percent,
             partition_count,
             has_order_options: plan.has_market_features,
@@ -58,7 +61,8 @@ impl Workload {
         }
     }
 
-    pub fn generate_request(&mut self) -> (Symbol, Action) {
+    /// `is_fix` makes every replace change its order's id.
+    pub fn generate_request(&mut self, is_fix: bool) -> (Symbol, Action) {
         if self.targets.is_empty() {
             return self.generate_order();
         }
@@ -78,6 +82,8 @@ impl Workload {
             let price = if keeps_price { price } else { self.draw_price(instrument, side) };
             let (new_order_id, quantity) =
                 (self.generate_order_id(instrument.symbol), self.draw_quantity(instrument));
+            let keeps_id = !is_fix && self.last_order_id.is_multiple_of(self.kept_id_interval);
+            let new_order_id = if keeps_id { order_id } else { new_order_id };
             let is_invalid = self.recent_ids.is_some() && self.random.draw_chance(30);
             let quantity = if is_invalid { Quantity(0) } else { quantity };
             self.targets[index] = Target { instrument, order_id: new_order_id, side, price };

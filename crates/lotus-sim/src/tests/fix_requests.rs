@@ -210,6 +210,9 @@ fn cancels_an_order_by_a_replace_that_was_refused_after_a_logon() {
     });
 }
 
+/// The message type that makes another session buy one share instead.
+const OTHER_FIRMS_ORDER: &str = "";
+
 /// Sends `requests` from message 2 on, resends the last but one after a new logon, and
 /// expects the response `expected` to a cancel of `b`.
 fn cancel_after_resend(requests: &[(&str, &str)], is_lost: bool, expected: &str) {
@@ -220,6 +223,15 @@ fn cancel_after_resend(requests: &[(&str, &str)], is_lost: bool, expected: &str)
         for (number, &(message_type, fields)) in (2..).zip(requests) {
             match is_lost && number == resent_number {
                 true => first.send_message(simulation, "0", number, ""),
+                false if message_type == OTHER_FIRMS_ORDER => {
+                    first.send_message(simulation, "0", number, "");
+                    let epoch = (WALL_TIME_ORIGIN + simulation.now) / 1000;
+                    let session = SessionId(simulation.plan.member_count as u32 + 1);
+                    let other =
+                        Connection::log_in_as(simulation, session, GATEWAYS[0], epoch, Vec::new());
+                    simulation.run_for(2 * ROUND_TRIP)?;
+                    other.send_action(simulation, TARGET, 1, create_order(1, Side::Buy, 1));
+                }
                 false => {
                     first.send_message(simulation, message_type, number, &format_fields(fields))
                 }
@@ -280,11 +292,11 @@ fn cancels_the_order_of_a_resent_replace_whose_ids_earlier_orders_have_had() {
 }
 
 /// The order `b` is filled before the failed replace reuses its id.
-fn cancel_after_resend_onto_filled_id(is_lost: bool, expected: &str) {
+fn cancel_after_resend_onto_filled_id(taker_type: &str, is_lost: bool, expected: &str) {
     let requests = [
         ("D", "11=a|54=2|44=0.005"),
         ("D", "11=b|54=2|44=0.004"),
-        ("D", "11=i|54=1|44=0.004|59=3"),
+        (taker_type, "11=i|54=1|44=0.004|59=3"),
         ("G", "11=b|41=a|54=1|44=0.006"),
         ("0", ""),
     ];
@@ -293,18 +305,17 @@ fn cancel_after_resend_onto_filled_id(is_lost: bool, expected: &str) {
 
 #[test]
 fn cancels_the_order_of_a_rejected_and_resent_replace_onto_the_id_of_a_filled_order() {
-    cancel_after_resend_onto_filled_id(false, "150=4|11=c|41=a");
+    cancel_after_resend_onto_filled_id("D", false, "150=4|11=c|41=a");
 }
 
 #[test]
 fn refuses_a_cancel_if_a_fill_of_its_id_may_precede_a_lost_replace() {
-    cancel_after_resend_onto_filled_id(true, "379=c|380=4");
+    cancel_after_resend_onto_filled_id(OTHER_FIRMS_ORDER, true, "379=c|380=4");
 }
 
 #[test]
-#[should_panic(expected = "150=4|11=c|41=a")]
-fn known_issue_lost_replace_onto_filled_id_misses_cancel() {
-    cancel_after_resend_onto_filled_id(true, "150=4|11=c|41=a");
+fn cancels_the_order_of_a_lost_replace_onto_an_id_that_an_earlier_request_has_filled() {
+    cancel_after_resend_onto_filled_id("D", true, "150=4|11=c|41=a");
 }
 
 #[test]
@@ -332,6 +343,17 @@ fn describes_no_other_order_when_it_rejects_a_request_for_a_forgotten_duplicated
             connection.expect_message(simulation, "35=j|380=1")
         });
     }
+}
+
+#[test]
+fn rejects_a_replace_that_keeps_the_client_order_id() {
+    run_scenario(|simulation| {
+        let mut connection = FixConnection::log_on(simulation, 1);
+        connection.send_request(simulation, "D", 2, "11=a|38=9");
+        connection.send_request(simulation, "G", 3, "11=a|41=a|38=8");
+
+        connection.expect_message(simulation, "35=9|11=a|39=0|102=6")
+    });
 }
 
 #[test]

@@ -446,6 +446,59 @@ fn run_throttled(script: impl FnOnce(&mut Simulation, Connection) -> Verdict) {
 }
 
 #[test]
+fn cancels_an_order_whatever_the_outcomes_of_the_replaces_that_keep_its_id() {
+    let replaces = [9, 0, 12].map(|quantity| create_replace(1, 1, quantity));
+    assert_canceled_ids(
+        &[&[create_order(1, SIDE, 10)], &replaces[..], &[create_cancel(1)]].concat(),
+        &[1],
+    );
+}
+
+/// Sends throttled replaces with the request ids from 2 on, and returns the last responses.
+fn send_replaces(
+    simulation: &mut Simulation,
+    connection: &mut Connection,
+    id_pairs: impl Iterator<Item = (u64, u64)>,
+) -> Result<Vec<ServerMessage>, Vec<String>> {
+    let (symbol, mut messages) = (simulation.plan.probe_symbols[0], Vec::new());
+    let requests =
+        Vec::from_iter(id_pairs.map(|(id, new_id)| (symbol, create_replace(id, new_id, 0))));
+    for (first_id, batch) in (2..).step_by(2048).zip(requests.chunks(2048)) {
+        connection.send_requests(simulation, first_id, batch.iter().copied());
+        messages = connection.receive_messages(simulation, ROUND_TRIP)?;
+    }
+    Ok(messages)
+}
+
+fn find_canceled_id(messages: &[ServerMessage]) -> Option<u64> {
+    messages.iter().find_map(|message| match message {
+        ServerMessage::Report(lotus_types::Report {
+            kind: ReportKind::Canceled { order_id, .. },
+            ..
+        }) => Some(order_id.0),
+        _ => None,
+    })
+}
+
+#[test]
+fn moves_a_connection_with_too_many_failed_replaces_and_rejects_none_of_its_cancels() {
+    run_throttled(|simulation, mut connection| {
+        let id_pairs = (0..12_000).map(|index| (1, 100 + index)).chain([(1, 2)]);
+        let messages = send_replaces(simulation, &mut connection, id_pairs)?;
+        assert!(messages.contains(&ServerMessage::MoveRequest), "{messages:?}");
+
+        connection.send_action(simulation, 0, 20_000, create_cancel(2));
+        connection.send_action(simulation, 0, 20_001, create_cancel(100));
+
+        let messages = connection.receive_messages(simulation, SECOND)?;
+        assert_eq!(list_refusals(&messages), [(20_000, RefuseReason::Overloaded)]);
+        assert_eq!(find_canceled_id(&messages), Some(1));
+        assert_eq!(describe_messages(&messages).last().unwrap(), "Move");
+        Ok(())
+    });
+}
+
+#[test]
 fn cancels_a_live_order_although_the_chain_of_its_id_exceeds_the_rate() {
     for order_id in [1, 2] {
         run_throttled(|simulation, mut connection| {

@@ -59,11 +59,13 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
             average_price,
         } => {
             let price = price.format_decimal();
+            let id_change = match new_order_id == order_id {
+                true => String::new(),
+                false => format!(" is now {new_order_id}"),
+            };
             (
                 sequence,
-                format!(
-                    "replaced: order {order_id} is now {new_order_id}, {open_quantity} open at {price}"
-                ),
+                format!("replaced: order {order_id}{id_change}, {open_quantity} open at {price}"),
                 json!({ "type": "replaced", "order_id": order_id.to_string(),
                         "new_order_id": new_order_id.to_string(),
                         "price": price, "open_quantity": open_quantity, "side": format_side(side),

@@ -44,6 +44,21 @@ fn parse_lines(text: &str) -> Vec<Value> {
 }
 
 #[test]
+fn keeps_the_id_of_a_replaced_order() {
+    let venue = Venue::start();
+    venue.run_command("order new sell AAPL 100 101.25 --order-id 1", 0);
+
+    assert_eq!(
+        venue.run_command("order replace sell AAPL 1 50 101.3", 0),
+        "AAPL sequence 2 replaced: order 1, 50 open at 101.30\n"
+    );
+    assert_eq!(
+        venue.run_command("order cancel sell AAPL 1", 0),
+        "AAPL sequence 3 canceled: order 1, 50 removed (requested)\n"
+    );
+}
+
+#[test]
 fn prints_orders_fills_the_feed_and_the_book() {
     let venue = Venue::start();
     assert_eq!(

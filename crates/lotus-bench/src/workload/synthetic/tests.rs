@@ -42,9 +42,14 @@ impl Venue {
             auction_end_ns: 0,
         });
         let instrument = Instrument { symbol: Symbol(*b"TESTTEST"), tick_size, lot_size };
+        let create_book = |_| {
+            let mut book = Book::new(instrument, 0);
+            book.set_rules_version(u16::MAX);
+            book
+        };
         Self {
             workload,
-            books: (0..SYMBOL_COUNT).map(|_| Book::new(instrument, 0)).collect(),
+            books: (0..SYMBOL_COUNT).map(create_book).collect(),
             refusal_interval,
             in_flight: VecDeque::new(),
             sent: Vec::new(),
@@ -156,7 +161,8 @@ fn preload_reaches_the_exact_depth_despite_refusals() {
 fn moves_the_hot_symbol_and_sweeps_without_busy_sessions() {
     let mut workload = Venue::new(8, usize::MAX, false).workload;
     let hot_interval = Some(std::time::Duration::from_secs(1));
-    workload.plan.shape = TrafficShape { busy_share: 0.0, hot_interval, sweep_share: 1.0 };
+    workload.plan.shape =
+        TrafficShape { busy_share: 0.0, hot_interval, sweep_share: 1.0, ..Default::default() };
     let mut counts = [[0; SYMBOL_COUNT]; 8];
     while workload.get_next_time().is_some() {
         let step = workload.take_step();

@@ -132,13 +132,13 @@ impl Book {
     pub fn replace_order(
         &mut self,
         session: u32,
-        order_id: u64,
-        new_order_id: u64,
+        request_id: u64,
+        [order_id, new_order_id]: [u64; 2],
         price: u64,
         quantity: u64,
     ) -> Option<()> {
         if quantity <= self.orders[self.positions.get(&(session, order_id))?].executed_quantity {
-            return self.cancel_order(session, order_id, new_order_id, CancelReason::Requested);
+            return self.cancel_order(session, order_id, request_id, CancelReason::Requested);
         }
         let (reference, old_order) = self.remove_order(session, order_id)?;
         let terms = NewOrder { price: Some(price), quantity, ..old_order.terms };
@@ -162,7 +162,7 @@ impl Book {
         self.push_event(feed_body);
         let (side, totals) = (order.side, order.get_totals());
         let body = ReportBody::Replaced { side, new_order_id, price, open_quantity, totals };
-        self.push_report(&old_order, new_order_id, body);
+        self.push_report(&old_order, request_id, body);
         if is_crossing {
             self.match_order(&mut order);
         }

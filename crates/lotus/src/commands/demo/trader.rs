@@ -91,9 +91,9 @@ impl Trader {
         if let Some(quote) = self.quotes.pop_front_if(|_| is_amending) {
             let Quote { instrument_index, order_id, side } = quote;
             let action = if self.random.random_ratio(1, 5) {
-                self.quotes.push_back(Quote { order_id: new_order_id, ..quote });
+                self.quotes.push_back(quote);
                 let price = self.choose_price(instrument_index, side, 1..=6);
-                Action::Replace { order_id, new_order_id, side, price, quantity }
+                Action::create_replace(order_id, side, price, quantity)
             } else {
                 Action::Cancel { order_id, side }
             };

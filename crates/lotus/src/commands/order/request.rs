@@ -41,7 +41,7 @@ pub enum RequestArguments {
         /// The live order
         order_id: u64,
     },
-    /// Change the quantity and price of an order, which gets a new id
+    /// Change the quantity and price of an order
     Replace {
         #[command(flatten)]
         target: Target,
@@ -52,7 +52,7 @@ pub enum RequestArguments {
         /// New limit price
         #[arg(value_parser = Price::parse_decimal)]
         price: Price,
-        /// Id of the order afterwards [default: the Unix time in microseconds]
+        /// Gives the order another id [default: it keeps its id]
         #[arg(long, value_name = "ID")]
         new_order_id: Option<u64>,
     },
@@ -156,7 +156,7 @@ impl RequestArguments {
             Self::Cancel { order_id, .. } => Action::Cancel { order_id: OrderId(order_id), side },
             Self::Replace { order_id, quantity, price, new_order_id, .. } => Action::Replace {
                 order_id: OrderId(order_id),
-                new_order_id: OrderId(new_order_id.unwrap_or(default_order_id)),
+                new_order_id: OrderId(new_order_id.unwrap_or(order_id)),
                 side,
                 price,
                 quantity: Quantity(quantity),

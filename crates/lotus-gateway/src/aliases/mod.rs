@@ -1,0 +1,194 @@
+//! Lets a cancel name the new id of a replace that has failed (`journal/order-ids.md`).
+//!
+//! Only a replace that changes its order's id has a link. A link is removed only once the reports
+//! prove that it leads to no live order, and is then called exhausted. A full table records no further
+//! replace, so every later one is refused, and so is every later cancel that finds no order.
+
+mod chain;
+mod exhaustion;
+
+use lotus_ledger::renames::{LinkData, LinkKey, Links, NewIdState};
+use lotus_types::{Action, OrderId, Report, Request, RequestId, Symbol};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// The failed replaces of one connection that may lead to a live order, at about 200 bytes each.
+/// It also bounds the work of one cancel, which may have to carry all of them.
+const CAPACITY: usize = 12_000;
+
+type Link = lotus_ledger::renames::Link<AliasState>;
+
+#[derive(Clone, Copy, Default)]
+struct AliasState {
+    /// The cancel that may carry the link at no charge.
+    first_cancel_id: Option<RequestId>,
+    /// Whether a rejection has shown that no order has the replaced id.
+    is_previous_absent: bool,
+    /// Whether the link leads to no live order. It never will again.
+    is_exhausted: bool,
+    /// Whether the chain ends here because this replace may have been a duplicate.
+    is_incomplete: bool,
+}
+
+impl LinkData for AliasState {
+    fn inherit_from(&mut self, parent: Self) {
+        self.is_previous_absent = parent.is_previous_absent;
+        self.is_incomplete |= parent.is_incomplete && !parent.is_exhausted;
+    }
+
+    fn handle_retry(&mut self) {
+        self.is_previous_absent = false;
+    }
+}
+
+/// The replaces of one connection that change an id, and have failed or have no outcome yet.
+pub(super) struct Aliases {
+    links: Links<AliasState>,
+    capacity: usize,
+    /// The first replace that found the table full.
+    overflow_id: Option<RequestId>,
+    /// The replaces without an outcome, which the firm's windows bound.
+    unanswered_count: usize,
+    /// The requests that need [`Self::resolve_resend`].
+    resend_count: usize,
+    /// The links that are proven to be exhausted, but not yet marked.
+    unmarked_keys: BTreeSet<LinkKey>,
+    /// The exhausted links, oldest first. Some may have been removed.
+    exhausted_keys: VecDeque<LinkKey>,
+    /// How many of them stay.
+    retained_count: usize,
+    /// The number of links that a cancel without an outcome may carry, if its rate has cut them.
+    cut_lengths: BTreeMap<RequestId, usize>,
+}
+
+impl Aliases {
+    /// `has_labels` tells whether the connection uses FIX.
+    pub fn new(has_labels: bool) -> Self {
+        Self {
+            links: Links::default(),
+            capacity: CAPACITY,
+            overflow_id: None,
+            unanswered_count: 0,
+            resend_count: 0,
+            unmarked_keys: BTreeSet::new(),
+            exhausted_keys: VecDeque::new(),
+            retained_count: if has_labels { exhaustion::LOOKUP_COUNT } else { 0 },
+            cut_lengths: BTreeMap::new(),
+        }
+    }
+
+    /// Returns whether a report can change it.
+    #[inline(always)]
+    pub fn has_links(&self) -> bool {
+        self.links.get_count() > 0
+    }
+
+    /// Returns whether it has failed to record a replace. It then records none for good.
+    pub fn has_overflowed(&self) -> bool {
+        self.overflow_id.is_some()
+    }
+
+    /// Records a replace that changes its order's id. Request ids must increase. If the table
+    /// [has overflowed](Self::has_overflowed) afterwards, the caller must refuse the replace.
+    pub fn record_replace(&mut self, request: &Request) {
+        self.insert_replace(request, NewIdState::Unused);
+        self.unanswered_count += 1;
+    }
+
+    /// Records a FIX request from before the `Logon`, which needs [`Self::resolve_resend`].
+    pub fn record_resend(&mut self, request: &Request) {
+        if request.action.changes_order_id() {
+            self.insert_replace(request, NewIdState::InDoubt);
+        }
+        self.resend_count += 1;
+    }
+
+    fn insert_replace(&mut self, request: &Request, state: NewIdState) {
+        let key = get_created_key(request).expect("a replace creates an id");
+        let exempt_count = self.unanswered_count + self.exhausted_keys.len();
+        if self.links.get_count() >= self.capacity + exempt_count {
+            self.overflow_id.get_or_insert(request.request_id);
+        }
+        if !self.has_overflowed() {
+            self.links.insert_link(key, Some(request.action.get_order_id()), state);
+        } else if self.links.find_link(key).is_some_and(|(_, link)| link.get_previous().is_some()) {
+            // The id no longer stands for the order of that link. This at most doubles the table.
+            self.links.insert_link(key, None, state);
+        }
+    }
+
+    /// Records that the `OrigClOrdID` of the recorded `request` may also mean `native_id`.
+    pub fn set_native_id(&mut self, request: &Request, native_id: Option<OrderId>) {
+        if native_id.is_some()
+            && let Some(link) = get_created_key(request).and_then(|key| self.links.get_mut(key))
+        {
+            link.native_id = native_id;
+        }
+    }
+
+    /// Records what the replay has shown about the original of a resent request. `is_duplicate` tells
+    /// whether the id that it creates then named an order which has since lost it. If that is `None`,
+    /// a cancel of that id is refused.
+    pub fn resolve_resend(
+        &mut self,
+        request: &Request,
+        has_succeeded: bool,
+        is_duplicate: Option<bool>,
+    ) {
+        self.resend_count = self.resend_count.saturating_sub(1);
+        let Some(key) = get_created_key(request) else { return };
+        if has_succeeded {
+            let is_replace = matches!(request.action, Action::Replace { .. });
+            self.links.record_creation(key, is_replace.then(|| request.action.get_order_id()));
+        } else if let Some(link) = self.links.get_mut(key).filter(|link| link.state.is_valid()) {
+            match is_duplicate {
+                Some(false) => link.state = NewIdState::Unused,
+                Some(true) => link.state = NewIdState::Ended,
+                None => {
+                    let data = AliasState { is_incomplete: true, ..link.data };
+                    self.links.insert_link(key, None, NewIdState::Ended);
+                    self.links.get_mut(key).expect("it was just inserted").data = data;
+                }
+            }
+        }
+    }
+
+    /// Applies the session's next report in a partition. `is_in_partition` selects its instruments.
+    /// Each of the connection's requests there below `oldest_request_id` has had its outcome.
+    #[inline(never)]
+    pub fn handle_report(
+        &mut self,
+        report: &Report,
+        oldest_request_id: RequestId,
+        is_in_partition: impl Fn(Symbol) -> bool,
+    ) {
+        if self.has_links() {
+            self.links.apply_report(report, is_in_partition);
+            self.record_lost_id(report, oldest_request_id);
+            self.collect_links();
+        }
+    }
+
+    /// Ends a request. A replace counts as failed, unless its report has removed it.
+    #[inline(never)]
+    pub fn handle_outcome(&mut self, request: &Request) {
+        if request.action.changes_order_id() {
+            self.unanswered_count = self.unanswered_count.saturating_sub(1);
+        } else if !self.cut_lengths.is_empty() {
+            self.cut_lengths.remove(&request.request_id);
+        }
+        self.collect_links();
+    }
+}
+
+fn get_named_key(request: &Request) -> LinkKey {
+    (request.symbol, request.action.get_order_id(), request.request_id)
+}
+
+fn get_created_key(request: &Request) -> Option<LinkKey> {
+    Some((request.symbol, request.action.get_created_order_id()?, request.request_id))
+}
+
+#[cfg(test)]
+mod ledger_tests;
+#[cfg(test)]
+mod tests;
