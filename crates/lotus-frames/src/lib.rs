@@ -19,8 +19,8 @@ use lotus_ledger::{
 };
 use lotus_transport::{Peers, Service};
 use lotus_types::{
-    Fork, LabeledReport, LoginVersion, NodeId, PartitionId, RefuseReason, RejectReason, RequestId,
-    SessionId,
+    Fork, GatewayId, LabeledReport, LoginVersion, NodeId, PartitionId, RefuseReason, RejectReason,
+    RequestId, SessionId,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -33,12 +33,16 @@ pub const REPLAY_TIME_PER_REPORT: Duration = Duration::from_micros(4);
 /// Its receiver cannot yield inside it, so it holds about one slice of items.
 pub const MAX_FRAME_BYTES: usize = 16 << 10;
 
+const _: () = assert!(lotus_transport::MAX_NODE_COUNT <= GatewayId::MAX_NODE_COUNT);
+
 /// Identifies a stream between one gateway and one partition's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamId {
     /// The partition that the stream serves.
     #[serde(with = "FixedPartitionId")]
     pub partition: PartitionId,
+    /// The [shard](GatewayId::get_shard) of the gateway. The link tells its node.
+    pub shard: u8,
     /// The nonce of the fence that opened it.
     #[serde(with = "postcard::fixint::le")]
     pub nonce: u64,
@@ -251,8 +255,8 @@ pub fn send_upstream(peers: &Peers, leader: NodeId, stream: StreamId, item: &Ups
     send_frame(peers, leader, FrameHeader::Upstream(stream), |output| item.append_to(output));
 }
 
-/// Sends a frame with one item to `gateway`.
-pub fn send_downstream(peers: &Peers, gateway: NodeId, stream: StreamId, item: &Downstream) {
+/// Sends a frame with one item to the gateway of `stream` on `node`.
+pub fn send_downstream(peers: &Peers, node: NodeId, stream: StreamId, item: &Downstream) {
     let header = FrameHeader::Downstream(stream);
-    send_frame(peers, gateway, header, |output| item.append_to(output));
+    send_frame(peers, node, header, |output| item.append_to(output));
 }

@@ -17,22 +17,26 @@ impl FrameHeader {
         let (Self::Upstream(stream) | Self::Downstream(stream)) = self else {
             return append_encoded(output, &self);
         };
-        let mut bytes = [matches!(self, Self::Downstream(_)).into(); 11];
+        let mut bytes = [matches!(self, Self::Downstream(_)).into(); 12];
         bytes[1..3].copy_from_slice(&stream.partition.0.to_le_bytes());
-        bytes[3..].copy_from_slice(&stream.nonce.to_le_bytes());
+        bytes[3] = stream.shard;
+        bytes[4..].copy_from_slice(&stream.nonce.to_le_bytes());
         output.extend_from_slice(&bytes);
     }
 
     /// Returns the header of `frame`, and what follows it.
     #[inline(always)]
     pub fn split_frame(frame: &[u8]) -> postcard::Result<(Self, &[u8])> {
-        let Some((&[kind @ 0..=1, low, high, ref nonce @ ..], body)) =
-            frame.split_first_chunk::<11>()
+        let Some((&[kind @ 0..=1, low, high, shard, ref nonce @ ..], body)) =
+            frame.split_first_chunk::<12>()
         else {
             return postcard::take_from_bytes(frame);
         };
+        if shard >= lotus_types::GatewayId::MAX_SHARD_COUNT {
+            return Err(postcard::Error::DeserializeBadEncoding);
+        }
         let partition = PartitionId(u16::from_le_bytes([low, high]));
-        let stream = StreamId { partition, nonce: u64::from_le_bytes(*nonce) };
+        let stream = StreamId { partition, shard, nonce: u64::from_le_bytes(*nonce) };
         Ok((if kind == 0 { Self::Upstream(stream) } else { Self::Downstream(stream) }, body))
     }
 }

@@ -11,7 +11,7 @@ use lotus_ledger::{
     Listing, Login, MarketCommand, OutputSink, Replay, RequestCommand, RoutedReport,
 };
 use lotus_types::{
-    Action, DisconnectPolicy, FeedMessage, FirmId, Instrument, LabeledReport, NodeId, OrderId,
+    Action, DisconnectPolicy, FeedMessage, FirmId, GatewayId, Instrument, LabeledReport, OrderId,
     PartitionId, RefuseReason, RejectReason, Report, ReportKind, ReportLabels, Request, RequestId,
     RequestKind, RequestLabel, SessionId, Timestamp, TradingPhase, TradingRules,
 };
@@ -76,7 +76,7 @@ pub fn check_frame(frame: &[u8]) -> bool {
 pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
     let (session, firm, login_token) = (SESSION, FIRM, LOGIN.token);
     let Request { request_id, symbol, .. } = request;
-    let stream = StreamId { partition: PartitionId(0), nonce: 7 };
+    let stream = StreamId { partition: PartitionId(0), shard: 0, nonce: 7 };
     let upstream = [
         Upstream::Fence { received: Some(Default::default()) },
         Upstream::Attach(create_attach().into(), vec![Default::default()]),
@@ -193,7 +193,7 @@ pub fn check_log(entries: &[&[u8]]) -> bool {
 /// Returns log entries that list `instrument`, attach a session, apply `actions`, and apply them
 /// again, packed where possible, in the closing auction of a day that then ends.
 pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
-    let (session, gateway) = (SESSION, NodeId(0));
+    let (session, gateway) = (SESSION, GatewayId(0));
     let setup = [
         Command::StartFormat2,
         Command::StartFormat3,

@@ -29,7 +29,7 @@ impl Gateway {
         Stream { leader, nonce }: Stream,
         append_item: impl FnOnce(&mut Vec<u8>),
     ) {
-        let (id, now) = (StreamId { partition, nonce }, self.system.get_time());
+        let (id, now) = (StreamId { partition, shard: self.shard, nonce }, self.system.get_time());
         if now >= self.gather_end.get() {
             self.gather_end.set(now + GATHER_DURATION);
             return send_frame(&self.peers, leader, FrameHeader::Upstream(id), append_item);

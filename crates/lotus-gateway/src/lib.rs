@@ -65,6 +65,8 @@ use window::FirmWindows;
 
 /// What the processes of a gateway share. No borrow is held across a call to another process.
 pub struct Gateway {
+    /// Its number among the node's gateways.
+    pub shard: u8,
     /// Receives the leaders' frames.
     pub router: Address<Router>,
     forwarder: Address<Forwarder>,
@@ -108,8 +110,10 @@ pub struct Gateway {
 
 impl Gateway {
     /// Starts the gateway's processes under `parent`, with the order port at `address`.
+    #[expect(clippy::too_many_arguments, reason = "a node has one call")]
     pub fn start(
         parent: &Supervisor,
+        shard: u8,
         address: SocketAddr,
         fix_address: Option<SocketAddr>,
         address_book: AddressBook,
@@ -126,6 +130,7 @@ impl Gateway {
         };
         let partition_count = peers.get_placement().get_group_count();
         let gateway = Rc::new(Self {
+            shard,
             router: system.create_address("router", router_options),
             forwarder: system.create_address("forwarder", ProcessOptions::with_class(Class::Flush)),
             gather_end: Cell::default(),

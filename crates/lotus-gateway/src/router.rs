@@ -209,7 +209,12 @@ impl Router {
             let received =
                 route.received.map(|stream_number| StreamPosition { stream_number, ..position });
             let fence = Upstream::Fence { received };
-            send_upstream(peers, leader, StreamId { partition, nonce }, &fence);
+            send_upstream(
+                peers,
+                leader,
+                StreamId { partition, shard: self.gateway.shard, nonce },
+                &fence,
+            );
             if accepts_requests {
                 self.gateway.announce_open_route(partition);
             }

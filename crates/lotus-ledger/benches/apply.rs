@@ -83,7 +83,7 @@ fn create_replay() -> Replay {
         let instrument = Instrument { symbol: format!("S{index}").parse().unwrap(), ..INSTRUMENT };
         Command::List(Listing { instrument, partition_count: 1 })
     });
-    let (mut replay, gateway, login) = (Replay::new(1), NodeId(0), Login { epoch: 1, token: 1 });
+    let (mut replay, gateway, login) = (Replay::new(1), GatewayId(0), Login { epoch: 1, token: 1 });
     let attaches = (0..SESSION_COUNT).map(|id| {
         let (session, firm) = (SessionId(id), FirmId(id));
         Command::Attach(

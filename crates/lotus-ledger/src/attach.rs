@@ -7,7 +7,7 @@ use crate::session_map::SessionKey;
 use crate::sessions::{SessionRecord, SessionTable};
 use crate::{Ledger, Login, NumberedStream, OutputSink};
 use lotus_types::{
-    DisconnectPolicy, FirmId, NodeId, ProtectionEvent, RequestId, SessionId, Timestamp,
+    DisconnectPolicy, FirmId, GatewayId, ProtectionEvent, RequestId, SessionId, Timestamp,
     charge_reductions,
 };
 use serde::{Deserialize, Serialize};
@@ -116,7 +116,7 @@ pub(crate) struct IdleSession {
     pub session: SessionId,
     pub firm: FirmId,
     login: Login,
-    pub gateway: NodeId,
+    pub gateway: GatewayId,
     failover_timeout_seconds: u16,
     /// Equals the firm's count of revocations, unless the session or the firm was revoked since.
     pub revocation_count: u16,
@@ -149,14 +149,14 @@ impl SessionKey for InitialPosition {
 
 impl Ledger {
     /// Returns the counts of the applied fences and routed reports of `gateway`.
-    pub fn get_gateway_state(&self, gateway: NodeId) -> crate::GatewayState {
+    pub fn get_gateway_state(&self, gateway: GatewayId) -> crate::GatewayState {
         self.sessions.gateways.get(gateway.get_index()).copied().unwrap_or_default()
     }
 
     #[inline(never)]
     pub(crate) fn apply_attaches(
         &mut self,
-        gateway: NodeId,
+        gateway: GatewayId,
         batch: &AttachBatch,
         timestamp: Timestamp,
         sink: &mut impl OutputSink,
@@ -197,7 +197,7 @@ impl Ledger {
 
     fn apply_attach(
         &mut self,
-        gateway: NodeId,
+        gateway: GatewayId,
         attach: &Attach,
         timestamp: Timestamp,
         sink: &mut impl OutputSink,
@@ -222,7 +222,7 @@ impl Ledger {
 
 impl SessionTable {
     /// Returns the session's last connection and its gateway.
-    pub(crate) fn find_holder(&self, session: SessionId) -> Option<(NodeId, Login)> {
+    pub(crate) fn find_holder(&self, session: SessionId) -> Option<(GatewayId, Login)> {
         (self.get(session).map(|record| (record.gateway, record.login)))
             .or_else(|| self.idle_sessions.get(session).map(|idle| (idle.gateway, idle.login)))
     }
@@ -237,7 +237,7 @@ impl SessionTable {
             .filter(|idle| idle.revocation_count == self.count_revocations(idle.firm))
     }
 
-    fn replace_connection(&mut self, gateway: NodeId, attach: &Attach) {
+    fn replace_connection(&mut self, gateway: GatewayId, attach: &Attach) {
         let Attach { session, firm, login, policy, .. } = *attach;
         if let Some(record) = self.move_record(gateway, attach) {
             record.accepts_token = true;

@@ -4,7 +4,7 @@
 //! the writes of all earlier connections. `register.rs` in `lotus-gateway` is the proposer.
 
 use super::{Login, OutputSink};
-use lotus_types::{NodeId, SessionId};
+use lotus_types::{GatewayId, SessionId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -62,7 +62,7 @@ pub struct CheckpointReply {
 pub(crate) struct RegisterCopy {
     /// The latest connection, and its gateway.
     pub(crate) owner: Login,
-    pub(crate) gateway: NodeId,
+    pub(crate) gateway: GatewayId,
     pub(crate) stored: StoredCheckpoint,
 }
 
@@ -75,7 +75,7 @@ impl CheckpointTable {
     /// Repeating a request changes nothing, and neither does a delayed one.
     pub(crate) fn apply_request(
         &mut self,
-        gateway: NodeId,
+        gateway: GatewayId,
         request: CheckpointRequest,
         sink: &mut impl OutputSink,
     ) {

@@ -7,7 +7,7 @@ use super::{
     ProtectionCommand, ReportClaim,
 };
 use lotus_types::{
-    Action, Instrument, NodeId, OrderId, RequestId, RequestLabel, SessionId, Symbol, Timestamp,
+    Action, GatewayId, Instrument, OrderId, RequestId, RequestLabel, SessionId, Symbol, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,7 @@ pub enum Command {
     /// Starts a new gateway epoch, which voids the gateway's requests from earlier epochs.
     Fence {
         /// The gateway that opens a stream.
-        gateway: NodeId,
+        gateway: GatewayId,
         /// Identifies that stream.
         nonce: u64,
     },
@@ -54,7 +54,7 @@ pub enum Command {
     /// Fault injection: panics in the instrument's owner on every replica.
     Poison(InstrumentIndex),
     /// Reads or writes a session's checkpoint for the gateway.
-    Checkpoint(NodeId, CheckpointRequest),
+    Checkpoint(GatewayId, CheckpointRequest),
     /// Changes limits or sessions, or cancels orders for the venue.
     Protection(ProtectionCommand),
     /// Changes the trading rules, a phase or the day.
@@ -66,9 +66,9 @@ pub enum Command {
     /// Follows a restore or a forced recovery.
     StartGeneration(GenerationStart),
     /// Attaches logins of the gateway.
-    Attach(NodeId, AttachBatch),
+    Attach(GatewayId, AttachBatch),
     /// Tells the gateway whether a report exists. It changes nothing.
-    CheckClaim(NodeId, ReportClaim),
+    CheckClaim(GatewayId, ReportClaim),
     /// `SetRules(3)`, as format 3 logs it.
     StartFormat3,
     /// Follows a [`Command::StartGeneration`] in its entry. If that starts a generation, the member

@@ -2,9 +2,9 @@
 
 use super::{AttachError, AttachReply, CheckpointReply, Login, ReportClaim, RequestCommand};
 use lotus_types::{
-    AppliedRequest, BookControl, DayBoundary, DropCopy, FeedMessage, Instrument, LabeledReport,
-    NodeId, OrderChange, ProtectionEvent, Report, ReportLabels, SessionId, Symbol, Timestamp,
-    TradingPhase,
+    AppliedRequest, BookControl, DayBoundary, DropCopy, FeedMessage, GatewayId, Instrument,
+    LabeledReport, OrderChange, ProtectionEvent, Report, ReportLabels, SessionId, Symbol,
+    Timestamp, TradingPhase,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -24,9 +24,9 @@ pub trait OutputSink {
     /// A member request was applied or rejected.
     fn handle_request(&mut self, _request: &AppliedRequest) {}
     /// A member request had no effect, because its firm is in debt for this long.
-    fn handle_throttle(&mut self, _gateway: NodeId, _: &RequestCommand, _debt: Duration) {}
+    fn handle_throttle(&mut self, _gateway: GatewayId, _: &RequestCommand, _debt: Duration) {}
     /// A cancel has had no effect, because its order cannot be determined. Its session has a record.
-    fn handle_overload(&mut self, _gateway: NodeId, _: &RequestCommand) {}
+    fn handle_overload(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
     /// The venue applied a control to a book.
     fn handle_control(&mut self, _timestamp: Timestamp, _symbol: Symbol, _control: BookControl) {}
     /// The market phase changed.
@@ -51,15 +51,15 @@ pub trait OutputSink {
     /// The feed has a new message.
     fn handle_feed_message(&mut self, _message: &FeedMessage) {}
     /// A batch of this gateway's logins was attached.
-    fn handle_attach(&mut self, _gateway: NodeId, _reply: AttachReply) {}
+    fn handle_attach(&mut self, _gateway: GatewayId, _reply: AttachReply) {}
     /// A claim was checked for this gateway.
-    fn handle_claim(&mut self, _gateway: NodeId, _: ReportClaim, _: Result<(), AttachError>) {}
+    fn handle_claim(&mut self, _gateway: GatewayId, _: ReportClaim, _: Result<(), AttachError>) {}
     /// Any connection of `session` at `gateway` that `winner` outranks must close.
-    fn handle_supersede(&mut self, _gateway: NodeId, _session: SessionId, _winner: Login) {}
+    fn handle_supersede(&mut self, _gateway: GatewayId, _session: SessionId, _winner: Login) {}
     /// A register was read or written for this gateway.
-    fn handle_checkpoint(&mut self, _gateway: NodeId, _reply: CheckpointReply) {}
+    fn handle_checkpoint(&mut self, _gateway: GatewayId, _reply: CheckpointReply) {}
     /// A gateway's fence started a new epoch.
-    fn handle_fence(&mut self, _gateway: NodeId, _nonce: u64, _state: GatewayState) {}
+    fn handle_fence(&mut self, _gateway: GatewayId, _nonce: u64, _state: GatewayState) {}
 }
 
 /// Discards all output.
@@ -71,7 +71,7 @@ pub struct RoutedReport {
     /// The recipient.
     pub session: SessionId,
     /// The gateway through which the session was attached.
-    pub gateway: NodeId,
+    pub gateway: GatewayId,
     /// Position among the partition's reports for `gateway`, starting at 1.
     pub stream_number: u64,
     /// Position among all of the partition's reports, starting at 1.

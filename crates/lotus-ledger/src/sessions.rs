@@ -8,8 +8,8 @@ use super::renames::IdHistory;
 use super::session_map::{SessionKey, SessionMap};
 use super::{Attach, GatewayState, Login, OutputSink, RequestCommand, RoutedReport};
 use lotus_types::{
-    DisconnectPolicy, FirmId, NodeId, Quantity, Report, ReportKind, RequestId, SessionId, Symbol,
-    Timestamp,
+    DisconnectPolicy, FirmId, GatewayId, Quantity, Report, ReportKind, RequestId, SessionId,
+    Symbol, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ pub struct SessionRecord {
     /// The key.
     pub session: SessionId,
     pub(crate) firm: FirmId,
-    pub(crate) gateway: NodeId,
+    pub(crate) gateway: GatewayId,
     /// Increases with every new connection and every revocation.
     pub epoch: u32,
     pub(crate) login: Login,
@@ -44,7 +44,7 @@ pub struct SessionRecord {
 }
 
 impl SessionRecord {
-    pub(crate) fn new(session: SessionId, firm: FirmId, gateway: NodeId, login: Login) -> Self {
+    pub(crate) fn new(session: SessionId, firm: FirmId, gateway: GatewayId, login: Login) -> Self {
         Self {
             session,
             firm,
@@ -75,7 +75,7 @@ impl SessionRecord {
     }
 
     /// Returns the gateway of that connection.
-    pub fn get_gateway(&self) -> NodeId {
+    pub fn get_gateway(&self) -> GatewayId {
         self.gateway
     }
 
@@ -235,7 +235,7 @@ impl SessionTable {
     }
 
     #[inline(always)]
-    fn get_gateway_mut(gateways: &mut Vec<GatewayState>, gateway: NodeId) -> &mut GatewayState {
+    fn get_gateway_mut(gateways: &mut Vec<GatewayState>, gateway: GatewayId) -> &mut GatewayState {
         let index = usize::from(gateway.0);
         if gateways.len() <= index {
             std::hint::cold_path();
@@ -244,7 +244,7 @@ impl SessionTable {
         &mut gateways[index]
     }
 
-    pub(crate) fn apply_fence(&mut self, gateway: NodeId) -> GatewayState {
+    pub(crate) fn apply_fence(&mut self, gateway: GatewayId) -> GatewayState {
         let state = Self::get_gateway_mut(&mut self.gateways, gateway);
         state.epoch = state.epoch.wrapping_add(1);
         *state
@@ -258,7 +258,7 @@ impl SessionTable {
     /// Gives the session's record, if it has one, to a new connection.
     pub(crate) fn move_record(
         &mut self,
-        gateway: NodeId,
+        gateway: GatewayId,
         attach: &Attach,
     ) -> Option<&mut SessionRecord> {
         let Attach { session, firm, login, policy, .. } = *attach;
@@ -279,7 +279,7 @@ impl SessionTable {
     }
 
     /// Returns the firm and gateway of the command's session, if its gateway epoch is current.
-    pub(crate) fn find_sender(&self, command: &RequestCommand) -> Option<(FirmId, NodeId)> {
+    pub(crate) fn find_sender(&self, command: &RequestCommand) -> Option<(FirmId, GatewayId)> {
         let (firm, gateway) = match self.records.get(command.session) {
             Some(record) => (record.firm, record.gateway),
             None => {

@@ -11,7 +11,7 @@ mod venue;
 use super::*;
 use crate::encoding::append_encoded;
 use lotus_itch::Body;
-use lotus_types::NodeId;
+use lotus_types::GatewayId;
 use lotus_types::*;
 
 const ORDER_COUNT: u64 = 37_000;
@@ -105,7 +105,7 @@ fn create_phase_change(phase: TradingPhase) -> [Command; 2] {
 }
 
 fn create_empty_book() -> Replay {
-    let (mut replay, gateway, login) = (Replay::new(1), NodeId(0), Login { epoch: 1, token: 1 });
+    let (mut replay, gateway, login) = (Replay::new(1), GatewayId(0), Login { epoch: 1, token: 1 });
     let attach = Attach {
         session: SESSION,
         firm: FirmId(0),

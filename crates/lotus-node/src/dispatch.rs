@@ -8,7 +8,9 @@ use lotus_ledger::{Attach, Ledger};
 use lotus_partition::{LoginCheck, Partitions};
 use lotus_runtime::Address;
 use lotus_transport::PeerHandler;
-use lotus_types::{DisconnectPolicy, LoginVersion, NodeId, SessionId, charge_reductions};
+use lotus_types::{
+    DisconnectPolicy, GatewayId, LoginVersion, NodeId, SessionId, charge_reductions,
+};
 use std::rc::Rc;
 
 /// A process that is down misses its frames. It has closed its streams, so none is still valid.
@@ -56,11 +58,14 @@ impl Dispatcher {
         };
         match header {
             FrameHeader::Upstream(stream) => {
+                let gateway = GatewayId::new(from, stream.shard);
                 (self.partitions.find_partition(stream.partition)?.applier)
-                    .call(|applier, _| applier.handle_frame(from, stream.nonce, body, self))
+                    .call(|applier, _| applier.handle_frame(gateway, stream.nonce, body, self))
             }
-            FrameHeader::Downstream(stream) => (self.gateway.as_ref()?.router)
-                .call(|router, _| router.handle_frame(from, stream, body)),
+            FrameHeader::Downstream(stream) => {
+                (self.gateway.as_ref().filter(|gateway| gateway.shard == stream.shard)?.router)
+                    .call(|router, _| router.handle_frame(from, stream, body))
+            }
             FrameHeader::Presence => self.presence.call(|presence, context| {
                 presence.queue_frame(from, body, context);
                 Ok(())

@@ -146,6 +146,7 @@ impl Node {
         let gateway = order_address.map(|address| {
             Gateway::start(
                 root,
+                0,
                 address,
                 fix_address,
                 address_book.clone(),

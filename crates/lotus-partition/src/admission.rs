@@ -3,7 +3,7 @@
 use foldhash::fast::FixedState;
 use lotus_ledger::{InstrumentIndex, RequestCommand, get_wildcard_symbol};
 use lotus_runtime::{Histogram, Time};
-use lotus_types::{Action, FirmId, NodeId, OrderId, RequestId};
+use lotus_types::{Action, FirmId, GatewayId, OrderId, RequestId};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -20,7 +20,7 @@ pub(crate) struct Submission {
     pub command: RequestCommand,
     pub firm: FirmId,
     /// The gateway and the nonce of its stream, to which a refusal goes.
-    pub origin: (NodeId, u64),
+    pub origin: (GatewayId, u64),
     /// The last moment at which the request may be sequenced.
     pub deadline: Time,
     /// When it reached the leader.
@@ -285,7 +285,7 @@ mod tests {
         Submission {
             command,
             firm: FirmId(firm),
-            origin: (NodeId(0), 0),
+            origin: (GatewayId(0), 0),
             deadline: Time::MAX,
             enqueue_time: Time::ZERO,
             live_target: None,

@@ -13,7 +13,7 @@ use lotus_ledger::{
     ApplyError, AttachError, AttachReply, CheckpointReply, GatewayState, Ledger, Login, OutputSink,
     ReportClaim, RequestCommand, RoutedReport, SliceEnd,
 };
-use lotus_types::{AppliedRequest, FeedMessage, NodeId, SessionId, charge_reductions};
+use lotus_types::{AppliedRequest, FeedMessage, GatewayId, SessionId, charge_reductions};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -176,38 +176,38 @@ impl OutputSink for LiveSink<'_> {
         self.feed_messages.push(*message);
     }
 
-    fn handle_throttle(&mut self, gateway: NodeId, command: &RequestCommand, debt: Duration) {
+    fn handle_throttle(&mut self, gateway: GatewayId, command: &RequestCommand, debt: Duration) {
         self.streams.send(gateway, &create_decline(command, DeclineReason::Throttled(debt)));
     }
 
-    fn handle_overload(&mut self, gateway: NodeId, command: &RequestCommand) {
+    fn handle_overload(&mut self, gateway: GatewayId, command: &RequestCommand) {
         self.meter.add_charge(command.session);
         let reason = DeclineReason::Refused(lotus_types::RefuseReason::Overloaded);
         self.streams.send(gateway, &create_decline(command, reason));
     }
 
-    fn handle_attach(&mut self, gateway: NodeId, reply: AttachReply) {
+    fn handle_attach(&mut self, gateway: GatewayId, reply: AttachReply) {
         self.streams.send(gateway, &Downstream::Attached(reply));
     }
 
     fn handle_claim(
         &mut self,
-        gateway: NodeId,
+        gateway: GatewayId,
         claim: ReportClaim,
         result: Result<(), AttachError>,
     ) {
         self.streams.send(gateway, &Downstream::ClaimChecked(claim, Some(result)));
     }
 
-    fn handle_supersede(&mut self, gateway: NodeId, session: SessionId, winner: Login) {
+    fn handle_supersede(&mut self, gateway: GatewayId, session: SessionId, winner: Login) {
         self.streams.send(gateway, &Downstream::Superseded { session, winner });
     }
 
-    fn handle_checkpoint(&mut self, gateway: NodeId, reply: CheckpointReply) {
+    fn handle_checkpoint(&mut self, gateway: GatewayId, reply: CheckpointReply) {
         self.streams.send(gateway, &Downstream::Checkpoint(reply));
     }
 
-    fn handle_fence(&mut self, gateway: NodeId, nonce: u64, state: GatewayState) {
+    fn handle_fence(&mut self, gateway: GatewayId, nonce: u64, state: GatewayState) {
         self.streams.handle_fence(gateway, nonce, state, self.reports);
     }
 }

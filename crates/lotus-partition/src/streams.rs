@@ -20,7 +20,7 @@ use lotus_frames::{
 use lotus_ledger::encoding::Item;
 use lotus_ledger::{Command, GatewayState, Ledger, RoutedReport};
 use lotus_transport::Peers;
-use lotus_types::{LabeledReport, NodeId, PartitionId, SessionId, charge_reductions};
+use lotus_types::{GatewayId, LabeledReport, NodeId, PartitionId, SessionId, charge_reductions};
 use rustc_hash::FxHashMap;
 
 /// A gateway that has missed more reports attaches its sessions again, whose replays are paced.
@@ -63,8 +63,10 @@ pub(super) struct Streams {
     partition: PartitionId,
     peers: Peers,
     output: FrameBuffers,
-    /// Indexed by the gateway's node id, up to the highest that has requested a stream.
+    /// Indexed by gateway id, up to the highest that has requested a stream.
     streams: Vec<Stream>,
+    /// The gateways that have requested a stream, in order. `streams` has gaps between the shards.
+    gateways: Vec<GatewayId>,
     /// The generation in which this replica serves.
     pub generation: u64,
     /// Describes a gateway's position that is beyond the log, until the applier takes it.
@@ -77,8 +79,9 @@ pub(super) struct Streams {
 impl Partition {
     /// Sends `item` in its own frame, whatever the state of the stream that `gateway` names `nonce`.
     #[inline(never)]
-    pub(super) fn send_unbuffered(&self, (gateway, nonce): (NodeId, u64), item: &Downstream) {
-        send_downstream(&self.peers, gateway, StreamId { partition: self.id, nonce }, item);
+    pub(super) fn send_unbuffered(&self, (gateway, nonce): (GatewayId, u64), item: &Downstream) {
+        let id = StreamId { partition: self.id, shard: gateway.get_shard(), nonce };
+        send_downstream(&self.peers, gateway.get_node(), id, item);
     }
 }
 
@@ -89,6 +92,7 @@ impl Streams {
             peers: peers.clone(),
             output: FrameBuffers::new(peers, FrameHeader::Downstream),
             streams: Vec::new(),
+            gateways: Vec::new(),
             generation: 0,
             loss_evidence: None,
             unsent_reports: Vec::new(),
@@ -98,23 +102,30 @@ impl Streams {
     /// Replaces the gateway's stream with one that waits for its fence.
     pub fn handle_request(
         &mut self,
-        gateway: NodeId,
+        gateway: GatewayId,
         nonce: u64,
         received: Option<StreamPosition>,
     ) {
         let state = StreamState::Requested { received, expected_epoch: None, has_requests: false };
+        if let Err(index) = self.gateways.binary_search(&gateway) {
+            self.gateways.insert(index, gateway);
+        }
         self.streams.resize_with(self.streams.len().max(gateway.get_index() + 1), Stream::default);
         let stream = &mut self.streams[gateway.get_index()];
         (stream.nonce, stream.state, stream.backlog_count) = (nonce, state, 0);
     }
 
-    pub fn handle_link_change(&mut self, gateway: NodeId) {
-        self.streams.get_mut(gateway.get_index()).map(std::mem::take);
+    /// Forgets the streams of every gateway of `node`.
+    pub fn handle_link_change(&mut self, node: NodeId) {
+        for gateway in self.gateways.iter().filter(|gateway| gateway.get_node() == node) {
+            self.streams[gateway.get_index()] = Stream::default();
+        }
     }
 
     /// Passes the fence of each requested stream to `propose`, once.
     pub fn propose_fences(&mut self, ledger: &Ledger, mut propose: impl FnMut(Command)) {
-        for (gateway, stream) in (0..).map(NodeId).zip(&mut self.streams) {
+        for &gateway in &self.gateways {
+            let stream = &mut self.streams[gateway.get_index()];
             if let StreamState::Requested { expected_epoch: expected @ None, received, .. } =
                 &mut stream.state
             {
@@ -132,7 +143,7 @@ impl Streams {
     /// Returns the gateway epoch for requests that have arrived on the stream named `nonce`. Without
     /// one they are dropped, and that stream never opens.
     #[inline]
-    pub fn admit_requests(&mut self, gateway: NodeId, nonce: u64) -> Option<u32> {
+    pub fn admit_requests(&mut self, gateway: GatewayId, nonce: u64) -> Option<u32> {
         let stream =
             self.streams.get_mut(gateway.get_index()).filter(|stream| stream.nonce == nonce)?;
         match &mut stream.state {
@@ -150,7 +161,7 @@ impl Streams {
 
     /// Returns the gateway epoch of the open stream named `nonce`.
     #[inline]
-    pub fn get_gateway_epoch(&self, gateway: NodeId, nonce: u64) -> Option<u32> {
+    pub fn get_gateway_epoch(&self, gateway: GatewayId, nonce: u64) -> Option<u32> {
         let stream = self.streams.get(gateway.get_index())?;
         match stream.state {
             StreamState::Open { gateway_epoch } if stream.nonce == nonce => Some(gateway_epoch),
@@ -158,7 +169,7 @@ impl Streams {
         }
     }
 
-    pub fn is_closed_by_backlog(&self, gateway: NodeId, nonce: u64) -> bool {
+    pub fn is_closed_by_backlog(&self, gateway: GatewayId, nonce: u64) -> bool {
         let stream = self.streams.get(gateway.get_index());
         stream.is_some_and(|stream| stream.nonce == nonce && stream.unsent_counts.is_some())
     }
@@ -166,7 +177,7 @@ impl Streams {
     /// Opens the stream that requested this fence, after resending from `reports` what it missed.
     pub fn handle_fence(
         &mut self,
-        gateway: NodeId,
+        gateway: GatewayId,
         nonce: u64,
         state: GatewayState,
         reports: &Ring<RoutedReport>,
@@ -187,7 +198,7 @@ impl Streams {
         let position = StreamPosition { generation: self.generation, epoch, stream_number };
         if let Some(received) = received.filter(|received| received.is_beyond(position)) {
             self.loss_evidence = Some(format!(
-                "the gateway on node {gateway} has received {received:?}, but the log ends before {position:?}"
+                "gateway {gateway} has received {received:?}, but the log ends before {position:?}"
             ));
             return self.close_all();
         } else if has_void_requests {
@@ -247,8 +258,8 @@ impl Streams {
     }
 
     #[cold]
-    fn check_backlog(&mut self, gateway: NodeId) {
-        let length = self.peers.get_output_length(gateway);
+    fn check_backlog(&mut self, gateway: GatewayId) {
+        let length = self.peers.get_output_length(gateway.get_node());
         let count = &mut self.streams[gateway.get_index()].backlog_count;
         *count = if length > BACKLOG_BYTES { *count + BACKLOG_CHECK_INTERVAL } else { 0 };
         if *count >= MAX_BACKLOG_COUNT || length > MAX_BACKLOG_BYTES {
@@ -258,20 +269,20 @@ impl Streams {
     }
 
     #[inline(always)]
-    fn get_buffer(&mut self, gateway: NodeId) -> &mut Vec<u8> {
+    fn get_buffer(&mut self, gateway: GatewayId) -> &mut Vec<u8> {
         let Stream { nonce, frame_index, .. } = &mut self.streams[gateway.get_index()];
-        let id = StreamId { partition: self.partition, nonce: *nonce };
-        self.output.get_buffer(gateway, id, frame_index)
+        let id = StreamId { partition: self.partition, shard: gateway.get_shard(), nonce: *nonce };
+        self.output.get_buffer(gateway.get_node(), id, frame_index)
     }
 
     #[inline(always)]
-    fn is_open(&self, gateway: NodeId) -> bool {
+    fn is_open(&self, gateway: GatewayId) -> bool {
         let stream = self.streams.get(gateway.get_index());
         stream.is_some_and(|stream| matches!(stream.state, StreamState::Open { .. }))
     }
 
     /// Buffers `item` if the gateway's stream is open.
-    pub fn send(&mut self, gateway: NodeId, item: &Downstream) {
+    pub fn send(&mut self, gateway: GatewayId, item: &Downstream) {
         if self.is_open(gateway) {
             item.append_to(self.get_buffer(gateway));
         }
@@ -283,7 +294,7 @@ impl Streams {
     }
 
     /// Tells the gateway that its stream has ended, if it has accepted requests.
-    pub fn close(&mut self, gateway: NodeId) {
+    pub fn close(&mut self, gateway: GatewayId) {
         if let Some(StreamState::Open { .. } | StreamState::Requested { has_requests: true, .. }) =
             self.streams.get(gateway.get_index()).map(|stream| stream.state)
         {
@@ -295,7 +306,7 @@ impl Streams {
 
     /// Closes the open streams. An unused requested stream stays, in case this replica serves again.
     pub fn close_all(&mut self) {
-        for gateway in (0..self.streams.len() as u16).map(NodeId) {
+        for gateway in self.gateways.clone() {
             self.close(gateway);
             let Stream { state, unsent_counts, .. } = &mut self.streams[gateway.get_index()];
             *unsent_counts = None;
@@ -309,7 +320,7 @@ impl Streams {
     pub fn abort_all(&mut self) {
         // A panic may have left a partial item.
         self.output.clear();
-        for gateway in (0..self.streams.len() as u16).map(NodeId) {
+        for gateway in self.gateways.clone() {
             let stream = &mut self.streams[gateway.get_index()];
             if !matches!(stream.state, StreamState::Closed) {
                 stream.state = StreamState::Open { gateway_epoch: 0 };

@@ -11,7 +11,7 @@ use lotus_ledger::{
 };
 use lotus_options::VenueOptions;
 use lotus_types::{
-    Action, FirmId, Instrument, NodeId, OrderId, OrderOptions, Price, Quantity, RequestId,
+    Action, FirmId, GatewayId, Instrument, OrderId, OrderOptions, Price, Quantity, RequestId,
     SessionId, Side, TimeInForce, Timestamp,
 };
 use std::sync::Arc;
@@ -65,7 +65,7 @@ impl TestLog {
     /// Starts with `format_commands`.
     pub fn with_rules(format_commands: impl IntoIterator<Item = Command>) -> Self {
         let mut log = Self::create_empty();
-        let (symbol, gateway) = ("A".parse().unwrap(), NodeId(0));
+        let (symbol, gateway) = ("A".parse().unwrap(), GatewayId(0));
         let instrument = Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
         log.append_commands(format_commands.into_iter().chain([
             Command::List(Listing { instrument, partition_count: 1 }),

@@ -10,6 +10,7 @@ mod disconnect;
 mod encoding;
 mod feed;
 mod fork;
+mod gateway;
 mod label;
 mod market;
 mod node;
@@ -29,6 +30,7 @@ pub use disconnect::{DisconnectPolicy, DisconnectTimeouts, GRACE_PERIOD_RANGE};
 pub use encoding::append_encoded;
 pub use feed::{FeedEvent, FeedMessage};
 pub use fork::Fork;
+pub use gateway::GatewayId;
 pub use label::{
     Account, ClientOrderId, FinalStatus, FinishedOrder, LabeledReport, MAX_CLIENT_ORDER_ID_LENGTH,
     OrderLabel, OrderNames, ReportLabels, RequestKind, RequestLabel, RestatedTerms, TargetState,

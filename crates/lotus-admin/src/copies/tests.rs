@@ -61,7 +61,7 @@ fn reads_a_day_beside_a_damaged_copy_and_fails_its_verification() {
     let names = [0, 1].map(|node| format!("partition-0-of-1-node-{node}"));
     for name in &names {
         let fences =
-            (1..2000).map(|nonce| Command::Fence { gateway: lotus_types::NodeId(0), nonce });
+            (1..2000).map(|nonce| Command::Fence { gateway: lotus_types::GatewayId(0), nonce });
         let commands = [Command::StartFormat2].into_iter().chain(fences);
         write_copy(directory.path(), name, 1, commands.chain([Command::StartFormat3]).collect());
     }

@@ -269,7 +269,7 @@ fn reads_the_same_fields_of_every_kind_of_report_without_decoding_it() {
 
 #[test]
 fn encodes_the_header_of_a_stream_like_postcard() {
-    let stream = StreamId { partition: PartitionId(1000), nonce: BASES[1] };
+    let stream = StreamId { partition: PartitionId(1000), shard: 31, nonce: BASES[1] };
     for header in
         [FrameHeader::Upstream(stream), FrameHeader::Downstream(stream), FrameHeader::Presence]
     {

@@ -22,7 +22,7 @@ impl OutputSink for Reports {
         self.unobserved.extend((routed.session == SESSION).then_some(routed.report));
     }
 
-    fn handle_overload(&mut self, _: NodeId, _: &RequestCommand) {
+    fn handle_overload(&mut self, _: GatewayId, _: &RequestCommand) {
         self.overload_count += 1;
     }
 }
@@ -52,7 +52,7 @@ impl Connection {
             in_flight: BTreeMap::new(),
             capacity,
         };
-        let (symbol, gateway) = ("S0".parse().unwrap(), NodeId(0));
+        let (symbol, gateway) = ("S0".parse().unwrap(), GatewayId(0));
         let instrument = Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
         connection.apply_command(Command::SetRules(RULES_VERSION));
         connection.apply_command(Command::List(Listing { instrument, partition_count: 1 }));
@@ -89,7 +89,7 @@ impl Connection {
         let (firm, login, policy) =
             (FirmId(session.0 - 1), Login { epoch: token, token }, Default::default());
         let attach = Attach { session, firm, login, policy, last_report_number: 0 };
-        self.apply_command(Command::Attach(NodeId(0), attach.into()));
+        self.apply_command(Command::Attach(GatewayId(0), attach.into()));
     }
 
     fn log_in_again(&mut self) {

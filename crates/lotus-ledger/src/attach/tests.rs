@@ -8,7 +8,7 @@ use lotus_types::{Action, Instrument, OrderId, Price, Quantity, Side};
 
 const SESSION: SessionId = SessionId(1);
 const FIRM: FirmId = FirmId(2);
-const GATEWAY: NodeId = NodeId(0);
+const GATEWAY: GatewayId = GatewayId(0);
 
 #[derive(Default)]
 struct Output {
@@ -17,7 +17,7 @@ struct Output {
 }
 
 impl OutputSink for Output {
-    fn handle_attach(&mut self, _: NodeId, reply: AttachReply) {
+    fn handle_attach(&mut self, _: GatewayId, reply: AttachReply) {
         self.reply = Some(reply);
     }
 
@@ -181,4 +181,23 @@ fn identifies_a_connection_by_its_attach_count_or_provisional_epoch_in_format_1(
 
         assert_eq!(identities.map(|identity| fixture.send_request(identity, 1)), expected);
     }
+}
+
+#[test]
+fn fences_one_gateway_of_a_node_and_not_the_others() {
+    let mut fixture = Fixture::new();
+    let (other_gateway, login) = (GatewayId::new(GATEWAY.get_node(), 3), create_login(2));
+    let create_fence = |gateway| Command::Fence { gateway, nonce: 2 };
+    fixture.attach_login(1, 0).unwrap();
+    fixture.apply_command(create_fence(other_gateway));
+    assert!(fixture.send_request(1001, 1));
+
+    let policy = DisconnectPolicy::KeepOrders;
+    let attach = Attach { session: SESSION, firm: FIRM, login, policy, last_report_number: 0 };
+    fixture.apply_command(Command::Attach(other_gateway, attach.into()));
+    fixture.apply_command(create_fence(GATEWAY));
+    assert!(fixture.send_request(1002, 2));
+
+    fixture.apply_command(create_fence(other_gateway));
+    assert!(!fixture.send_request(1002, 3));
 }

@@ -3,7 +3,7 @@
 use crate::sessions::{SessionRecord, SessionTable};
 use crate::{Attach, Login, OutputSink};
 use lotus_types::{
-    DisconnectPolicy, DisconnectTimeouts, FirmId, NodeId, ProtectionEvent, RequestId, SessionId,
+    DisconnectPolicy, DisconnectTimeouts, FirmId, GatewayId, ProtectionEvent, RequestId, SessionId,
     Timestamp,
 };
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub struct Format1Attach {
     pub(crate) session: SessionId,
     pub(crate) firm: FirmId,
-    pub(crate) gateway: NodeId,
+    pub(crate) gateway: GatewayId,
     pub(crate) login: Login,
     pub(crate) cancel_on_disconnect: bool,
 }

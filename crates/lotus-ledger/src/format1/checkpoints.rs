@@ -1,7 +1,7 @@
 //! The sessions' registers in format 1.
 
 use crate::{Login, RegisterKind, checkpoints};
-use lotus_types::{NodeId, SessionId};
+use lotus_types::{GatewayId, SessionId};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 
@@ -23,7 +23,7 @@ impl From<CheckpointTable> for checkpoints::CheckpointTable {
 #[derive(Deserialize)]
 struct RegisterCopy {
     owner: Login,
-    gateway: NodeId,
+    gateway: GatewayId,
     stored: StoredCheckpoint,
 }
 

@@ -3,7 +3,7 @@
 use super::labels::LabelTable;
 use super::{convert_items, convert_values};
 use crate::{Login, firm_sessions, sessions};
-use lotus_types::{FirmId, NodeId, RequestId, SessionId};
+use lotus_types::{FirmId, GatewayId, RequestId, SessionId};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 
@@ -34,7 +34,7 @@ impl From<SessionTable> for sessions::SessionTable {
 struct SessionRecord {
     session: SessionId,
     firm: FirmId,
-    gateway: NodeId,
+    gateway: GatewayId,
     epoch: u32,
     login: Login,
     highest_request_id: RequestId,

@@ -19,7 +19,7 @@ impl OutputSink for Outcomes {
         self.applied.push(request.session.0);
     }
 
-    fn handle_throttle(&mut self, _: NodeId, command: &RequestCommand, debt: Duration) {
+    fn handle_throttle(&mut self, _: GatewayId, command: &RequestCommand, debt: Duration) {
         self.declined.push((command.session.0, debt));
     }
 }
@@ -145,7 +145,7 @@ fn declines_only_the_orders_and_status_requests_of_the_firm_in_debt_also_after_a
 /// The gateway may have sent the request again, and would take the notice for that copy's outcome.
 #[test]
 fn sends_no_notice_for_a_request_that_a_fence_has_voided() {
-    let commands = [Command::Fence { gateway: NodeId(0), nonce: 2 }, create_sweep(10, 1)];
+    let commands = [Command::Fence { gateway: GatewayId(0), nonce: 2 }, create_sweep(10, 1)];
 
     assert_eq!(apply_at_time(&mut create_debt(), START_TIME, commands), Outcomes::default());
 }

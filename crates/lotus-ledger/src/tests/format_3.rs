@@ -34,7 +34,7 @@ fn run_in_both_formats<T>(script: impl Fn(&mut Venue) -> T) -> [T; 2] {
     [None, Some(Command::StartFormat3)].map(|start| {
         let output = RoutedOutput::default();
         let mut venue = Venue { replay: Replay::new(1), request_count: 0, login_count: 0, output };
-        let fence = Command::Fence { gateway: NodeId(0), nonce: 1 };
+        let fence = Command::Fence { gateway: GatewayId(0), nonce: 1 };
         venue.apply_commands([
             Command::StartFormat2,
             create_rules(false),
@@ -59,7 +59,7 @@ impl Venue {
         self.login_count += 1;
         let (session, login) = (SessionId(id), Login { epoch: self.login_count, token: 1 });
         let attach = Attach { session, firm: FirmId(id), login, policy, last_report_number: 0 };
-        self.apply_commands([Command::Attach(NodeId(0), attach.into())]);
+        self.apply_commands([Command::Attach(GatewayId(0), attach.into())]);
     }
 
     /// Returns the labels of the last report.

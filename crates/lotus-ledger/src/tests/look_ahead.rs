@@ -15,7 +15,7 @@ fn generate_entry(seed: u64) -> Vec<u8> {
             _ => create_quote(number % 41, side, 1 + number % 601),
         };
         let command = match number % 19 {
-            0 => Command::Fence { gateway: NodeId(1), nonce: number },
+            0 => Command::Fence { gateway: GatewayId(1), nonce: number },
             _ => create_request(10, number as u32 % 3, action),
         };
         command.append_to(&mut data);

@@ -29,7 +29,7 @@ fn create_snapshot(side: Side, own_count: u64, time_in_force: TimeInForce) -> Ve
         policy: Default::default(),
         last_report_number: 0,
     };
-    apply_commands(&mut replay, [Command::Attach(NodeId(0), attach.into())]);
+    apply_commands(&mut replay, [Command::Attach(GatewayId(0), attach.into())]);
     replay.encode_snapshot()
 }
 

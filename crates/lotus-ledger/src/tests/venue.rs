@@ -7,7 +7,7 @@ pub fn create_attach(session: u32, firm: u32, epoch: u64) -> Command {
     Command::Format1Attach(Format1Attach {
         session,
         firm,
-        gateway: NodeId(0),
+        gateway: GatewayId(0),
         login,
         cancel_on_disconnect: false,
     })
@@ -19,7 +19,7 @@ pub fn create_venue(instrument_count: u32) -> Replay {
         let instrument = Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
         Command::List(Listing { instrument, partition_count: 1 })
     });
-    let (mut replay, fence) = (Replay::new(1), Command::Fence { gateway: NodeId(0), nonce: 1 });
+    let (mut replay, fence) = (Replay::new(1), Command::Fence { gateway: GatewayId(0), nonce: 1 });
     let attaches = [10, 11, 20, 21].map(|session| create_attach(session, session / 10, 1));
     apply_commands(&mut replay, listings.chain([fence]).chain(attaches));
     replay

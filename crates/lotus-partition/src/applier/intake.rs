@@ -12,7 +12,7 @@ use lotus_ledger::{
 };
 use lotus_runtime::Time;
 use lotus_types::{
-    Action, LoginVersion, NodeId, ProtectionAction, RejectReason, SessionId, charge_reductions,
+    Action, GatewayId, LoginVersion, ProtectionAction, RejectReason, SessionId, charge_reductions,
 };
 
 /// Decides on the logins that a gateway, whose records may be older, has authenticated.
@@ -29,7 +29,7 @@ impl Applier {
     #[inline(never)]
     pub fn handle_frame(
         &mut self,
-        gateway: NodeId,
+        gateway: GatewayId,
         nonce: u64,
         mut items: &[u8],
         logins: &dyn LoginCheck,
@@ -58,7 +58,7 @@ impl Applier {
         &self,
         sequencer: &mut Sequencer,
         mut items: &'a [u8],
-        origin: (NodeId, u64),
+        origin: (GatewayId, u64),
         gateway_epoch: u32,
     ) -> postcard::Result<&'a [u8]> {
         let (now, peers) = (self.partition.system.get_time(), &self.partition.peers);
@@ -76,7 +76,7 @@ impl Applier {
                 free_count = sequencer.count_free_slots(now);
             }
             if envelope.deadline < safe_deadline
-                && peers.convert_time(origin.0, Time(envelope.deadline))
+                && peers.convert_time(origin.0.get_node(), Time(envelope.deadline))
                     > sequencer.estimate_commit_time(now)
             {
                 safe_deadline = envelope.deadline;
@@ -101,7 +101,7 @@ impl Applier {
     #[inline(never)]
     fn handle_upstream(
         &mut self,
-        gateway: NodeId,
+        gateway: GatewayId,
         nonce: u64,
         item: Upstream,
         logins: &dyn LoginCheck,
@@ -156,7 +156,7 @@ impl Applier {
     #[inline(never)]
     fn submit_attaches(
         &mut self,
-        gateway: NodeId,
+        gateway: GatewayId,
         mut batch: AttachBatch,
         versions: &[LoginVersion],
         logins: &dyn LoginCheck,
@@ -186,7 +186,7 @@ impl Applier {
         &self,
         sequencer: &mut Sequencer,
         (RequestEnvelope { firm, symbol, deadline }, record): (RequestEnvelope, RequestRecord),
-        origin: (NodeId, u64),
+        origin: (GatewayId, u64),
         gateway_epoch: u32,
     ) {
         let command = record.decode();
@@ -229,7 +229,7 @@ impl Applier {
             },
             firm,
             origin,
-            deadline: self.partition.peers.convert_time(origin.0, Time(deadline)),
+            deadline: self.partition.peers.convert_time(origin.0.get_node(), Time(deadline)),
             enqueue_time: now,
             live_target: None,
         };

@@ -19,7 +19,7 @@ use fair_queue::FairQueue;
 use lotus_frames::{Downstream, REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT};
 use lotus_ledger::{Ledger, NumberedStream};
 use lotus_runtime::{ExitReason, JobQueue, Time, Waker};
-use lotus_types::{FirmId, Fork, LabeledReport, NodeId, SessionId, charge_reductions};
+use lotus_types::{FirmId, Fork, GatewayId, LabeledReport, SessionId, charge_reductions};
 use peer_search::PeerSearch;
 use ring_search::{RingResult, RingSearch};
 use scan_jobs::ScanJobs;
@@ -39,8 +39,8 @@ const JOB_QUEUES: [JobQueue; 2] = [JobQueue::Query, JobQueue::Scan];
 /// A gateway's request for the next reports of a session.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ReplayQuery {
-    pub gateway: NodeId,
-    /// `None` if `gateway` is the leader, which asks on behalf of a gateway.
+    pub gateway: GatewayId,
+    /// `None` if `gateway` only names the node of the leader, which asks on behalf of a gateway.
     pub nonce: Option<u64>,
     pub session: SessionId,
     pub(crate) after_number: u64,
@@ -76,7 +76,7 @@ impl ReplayQuery {
     }
 }
 
-type QueryKey = (SessionId, NodeId);
+type QueryKey = (SessionId, GatewayId);
 
 struct OpenQuery {
     query: ReplayQuery,
@@ -342,7 +342,7 @@ impl Replays {
 }
 
 fn get_query_keys(session: SessionId) -> std::ops::RangeInclusive<QueryKey> {
-    (session, NodeId(0))..=(session, NodeId(u16::MAX))
+    (session, GatewayId(0))..=(session, GatewayId(u16::MAX))
 }
 
 fn drop_in_background(partition: &Partition, value: impl Send + 'static) {

@@ -12,7 +12,7 @@ use lotus_frames::{Downstream, FrameHeader, PeerReplay, PeerReplayBody, send_fra
 use lotus_ledger::Ledger;
 use lotus_ledger::encoding::Item;
 use lotus_runtime::Time;
-use lotus_types::{NodeId, charge_reductions};
+use lotus_types::{GatewayId, NodeId, charge_reductions};
 use std::time::Duration;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -58,7 +58,12 @@ impl ReplayQuery {
             }
             _ => PeerReplayBody::Expired(u64::MAX),
         };
-        self.send_to_peer(self.gateway, body, ledger.generations.get_current_number(), partition);
+        self.send_to_peer(
+            self.gateway.get_node(),
+            body,
+            ledger.generations.get_current_number(),
+            partition,
+        );
     }
 }
 
@@ -171,8 +176,10 @@ impl Replays {
         partition: &Partition,
     ) {
         charge_reductions(QUERY_REDUCTIONS);
-        let (query, group) =
-            (ReplayQuery { gateway: node, nonce: None, session, after_number }, &partition.group);
+        let (query, group) = (
+            ReplayQuery { gateway: GatewayId::new(node, 0), nonce: None, session, after_number },
+            &partition.group,
+        );
         if let PeerReplayBody::Query { start_index } = body
             && !self.sources.may_replay_before(start_index, partition)
         {
@@ -190,8 +197,10 @@ impl Replays {
         };
         match body {
             PeerReplayBody::Query { .. } => {
-                let is_open =
-                    self.queries.get(&(session, node)).is_some_and(|open| open.query == query);
+                let is_open = self
+                    .queries
+                    .get(&(session, query.gateway))
+                    .is_some_and(|open| open.query == query);
                 if !is_open && group.get_leader() == Some(node) {
                     self.insert_query(query, ledger);
                 }
