@@ -5,8 +5,8 @@ use anyhow::{Context, Result, ensure};
 use lotus_config::ClusterConfig;
 use lotus_tls::TlsOptions;
 use lotus_types::{PartitionId, Secret};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::mpsc;
@@ -17,24 +17,6 @@ use ureq::tls::{Certificate, TlsConfig};
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RESPONSE_LENGTH: u64 = 256 << 20;
-
-/// The JSON body of `POST /partitions/{partition}/force-recovery`.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ForceRecoveryRequest {
-    /// Must be true.
-    pub accept_data_loss: bool,
-    /// Whether to make the node's replica the only voter, because a majority is lost permanently.
-    #[serde(default)]
-    pub is_majority_lost: bool,
-}
-
-/// The answer to a [`ForceRecoveryRequest`].
-#[derive(Serialize, Deserialize)]
-pub struct ForceRecoveryResponse {
-    /// False if the node has no replica of the partition that was waiting.
-    pub is_forced: bool,
-}
 
 /// Blocking client for one node. Each call uses a new connection, so it survives node restarts.
 #[derive(Clone, Debug)]
@@ -116,24 +98,6 @@ impl AdminClient {
     /// Calls `POST /faults`. The cluster must have the setting `fault_injection`.
     pub fn inject_fault(&self, fault: &NodeFault) -> Result<()> {
         self.send_request("POST", "/faults", serde_json::to_vec(fault)?).map(drop)
-    }
-
-    /// Calls `POST /partitions/{partition}/force-recovery`, which can lose acknowledged orders.
-    /// Returns false if the node's replica was not waiting, and so was not changed.
-    pub fn force_recovery(&self, partition: PartitionId) -> Result<bool> {
-        self.request_override(partition, false)
-    }
-
-    /// Like [`force_recovery`](Self::force_recovery), but makes the node's replica the only voter.
-    /// Returns false if it can reach a majority, and so was not changed.
-    pub fn force_sole_voter(&self, partition: PartitionId) -> Result<bool> {
-        self.request_override(partition, true)
-    }
-
-    fn request_override(&self, partition: PartitionId, is_majority_lost: bool) -> Result<bool> {
-        let path = format!("/partitions/{partition}/force-recovery");
-        let request = ForceRecoveryRequest { accept_data_loss: true, is_majority_lost };
-        Ok(self.post_json::<ForceRecoveryResponse>(&path, &request)?.is_forced)
     }
 
     fn send_request(&self, method: &str, path: &str, body: Vec<u8>) -> Result<Vec<u8>> {

@@ -22,6 +22,7 @@ mod nodes;
 mod ports;
 mod process;
 mod protection;
+mod recovery;
 mod reference;
 mod replicas;
 mod restart_lease;
@@ -31,7 +32,7 @@ mod trades;
 mod unconfirmed;
 mod watchdog;
 
-pub use admin::{AdminClient, ForceRecoveryRequest, ForceRecoveryResponse};
+pub use admin::AdminClient;
 pub use backup::{BackupRequest, back_up_cluster, read_json, restore_cluster};
 pub use command_order::{CommandOrder, CommandStart, SUPERSEDED_MESSAGE};
 pub use cpus::{CpuReservation, avoid_pinned_cpus, pin_thread, reserve_cpus, run_on_unpinned_cpus};
@@ -62,6 +63,7 @@ pub use ports::reserve_addresses;
 pub use protection::{
     OperatorRequest, execute_operator_action, execute_started_action, fetch_firm_risks,
 };
+pub use recovery::{ChoiceRequest, ForceRecoveryRequest, ForceRecoveryResponse, start_recovery};
 pub use reference::{
     BACKUP_RECORDS_FILE, ChangeResponse, Difference, Directory, MAX_CHANGE_COUNT, RecordPage,
     ReferenceFiles, ReferenceVersions, check_firm_unused, check_login_firms, commit_changes_since,

@@ -43,13 +43,13 @@ pub use journal::Journal;
 pub use options::StoreOptions;
 pub use paths::{get_archive_path, get_log_path};
 pub use restore::{read_identity, restore_store};
-pub use state_file::StateFile;
+pub use state_file::{RECOVERIES_FILE_NAME, StateFile};
 pub use store::{
     Store, StoreContents, create_store, open_store, read_store, read_store_with_segment_size,
 };
 pub use types::{
     ClusterId, Configuration, Durability, Entry, ForcedRange, GroupId, HardState, Identity,
     LogPosition, StoredGroup, Ticket, compute_override_term, get_fork_count, get_min_fork_time_us,
-    get_next_fork_term,
+    get_next_fork_term, select_recovery_time,
 };
 pub use version::read_format_version;

@@ -11,6 +11,8 @@ const AMENDMENTS_FILE_NAME: &str = "amendments";
 const FILE_NAME: &str = "state";
 const CHANGES_FILE_NAME: &str = "recent-state";
 const FOUNDING_FILE_NAME: &str = "founding";
+/// The file of [`StateFile::write_recoveries`].
+pub const RECOVERIES_FILE_NAME: &str = "recoveries";
 const STOP_FILE_NAME: &str = "restart-tokens";
 const POSITIONS_FILE_NAME: &str = "committed-positions";
 
@@ -65,6 +67,20 @@ impl StateFile {
     /// Replaces that record atomically and durably.
     pub fn write_founding_record(&self, bytes: &[u8]) -> Result<()> {
         self.0.write_body(FOUNDING_FILE_NAME, self.get_founding_label(), bytes)
+    }
+
+    /// Returns the restores and forced recoveries of the node's data, if there were any.
+    pub fn read_recoveries(&self) -> Result<Option<Vec<u8>>> {
+        self.read_file(RECOVERIES_FILE_NAME, self.get_recoveries_label())
+    }
+
+    /// Replaces that list atomically and durably.
+    pub fn write_recoveries(&self, bytes: &[u8]) -> Result<()> {
+        self.0.write_body(RECOVERIES_FILE_NAME, self.get_recoveries_label(), bytes)
+    }
+
+    fn get_recoveries_label(&self) -> FileLabel {
+        FileLabel { index: 24, ..self.get_label() }
     }
 
     /// Returns the committed positions of all groups that the node has heard of, if it stored any.

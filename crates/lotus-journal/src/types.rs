@@ -138,6 +138,15 @@ const MAX_CLOCK_FORK_COUNT: u64 = (1 << 30) - (1 << 24);
 /// How far a fork count can be ahead of a correct clock, because each replica is forced separately.
 const MAX_FORK_LEAD: u64 = 16;
 
+/// Returns the Unix time in nanoseconds for the overrides of a recovery: `wall_time_ns`, raised until
+/// their terms exceed `term` and those of the recovery at `previous_time_ns`.
+pub fn select_recovery_time(previous_time_ns: u64, term: u64, wall_time_ns: u64) -> u64 {
+    let seconds = (previous_time_ns / 1_000_000_000).max(FORK_EPOCH_SECONDS + get_fork_count(term));
+    // A clock in the far future must leave fork counts for later recoveries.
+    let max_seconds = FORK_EPOCH_SECONDS + MAX_CLOCK_FORK_COUNT - (1 << 24);
+    (wall_time_ns / 1_000_000_000).min(max_seconds).max(seconds + MAX_FORK_LEAD) * 1_000_000_000
+}
+
 /// Returns the term of an override that follows `term`, at the Unix time `wall_time_ns`.
 ///
 /// Its fork count is the time in seconds, so it also exceeds those of earlier overrides that no

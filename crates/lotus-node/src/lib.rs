@@ -16,6 +16,7 @@ mod node;
 mod operator;
 mod options;
 mod presence;
+mod recovery;
 mod reference;
 mod status;
 

@@ -25,7 +25,7 @@ use std::rc::Rc;
 /// A running node. The real driver and the simulator both run it.
 pub struct Node {
     pub(crate) root: Supervisor,
-    peers: Peers,
+    pub(crate) peers: Peers,
     journal: Journal,
     replicas: Replicas,
     control: Control,
@@ -91,6 +91,7 @@ impl Node {
             &root.start_supervisor("cluster", SupervisorOptions::default()),
             cluster,
         );
+        peers.load_recoveries(store.get_state_file());
         let replicas = Replicas::new(system, root, peers.clone(), journal.clone(), store, replica);
         let control_supervisor =
             root.start_supervisor("control-group", SupervisorOptions::default());
@@ -326,13 +327,6 @@ impl Node {
         previous: Option<Backup>,
     ) -> Option<Backup> {
         self.find_partition(partition).map(|hosted| Backup::capture(&hosted, previous))
-    }
-
-    /// The operator's override for a replica of `partition` whose Recovery cannot proceed. It can
-    /// lose acknowledged orders. Returns false, and changes nothing, unless this node has such a
-    /// replica.
-    pub fn force_recovery(&self, partition: PartitionId) -> bool {
-        self.find_partition(partition).is_some_and(|partition| partition.group.force_recovery())
     }
 
     /// Fault injection: ends the process registered as `name` as a panic would. The owner of an

@@ -46,6 +46,7 @@ mod trace;
 
 pub use applier::Applier;
 pub use applier::intake::LoginCheck;
+pub use applier::unconfirmed::{UnconfirmedChoice, UnconfirmedRequest, UnconfirmedRequests};
 pub use history::{
     ArchivedReplay, BreakSearch, OpenOrder, OrderQuery, TraceQuery, TraceSearch, TradeState,
 };
@@ -208,6 +209,7 @@ impl Partition {
             wait_cause: self.get_wait_cause().filter(|_| replica.is_serving),
             instrument_count,
             feed_number,
+            is_generation_current: self.is_generation_current(),
             replica,
             retention: self.retention.call(|process, _| process.status.clone()).unwrap_or_default(),
         }

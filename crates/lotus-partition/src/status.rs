@@ -17,6 +17,9 @@ pub struct PartitionStatus {
     pub instrument_count: usize,
     /// The number of the last feed message.
     pub feed_number: u64,
+    /// Whether its ledger has started the generation of the latest restore or forced recovery.
+    #[serde(default)]
+    pub is_generation_current: bool,
     /// The state of its log.
     pub replica: GroupStatus,
     /// The state of its closed days.
@@ -40,6 +43,8 @@ pub enum PartitionPhase {
     Rebuilding,
     /// It has failed twice on a command and waits for the other voters to agree to skip it.
     AwaitingSkip,
+    /// It leads after a forced recovery, and waits for the operator's choice about unconfirmed requests.
+    AwaitingChoice,
     /// It applies entries as they commit.
     Standby,
     /// It also accepts orders.

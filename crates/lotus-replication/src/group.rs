@@ -271,27 +271,18 @@ impl Group {
     /// An operator's override: makes Recovery proceed without the voters that it is waiting for.
     /// Acknowledged entries that only those voters held are lost. Returns false, and changes
     /// nothing, unless [`GroupStatus::can_force_recovery`].
-    pub fn force_recovery(&self) -> bool {
-        self.apply_override(|consensus, now, wall_time_ns| {
-            consensus.force_recovery(now, wall_time_ns)
-        })
+    /// `time_ns` is that of the [recovery](lotus_transport::Recovery).
+    pub fn force_recovery(&self, time_ns: u64) -> bool {
+        self.call(|consensus, now| consensus.force_recovery(now, time_ns)) == Some(true)
     }
 
     /// An operator's override after the permanent loss of a majority: makes this replica the only
     /// voter. Acknowledged entries that it lacks are lost, and new entries have one copy until the
     /// other target voters have joined. Returns false, and changes nothing, unless
     /// [`GroupStatus::can_force_sole_voter`].
-    pub fn force_sole_voter(&self) -> bool {
-        self.apply_override(|consensus, now, wall_time_ns| {
-            consensus.force_sole_voter(now, wall_time_ns)
-        })
-    }
-
-    fn apply_override(&self, function: impl FnOnce(&mut Replica, Time, u64) -> bool) -> bool {
-        let Ok(wall_time_ns) = self.address.call(|process, _| process.get_wall_time()) else {
-            return false;
-        };
-        self.call(|consensus, now| function(consensus, now, wall_time_ns)) == Some(true)
+    /// `time_ns` is that of the [recovery](lotus_transport::Recovery).
+    pub fn force_sole_voter(&self, time_ns: u64) -> bool {
+        self.call(|consensus, now| consensus.force_sole_voter(now, time_ns)) == Some(true)
     }
 
     /// Returns the state of this replica, for operators.

@@ -58,11 +58,6 @@ impl ReplicaProcess {
         }
     }
 
-    /// Returns the Unix time in nanoseconds, which a minority of wrong clocks does not move.
-    pub fn get_wall_time(&self) -> u64 {
-        self.services.peers.get_bounded_wall_time()
-    }
-
     pub fn handle_frame(&mut self, from: NodeId, message: Message, context: &mut Context<Self>) {
         let (now, state) = (context.get_time(), self.state.clone());
         let mut consensus = state.consensus.borrow_mut();

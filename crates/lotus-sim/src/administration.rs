@@ -215,15 +215,15 @@ impl Simulation {
 
     /// Waits until the control group has a leader, and overrides its wait if a majority lost data.
     pub fn recover_control_group(&mut self) -> Verdict {
-        self.wait_until(CONVERGENCE_TIMEOUT, |Simulation { nodes, network, now, .. }| {
+        self.wait_until(CONVERGENCE_TIMEOUT, |simulation| {
             let mut result = Err("the control group has no leader".to_owned());
-            for (host, node) in nodes.iter_mut().enumerate() {
-                let Some(group) = node.get_control().and_then(Control::get_group) else { continue };
+            for host in 0..simulation.nodes.len() {
+                let control = simulation.nodes[host].get_control();
+                let Some(group) = control.and_then(Control::get_group) else { continue };
                 if group.get_serving_term().is_some() {
                     result = Ok(());
                 } else if group.get_status().recovery == Some(RecoveryPhase::MajorityLostData) {
-                    node.access_venue(*now, |_| group.force_recovery());
-                    network.wake_host(host, *now);
+                    simulation.force_group(host, lotus_transport::CONTROL_GROUP, false);
                 }
             }
             result

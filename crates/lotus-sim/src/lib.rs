@@ -25,6 +25,7 @@ mod node;
 mod plan;
 mod protection;
 mod random;
+mod recovery;
 mod reference;
 mod runner;
 mod schedule;

@@ -19,7 +19,10 @@ pub use placement::{
     CONTROL_GROUP, NodeState, Placement, PlacementError, PlacementNode, REPLICATION_FACTOR,
 };
 pub use transport::removal::RemovalProbe;
-pub use transport::{LinkDown, LinkId, PeerHandler, Peers, Service, handshake, wire};
+pub use transport::{
+    LinkDown, LinkId, PeerHandler, Peers, Recovery, RecoveryConflict, RecoveryList, Service,
+    handshake, wire,
+};
 
 #[cfg(feature = "fuzzing")]
 pub use transport::fuzzing;

@@ -4,11 +4,13 @@ use super::archive_links::link_old_archive;
 use super::contents::Backup;
 use super::run_in_parallel;
 use crate::copies::JournalCopy;
+use crate::recovery::create_recovery_list;
 use crate::{LocalCluster, LocalClusterOptions};
 use anyhow::{Context, Result, ensure};
 use lotus_config::{ClusterConfig, ReferenceData, Settings, Transaction};
 use lotus_journal::{
-    ClusterId, Identity, OsFileSystem, get_archive_path, get_log_path, restore_store,
+    ClusterId, Identity, OsFileSystem, RECOVERIES_FILE_NAME, StateFile, get_archive_path,
+    get_log_path, restore_store,
 };
 use lotus_types::NodeId;
 use std::collections::BTreeMap;
@@ -113,6 +115,7 @@ fn restore_stores(
         for entry in fs::read_dir(get_log_path(directory))? {
             paths.push(entry?.path());
         }
+        paths.push(directory.join(RECOVERIES_FILE_NAME));
         paths.extend(
             store.list_groups().into_iter().map(|group| get_archive_path(directory, group)),
         );
@@ -127,8 +130,13 @@ fn restore_stores(
     transaction.track_files(&paths)?;
     let archives =
         &BTreeMap::from_iter(copies.iter().map(|copy| (copy.get_group(), copy.get_archive())));
+    let terms = archives.values().map(|archive| archive.get_last_position().term);
+    let recoveries = create_recovery_list([], terms.max().unwrap_or(0))?;
     run_in_parallel(&config.nodes, |node| {
-        restore_store(file_system.clone(), &node.data_directory, get_identity(node.id), archives)
+        let (directory, identity) = (&node.data_directory, get_identity(node.id));
+        let file = StateFile::new(file_system.clone(), directory, identity);
+        (recoveries.write_file(&file))
+            .and_then(|()| restore_store(file_system.clone(), directory, identity, archives))
             .with_context(|| format!("cannot restore node {}", node.id))
     })
 }

@@ -7,6 +7,7 @@ pub use files::FileReport;
 pub use partition::{PartitionSummary, ReplicaSummary, has_working_disks};
 
 use crate::create::compute_placement;
+use crate::recovery::describe_conflict;
 use crate::{AdminClient, map_concurrently, merge_nodes};
 use anyhow::{Result, bail, ensure};
 use lotus_config::{ClusterConfig, NodeConfig};
@@ -289,8 +290,10 @@ fn list_warnings(StatusResponse { status, files, .. }: &StatusResponse) -> Vec<S
          instruments, firms and logins files"
             .to_owned()
     });
+    let excluding_ids = Vec::from_iter(status.membership.excluding_nodes.iter().map(|id| id.0));
     disk_warning
         .into_iter()
+        .chain((!excluding_ids.is_empty()).then(|| describe_conflict(&excluding_ids)))
         .chain(status.has_diverged().then(|| DIVERGENCE_WARNING.to_owned()))
         .chain(reference_warning)
         .chain(status.membership.deadline_warning.map(|warning| warning.to_string()))

@@ -26,6 +26,9 @@ pub struct PartitionSummary {
     is_elected: bool,
     /// Why that replica does not follow the schedule.
     pub wait_cause: Option<WaitCause>,
+    /// Whether that replica has started any generation that was due.
+    #[serde(skip)]
+    pub has_resumed: bool,
     /// The highest term of any replica.
     pub term: u64,
     /// The highest commit index of any replica.
@@ -86,7 +89,14 @@ impl PartitionSummary {
         let is_waiting = |replica: &ReplicaSummary| {
             replica.can_force_recovery || phases.contains(&replica.state)
         };
-        self.leader.is_none() && self.replicas.iter().any(is_waiting)
+        self.leader.is_none()
+            && (self.replicas.iter().any(is_waiting) || self.find_node_awaiting_choice().is_some())
+    }
+
+    /// Returns the elected replica's node if it awaits a choice about unconfirmed requests.
+    pub fn find_node_awaiting_choice(&self) -> Option<u16> {
+        let state = format_variant(PartitionPhase::AwaitingChoice);
+        self.replicas.iter().find(|replica| replica.state == state).map(|replica| replica.node)
     }
 
     /// Fails if `node` has a replica, which cannot move because another target voter has diverged.
@@ -128,6 +138,8 @@ impl PartitionSummary {
             "replicas whose disks are stalled or low on space".to_owned()
         } else if let Some(cause) = self.wait_cause {
             format!("their schedule, because {cause}; `lotus admin phase` needs no schedule")
+        } else if self.find_node_awaiting_choice().is_some() {
+            "an operator, who must keep or discard unconfirmed requests".to_owned()
         } else if self.is_elected {
             "their leader to catch up with its log and with the reference data, which after an \
              outage needs a majority of the control group's voters or of all nodes"
@@ -195,18 +207,26 @@ impl PartitionSummary {
 #[derive(Clone, Copy)]
 struct ReplicaView<'a> {
     phase: PartitionPhase,
+    is_generation_current: bool,
     replica: &'a GroupStatus,
 }
 
 fn find_replica(status: &NodeStatus, group: GroupId) -> Option<ReplicaView<'_>> {
-    if group == CONTROL_GROUP {
+    if !status.membership.excluding_nodes.is_empty() {
+        // Its terms and indexes belong to another history.
+        return None;
+    } else if group == CONTROL_GROUP {
         let replica = status.control.replica.as_ref()?;
         let phase =
             if replica.is_serving { PartitionPhase::Trading } else { PartitionPhase::Standby };
-        return Some(ReplicaView { phase, replica });
+        return Some(ReplicaView { phase, is_generation_current: true, replica });
     }
     let partition = status.partitions.iter().find(|view| view.partition.0 == group.0)?;
-    Some(ReplicaView { phase: partition.phase, replica: &partition.replica })
+    Some(ReplicaView {
+        phase: partition.phase,
+        is_generation_current: partition.is_generation_current,
+        replica: &partition.replica,
+    })
 }
 
 /// Returns whether the `replica` on `node` hears `leader`, which gets its acknowledgements.
@@ -256,6 +276,11 @@ pub(super) fn summarize_group(
         node,
         state: match view {
             None if get_status(node).is_none() => "unreachable".to_owned(),
+            None if get_status(node)
+                .is_some_and(|it| !it.membership.excluding_nodes.is_empty()) =>
+            {
+                format_variant(RecoveryPhase::Diverged)
+            }
             None => "joining".to_owned(),
             Some(_) if leader == Some(node) => "leader".to_owned(),
             Some(view) if view.replica.has_diverged() => format_variant(RecoveryPhase::Diverged),
@@ -263,7 +288,7 @@ pub(super) fn summarize_group(
             Some(view) if leader.is_some() && !view.replica.voters.contains(&NodeId(node)) => {
                 "joining".to_owned()
             }
-            Some(ReplicaView { phase: PartitionPhase::Standby, replica })
+            Some(ReplicaView { phase: PartitionPhase::Standby, replica, .. })
                 if replica.recovery.is_none()
                     && replica.readiness >= Readiness::LowOnSpace
                     && leader_view
@@ -271,7 +296,7 @@ pub(super) fn summarize_group(
             {
                 "lagging".to_owned()
             }
-            Some(ReplicaView { phase: PartitionPhase::Standby, replica })
+            Some(ReplicaView { phase: PartitionPhase::Standby, replica, .. })
                 if replica.recovery.is_none() && replica.readiness < Readiness::Ready =>
             {
                 match replica.catch_up_source {
@@ -314,7 +339,10 @@ pub(super) fn summarize_group(
         wait_cause: views().filter(|(_, view)| view.replica.term == term).find_map(|(node, _)| {
             get_status(node)?.partitions.iter().find(|view| view.partition.0 == group.0)?.wait_cause
         }),
-        is_elected: views().any(|(_, ReplicaView { phase, replica })| {
+        has_resumed: views().any(|(_, view)| {
+            view.is_generation_current && view.replica.is_serving && view.replica.term == term
+        }),
+        is_elected: views().any(|(_, ReplicaView { phase, replica, .. })| {
             phase == PartitionPhase::Standby && replica.is_serving && replica.term == term
         }),
         term,
@@ -348,6 +376,7 @@ mod tests {
             is_unknown: false,
             is_elected: false,
             wait_cause: None,
+            has_resumed: false,
             term: 1,
             commit_index: 1,
             is_settled: false,

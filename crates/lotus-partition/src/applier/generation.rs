@@ -1,6 +1,9 @@
 //! Starts a generation after a restore or a forced recovery, before the leader serves anyone.
 
 use super::Applier;
+use super::unconfirmed::{
+    UnconfirmedChoice, UnconfirmedRequest, UnconfirmedRequests, list_requests,
+};
 use crate::history::{HistoryError, LogView, RETRY_DELAY};
 use lotus_journal::{ForcedRange, get_fork_count, get_min_fork_time_us};
 use lotus_ledger::encoding::{Item, append_encoded};
@@ -15,6 +18,20 @@ pub(super) struct ForcedEntries {
     first_index: Option<u64>,
     /// Those whose requests are discarded.
     uncommitted_indexes: Option<Range<u64>>,
+    /// The other requests, until the operator has chosen their outcome.
+    unconfirmed_requests: Vec<UnconfirmedRequest>,
+}
+
+impl ForcedEntries {
+    fn apply_choice(&mut self, choice: UnconfirmedChoice) {
+        let requests = std::mem::take(&mut self.unconfirmed_requests);
+        for UnconfirmedRequest { index, .. } in requests {
+            if choice == UnconfirmedChoice::Discard {
+                let indexes = self.uncommitted_indexes.get_or_insert(index..index + 1);
+                *indexes = indexes.start.min(index)..indexes.end.max(index + 1);
+            }
+        }
+    }
 }
 
 /// How far the leader of one term is with logging a generation.
@@ -25,6 +42,8 @@ pub(super) enum Proposal {
     Capturing(LogView, u64),
     /// The job reads the end of the log.
     Searching(Job<Result<ForcedEntries, HistoryError>>),
+    /// The generation is proposed once these have no unconfirmed requests.
+    Found(ForcedEntries),
     Proposed,
 }
 
@@ -34,11 +53,48 @@ impl crate::Partition {
     pub(crate) fn is_generation_due(&self, ledger: &Ledger) -> bool {
         ledger.generations.fork_count < get_fork_count(self.group.get_term())
     }
+
+    pub(crate) fn is_generation_current(&self) -> bool {
+        self.applier
+            .call(|applier, _| applier.get_ledger().is_some() && !applier.is_generation_due())
+            == Ok(true)
+    }
+
+    /// Returns the requests for which this replica, as the leader, awaits the operator's choice.
+    pub fn list_unconfirmed_requests(&self) -> Option<UnconfirmedRequests> {
+        let list = |applier: &mut Applier, _: &mut Context<Applier>| {
+            let (term, requests) = applier.get_unconfirmed_requests()?;
+            Some(UnconfirmedRequests { term, requests: requests.to_vec() })
+        };
+        self.applier.call(list).ok()?
+    }
+
+    /// Applies `choice` to the requests that were listed in `term`, if they still await one. The
+    /// next leader asks again unless the generation commits.
+    pub fn resolve_unconfirmed_requests(&self, term: u64, choice: UnconfirmedChoice) {
+        let _ = self.applier.call(|applier, _| {
+            if let Some((own_term, Proposal::Found(entries))) = &mut applier.generation_proposal
+                && *own_term == term
+            {
+                tracing::warn!(partition = %self.id, ?choice, "resolving the unconfirmed requests");
+                entries.apply_choice(choice);
+            }
+        });
+        self.applier.wake();
+    }
 }
 
 impl Applier {
     pub(super) fn is_generation_due(&self) -> bool {
         self.get_ledger().is_some_and(|ledger| self.partition.is_generation_due(ledger))
+    }
+
+    /// Returns the serving term and the requests that await the operator's choice, if any do.
+    pub(super) fn get_unconfirmed_requests(&self) -> Option<(u64, &[UnconfirmedRequest])> {
+        let Some((term, Proposal::Found(entries))) = &self.generation_proposal else { return None };
+        let requests = &entries.unconfirmed_requests[..];
+        (self.partition.group.get_serving_term() == Some(*term) && !requests.is_empty())
+            .then_some((*term, requests))
     }
 
     /// Proposes the generation once in the serving `term`, in an entry of its own.
@@ -48,7 +104,7 @@ impl Applier {
         let Some(range) = self.partition.group.get_forced_range() else { return Ok(()) };
         let now = context.get_time();
         let proposal = self.generation_proposal.take().filter(|&(own_term, _)| own_term == term);
-        let proposal = match proposal.map_or(Proposal::Due(now), |(_, proposal)| proposal) {
+        let mut proposal = match proposal.map_or(Proposal::Due(now), |(_, proposal)| proposal) {
             Proposal::Due(time) if time <= now => {
                 let (group, last_index) =
                     (&self.partition.group, self.partition.group.get_commit_index());
@@ -58,13 +114,19 @@ impl Applier {
             Proposal::Searching(job) => match job.try_take() {
                 None => Proposal::Searching(job),
                 Some(result) => (self.partition.unwrap_history_result(result)?)
-                    .and_then(|entries| self.append_generation(term, entries))
-                    .unwrap_or(Proposal::Due(now + RETRY_DELAY)),
+                    .map_or(Proposal::Due(now + RETRY_DELAY), Proposal::Found),
             },
             proposal => proposal,
         };
-        if let Proposal::Due(time) = proposal {
-            context.set_timer(time);
+        match &proposal {
+            Proposal::Due(time) => context.set_timer(*time),
+            Proposal::Found(entries) if entries.unconfirmed_requests.is_empty() => {
+                match self.append_generation(term, entries) {
+                    Some(()) => proposal = Proposal::Proposed,
+                    None => context.set_timer(now + RETRY_DELAY),
+                }
+            }
+            _ => {}
         }
         self.generation_proposal = Some((term, proposal));
         Ok(())
@@ -76,23 +138,29 @@ impl Applier {
         }
         let crate::Partition { id, system, applier, .. } = &*self.partition;
         let fork_count = self.get_ledger().map_or(0, |ledger| ledger.generations.fork_count);
-        let mut term_starts = self.partition.group.list_term_starts();
-        // A snapshot of an earlier format could not record the discarded requests.
-        term_starts
-            .retain(|_| self.get_ledger().is_some_and(|ledger| ledger.get_rules_version() >= 3));
+        let term_starts = self.partition.group.list_term_starts();
+        let instruments = self.get_ledger().map_or(&[][..], Ledger::get_instruments).to_vec();
         let search = move || {
             let Some(index) = log.find_first_forced_index(range, fork_count)? else {
                 return Ok(ForcedEntries::default());
             };
             let uncommitted_indexes =
                 log.find_uncommitted_entries(index, &term_starts, fork_count)?;
-            Ok(ForcedEntries { first_index: Some(index), uncommitted_indexes })
+            let mut unconfirmed_requests = list_requests(&log, index, fork_count, &instruments)?;
+            if let Some(indexes) = &uncommitted_indexes {
+                unconfirmed_requests.retain(|request| !indexes.contains(&request.index));
+            }
+            Ok(ForcedEntries {
+                first_index: Some(index),
+                uncommitted_indexes,
+                unconfirmed_requests,
+            })
         };
         Proposal::Searching(system.spawn_job(JobQueue::Rebuild(id.0), applier.get_waker(), search))
     }
 
-    fn append_generation(&self, term: u64, entries: ForcedEntries) -> Option<Proposal> {
-        let ForcedEntries { first_index, uncommitted_indexes } = entries;
+    fn append_generation(&self, term: u64, entries: &ForcedEntries) -> Option<()> {
+        let first_index = entries.first_index;
         let (timestamp, mut entry) = (self.partition.get_wall_time(), Vec::new());
         let fork_count = get_fork_count(term);
         // The term exceeds that of every lost override that a reachable node knows of.
@@ -102,13 +170,10 @@ impl Applier {
         append_encoded(&mut entry, &EntryHeader::Commands { timestamp });
         Command::StartGeneration(GenerationStart { fork_count, wall_time_us, first_index })
             .append_to(&mut entry);
-        if let Some(indexes) = uncommitted_indexes {
-            tracing::warn!(
-                ?indexes,
-                "discarding the requests that a deposed leader never committed"
-            );
+        if let Some(indexes) = entries.uncommitted_indexes.clone() {
+            tracing::warn!(?indexes, "discarding the requests in these entries");
             Command::DiscardRequests(indexes).append_to(&mut entry);
         }
-        self.partition.group.propose(&entry).ok().map(|_| Proposal::Proposed)
+        self.partition.group.propose(&entry).ok().map(drop)
     }
 }

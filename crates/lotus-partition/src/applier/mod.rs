@@ -3,6 +3,7 @@
 mod generation;
 pub(crate) mod intake;
 mod lag;
+pub(crate) mod unconfirmed;
 
 use super::Partition;
 use super::market::MarketController;
@@ -110,6 +111,9 @@ impl Applier {
 
     pub(crate) fn get_phase(&self) -> PartitionPhase {
         match &self.phase {
+            Phase::Running(_) if self.get_unconfirmed_requests().is_some() => {
+                PartitionPhase::AwaitingChoice
+            }
             Phase::Running(state) if state.ledger.get_settings().is_none() => {
                 PartitionPhase::Rebuilding
             }

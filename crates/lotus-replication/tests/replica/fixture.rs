@@ -85,7 +85,7 @@ impl Fixture {
     /// Overrides the wait of `node`, as soon as no repeated round of probes is in flight.
     pub fn force_recovery(&mut self, node: usize) {
         self.wait_until(SECOND, |groups| groups[node].get_status().can_force_recovery);
-        assert!(self.get_group(node).force_recovery());
+        assert!(self.get_group(node).force_recovery(0));
     }
 
     fn start_processes(&mut self, node: usize) -> Node {

@@ -29,7 +29,7 @@ fn adds_voters_to_a_sole_voter_whose_gap_ends_at_its_only_snapshot() {
     fixture.lose_power(survivor);
     fixture.restart_node(survivor);
     fixture.harness.advance(SECOND);
-    assert!(fixture.get_group(survivor).force_sole_voter());
+    assert!(fixture.get_group(survivor).force_sole_voter(0));
     fixture.wait_until(SECOND, |groups| groups[survivor].get_serving_term().is_some());
 
     [second, third].into_iter().for_each(|node| fixture.restart_node(node));
@@ -63,11 +63,11 @@ fn forces_a_sole_voter_after_the_entries_that_a_job_of_its_crashed_process_archi
     fixture.harness.advance(SECOND);
     let group = fixture.get_group(survivor).clone();
     let old_index = group.get_last_index();
-    assert!(!group.force_sole_voter(), "the override has not waited for the job");
+    assert!(!group.force_sole_voter(0), "the override has not waited for the job");
 
     fixture.harness.set_blocked_queue(survivor, None);
     fixture.harness.advance(SECOND);
-    assert!(group.force_sole_voter());
+    assert!(group.force_sole_voter(0));
 
     fixture.wait_until(SECOND, |_| group.get_serving_term().is_some());
     let archived_index = group.get_archive().get_last_position().index;
@@ -87,7 +87,7 @@ fn adds_voters_to_a_sole_voter_that_lacks_the_snapshot_at_its_first_index() {
     archive.set_first_index(50).unwrap();
     archive.remove_snapshot(50).unwrap();
     fixture.harness.advance(SECOND);
-    assert!(fixture.get_group(survivor).force_sole_voter());
+    assert!(fixture.get_group(survivor).force_sole_voter(0));
 
     [second, third].into_iter().for_each(|node| fixture.restart_node(node));
 
@@ -106,7 +106,7 @@ fn remembers_a_lost_gap_through_a_power_loss_and_a_forced_recovery() {
     fixture.lose_power(first);
     fixture.restart_node(first);
     fixture.harness.advance(SECOND);
-    assert!(fixture.get_group(first).force_sole_voter());
+    assert!(fixture.get_group(first).force_sole_voter(0));
     [second, third].into_iter().for_each(|node| fixture.restart_node(node));
     fixture.wait_until(10 * SECOND, |groups| groups[first].is_settled());
     fixture.harness.advance(2 * SECOND);
@@ -144,7 +144,7 @@ fn return_after_overrides(first_index: u64) -> Fixture {
         fixture.lose_power(0);
         fixture.restart_node(0);
         fixture.harness.advance(2 * SECOND);
-        assert!(fixture.get_group(0).force_sole_voter());
+        assert!(fixture.get_group(0).force_sole_voter(0));
         fixture.restart_node(2);
         fixture.harness.advance(5 * SECOND);
         fixture.commit_entries(500);
@@ -201,7 +201,7 @@ fn discards_the_snapshots_beyond_the_log_of_the_forced_and_of_a_returning_replic
     fixture.restart_node(survivor);
     fixture.harness.advance(SECOND);
 
-    assert!(fixture.get_group(survivor).force_sole_voter());
+    assert!(fixture.get_group(survivor).force_sole_voter(0));
 
     [second, third].into_iter().for_each(|node| fixture.restart_node(node));
     fixture.wait_until(10 * SECOND, |groups| groups[survivor].is_settled());

@@ -52,6 +52,10 @@ impl super::SimulatedNode {
     /// Adds a job that occupies `queue` for `duration`. The node must be running.
     pub fn occupy_job_queue(&mut self, queue: JobQueue, now: u64, duration: u64) {
         let super::Incarnation { runtime, jobs, .. } = self.incarnation.as_mut().unwrap();
+        // An operator's call can have spawned jobs since the last turn.
+        while let Some(job) = runtime.pop_job() {
+            jobs.add_job(job, now, || 0);
+        }
         runtime.get_system().spawn_job(queue, lotus_runtime::Waker::noop(), || {});
         jobs.add_job(runtime.pop_job().unwrap(), now, || duration / 2);
     }

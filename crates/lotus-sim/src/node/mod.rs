@@ -20,7 +20,7 @@ use feed::FeedThread;
 use jobs::Jobs;
 use lotus_journal::{MemoryFileSystem, SimulatedLogBackend, create_store};
 use lotus_node::{Node, NodeStatus};
-use lotus_partition::{MarketRequest, MarketStatus};
+use lotus_partition::{MarketRequest, MarketStatus, UnconfirmedChoice};
 use lotus_replication::GroupStatus;
 use lotus_runtime::{
     ExitReason, MAX_ACTIVATION_REDUCTIONS, ProcessHandle, ProcessTree, Runtime, RuntimeOptions,
@@ -79,6 +79,10 @@ pub(crate) struct SimulatedNode {
     /// The number of turns, and the real time that they took, which influences nothing.
     pub turn_count: u64,
     pub turn_duration: Duration,
+    /// Whether an operator has forced a recovery, and so sees unconfirmed requests.
+    pub is_operator_present: bool,
+    /// What that operator chooses for them.
+    pub unconfirmed_choice: Option<UnconfirmedChoice>,
     host: HostIndex,
     random: Random,
     disk: Disk,
@@ -105,6 +109,8 @@ impl SimulatedNode {
             turn_cost: TURN_COST,
             turn_count: 0,
             turn_duration: Duration::ZERO,
+            is_operator_present: false,
+            unconfirmed_choice: Some(UnconfirmedChoice::Keep),
             host,
             disk: Disk::new(files),
             incarnation: None,
@@ -231,6 +237,14 @@ impl SimulatedNode {
         let has_work = incarnation.runtime.run_turn();
         self.turn_duration += start.elapsed();
         self.turn_count += 1;
+        if let Some(choice) = self.unconfirmed_choice.filter(|_| self.is_operator_present) {
+            let ids = (0..plan.partition_count).map(lotus_types::PartitionId);
+            for partition in ids.filter_map(|id| incarnation.node.find_partition(id)) {
+                if let Some(unconfirmed) = partition.list_unconfirmed_requests() {
+                    partition.resolve_unconfirmed_requests(unconfirmed.term, choice);
+                }
+            }
+        }
         clock.advance_to(clock.get_true_time() + self.turn_cost);
         incarnation.has_unflushed_output = true;
         if clock.get_true_time() - now > MAX_ATOMIC_TURN_DURATION {
@@ -468,13 +482,6 @@ impl SimulatedNode {
     pub fn poison_instrument(&mut self, symbol: Symbol, now: u64) -> bool {
         let incarnation = self.get_responsive_incarnation(now);
         incarnation.is_some_and(|incarnation| incarnation.node.poison_instrument(symbol))
-    }
-
-    /// Returns whether the replica of `partition` was waiting for the operator's override.
-    #[cfg(test)]
-    pub fn force_recovery(&mut self, partition: PartitionId, now: u64) -> bool {
-        let incarnation = self.get_responsive_incarnation(now);
-        incarnation.is_some_and(|incarnation| incarnation.node.force_recovery(partition))
     }
 
     pub fn submit_market_request(&mut self, request: MarketRequest, now: u64) {

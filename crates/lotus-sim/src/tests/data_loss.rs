@@ -42,8 +42,7 @@ fn waits_for_an_operator_after_two_replicas_lose_unsynced_data() {
             loss_count.set(loss_count.get() + u32::from(is_lost));
 
             simulation.wait_until(SECOND, |simulation| {
-                let is_forced =
-                    simulation.nodes[roles.leader].force_recovery(PARTITION, simulation.now);
+                let is_forced = force_partition(simulation, roles.leader);
                 is_forced.then_some(()).ok_or("the replica cannot be forced".to_owned())
             })?;
             // If the order is lost, its member holds a report number that the log lacks.

@@ -31,11 +31,8 @@ fn force_groups(simulation: &mut Simulation, voters: &[usize]) {
     simulation.end_fault(&create_kill(voters));
     run_without_clients(simulation, 4 * SECOND);
     for &node in voters {
-        simulation.nodes[node].access_venue(simulation.now, |node| {
-            node.get_control().get_group().expect("it is a voter").force_recovery();
-            node.force_recovery(PARTITION);
-        });
-        simulation.network.wake_host(node, simulation.now);
+        simulation.force_group(node, CONTROL_GROUP, false);
+        force_partition(simulation, node);
     }
     run_without_clients(simulation, 3 * SECOND);
 }
@@ -53,38 +50,54 @@ fn start_nodes(simulation: &mut Simulation, nodes: &[usize]) {
     run_without_clients(simulation, 5 * SECOND);
 }
 
+fn set_clock_offsets(simulation: &mut Simulation, seconds: i64) {
+    let offset = seconds * SECOND as i64;
+    (0..4).for_each(|node| simulation.start_fault(&Fault::StepClock { node, offset }));
+}
+
 #[test]
 fn keeps_a_revocation_and_serves_when_a_gateway_returns_from_an_earlier_override() {
-    let script = |simulation: &mut Simulation, _| {
-        const FIRM: FirmId = FirmId(2);
-        simulation.run_for(SECOND)?;
-        simulation.nodes[0].back_up_disk();
-        force_groups(simulation, &REPLICAS);
-        force_groups(simulation, &REPLICAS);
-        assert!(simulation.change_reference(0, ReferenceChange::SetFirmRevoked(FIRM, false)));
-        run_without_clients(simulation, 2 * SECOND);
-        simulation.start_fault(&create_kill(&[0, 1, 2, GATEWAY]));
-        simulation.nodes[0].damage_disk(Damage::Rollback);
-        simulation.end_fault(&create_kill(&REPLICAS));
-        force_groups(simulation, &REPLICAS);
-        assert!(simulation.change_reference(0, ReferenceChange::SetFirmRevoked(FIRM, true)));
-        run_without_clients(simulation, SECOND);
+    // With an offset, the earlier override has the later clock reading.
+    for offset_seconds in [0, 3600] {
+        let script = |simulation: &mut Simulation, _| {
+            const FIRM: FirmId = FirmId(2);
+            simulation.run_for(SECOND)?;
+            simulation.nodes[0].back_up_disk();
+            set_clock_offsets(simulation, offset_seconds);
+            force_groups(simulation, &REPLICAS);
+            force_groups(simulation, &REPLICAS);
+            assert!(simulation.change_reference(0, ReferenceChange::SetFirmRevoked(FIRM, false)));
+            run_without_clients(simulation, 2 * SECOND);
+            simulation.start_fault(&create_kill(&[0, 1, 2, GATEWAY]));
+            simulation.nodes[0].damage_disk(Damage::Rollback);
+            set_clock_offsets(simulation, 0);
+            simulation.end_fault(&create_kill(&REPLICAS));
+            force_groups(simulation, &REPLICAS);
+            assert!(simulation.change_reference(0, ReferenceChange::SetFirmRevoked(FIRM, true)));
+            run_without_clients(simulation, SECOND);
 
-        start_nodes(simulation, &[GATEWAY]);
+            start_nodes(simulation, &[GATEWAY]);
 
-        for node in 0..4 {
-            let record = simulation.nodes[node].access_venue(simulation.now, |node| {
-                node.get_reference().find_record(RecordKey::Firm(FIRM))
-            });
-            assert!(
-                matches!(&record, Some(Some(ReferenceRecord::Firm(_, firm))) if firm.is_revoked),
-                "node {node} has {record:?}"
-            );
-        }
-        assert!(simulation.find_leader(PARTITION).is_some());
-        Ok(())
-    };
-    assert_eq!(run_script(0, |_| {}, script), Vec::<String>::new());
+            let membership = simulation.nodes[GATEWAY].get_status().expect("it runs").membership;
+            assert_eq!(membership.excluding_nodes.len(), REPLICAS.len());
+            assert!(membership.links.iter().all(|link| link.link_count == 0));
+            simulation.start_fault(&create_kill(&[GATEWAY]));
+            simulation.nodes[GATEWAY].damage_disk(Damage::Wipe);
+            start_nodes(simulation, &[GATEWAY]);
+            for node in 0..4 {
+                let record = simulation.nodes[node].access_venue(simulation.now, |node| {
+                    node.get_reference().find_record(RecordKey::Firm(FIRM))
+                });
+                assert!(
+                    matches!(&record, Some(Some(ReferenceRecord::Firm(_, firm))) if firm.is_revoked),
+                    "node {node} has {record:?}"
+                );
+            }
+            assert!(simulation.find_leader(PARTITION).is_some());
+            Ok(())
+        };
+        assert_eq!(run_script(0, |_| {}, script), Vec::<String>::new());
+    }
 }
 
 #[test]
@@ -92,10 +105,6 @@ fn exceeds_the_numbers_of_a_lost_generation_that_a_gateway_knows_after_the_clock
     let script = |simulation: &mut Simulation, _| {
         let get_feed_number = |simulation: &Simulation| {
             simulation.nodes[0].get_status().expect("it is running").partitions[0].feed_number
-        };
-        let set_clock_offsets = |simulation: &mut Simulation, seconds: i64| {
-            let offset = seconds * SECOND as i64;
-            (0..4).for_each(|node| simulation.start_fault(&Fault::StepClock { node, offset }));
         };
         simulation.run_for(SECOND)?;
         simulation.nodes[0].back_up_disk();
@@ -212,12 +221,8 @@ fn trades_on_a_survivor_that_an_operator_has_made_the_only_voter() {
             simulation.run_for(SECOND)?;
             simulation.start_fault(&create_kill(&[0, 1]));
             run_without_clients(simulation, 4 * SECOND);
-            simulation.nodes[2].access_venue(simulation.now, |node| {
-                let control_group = node.get_control().get_group().expect("it is a voter");
-                assert!(!forces_control_group || control_group.force_sole_voter());
-                assert!(node.find_partition(PARTITION).unwrap().group.force_sole_voter());
-            });
-            simulation.network.wake_host(2, simulation.now);
+            assert!(!forces_control_group || simulation.force_group(2, CONTROL_GROUP, true));
+            assert!(simulation.force_group(2, GroupId(PARTITION.0), true));
 
             run_without_clients(simulation, 3 * SECOND);
 

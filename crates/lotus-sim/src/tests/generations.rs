@@ -13,7 +13,7 @@ use lotus_journal::GroupId;
 use lotus_ledger::EntryHeader;
 use lotus_ledger::encoding::append_encoded;
 use lotus_node::Node;
-use lotus_partition::{MarketRequest, PartitionPhase};
+use lotus_partition::{MarketRequest, PartitionPhase, UnconfirmedChoice};
 use lotus_replication::Role;
 use lotus_runtime::JobQueue;
 use lotus_types::{JournalRecord, OrderId, ReportKind, Side, Symbol, Timestamp, TradingPhase};
@@ -51,7 +51,7 @@ fn start_recovery(simulation: &mut Simulation, nodes: [usize; 2], fault: &Fault)
     simulation.end_fault(&create_kill(&nodes));
     simulation.end_fault(fault);
     simulation.wait_until(5 * SECOND, |simulation| {
-        let is_forced = simulation.nodes[nodes[0]].force_recovery(PARTITION, simulation.now);
+        let is_forced = force_partition(simulation, nodes[0]);
         is_forced.then_some(()).ok_or("the replica cannot be forced".to_owned())
     })
 }
@@ -275,6 +275,43 @@ fn discards_the_requests_of_a_deposed_leader_that_its_successor_has_replaced() {
             },
         );
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
+
+#[test]
+fn awaits_the_operator_for_the_requests_of_a_deposed_leader_whose_successor_is_unknown() {
+    for (choice, expected) in
+        [(UnconfirmedChoice::Keep, &[1][..]), (UnconfirmedChoice::Discard, &[])]
+    {
+        let violations = run_script(0, forget_term_starts, |simulation, roles| {
+            let isolation = depose_leader(simulation, roles)?;
+            simulation.nodes.iter_mut().for_each(|node| node.unconfirmed_choice = None);
+            start_recovery(simulation, [roles.successor, roles.third], &isolation)?;
+            // The question outlasts the leader that asks it.
+            for _ in 0..2 {
+                simulation.run_for(4 * SECOND)?;
+                let list_requests =
+                    |node: &Node| node.find_partition(PARTITION)?.list_unconfirmed_requests();
+                let waiting = REPLICAS.iter().find_map(|&node| {
+                    Some((
+                        node,
+                        simulation.nodes[node].access_venue(simulation.now, list_requests)??,
+                    ))
+                });
+                let (leader, unconfirmed) = waiting.expect("a leader awaits the choice");
+                let actions = Vec::from_iter(unconfirmed.requests.iter().map(|it| it.action));
+                assert_eq!(actions, [create_order(1, Side::Buy, 10)]);
+                assert_eq!(list_reports(simulation).len(), 1);
+                run_fault(simulation, &create_kill(&[leader]), SECOND)?;
+            }
+
+            simulation.nodes.iter_mut().for_each(|node| node.unconfirmed_choice = Some(choice));
+            wait_for_generation(simulation);
+
+            assert_eq!(list_accepted_orders(simulation), expected, "{choice:?}");
+            Ok(())
+        });
+        assert_eq!(violations, Vec::<String>::new(), "{choice:?}");
     }
 }
 
@@ -583,7 +620,7 @@ fn force_from_partial_range(cut_delay: u64, is_survivor_restarted: bool) -> bool
         // As the operator's command does, this forces each replica that still waits.
         for node in [successor, third] {
             let _client_events = simulation.run_for(SECOND);
-            simulation.nodes[node].force_recovery(PARTITION, simulation.now);
+            force_partition(simulation, node);
         }
         wait_for_generation(simulation);
 
@@ -737,10 +774,7 @@ fn applies_no_request_behind_a_fence_that_proves_a_loss() {
             simulation.end_fault(&gateway_delay);
             assert!(has_proven_loss(simulation, PARTITION));
 
-            let now = simulation.now;
-            assert!(
-                REPLICAS.iter().any(|&node| simulation.nodes[node].force_recovery(PARTITION, now))
-            );
+            assert!(REPLICAS.iter().any(|&node| force_partition(simulation, node)));
             let events = wait_for_generation(simulation);
 
             let is_refused = events.iter().any(|event| event.contains("InvalidReportNumber"));

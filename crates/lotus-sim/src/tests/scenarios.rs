@@ -374,3 +374,8 @@ fn skips_no_command_with_the_vote_of_a_process_that_has_ended() {
         simulation.wait_until_healthy()
     });
 }
+
+/// Overrides the replica of [`PARTITION`] on `node`, and returns whether it was waiting for that.
+pub(super) fn force_partition(simulation: &mut Simulation, node: usize) -> bool {
+    simulation.force_group(node, lotus_journal::GroupId(PARTITION.0), false)
+}

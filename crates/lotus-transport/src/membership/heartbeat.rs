@@ -217,6 +217,7 @@ impl MembershipProcess {
             peers.send_due_keepalive(node);
         }
         peers.report_overdue_peers();
+        peers.store_recoveries();
         self.tick_number = (self.tick_number + 1) % IDLE_TICK_COUNT;
         self.nodes.extend(peers.iterate_remote_nodes().skip(self.nodes.len()));
         self.nodes.iter().for_each(|&node| peers.send_due_heartbeat(node, self.tick_number));

@@ -1,7 +1,7 @@
 //! A serializable summary of the links, for operators.
 
 use super::speed::DeadlineWarning;
-use crate::{NodeId, Peers};
+use crate::{NodeId, Peers, RecoveryList};
 use serde::{Deserialize, Serialize};
 
 /// The local node's view of the cluster.
@@ -21,6 +21,12 @@ pub struct MembershipStatus {
     pub suspicion_count: u64,
     /// Why an inbound connection was last refused.
     pub last_refusal: Option<String>,
+    /// The restores and forced recoveries of its data.
+    #[serde(default)]
+    pub recoveries: RecoveryList,
+    /// See [`Peers::list_excluding_nodes`].
+    #[serde(default)]
+    pub excluding_nodes: Vec<NodeId>,
     /// One entry for each other node, in id order.
     pub links: Vec<LinkStatus>,
     /// The node that claims to lead each group, indexed by group id.
@@ -70,6 +76,8 @@ impl Peers {
             is_isolated: self.is_isolated(),
             suspicion_count: view.suspicion_count,
             last_refusal: view.last_refusal.as_ref().map(ToString::to_string),
+            recoveries: self.get_recoveries(),
+            excluding_nodes: self.list_excluding_nodes(),
             leaders: (self.get_placement().iterate_groups())
                 .map(|group| Some(self.get_leader(group)?.0))
                 .collect(),

@@ -5,7 +5,8 @@
 //! link starts with a clock offset that does not depend on the handshake's duration, and with the
 //! peer's leadership claims.
 //!
-//! Padding precedes each end's first heartbeat, so a path that drops large packets carries no link.
+//! Each end's recoveries and padding precede its first heartbeat. So neither a node with conflicting
+//! recoveries nor a path that drops large packets gets a link.
 
 use super::connection::{AuthenticatedConnection, HANDSHAKE_TIMEOUT, read_frames};
 use super::link::LinkError;
@@ -43,9 +44,13 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(connection: AuthenticatedConnection, now: Time) -> Self {
+    pub fn new(connection: AuthenticatedConnection, peers: &Peers) -> Self {
+        let now = peers.get_time();
         // A closed socket fails the next poll.
-        let _ = connection.socket.write_with(|output| wire::encode_padding(output, PADDING_LENGTH));
+        let _ = connection.socket.write_with(|output| {
+            peers.encode_recoveries(output);
+            wire::encode_padding(output, PADDING_LENGTH);
+        });
         Self {
             connection,
             clock: RemoteClock::default(),
@@ -76,6 +81,10 @@ impl Attempt {
                 FrameKind::Heartbeat => self.last_heartbeat = Heartbeat::decode(frame.payload)?,
                 FrameKind::Ready if is_acceptor && self.clock.is_calibrated() => {
                     return Ok(ControlFlow::Break(()));
+                }
+                FrameKind::Recoveries => {
+                    peers.handle_recoveries(remote.identity.node, frame.payload)?;
+                    return Ok(ControlFlow::Continue(()));
                 }
                 FrameKind::Padding => return Ok(ControlFlow::Continue(())),
                 kind => return Err(WireError::UnexpectedKind(kind).into()),

@@ -339,7 +339,7 @@ fn poll_stage(
             };
             let (Dial { socket, request, .. }, serial) = (*dial, peers.generate_serial());
             let connection = AuthenticatedConnection { socket, remote, request, serial };
-            let mut attempt = Box::new(Attempt::new(connection, now));
+            let mut attempt = Box::new(Attempt::new(connection, peers));
             attempt.send_heartbeat(peers)?;
             attempt
         }

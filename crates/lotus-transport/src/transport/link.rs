@@ -37,6 +37,8 @@ pub(crate) enum LinkError {
     ProcessExited,
     #[error(transparent)]
     Handshake(#[from] HandshakeError),
+    #[error(transparent)]
+    Recovery(#[from] crate::RecoveryConflict),
 }
 
 impl From<WireError> for LinkError {
@@ -154,6 +156,8 @@ impl Peers {
         peer.direct_peers = attempt.last_heartbeat.direct_peers;
         peer.link_count += 1;
         drop(peer);
+        // The list may have grown during the attempt.
+        self.send_recoveries(node);
         self.update_suspicion(node);
         self.refresh_view();
         // The local claims may have changed since the attempt's last heartbeat.
@@ -273,6 +277,7 @@ impl Peers {
                 FrameKind::Heartbeat if !is_bulk => {
                     self.handle_heartbeat(node, Heartbeat::decode(frame.payload)?);
                 }
+                FrameKind::Recoveries if !is_bulk => self.handle_recoveries(node, frame.payload)?,
                 FrameKind::Padding if is_bulk => {}
                 kind => return Err(WireError::UnexpectedKind(kind).into()),
             }

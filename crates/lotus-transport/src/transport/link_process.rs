@@ -49,7 +49,7 @@ impl Process for LinkProcess {
         context: &mut Context<Self>,
     ) -> Outcome {
         if let Role::Acceptor(acceptor) = &mut self.role {
-            acceptor.add_connection(connection, context.get_time(), context.get_waker());
+            acceptor.add_connection(connection, &self.peers, context.get_waker());
             context.wake();
         }
         Ok(())
@@ -69,7 +69,7 @@ impl Process for LinkProcess {
             Role::Dialer(dialer) => dialer.poll(),
             Role::Acceptor(acceptor) => {
                 for connection in acceptor.offers.poll(peers, node) {
-                    acceptor.add_connection(connection, context.get_time(), context.get_waker());
+                    acceptor.add_connection(connection, &self.peers, context.get_waker());
                 }
                 acceptor.offers.get_poll_time().inspect(|&time| context.set_timer(time));
                 acceptor.poll(peers, node)
@@ -106,12 +106,15 @@ struct Acceptor {
 }
 
 impl Acceptor {
-    fn add_connection(&mut self, connection: AuthenticatedConnection, now: Time, waker: Waker) {
+    fn add_connection(&mut self, connection: AuthenticatedConnection, peers: &Peers, waker: Waker) {
         connection.socket.set_waker(waker);
         if matches!(connection.request.purpose, Purpose::Bulk(_)) {
-            push_bounded(&mut self.bulk_connections, (connection, now + HANDSHAKE_TIMEOUT));
+            push_bounded(
+                &mut self.bulk_connections,
+                (connection, peers.get_time() + HANDSHAKE_TIMEOUT),
+            );
         } else {
-            push_bounded(&mut self.attempts, Attempt::new(connection, now));
+            push_bounded(&mut self.attempts, Attempt::new(connection, peers));
         }
     }
 

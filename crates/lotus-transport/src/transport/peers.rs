@@ -7,6 +7,7 @@ use super::directory::Directory;
 use super::handshake::Authenticator;
 use super::link::{CONGESTION_BYTES, Link, LinkError};
 use super::loopback::Loopback;
+use super::recoveries::Recoveries;
 use super::wire::{self, Claims, FrameKind, GroupIds};
 use crate::membership::{LinkSpeed, RemoteClock, SilentTicks, View};
 use crate::{ClusterOptions, DetectorOptions, GroupId, MAX_NODE_COUNT, NodeId, NodeSet};
@@ -94,6 +95,7 @@ pub(crate) struct State {
     pub detector: DetectorOptions,
     pub wakers: Wakers,
     pub authenticator: RefCell<Authenticator>,
+    pub(super) recoveries: RefCell<Recoveries>,
     pub view: RefCell<View>,
     pub loopback: Loopback,
     /// Indexed by node id. The local node's entry has no link and is never suspected.
@@ -153,6 +155,7 @@ impl Peers {
             detector,
             wakers,
             authenticator: RefCell::new(authenticator),
+            recoveries: RefCell::default(),
             view: RefCell::new(View::new(&detector, now)),
             loopback: Loopback::default(),
             peers: (0..MAX_NODE_COUNT as u16)

@@ -28,10 +28,12 @@ pub enum FrameKind {
     Data(Service),
     /// Bytes that the receiver ignores. They test the path.
     Padding,
+    /// The sender's [`RecoveryList`](crate::RecoveryList).
+    Recoveries,
 }
 
 /// The kinds, indexed by their byte on the wire.
-const FRAME_KINDS: [FrameKind; 9] = [
+const FRAME_KINDS: [FrameKind; 10] = [
     FrameKind::Hello,
     FrameKind::Proof,
     FrameKind::Heartbeat,
@@ -41,6 +43,7 @@ const FRAME_KINDS: [FrameKind; 9] = [
     FrameKind::Data(Service::Application),
     FrameKind::Data(Service::Control),
     FrameKind::Padding,
+    FrameKind::Recoveries,
 ];
 
 /// One frame, borrowed from a receive buffer.

@@ -2,6 +2,7 @@
 
 use crate::venue::*;
 use lotus_admin::{ClusterStatus, NodeFault};
+use lotus_client::SessionEvent;
 use lotus_config::Durability;
 use lotus_journal::{ClusterId, Identity, OsFileSystem, create_store};
 use lotus_types::{NodeId, PartitionId, Side, Symbol};
@@ -47,6 +48,15 @@ impl Venue {
         for entry in fs::read_dir(source.path().join("log")).unwrap().map(Result::unwrap) {
             fs::copy(entry.path(), log.join(entry.file_name())).unwrap();
         }
+    }
+
+    /// Asks `node` to override its replica of partition 0, without the command's checks.
+    fn force_replica(&self, node: u16, is_majority_lost: bool) -> bool {
+        let config = self.cluster.get_config();
+        let status = ClusterStatus::fetch(config, TIMEOUT);
+        let recovery = lotus_admin::start_recovery(config, &status, TIMEOUT).unwrap();
+        let request = lotus_admin::ForceRecoveryRequest { recovery, is_majority_lost };
+        self.cluster.get_admin_client(node).force_recovery(PartitionId(0), &request).unwrap()
     }
 
     fn wait_for_state(&self, partition: usize, state: &str) {
@@ -95,7 +105,7 @@ fn forces_the_recovery_of_a_restarted_node_while_another_is_down() {
     venue.wait_until_replicated();
     let text = venue.run_operator_command("admin force-recovery --accept-data-loss", 1);
     assert!(text.contains("no selected partition waits"), "{text}");
-    assert!(!venue.cluster.get_admin_client(0).force_recovery(PartitionId(0)).unwrap());
+    assert!(!venue.force_replica(0, false));
 
     venue.cluster.kill_nodes(&[0, 1]).unwrap();
     let text = venue.run_operator_command("status", 0);
@@ -110,10 +120,14 @@ fn forces_the_recovery_of_a_restarted_node_while_another_is_down() {
     let text = venue.run_operator_command("admin force-recovery", 2);
     assert!(text.contains("are lost permanently") && text.contains("--accept-data-loss"), "{text}");
     venue.run_operator_command("admin force-recovery --partition 3 --accept-data-loss", 2);
-    venue.run_operator_command("admin force-recovery --partition 1 --accept-data-loss", 0);
+    venue.run_operator_command(
+        "admin force-recovery --partition 1 --accept-data-loss --unconfirmed keep",
+        0,
+    );
     let text = venue.run_operator_command("status", 0);
     assert!(text.contains("Partitions [0, 2] wait for nodes [0]"), "{text}");
-    let text = venue.run_operator_command("admin force-recovery --accept-data-loss", 0);
+    let text =
+        venue.run_operator_command("admin force-recovery --accept-data-loss --unconfirmed keep", 0);
     assert!(text.ends_with("Partitions [0, 2] have recovered, and are closed.\n"), "{text}");
 
     venue.run_command(&format!("order {RETRIES} cancel buy AAPL 1"), 0);
@@ -121,6 +135,44 @@ fn forces_the_recovery_of_a_restarted_node_while_another_is_down() {
     venue.cluster.start_node(0).unwrap();
     venue.wait_until_replicated();
     venue.verify_journals();
+}
+
+#[test]
+fn lists_the_unconfirmed_requests_of_a_survivor_and_requires_a_choice() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| settings.fault_injection = true);
+    let partition = usize::from(SYMBOL.get_partition(PARTITION_COUNT).0);
+    let leader = venue.wait_until_replicated().partitions[partition].leader.unwrap();
+    let standbys = Vec::from_iter((0..3).filter(|&node| node != leader));
+    let mut client = venue.connect_client(0, leader.into());
+    submit_action(&mut client, create_order(1, Side::Buy, 5, "99"));
+    for &node in &standbys {
+        let fault = NodeFault::SetSyncDelay { delay_us: 60_000_000 };
+        venue.cluster.get_admin_client(node).inject_fault(&fault).unwrap();
+    }
+    client.send(SYMBOL, create_order(2, Side::Buy, 7, "98")).unwrap();
+    while !matches!(client.receive(TIMEOUT).unwrap().unwrap(), SessionEvent::Pending { .. }) {}
+    venue.cluster.kill_nodes(&standbys).unwrap();
+    venue.wait_for_status(|status| {
+        let answer = status.nodes[usize::from(leader)].status.to_string();
+        !answer.contains(r#""can_force_sole_voter":false"#)
+    });
+
+    let command = "admin force-recovery --majority-lost --accept-data-loss";
+    let text = venue.run_operator_command(command, 2);
+
+    assert!(text.contains("--unconfirmed keep or --unconfirmed discard"), "{text}");
+    let text = venue.run_operator_command("status", 0);
+    assert!(text.contains("who must keep or discard unconfirmed requests"), "{text}");
+    let text = venue.run_operator_command(&format!("{command} --unconfirmed discard"), 0);
+    assert!(text.contains("unconfirmed-requests-1.csv"), "{text}");
+    let table =
+        fs::read_to_string(venue.directory.path().join("unconfirmed-requests-1.csv")).unwrap();
+    assert_eq!(table.lines().count(), 2, "{table}");
+    assert!(table.ends_with(",,new,2,,AAPL,B,980000,7,day\n"), "{table}");
+    venue.cluster.stop().unwrap();
+    standbys.iter().for_each(|&node| venue.cluster.wipe_node(node).unwrap());
+    let commands = venue.run_operator_command("journal export --kind commands", 0);
+    assert!(commands.contains(",new,1,") && !commands.contains(",new,2,"), "{commands}");
 }
 
 #[test]
@@ -134,7 +186,7 @@ fn continues_from_one_survivor_and_regains_three_copies() {
     let command = "admin force-recovery --majority-lost";
     let text = venue.run_operator_command(&format!("{command} --accept-data-loss"), 1);
     assert!(text.contains("cannot reach a majority"), "{text}");
-    assert!(!venue.cluster.get_admin_client(2).force_sole_voter(PartitionId(0)).unwrap());
+    assert!(!venue.force_replica(2, true));
 
     venue.cluster.kill_nodes(&[0, 1]).unwrap();
     venue.wait_for_status(|status| {
@@ -143,7 +195,7 @@ fn continues_from_one_survivor_and_regains_three_copies() {
     let text = venue.run_operator_command(command, 2);
     assert!(text.contains("Partition 1 continues from node 2; entries after"), "{text}");
     assert!(text.contains("The control group") && text.contains("on one disk only"), "{text}");
-    venue.run_operator_command(&format!("{command} --accept-data-loss"), 0);
+    venue.run_operator_command(&format!("{command} --accept-data-loss --unconfirmed keep"), 0);
     venue.wait_for_status(|status| status.is_trading);
 
     for node in [0, 1] {
@@ -183,8 +235,10 @@ fn fails_a_forced_recovery_that_leaves_the_control_group_without_a_survivor() {
         text.matches(r#""can_force_sole_voter":true"#).count() == usize::from(PARTITION_COUNT)
     });
 
-    let text =
-        venue.run_operator_command("admin force-recovery --majority-lost --accept-data-loss", 1);
+    let text = venue.run_operator_command(
+        "admin force-recovery --majority-lost --accept-data-loss --unconfirmed keep",
+        1,
+    );
 
     assert!(text.contains("the control group has not recovered"), "{text}");
 }
@@ -225,7 +279,7 @@ fn waits_for_an_operator_only_if_a_majority_rebooted_with_unsynced_data() {
     let text = venue.run_operator_command("status", 0);
     assert!(text.contains("an operator, because nodes [0, 1, 2], a majority, may have"), "{text}");
 
-    venue.run_operator_command("admin force-recovery --accept-data-loss", 0);
+    venue.run_operator_command("admin force-recovery --accept-data-loss --unconfirmed keep", 0);
     venue.run_command(&format!("order {RETRIES} cancel buy AAPL 1"), 0);
     venue.wait_until_replicated();
     venue.verify_journals();
@@ -374,7 +428,7 @@ fn stops_a_partition_whose_old_disks_lack_an_acknowledged_order() {
     let series = format!("lotus_partition_loss_proven{{partition=\"{partition}\"}}");
     assert_eq!(crate::monitoring::sum_series(&venue, &[0, 1, 2], &series), 3);
 
-    venue.run_operator_command("admin force-recovery --accept-data-loss", 0);
+    venue.run_operator_command("admin force-recovery --accept-data-loss --unconfirmed keep", 0);
     venue.wait_until_replicated();
     venue.verify_journals();
 }
@@ -415,8 +469,10 @@ fn fails_a_forced_recovery_that_leaves_a_partition_without_a_survivor() {
 
     // The command has no effect if its first status request times out.
     let text = lotus_testing::retry_until_ok(|| {
-        let text = venue
-            .run_operator_command("admin force-recovery --majority-lost --accept-data-loss", 1);
+        let text = venue.run_operator_command(
+            "admin force-recovery --majority-lost --accept-data-loss --unconfirmed keep",
+            1,
+        );
         if text.contains("no selected partition") { Err(text) } else { Ok(text) }
     });
 

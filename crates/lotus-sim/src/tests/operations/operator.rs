@@ -347,7 +347,7 @@ impl<'a> Operator<'a> {
                 return Ok(());
             }
             for node in replicas {
-                simulation.nodes[node].force_recovery(PARTITION, simulation.now);
+                force_partition(simulation, node);
             }
             Err("no replica leads".to_owned())
         })?;

@@ -1,15 +1,20 @@
 //! `lotus admin force-recovery`.
 
 mod survivors;
+mod unconfirmed;
 
 use self::survivors::{Survivor, find_survivors, find_unrecoverable_partitions, list_replicas};
+use self::unconfirmed::{Choice, resolve_requests};
 use crate::commands::UsageError;
 use crate::commands::status::write_waits;
 use crate::output::{open_text_output, print_json};
-use anyhow::{Context, Result, bail, ensure};
-use lotus_admin::{AdminClient, ClusterStatus, PartitionSummary, load_cluster_config};
+use anyhow::{Result, bail, ensure};
+use lotus_admin::{
+    AdminClient, ClusterStatus, ForceRecoveryRequest, PartitionSummary, load_cluster_config,
+    start_recovery,
+};
 use lotus_config::ClusterConfig;
-use lotus_transport::CONTROL_GROUP;
+use lotus_transport::{CONTROL_GROUP, Recovery};
 use lotus_types::PartitionId;
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -25,6 +30,8 @@ A forced recovery continues from the most recent log among the reachable replica
 orders, cancels and trades that are in none of those logs are lost permanently. Each partition starts a
 new generation of its history, of which members and subscribers are told, and stays closed until
 `lotus admin phase` opens it.
+If that log ends with requests that may have been either acknowledged or refused, this command writes
+them to a file, and the partition waits until --unconfirmed keeps or discards them.
 Empty the data directory of each missing node before it returns: its log may contradict the new one.";
 
 const MAJORITY_WARNING: &str = "\
@@ -48,9 +55,29 @@ pub struct ForceRecoveryArguments {
     /// Confirm that acknowledged orders, cancels and trades may be lost
     #[arg(long)]
     accept_data_loss: bool,
+    /// What happens to requests that may have been either acknowledged or refused; required if there are any
+    #[arg(long = "unconfirmed", value_name = "CHOICE")]
+    choice: Option<Choice>,
     /// How long to wait until the partitions have a leader
     #[arg(long = "timeout", value_name = "SECONDS", default_value_t = 60)]
     timeout_seconds: u64,
+}
+
+impl ForceRecoveryArguments {
+    fn get_timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout_seconds)
+    }
+
+    fn is_selected(&self, id: u16) -> bool {
+        self.partitions.is_empty() || self.partitions.contains(&id)
+    }
+
+    fn select_partitions<'a>(
+        &self,
+        status: &'a ClusterStatus,
+    ) -> impl Iterator<Item = &'a PartitionSummary> {
+        status.partitions.iter().filter(|partition| self.is_selected(partition.id.0))
+    }
 }
 
 pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
@@ -59,59 +86,96 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     if let Some(id) = arguments.partitions.iter().find(|id| **id >= count) {
         bail!(UsageError(format!("--partition {id} is not below the partition count {count}")));
     }
-    if arguments.majority_lost {
-        return force_survivors(config, arguments);
-    }
     let status = ClusterStatus::fetch(config, STATUS_TIMEOUT);
+    status.check_recoveries()?;
+    if arguments.majority_lost {
+        return force_survivors(config, arguments, &status);
+    }
     let mut control_replicas = list_replicas(&status);
     control_replicas.retain(|(group, _, replica)| {
         *group == CONTROL_GROUP && replica.can_force_recovery && arguments.partitions.is_empty()
     });
-    let waiting = match find_waiting_partitions(status, arguments) {
-        Err(_) if !control_replicas.is_empty() => Vec::new(),
-        waiting => waiting?,
-    };
+    let waiting = || arguments.select_partitions(&status).filter(|it| it.can_force_recovery());
+    ensure!(
+        waiting().count() + control_replicas.len() > 0,
+        "no selected partition waits for an override, which needs a running majority of its \
+         replicas or --majority-lost; see `lotus status --dir {}`",
+        arguments.directory.display()
+    );
     let mut output = open_text_output();
-    write_waits(&mut output, waiting.iter())?;
+    write_waits(&mut output, waiting())?;
     for (_, node, _) in &control_replicas {
         writeln!(output, "The control group's replica on node {node} waits for an operator.")?;
     }
     confirm_data_loss(&mut output, arguments)?;
-    for (_, node, _) in control_replicas {
-        if create_client(config, node)?.force_recovery(PartitionId(CONTROL_GROUP.0))? {
+    let needs_override = !control_replicas.is_empty()
+        || waiting().any(|partition| partition.find_node_awaiting_choice().is_none());
+    let start = || start_recovery(config, &status, arguments.get_timeout());
+    let recovery = needs_override.then(start).transpose()?;
+    for (&(_, node, _), &recovery) in control_replicas.iter().zip(recovery.iter().cycle()) {
+        let request = ForceRecoveryRequest { recovery, is_majority_lost: false };
+        let client = create_client(config, &status, node);
+        if client.force_recovery(PartitionId(CONTROL_GROUP.0), &request)? {
             writeln!(output, "Forced the recovery of the control group on node {node}.")?;
         }
     }
+    let ids = Vec::from_iter(waiting().map(|partition| partition.id.0));
+    resume_groups(config, arguments, &ids, recovery, &mut output)?;
+    if !ids.is_empty() {
+        writeln!(output, "Partitions {ids:?} have recovered, and are closed.")?;
+    }
+    Ok(())
+}
 
-    let ids: Vec<_> = waiting.iter().map(|partition| partition.id.0).collect();
+/// Waits until the groups `ids` have resumed, and resolves their unconfirmed requests. With a
+/// `recovery`, it also overrides each of their replicas that waits.
+fn resume_groups(
+    config: &ClusterConfig,
+    arguments: &ForceRecoveryArguments,
+    ids: &[u16],
+    recovery: Option<Recovery>,
+    output: &mut impl Write,
+) -> Result<()> {
     // Each replica is forced once, because a repetition would restart its copying.
-    let mut forced = BTreeSet::new();
-    let start = Instant::now();
+    let (mut forced, mut paths, start) = (BTreeSet::new(), BTreeSet::new(), Instant::now());
+    // A sole voter may also need the reference data of nodes that the operator has yet to start.
+    let is_pending = |group: &&PartitionSummary| {
+        ids.contains(&group.id.0)
+            && if arguments.majority_lost { !group.has_resumed } else { group.leader.is_none() }
+    };
     loop {
-        let mut partitions = ClusterStatus::fetch(config, STATUS_TIMEOUT).partitions;
-        partitions.retain(|partition| ids.contains(&partition.id.0) && partition.leader.is_none());
-        let Some(first) = partitions.first() else {
-            print_json(json!({ "recovered_groups": ids }))?;
-            if !ids.is_empty() {
-                writeln!(output, "Partitions {ids:?} have recovered, and are closed.")?;
-            }
-            return Ok(());
+        let status = ClusterStatus::fetch(config, STATUS_TIMEOUT);
+        let groups = Vec::from_iter(status.iterate_groups().filter(is_pending));
+        let Some(first) = groups.first() else {
+            return print_json(json!({ "recovered_groups": ids, "unconfirmed_files": paths }));
         };
-        for PartitionSummary { id, replicas, .. } in &partitions {
-            for replica in replicas.iter().filter(|replica| replica.can_force_recovery) {
-                let node = replica.node;
+        let mut leaders = Vec::new();
+        for group @ PartitionSummary { id, replicas, .. } in &groups {
+            if let Some(node) = group.find_node_awaiting_choice() {
+                leaders.push((*id, create_client(config, &status, node)));
+                continue;
+            }
+            let Some(recovery) = recovery else { continue };
+            let request = ForceRecoveryRequest { recovery, is_majority_lost: false };
+            for node in replicas.iter().filter(|it| it.can_force_recovery).map(|it| it.node) {
                 if !forced.contains(&(*id, node))
-                    && create_client(config, node)?.force_recovery(*id)?
+                    && create_client(config, &status, node).force_recovery(*id, &request)?
                 {
                     forced.insert((*id, node));
                     writeln!(output, "Forced the recovery of partition {id} on node {node}.")?;
                 }
             }
         }
+        let is_overdue = start.elapsed() >= arguments.get_timeout();
+        // One file lists the requests of all partitions.
+        if leaders.len() == groups.len() || is_overdue {
+            let path = resolve_requests(config, &leaders, arguments.choice, output)?;
+            paths.extend(path.map(|path| path.display().to_string()));
+        }
         ensure!(
-            start.elapsed().as_secs() < arguments.timeout_seconds,
-            "partition {} has no leader after {} s: {}",
-            first.id,
+            !is_overdue,
+            "{} has no leader after {} s: {}",
+            first.get_name(),
             arguments.timeout_seconds,
             first.describe_replicas()
         );
@@ -120,10 +184,8 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
 }
 
 /// `node` need not be in the local cluster file.
-fn create_client(config: &ClusterConfig, node: u16) -> Result<AdminClient> {
-    let found = lotus_admin::discover_nodes(config).into_iter().find(|other| other.id == node);
-    let found = found.with_context(|| format!("node {node} is not a member"))?;
-    Ok(AdminClient::for_cluster(config, found.admin_address))
+fn create_client(config: &ClusterConfig, status: &ClusterStatus, node: u16) -> AdminClient {
+    AdminClient::for_cluster(config, status.nodes[usize::from(node)].admin_address)
 }
 
 fn confirm_data_loss(output: &mut impl Write, arguments: &ForceRecoveryArguments) -> Result<()> {
@@ -134,22 +196,28 @@ fn confirm_data_loss(output: &mut impl Write, arguments: &ForceRecoveryArguments
     Ok(())
 }
 
-fn force_survivors(config: &ClusterConfig, arguments: &ForceRecoveryArguments) -> Result<()> {
-    let fetch_replicas = || list_replicas(&ClusterStatus::fetch(config, STATUS_TIMEOUT));
-    let is_selected =
-        |id: &u16| arguments.partitions.is_empty() || arguments.partitions.contains(id);
-    let replicas = fetch_replicas();
+fn force_survivors(
+    config: &ClusterConfig,
+    arguments: &ForceRecoveryArguments,
+    status: &ClusterStatus,
+) -> Result<()> {
+    let is_selected = |id: &u16| arguments.is_selected(*id);
+    let undecided = || {
+        arguments.select_partitions(status).filter(|it| it.find_node_awaiting_choice().is_some())
+    };
+    let replicas = list_replicas(status);
     let mut unrecoverable_ids = find_unrecoverable_partitions(&replicas, config.partition_count);
     unrecoverable_ids.retain(is_selected);
     let is_control_lost = unrecoverable_ids.pop_if(|id| *id == CONTROL_GROUP.0).is_some();
     let mut survivors = find_survivors(replicas);
     survivors.retain(|survivor| is_selected(&survivor.group.0));
     ensure!(
-        !survivors.is_empty(),
+        survivors.len() + undecided().count() > 0,
         "no selected partition has a running replica that holds data and cannot reach a majority"
     );
     let mut output = open_text_output();
     survivors.iter().try_for_each(|survivor| writeln!(output, "{survivor}"))?;
+    write_waits(&mut output, undecided())?;
     if !unrecoverable_ids.is_empty() {
         writeln!(
             output,
@@ -161,26 +229,20 @@ fn force_survivors(config: &ClusterConfig, arguments: &ForceRecoveryArguments) -
     }
     writeln!(output, "{MAJORITY_WARNING}")?;
     confirm_data_loss(&mut output, arguments)?;
-    let ids: Vec<_> = survivors.iter().map(|survivor| survivor.group.0).collect();
-    for Survivor { group, node, .. } in &survivors {
-        ensure!(
-            create_client(config, *node)?.force_sole_voter(PartitionId(group.0))?,
-            "node {node} refused, because the state of group {group} has changed; run this again"
-        );
-    }
-    let start = Instant::now();
-    while let Some(Survivor { group, node, .. }) = survivors.first() {
-        let seconds = arguments.timeout_seconds;
-        ensure!(
-            start.elapsed().as_secs() < seconds,
-            "node {node} does not lead group {group} after {seconds} s"
-        );
-        std::thread::sleep(POLL_INTERVAL);
-        for (group, _, replica) in fetch_replicas() {
-            survivors.retain(|survivor| survivor.group != group || !replica.is_serving);
+    if !survivors.is_empty() {
+        let recovery = start_recovery(config, status, arguments.get_timeout())?;
+        let request = ForceRecoveryRequest { recovery, is_majority_lost: true };
+        for Survivor { group, node, .. } in &survivors {
+            ensure!(
+                create_client(config, status, *node)
+                    .force_recovery(PartitionId(group.0), &request)?,
+                "node {node} refused, because the state of group {group} has changed; run this again"
+            );
         }
     }
-    print_json(json!({ "recovered_groups": ids }))?;
+    let mut ids = Vec::from_iter(undecided().map(|partition| partition.id.0));
+    ids.extend(survivors.iter().map(|survivor| survivor.group.0));
+    resume_groups(config, arguments, &ids, None, &mut output)?;
     ensure!(
         unrecoverable_ids.is_empty(),
         "the survivors lead, but partitions {unrecoverable_ids:?} have not recovered; see \
@@ -194,21 +256,4 @@ fn force_survivors(config: &ClusterConfig, arguments: &ForceRecoveryArguments) -
     );
     writeln!(output, "The survivors lead. Start empty nodes to restore the other copies.")?;
     Ok(writeln!(output, "A gateway accepts logins only while it reaches a majority of the nodes.")?)
-}
-
-/// Returns the selected partitions that an override applies to, and fails if there is none.
-fn find_waiting_partitions(
-    ClusterStatus { mut partitions, .. }: ClusterStatus,
-    ForceRecoveryArguments { partitions: ids, directory, .. }: &ForceRecoveryArguments,
-) -> Result<Vec<PartitionSummary>> {
-    partitions.retain(|partition| {
-        (ids.is_empty() || ids.contains(&partition.id.0)) && partition.can_force_recovery()
-    });
-    ensure!(
-        !partitions.is_empty(),
-        "no selected partition waits for an override, which needs a running majority of its \
-         replicas or --majority-lost; see `lotus status --dir {}`",
-        directory.display()
-    );
-    Ok(partitions)
 }

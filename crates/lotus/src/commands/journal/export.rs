@@ -134,7 +134,14 @@ impl<T: Display> Display for Field<T> {
 
 fn write_command(output: &mut impl Write, applied: &AppliedRequest) -> io::Result<()> {
     let AppliedRequest { timestamp, session, firm, request, outcome, .. } = applied;
-    let (name, side, new_order_id, price, quantity, time_in_force) = match request.action {
+    let action = format_action(request.symbol, request.action);
+    let sequence = Field(outcome.ok().filter(|sequence| sequence.0 > 0));
+    write!(output, "{timestamp},{session},{firm},{action},{sequence}")
+}
+
+/// Formats the script's columns from `action` to `time_in_force`.
+pub fn format_action(symbol: Symbol, action: Action) -> impl Display {
+    let (name, side, new_order_id, price, quantity, time_in_force) = match action {
         Action::New { side, price, quantity, time_in_force, .. } => {
             ("new", Some(side), None, price, Some(quantity), Some(time_in_force))
         }
@@ -154,18 +161,18 @@ fn write_command(output: &mut impl Write, applied: &AppliedRequest) -> io::Resul
         }
     };
     let time_in_force = time_in_force.map(format_time_in_force);
-    write!(
-        output,
-        "{timestamp},{session},{firm},{name},{},{},{},{},{},{},{},{}",
-        request.action.get_order_id(),
-        Field(new_order_id),
-        request.symbol,
-        Field(side.map(format_side)),
-        Field(price),
-        Field(quantity),
-        Field(time_in_force),
-        Field(outcome.ok().filter(|sequence| sequence.0 > 0))
-    )
+    fmt::from_fn(move |formatter| {
+        write!(
+            formatter,
+            "{name},{},{},{symbol},{},{},{},{}",
+            action.get_order_id(),
+            Field(new_order_id),
+            Field(side.map(format_side)),
+            Field(price),
+            Field(quantity),
+            Field(time_in_force),
+        )
+    })
 }
 
 fn write_request(output: &mut impl Write, applied: &AppliedRequest) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! `lotus journal`: offline verification and export of a cluster's journals.
 
 mod book;
-mod export;
+pub(super) mod export;
 mod trace;
 
 use crate::output::{print_result, run_with_progress, start_progress};

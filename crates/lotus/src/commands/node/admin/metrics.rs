@@ -296,6 +296,7 @@ mod tests {
                 wait_cause: None,
                 instrument_count: 0,
                 feed_number: 0,
+                is_generation_current: true,
                 replica: GroupStatus {
                     readiness: Readiness::Ready,
                     voters: [0, 1, 2].map(NodeId).into(),

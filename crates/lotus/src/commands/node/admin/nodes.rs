@@ -39,7 +39,7 @@ fn create_refusal(cause: impl ToString) -> ApiError {
 }
 
 async fn get_layout(State(api): State<Api>) -> Answer<Layout> {
-    let layout = api.execute(|running| running.node.get_control().get_layout()).await?;
+    let layout = api.read_records(|running| running.node.get_control().get_layout()).await?;
     Ok(Json(Arc::unwrap_or_clone(layout)))
 }
 

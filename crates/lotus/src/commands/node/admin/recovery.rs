@@ -1,33 +1,79 @@
-//! `POST /partitions/{partition}/force-recovery`. The number 65535 names the control group.
+//! The calls of `lotus admin force-recovery`. The partition number 65535 names the control group.
 
-use super::{Answer, Api, RunningNode};
+use super::{Answer, Api, ApiError, RunningNode};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Json, Router};
-use lotus_admin::{ForceRecoveryRequest, ForceRecoveryResponse};
-use lotus_transport::GroupId;
+use lotus_admin::{ChoiceRequest, ForceRecoveryRequest, ForceRecoveryResponse};
+use lotus_partition::UnconfirmedRequests;
+use lotus_transport::{GroupId, RecoveryConflict, RecoveryList};
+use lotus_types::PartitionId;
 
 pub(super) fn create_routes() -> Router<Api> {
-    Router::new().route("/partitions/{partition}/force-recovery", post(force_recovery))
+    Router::new()
+        .route("/recoveries", post(merge_recoveries))
+        .route("/partitions/{partition}/force-recovery", post(force_recovery))
+        .route(
+            "/partitions/{partition}/unconfirmed-requests",
+            get(list_unconfirmed_requests).post(resolve_unconfirmed_requests),
+        )
+}
+
+impl Api {
+    /// Like [`execute`](Self::execute), for control records. Commands use those with the highest
+    /// version, so a node whose versions belong to another recovery must not answer.
+    pub(super) async fn read_records<R: Send + 'static>(
+        &self,
+        read: impl FnOnce(&mut RunningNode) -> R + Send + 'static,
+    ) -> Result<R, ApiError> {
+        let result =
+            self.execute(|running| running.node.check_recoveries().map(|()| read(running)));
+        result.await?.map_err(convert_conflict)
+    }
+}
+
+fn convert_conflict(conflict: RecoveryConflict) -> ApiError {
+    (StatusCode::CONFLICT, conflict.to_string())
+}
+
+async fn merge_recoveries(State(api): State<Api>, Json(list): Json<RecoveryList>) -> Answer<bool> {
+    let result = api.execute(|running| running.node.merge_recoveries(list)).await?;
+    result.map(Json).map_err(convert_conflict)
 }
 
 async fn force_recovery(
     State(api): State<Api>,
     Path(partition): Path<u16>,
-    Json(request): Json<ForceRecoveryRequest>,
+    Json(ForceRecoveryRequest { recovery, is_majority_lost }): Json<ForceRecoveryRequest>,
 ) -> Answer<ForceRecoveryResponse> {
-    if !request.accept_data_loss {
-        let message = "accept_data_loss must be true, because acknowledged orders can be lost";
-        return Err((StatusCode::UNPROCESSABLE_ENTITY, message.to_owned()));
-    }
     let force = move |running: &mut RunningNode| {
-        let group = running.node.get_replicas().get_group(GroupId(partition));
-        let is_forced = group.is_some_and(|group| {
-            if request.is_majority_lost { group.force_sole_voter() } else { group.force_recovery() }
-        });
+        let is_forced = running.node.force_group(GroupId(partition), recovery, is_majority_lost);
         tracing::warn!(partition, is_forced, "an operator requested a forced recovery");
         ForceRecoveryResponse { is_forced }
     };
     api.execute(force).await.map(Json)
+}
+
+async fn list_unconfirmed_requests(
+    State(api): State<Api>,
+    Path(id): Path<PartitionId>,
+) -> Answer<Option<UnconfirmedRequests>> {
+    let list = move |running: &mut RunningNode| {
+        running.node.find_partition(id)?.list_unconfirmed_requests()
+    };
+    api.execute(list).await.map(Json)
+}
+
+async fn resolve_unconfirmed_requests(
+    State(api): State<Api>,
+    Path(id): Path<PartitionId>,
+    Json(ChoiceRequest { term, choice }): Json<ChoiceRequest>,
+) -> Answer<()> {
+    let resolve = move |running: &mut RunningNode| {
+        if let Some(partition) = running.node.find_partition(id) {
+            partition.resolve_unconfirmed_requests(term, choice);
+        }
+    };
+    api.execute(resolve).await.map(Json)
 }

@@ -97,6 +97,6 @@ async fn list_records<const INCLUDES_LOGINS: bool>(
     let read = move |running: &mut RunningNode| {
         running.node.get_reference().read_records(after_version, INCLUDES_LOGINS)
     };
-    let stored = api.execute(read).await?;
+    let stored = api.read_records(read).await?;
     Ok(Json(RecordPage { version: stored.version, records: stored.decode_records().collect() }))
 }

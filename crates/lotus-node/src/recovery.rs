@@ -1,0 +1,28 @@
+//! The node's part in a forced recovery. The operator's command first stores the recovery on every
+//! reachable node, and only then overrides the replicas that wait.
+
+use crate::node::Node;
+use lotus_transport::{GroupId, Recovery, RecoveryConflict, RecoveryList};
+
+impl Node {
+    /// Calls [`Peers::merge_recoveries`](lotus_transport::Peers::merge_recoveries).
+    pub fn merge_recoveries(&self, list: RecoveryList) -> Result<bool, RecoveryConflict> {
+        self.peers.merge_recoveries(list)
+    }
+
+    /// Fails if the node is isolated because its data comes from another recovery than its peers'.
+    pub fn check_recoveries(&self) -> Result<(), RecoveryConflict> {
+        if self.peers.list_excluding_nodes().is_empty() { Ok(()) } else { Err(RecoveryConflict) }
+    }
+
+    /// Overrides the replica of `group`, which can lose acknowledged orders. With `is_majority_lost`
+    /// it becomes the only voter. Returns false, and changes nothing, unless that replica is waiting
+    /// and `recovery` is the node's latest.
+    pub fn force_group(&self, group: GroupId, recovery: Recovery, is_majority_lost: bool) -> bool {
+        self.peers.get_recoveries().get_last() == Some(recovery)
+            && self.get_replicas().get_group(group).is_some_and(|group| match is_majority_lost {
+                true => group.force_sole_voter(recovery.time_ns),
+                false => group.force_recovery(recovery.time_ns),
+            })
+    }
+}
