@@ -60,6 +60,8 @@ pub enum BreakResponse {
     Broken(Vec<BrokenSide>),
     /// The current day has no such trade.
     Missing,
+    /// The trade precedes a restore or a forced recovery.
+    BeforeGeneration,
     /// The break needs a part of the day that is neither retained nor in the leader's archive directory.
     Expired,
     /// Every attempt was out of date when it was applied.
@@ -96,6 +98,11 @@ pub fn break_trade(
         BreakResponse::Missing => {
             bail!("the current trading day has no trade {symbol}#{trade_sequence}")
         }
+        BreakResponse::BeforeGeneration => bail!(
+            "{symbol}#{trade_sequence} stands and cannot be broken, because it precedes a restore or \
+             forced recovery of partition {partition}, which ended its ITCH session; correct it with \
+             its two firms, as you would a trade of an earlier day"
+        ),
         BreakResponse::Expired => bail!(
             "{symbol}#{trade_sequence}, or the price before it, is in a part of the day that has \
              expired and is not in the archive_directory of the leader of partition {partition}"

@@ -14,13 +14,15 @@ impl Settings {
         lines.filter_map(|(_, line)| line.first().copied()).collect()
     }
 
-    /// Removes and returns the MoldUDP64 destinations that a node at `source` cannot reach.
-    pub fn remove_unreachable_destinations(&mut self, source: IpAddr) -> Vec<SocketAddr> {
-        let Self { itch_line_a, itch_line_b, native_v2_line_a, native_v2_line_b, .. } = self;
-        [itch_line_a, itch_line_b, native_v2_line_a, native_v2_line_b]
-            .into_iter()
-            .flat_map(|line| line.extract_if(.., |address| !is_reachable(source, address.ip())))
-            .collect()
+    /// Removes every MoldUDP64 destination. Returns each line that had one as a line of a cluster file.
+    pub fn remove_destinations(&mut self) -> Vec<String> {
+        let lines = self.list_lines().into_iter().filter(|(_, line)| !line.is_empty());
+        let removed = Vec::from_iter(lines.map(|(key, line)| {
+            format!("{key} = {:?}", Vec::from_iter(line.iter().map(SocketAddr::to_string)))
+        }));
+        (self.itch_line_a, self.itch_line_b, self.native_v2_line_a, self.native_v2_line_b) =
+            Default::default();
+        removed
     }
 
     /// Returns the MoldUDP64 lines with their keys: ITCH A and B, then native A and B.

@@ -89,9 +89,9 @@ impl Settings {
         table.try_into().map_err(describe)
     }
 
-    /// Returns each venue setting that differs: its key, its value here and its value in `other`.
-    pub fn compare_venue_settings(&self, other: &Self) -> Vec<[String; 3]> {
-        let values = [self, other].map(|settings| flatten_table(settings.create_venue_table()));
+    /// Returns each setting that differs: its key, its value here and its value in `other`.
+    pub fn compare_settings(&self, other: &Self) -> Vec<[String; 3]> {
+        let values = [self, other].map(|settings| flatten_table(settings.create_table()));
         let keys: BTreeSet<_> = values.iter().flat_map(BTreeMap::keys).collect();
         let compare_key = |key: &String| {
             let [own, other] = values.each_ref().map(|values| values.get(key));
@@ -99,6 +99,13 @@ impl Settings {
             (own != other).then(|| [key.clone(), format(own), format(other)])
         };
         keys.into_iter().filter_map(compare_key).collect()
+    }
+
+    /// Like [`compare_settings`](Self::compare_settings), for the venue settings.
+    pub fn compare_venue_settings(&self, other: &Self) -> Vec<[String; 3]> {
+        let mut differences = self.compare_settings(other);
+        differences.retain(|[key, ..]| !NODE_KEYS.contains(&key.as_str()));
+        differences
     }
 
     /// Returns the values that differ from those in `base`.

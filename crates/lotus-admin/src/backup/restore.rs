@@ -15,7 +15,6 @@ use lotus_journal::{
 use lotus_types::NodeId;
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -50,7 +49,7 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
             let reference_notices = restore(&config, &copies, transaction)?;
             transaction.track_files(&[&config.path])?;
             config.mark_restored()?;
-            let notices = restore_venue_settings(&config, &settings)?;
+            let (config, notices) = restore_settings(&config, &settings)?;
             Ok([
                 reference_notices,
                 notices,
@@ -59,7 +58,7 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
             .concat())
         });
     }
-    let destinations = settings.remove_unreachable_destinations(Ipv4Addr::LOCALHOST.into());
+    let line_notices = disable_lines(&mut settings);
     let options = LocalClusterOptions {
         node_count: description.node_count,
         partition_count: Some(partition_count),
@@ -73,24 +72,42 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
         Ok(())
     })?;
     cluster.get_config().mark_restored()?;
-    let describe = |address| {
-        format!(
-            "the MoldUDP64 destination {address} is removed, because a local cluster cannot reach it"
-        )
-    };
-    Ok(destinations.into_iter().map(describe).chain(notices).collect())
+    Ok([line_notices, notices].concat())
 }
 
-fn restore_venue_settings(
+/// Removes the MoldUDP64 destinations, and returns notices. A restored cluster may be a copy for a
+/// drill, whose packets the receivers of the running venue would take for their own.
+fn disable_lines(settings: &mut Settings) -> Vec<String> {
+    let describe = |setting| {
+        format!(
+            "a restored cluster sends no MoldUDP64 packets; once the old one is stopped for good, \
+             add `{setting}` to [settings] in each node's cluster file, and restart the nodes"
+        )
+    };
+    settings.remove_destinations().into_iter().map(describe).collect()
+}
+
+/// Gives a cluster from `lotus init` the backup's venue settings, and its `archive_directory` unless
+/// it has its own. Returns the result, and a notice for each setting that is changed or not restored.
+fn restore_settings(
     config: &ClusterConfig,
     backup_settings: &Settings,
-) -> Result<Vec<String>> {
-    let settings = config.settings.with_venue_settings(&backup_settings.format_venue_settings())?;
-    lotus_config::replace_settings(config, &settings)?;
-    let describe = |[key, old, new]: [String; 3]| {
-        format!("{key} is {new} as in the backup, instead of {old} from `lotus init`")
-    };
-    Ok(config.settings.compare_venue_settings(&settings).into_iter().map(describe).collect())
+) -> Result<(ClusterConfig, Vec<String>)> {
+    let mut settings =
+        config.settings.with_venue_settings(&backup_settings.format_venue_settings())?;
+    if settings.archive_directory.is_none() {
+        settings.archive_directory.clone_from(&backup_settings.archive_directory);
+    }
+    let mut notices = Vec::new();
+    for [key, old, new] in config.settings.compare_settings(&settings) {
+        notices
+            .push(format!("{key} is {new} as in the backup, instead of {old} from `lotus init`"));
+    }
+    for [key, old, new] in backup_settings.compare_settings(&settings) {
+        notices.push(format!("the node setting {key} is {new} from `lotus init`, but was {old}"));
+    }
+    notices.extend(disable_lines(&mut settings));
+    Ok((lotus_config::replace_settings(config, &settings)?, notices))
 }
 
 fn restore_stores(

@@ -15,8 +15,10 @@ use lotus_types::{BreakAttempt, BrokenSide, Sequence, Symbol};
 
 /// The state of a trade at the end of a [`History`].
 pub enum TradeState {
-    /// The current day and generation have no such trade.
+    /// The current day has no such trade.
     Missing,
+    /// The trade precedes a generation, whose ITCH session has no match number for it.
+    BeforeGeneration,
     /// The trade, or the price before it, is in a part of the day that is neither retained nor archived.
     Expired,
     /// The command breaks it, or else lets a later attempt do so.

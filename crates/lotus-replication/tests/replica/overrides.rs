@@ -234,7 +234,7 @@ fn forces_a_sole_voter_from_its_newest_intact_snapshot_if_damage_ends_its_log_be
     fixture.restart_node(survivor);
     fixture.harness.advance(SECOND);
 
-    assert!(fixture.get_group(survivor).force_sole_voter());
+    assert!(fixture.get_group(survivor).force_sole_voter(0));
 
     [second, third].into_iter().for_each(|node| fixture.restart_node(node));
     fixture.wait_until(10 * SECOND, |groups| groups[survivor].is_settled());

@@ -79,7 +79,7 @@ fn attempt_break(
         loop {
             match search.run_step(&history).unwrap() {
                 None => {}
-                Some(TradeState::Missing | TradeState::Expired) => {
+                Some(TradeState::Missing | TradeState::BeforeGeneration | TradeState::Expired) => {
                     panic!("trade {sequence} is missing")
                 }
                 Some(TradeState::Broken) => return true,

@@ -169,3 +169,20 @@ fn tells_a_fix_member_of_a_restore_whose_day_has_expired() {
         assert_eq!(headlines.next().unwrap(), expected);
     }
 }
+
+#[test]
+fn explains_why_a_trade_from_before_a_restore_cannot_be_broken() {
+    let (mut venue, backup) = (Venue::start(), tempfile::tempdir().unwrap());
+    let mut client = connect_at(&venue, 1, None).unwrap();
+    submit_action(&mut client, create_order(1, Side::Buy, 100, "100"));
+    sell_shares(&venue, 1);
+    let (_, sequence) = receive_fill(&mut client, 1);
+    venue.run_operator_command(&format!("backup --to {}", backup.path().display()), 0);
+    venue = restore_venue(venue, backup.path());
+
+    for (sequence, expected) in [(sequence, "it precedes a restore"), (99, "has no trade")] {
+        let text = venue.run_operator_command(&format!("admin break-trade AAPL {sequence}"), 1);
+
+        assert!(text.contains(expected), "{text}");
+    }
+}

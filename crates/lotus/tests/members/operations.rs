@@ -169,8 +169,12 @@ fn lists_the_unconfirmed_requests_of_a_survivor_and_requires_a_choice() {
         fs::read_to_string(venue.directory.path().join("unconfirmed-requests-1.csv")).unwrap();
     assert_eq!(table.lines().count(), 2, "{table}");
     assert!(table.ends_with(",,new,2,,AAPL,B,980000,7,day\n"), "{table}");
-    venue.cluster.stop().unwrap();
-    standbys.iter().for_each(|&node| venue.cluster.wipe_node(node).unwrap());
+    for node in standbys {
+        venue.cluster.wipe_node(node).unwrap();
+        venue.cluster.start_node(node).unwrap();
+    }
+    venue.wait_until_replicated();
+    venue.verify_journals();
     let commands = venue.run_operator_command("journal export --kind commands", 0);
     assert!(commands.contains(",new,1,") && !commands.contains(",new,2,"), "{commands}");
 }

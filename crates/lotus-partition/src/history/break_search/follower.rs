@@ -21,6 +21,7 @@ pub(super) struct TradeFollower {
     trade_sequence: Sequence,
     pub sides: Vec<BrokenSide>,
     is_broken: bool,
+    precedes_generation: bool,
     is_format_1_trade: bool,
     /// The events of the current day up to this one precede the replay.
     omitted_sequence: Sequence,
@@ -39,6 +40,7 @@ impl TradeFollower {
             trade_sequence,
             sides: Vec::new(),
             is_broken: false,
+            precedes_generation: false,
             is_format_1_trade: false,
             omitted_sequence: Sequence(0),
             initial_prices: Some((None, None)),
@@ -72,6 +74,9 @@ impl TradeFollower {
         let is_trade = |entry: &PriceEntry| entry.trade_sequence == Some(trade_sequence);
         let position = self.prices.iter().rposition(is_trade).filter(|_| !self.is_broken);
         let Some(position) = position else { return Some(TradeState::Broken) };
+        if self.precedes_generation {
+            return Some(TradeState::BeforeGeneration);
+        }
         let (earlier, later) = (&self.prices[..position], &self.prices[position + 1..]);
         let mut others = earlier.iter().chain(later).rev();
         let reference_price = match others.clone().next() {
@@ -196,7 +201,8 @@ impl OutputSink for TradeFollower {
                     self.initial_prices = Some((change.last_price, change.reference_price));
                 }
             }
-            BookControl::EndDay | BookControl::StartGeneration(_) => self.forget_trades(),
+            BookControl::EndDay => self.forget_trades(),
+            BookControl::StartGeneration(_) => self.precedes_generation = !self.sides.is_empty(),
             _ => {}
         }
     }

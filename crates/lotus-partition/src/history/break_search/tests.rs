@@ -74,7 +74,9 @@ fn find_restored_price(log: &TestLog, search: BreakSearch) -> Option<u64> {
     match run_search(log, search).unwrap() {
         TradeState::Standing(attempt) => Some(attempt.command.change.last_price.unwrap().0),
         TradeState::Expired => None,
-        TradeState::Missing | TradeState::Broken => panic!("the standing trade is denied"),
+        TradeState::Missing | TradeState::BeforeGeneration | TradeState::Broken => {
+            panic!("the standing trade is denied")
+        }
     }
 }
 

@@ -258,10 +258,9 @@ fn follows_the_schedule_by_the_clock_of_a_restarted_sole_survivor() {
             run_fault(simulation, &create_kill(&[0]), SECOND)?;
             run_until(simulation, 8 * SECOND)?;
 
-            simulation.nodes[0].access_venue(simulation.now, |node| {
-                assert!(node.get_control().get_group().unwrap().force_sole_voter());
-                assert!(node.find_partition(PARTITION).unwrap().group.force_sole_voter());
-            });
+            for group in [lotus_transport::CONTROL_GROUP, lotus_transport::GroupId(PARTITION.0)] {
+                assert!(simulation.force_group(0, group, true));
+            }
 
             run_until(simulation, 19 * SECOND)?;
             execute_request(simulation, MarketRequest::SetPhase { phase: PreOpen })?;

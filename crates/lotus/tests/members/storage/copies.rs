@@ -201,19 +201,32 @@ fn restores_a_login_without_a_firm_as_revoked() {
 }
 
 #[test]
-fn restores_a_local_cluster_without_the_destinations_that_it_cannot_reach() {
+fn restores_the_archive_directory_but_no_market_data_destination() {
     let venue = Venue::start();
-    let (backup, restored) =
-        (venue.write_backup("backup"), venue.directory.path().join("restored"));
+    let backup = venue.write_backup("backup");
+    let archive_directory = venue.directory.path().join("archive");
     edit_description(&backup, |value| {
-        value["settings"]["itch_line_a"] = ["192.0.2.2:9000", "127.0.0.1:9000"].into();
+        value["settings"]["itch_line_a"] = ["239.192.0.1:9000", "127.0.0.1:9000"].into();
+        value["settings"]["archive_directory"] = archive_directory.to_str().into();
+        value["settings"]["rerequest_rate"] = 77.into();
     });
+    for uses_init in [false, true] {
+        let restored = venue.directory.path().join(format!("restored-{uses_init}"));
+        if uses_init {
+            let hosts = "--host 127.0.0.1 --host 127.0.0.2 --host 127.0.0.3";
+            let command =
+                &format!("init {hosts} --partitions 3 --set itch_line_a=239.192.0.1:9000");
+            crate::common::run_lotus(command, &restored, 0);
+        }
 
-    let output = restore_backup(&backup, &restored, 0);
+        let output = restore_backup(&backup, &restored, 0);
 
-    let settings = lotus_admin::load_cluster_config(&restored).unwrap().settings;
-    assert_eq!(settings.itch_line_a, ["127.0.0.1:9000".parse().unwrap()]);
-    assert!(output.contains("192.0.2.2:9000 is removed"), "{output}");
+        let settings = lotus_admin::load_cluster_config(&restored).unwrap().settings;
+        assert_eq!(settings.itch_line_a, []);
+        assert!(output.contains(r#"add `itch_line_a = ["239.192.0.1:9000""#), "{output}");
+        assert_eq!(settings.archive_directory.as_ref(), Some(&archive_directory));
+        assert_eq!(output.contains("rerequest_rate is 5000 from"), uses_init, "{output}");
+    }
 }
 
 #[test]

@@ -204,6 +204,7 @@ async fn break_trade(
         let command = match state {
             None => continue,
             Some(TradeState::Missing) => return Ok(Json(BreakResponse::Missing)),
+            Some(TradeState::BeforeGeneration) => return Ok(Json(BreakResponse::BeforeGeneration)),
             Some(TradeState::Expired) => return Ok(Json(BreakResponse::Expired)),
             Some(TradeState::Broken) => {
                 return Ok(Json(BreakResponse::Broken(search.get_sides().to_vec())));
