@@ -4,7 +4,6 @@
 mod admin;
 mod backup;
 mod broadcast;
-mod command_order;
 mod copies;
 mod cpus;
 mod create;
@@ -34,7 +33,6 @@ mod watchdog;
 
 pub use admin::AdminClient;
 pub use backup::{BackupRequest, back_up_cluster, read_json, restore_cluster};
-pub use command_order::{CommandOrder, CommandStart, SUPERSEDED_MESSAGE};
 pub use cpus::{CpuReservation, avoid_pinned_cpus, pin_thread, reserve_cpus, run_on_unpinned_cpus};
 pub use create::{LocalClusterOptions, compute_placement, convert_node, create_cluster};
 pub use day_parts::DayParts;
@@ -61,7 +59,8 @@ pub use nodes::{
 };
 pub use ports::reserve_addresses;
 pub use protection::{
-    OperatorRequest, execute_operator_action, execute_started_action, fetch_firm_risks,
+    OperatorRequest, execute_operator_action, execute_started_action, fetch_command_ids,
+    fetch_firm_risks,
 };
 pub use recovery::{ChoiceRequest, ForceRecoveryRequest, ForceRecoveryResponse, start_recovery};
 pub use reference::{

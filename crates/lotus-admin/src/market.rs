@@ -1,12 +1,12 @@
 //! Reads and changes the trading day of a whole cluster through the admin API.
 
 use crate::broadcast::{call_all_nodes, list_responsive_nodes};
-use crate::{AdminClient, ClusterStatus, CommandStart, SUPERSEDED_MESSAGE};
+use crate::{AdminClient, ClusterStatus, fetch_command_ids};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
 use lotus_days::DayRegister;
-use lotus_partition::{MarketRequest, MarketStatus};
-use lotus_types::PartitionId;
+use lotus_partition::{MarketError, MarketRequest, MarketStatus};
+use lotus_types::{CommandIds, CommandSubject, PartitionId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -44,8 +44,8 @@ pub struct MarketSubmission {
     pub confirmed_partitions: Vec<PartitionId>,
     /// For a phase, the latest current day of any partition when the command started.
     pub day_number: Option<u32>,
-    /// When the command started.
-    pub start: CommandStart,
+    /// What [`fetch_command_ids`] returned at the start of the command.
+    pub observed_ids: CommandIds,
 }
 
 /// Returns the status of each partition that has a leader, in partition order.
@@ -89,14 +89,15 @@ pub fn wait_for_market_status(
 /// Returns the latest day that any partition has opened, which completes an interrupted end of day.
 /// A day that has not opened does not end, because retention would count it in place of a real one.
 pub fn select_day_to_end(config: &ClusterConfig, timeout: Duration) -> Result<u32> {
-    let get_start = CommandStart::start_timer();
+    let observed_ids = fetch_command_ids(config, Some(CommandSubject::Phase))?;
     let statuses = wait_for_market_status(config, timeout)
         .context("cannot read the day number, so nothing was changed")?;
-    let answers = call_all_nodes::<bool>(config, NODE_TIMEOUT, |client| {
-        client.post_json("/end-day-start", &get_start())
-    });
-    let is_admitted = answers.context("nothing was changed")?.into_values().all(|answer| answer);
-    ensure!(is_admitted, "nothing was changed: {SUPERSEDED_MESSAGE}");
+    let current_ids = fetch_command_ids(config, Some(CommandSubject::Phase))?;
+    ensure!(
+        current_ids.is_subset(&observed_ids),
+        "nothing was changed: {}",
+        MarketError::Superseded
+    );
     let get_opened_day = |status: &MarketStatus| match status.has_day_opened {
         true => status.day_number,
         false => status.ended_day_number,
@@ -131,7 +132,7 @@ pub fn execute_market_request(
         None => (0..config.partition_count).collect(),
     };
     let (start, mut completed) = (Instant::now(), Vec::new());
-    let get_start = CommandStart::start_timer();
+    let observed_ids = fetch_command_ids(config, request.get_subject())?;
     let day_number = match request {
         MarketRequest::SetPhase { .. } => (fetch_market_status(config)?.iter())
             .map(|status| status.day_number + u32::from(status.is_ending_day))
@@ -143,13 +144,10 @@ pub fn execute_market_request(
         command_id: getrandom::u64()?,
         request,
         confirmed_partitions: Vec::new(),
-        start: get_start(),
+        observed_ids,
     };
     let submit = |submission: &MarketSubmission| {
-        call_nodes(config, |client| {
-            let submission = MarketSubmission { start: get_start(), ..submission.clone() };
-            client.post_json("/market-commands", &submission)
-        })
+        call_nodes(config, |client| client.post_json("/market-commands", submission))
     };
     let mut responses = submit(&submission)?;
     loop {

@@ -1,12 +1,13 @@
 //! The operator's kill switch and mass cancel, across a whole cluster.
 
+use crate::AdminClient;
 use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
-use crate::{AdminClient, CommandStart, SUPERSEDED_MESSAGE};
 use anyhow::{Context, Result, ensure};
 use lotus_config::ClusterConfig;
 use lotus_ledger::FirmRisk;
 use lotus_node::OperatorCommand;
-use lotus_types::{FirmId, OperatorAction, PartitionId};
+use lotus_partition::MarketError;
+use lotus_types::{CommandIds, CommandSubject, FirmId, OperatorAction, PartitionId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -20,12 +21,25 @@ pub struct OperatorRequest {
     pub command: OperatorCommand,
     /// Those that have not confirmed it. The others may have forgotten its id.
     pub partitions: Vec<u16>,
-    /// When the command started.
-    pub start: CommandStart,
+    /// What [`fetch_command_ids`] returned at the start of the command.
+    pub observed_ids: CommandIds,
+}
+
+/// Returns the ids of the commands for `subject` that any node has. A command reads them once, before
+/// anything else, and overrides only those. A missed id can only cause a refusal.
+pub fn fetch_command_ids(
+    config: &ClusterConfig,
+    subject: Option<CommandSubject>,
+) -> Result<CommandIds> {
+    let Some(subject) = subject else { return Ok(CommandIds::new()) };
+    let answers = call_all_nodes::<CommandIds>(config, 2 * NODE_TIMEOUT, |client| {
+        client.post_json("/command-ids", &subject)
+    });
+    Ok(answers.context("nothing was changed")?.into_values().flatten().collect())
 }
 
 /// Merges the answers of all nodes until each of `partitions` has given one. `call` gets those
-/// that have not, and returns `None` if a later command has superseded this one.
+/// that have not, and returns `None` if another command has superseded this one.
 pub(crate) fn collect_partitions<T: Send>(
     config: &ClusterConfig,
     partitions: Range<u16>,
@@ -44,7 +58,7 @@ pub(crate) fn collect_partitions<T: Send>(
         );
         Ok(())
     })?;
-    ensure!(missing.is_empty(), SUPERSEDED_MESSAGE);
+    ensure!(missing.is_empty(), MarketError::Superseded);
     Ok(answers)
 }
 
@@ -54,14 +68,19 @@ pub fn execute_operator_action(
     action: OperatorAction,
     timeout: Duration,
 ) -> Result<u64> {
-    execute_started_action(config, action, CommandStart::start_timer(), timeout)
+    execute_started_action(
+        config,
+        action,
+        &fetch_command_ids(config, action.get_subject())?,
+        timeout,
+    )
 }
 
-/// Like [`execute_operator_action`], for a command that has already started its timer.
+/// Like [`execute_operator_action`], for a command that has already read its `observed_ids`.
 pub fn execute_started_action(
     config: &ClusterConfig,
     action: OperatorAction,
-    get_start: impl Fn() -> CommandStart + Sync,
+    observed_ids: &CommandIds,
     timeout: Duration,
 ) -> Result<u64> {
     let command_id = getrandom::u64().map_err(anyhow::Error::msg)?;
@@ -79,7 +98,11 @@ pub fn execute_started_action(
     let counts = collect_partitions::<u64>(config, partitions, timeout, |client, missing| {
         client.post_json(
             "/operator-commands",
-            &OperatorRequest { command, partitions: missing.to_vec(), start: get_start() },
+            &OperatorRequest {
+                command,
+                partitions: missing.to_vec(),
+                observed_ids: observed_ids.clone(),
+            },
         )
     })
     .context("the command is not confirmed, and may still take effect")?;

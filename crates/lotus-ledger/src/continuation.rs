@@ -6,6 +6,7 @@
 use super::day_end::DayEnd;
 use super::itch::Restatement;
 use super::protection::{MassStatus, Sweep};
+use super::restrictions::VenuePass;
 use super::uncross::Uncross;
 use super::{
     ApplyError, Books, InstrumentIndex, Ledger, MarketCommand, OutputSink, RequestCommand, Step,
@@ -19,6 +20,7 @@ pub(super) enum Continuation {
     MassStatus(MassStatus),
     Uncross(Uncross),
     DayEnd(DayEnd),
+    Venue(VenuePass),
     /// The start of the ITCH session that follows a skipped day.
     DaySkip(Restatement),
     /// An incoming order with many trades.
@@ -64,6 +66,7 @@ impl Ledger {
             Continuation::Match(instrument, request_id) => {
                 self.continue_match(*instrument, *request_id, step)
             }
+            Continuation::Venue(pass) => self.continue_venue_pass(pass, step),
             Continuation::Rules(instrument) => self.continue_rules(instrument, step),
             Continuation::UnpreparedRequest(command, firm, order_count) => {
                 step.repeat_command(|step| self.apply_action(command, *firm, *order_count, step))

@@ -27,6 +27,7 @@ mod output;
 pub mod packing;
 mod protection;
 pub mod renames;
+mod restrictions;
 mod rules_version;
 mod session_filter;
 mod session_map;
@@ -127,6 +128,8 @@ pub struct Ledger {
     /// The instruments whose reference price an operator has set since their listed one was.
     #[serde(deserialize_with = "AddedIn::<3>::deserialize")]
     operator_priced_instruments: std::collections::BTreeSet<InstrumentIndex>,
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    restriction_state: Box<restrictions::RestrictionState>,
     #[serde(skip)]
     continuation: Option<Box<Continuation>>,
     #[serde(skip)]
@@ -285,13 +288,17 @@ impl Ledger {
             // The lost history may have listed and traded it.
             self.apply_control(index, BookControl::StartGeneration(generation), step)?;
         }
+        let has_venue_halt = self.has_venue_halt(index);
         let phase = match self.rules_version >= 3 && !instrument.symbol.is_reserved() {
+            true if has_venue_halt => TradingPhase::Halted,
             true => self.trading_day.get_market_phase(),
             false => TradingPhase::Continuous,
         };
         self.announce_listing(index, Some(phase), step)?;
         self.start_instrument_day(index, step)?;
-        if phase != TradingPhase::Continuous {
+        if has_venue_halt {
+            self.halt_with_all(index, step)?;
+        } else if phase != TradingPhase::Continuous {
             self.set_instrument_phase(index, phase, step)?;
         }
         Ok(())

@@ -90,6 +90,12 @@ pub enum MarketCommand {
     EndOverdueDay(u32),
     /// A step of the day with this number. It has no effect on another day, or on one that is ending.
     Day(u32, lotus_days::DayCommand),
+    /// Engages or releases a halt of the venue or an operator's kill switch.
+    ChangeRestriction(lotus_types::RestrictionChange),
+    /// Lets a `Resume` end the venue's halt with this id for one instrument, even if that comes later.
+    ExemptFromHalt(InstrumentIndex, u64),
+    /// A `ResumeWithAll`, with this `auction_ms`, of each instrument that no halt of the venue covers.
+    ResumeVenue(Option<u32>),
 }
 
 pub(super) fn add_milliseconds(timestamp: Timestamp, milliseconds: u32) -> Timestamp {
@@ -147,12 +153,10 @@ impl Ledger {
             MarketCommand::Halt(instrument) => {
                 self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;
             }
-            MarketCommand::HaltWithAll(instrument) => {
-                if self.trading_day.instruments[instrument as usize].phase != TradingPhase::Halted {
-                    self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;
-                    self.trading_day.instruments[instrument as usize].is_halted_with_all = true;
-                }
-            }
+            MarketCommand::HaltWithAll(instrument) => self.halt_with_all(instrument, step)?,
+            MarketCommand::ChangeRestriction(change) => self.change_restriction(change, step)?,
+            MarketCommand::ExemptFromHalt(instrument, id) => self.exempt_from_halt(instrument, id),
+            MarketCommand::ResumeVenue(auction_ms) => self.resume_venue(auction_ms),
             MarketCommand::CutJournal(cut_count) | MarketCommand::CatchUpJournalCut(cut_count) => {
                 let day = &mut self.trading_day;
                 if day.journal_cuts.len() == cut_count as usize {
@@ -433,14 +437,16 @@ impl Ledger {
         }
     }
 
-    fn resume_instrument(
+    pub(super) fn resume_instrument(
         &mut self,
         instrument: InstrumentIndex,
         auction_ms: Option<u32>,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         let index = instrument as usize;
-        if self.trading_day.instruments[index].phase == TradingPhase::Halted {
+        if self.release_named_halts(instrument) {
+            return Ok(());
+        } else if self.trading_day.instruments[index].phase == TradingPhase::Halted {
             let phase = match self.trading_day.get_market_phase() {
                 TradingPhase::Continuous => TradingPhase::ReopeningAuction,
                 phase => phase,

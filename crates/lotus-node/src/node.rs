@@ -45,8 +45,8 @@ pub struct MarketPass {
     pub rejection: Option<MarketError>,
     /// The partitions that do not get the request.
     pub confirmed_partitions: Vec<PartitionId>,
-    /// The instruments that [`MarketRequest::HaltAll`] omits.
-    pub resumed_symbols: std::collections::BTreeSet<Symbol>,
+    /// The ids that the request read at its start. `None` stands for those that the node has now.
+    pub observed_ids: Option<lotus_types::CommandIds>,
     /// The latest current day of any partition when the request was made.
     pub day_number: Option<u32>,
     command_id: Option<u64>,
@@ -281,6 +281,13 @@ impl Node {
         request: Option<MarketRequest>,
     ) -> bool {
         let partition_count = self.peers.get_placement().get_group_count() as u16;
+        let read_ids = || Some(self.list_command_ids(request?.get_subject()?));
+        let observed_ids = pass.observed_ids.clone().or_else(read_ids).unwrap_or_default();
+        if let (Some(request), Some(command_id)) = (request, pass.command_id) {
+            let start_ids = pass.observed_ids.clone().unwrap_or_default();
+            self.reference
+                .record_restrictions(request.list_restriction_changes(command_id, &start_ids));
+        }
         let (first_id, slice_end) = (pass.next_id, get_reduction_count() + SLICE_REDUCTIONS);
         for partition in
             self.list_partitions().iter().filter(|partition| partition.id.0 >= first_id)
@@ -299,7 +306,7 @@ impl Node {
                     request,
                     pass.command_id,
                     pass.day_number,
-                    &pass.resumed_symbols,
+                    &observed_ids,
                 ) {
                     Ok(is_applied) => has_applied_request = is_applied,
                     Err(MarketError::NeedsExtraDay(number, action)) => {

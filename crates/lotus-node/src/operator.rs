@@ -4,9 +4,9 @@
 
 use crate::node::Node;
 use lotus_ledger::{Command, FirmRisk, ProtectionCommand};
-use lotus_partition::History;
+use lotus_partition::{History, MarketError};
 use lotus_runtime::{JobQueue, Waker};
-use lotus_types::{BreakAttempt, FirmId, OperatorAction, PartitionId};
+use lotus_types::{BreakAttempt, CommandIds, CommandSubject, FirmId, OperatorAction, PartitionId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -24,23 +24,49 @@ pub struct OperatorCommand {
 impl Node {
     /// Proposes `command` in the selected partitions that this node leads. Returns those that have
     /// already completed it, each with the number of canceled orders. Repeat it on every node, for
-    /// the others, until all have.
+    /// the others, until all have. The command read `observed_ids` at its start.
     pub fn poll_operator_command(
         &self,
         command: OperatorCommand,
+        observed_ids: &CommandIds,
         is_selected: impl Fn(PartitionId) -> bool,
-    ) -> BTreeMap<PartitionId, u64> {
-        let (OperatorCommand { command_id, action }, mut counts) = (command, BTreeMap::new());
+    ) -> Result<BTreeMap<PartitionId, u64>, MarketError> {
+        let OperatorCommand { command_id, action } = command;
+        let (mut counts, mut result) = (BTreeMap::new(), Ok(()));
+        self.reference
+            .record_restrictions(action.list_restriction_changes(command_id, observed_ids));
         for partition in self.list_partitions().iter().filter(|partition| is_selected(partition.id))
         {
             partition.propose_commands(|_, ledger| {
-                let count = ledger.protection.find_operator_result(command_id);
-                counts.extend(count.map(|count| (partition.id, count)));
-                let command = ProtectionCommand::Operator { command_id, action };
-                count.is_none().then_some(Command::Protection(command))
+                let is_superseded =
+                    |subject| ledger.is_superseded(subject, command_id, observed_ids);
+                if let Some(count) = ledger.protection.find_operator_result(command_id) {
+                    counts.insert(partition.id, count);
+                    return None;
+                } else if action.get_subject().is_some_and(is_superseded) {
+                    result = Err(MarketError::Superseded);
+                    return None;
+                }
+                let observed_ids = Box::new(observed_ids.clone());
+                Some(Command::Protection(ProtectionCommand::OrderedAction {
+                    command_id,
+                    action,
+                    observed_ids,
+                }))
             });
         }
-        counts
+        result.map(|()| counts)
+    }
+
+    /// Returns the ids of the commands for `subject` that this node's records and replicas have.
+    pub fn list_command_ids(&self, subject: CommandSubject) -> CommandIds {
+        let scope = subject.get_scope();
+        let mut ids =
+            scope.map(|scope| self.reference.list_restriction_ids(scope)).unwrap_or_default();
+        for partition in self.list_partitions() {
+            partition.access_ledger(|ledger| ids.extend(ledger.list_command_ids(subject)));
+        }
+        ids
     }
 
     /// Proposes `command`. Returns false unless this node leads partition `id`.

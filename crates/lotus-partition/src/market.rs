@@ -19,7 +19,7 @@ use lotus_ledger::{
 use lotus_options::VenueRules;
 use lotus_runtime::{ExitReason, Time};
 use lotus_types::{Timestamp, TradingPhase, charge_reductions};
-use requests::{RequestIndexes, iterate_unhalted_instruments};
+use requests::iterate_unhalted_instruments;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -41,7 +41,8 @@ type OrderCounter = fn(BookRef) -> usize;
 #[derive(Default)]
 pub(super) struct MarketController {
     term: u64,
-    requests: RequestIndexes,
+    /// An upper bound on the log index of the last proposal for an operator.
+    request_index: u64,
     /// [`TradingDay::revision`] at the last poll.
     revision: u64,
     /// [`TradingDay::command_count`] once everything proposed has been applied.
@@ -103,7 +104,7 @@ impl Partition {
 
     /// Returns `None` unless this replica serves.
     pub fn get_market_status(&self) -> Option<MarketStatus> {
-        let request_index = self.applier.borrow_state()?.market.requests.request_index;
+        let request_index = self.applier.borrow_state()?.market.request_index;
         let wait_cause = self.get_wait_cause();
         self.read_serving_ledger(|ledger| create_status(ledger, self, request_index, wait_cause))
     }
@@ -112,8 +113,7 @@ impl Partition {
 impl MarketController {
     /// The entries up to `last_index` can have requests from before an interruption of `term`.
     pub fn new(term: u64, last_index: u64) -> Self {
-        let requests = RequestIndexes { request_index: last_index, resume_index: last_index };
-        Self { term, requests, ..Self::default() }
+        Self { term, request_index: last_index, ..Self::default() }
     }
 
     pub fn request_poll(&mut self) {
@@ -204,6 +204,9 @@ impl MarketController {
         charge_reductions(day.instruments.len() / INSTRUMENTS_PER_REDUCTION);
         let count_orders =
             |index, count: OrderCounter| partition.owners.read_book(pool, index, count);
+        if batch.is_empty() && !must_not_trade {
+            batch.extend(ledger.find_pending_resumption());
+        }
         if batch.is_empty() && !(must_not_trade && has_auction(day)) {
             batch = plan_steps(day, count_orders, log_time);
         }
@@ -390,6 +393,9 @@ fn create_status(
         listed_instrument_count: tradable.count(),
         pending_instrument_count: indexes.filter_map(|index| day.find_step(index, now)).count(),
         unhalted_instrument_count: iterate_unhalted_instruments(ledger).count(),
+        is_venue_halted: ledger
+            .get_restrictions()
+            .is_restricted(lotus_types::RestrictionScope::Venue),
         cut_count: day.journal_cuts.len() as u32,
         interruptions: interruptions.collect(),
     }

@@ -1,7 +1,10 @@
 //! An operator's view of the trading day, and requests to it.
 
 use lotus_days::{Date, ScheduledTransition, WaitCause};
-use lotus_types::{PartitionId, Price, Symbol, TradingPhase};
+use lotus_types::{
+    CommandIds, CommandSubject, PartitionId, Price, RestrictionChange, RestrictionScope, Symbol,
+    TradingPhase,
+};
 use serde::{Deserialize, Serialize};
 
 /// An operator's request, the JSON body of `POST /market`. With a command id,
@@ -34,7 +37,7 @@ pub enum MarketRequest {
         /// Overrides the length of the auction, or shortens one that the collar has not extended.
         auction_ms: Option<u32>,
     },
-    /// Halts every listed instrument.
+    /// Halts every instrument, including those that are listed later.
     HaltAll,
     /// Ends the halts of `HaltAll`. An instrument that was also halted by itself stays halted.
     ResumeAll {
@@ -84,6 +87,8 @@ pub struct MarketStatus {
     pub pending_instrument_count: usize,
     /// The instruments that are not halted.
     pub unhalted_instrument_count: usize,
+    /// Whether a halt of all instruments is in force, which also applies to new listings.
+    pub is_venue_halted: bool,
     /// The cuts of the journal so far.
     pub cut_count: u32,
     /// The instruments that are halted, reopening or in an extended auction.
@@ -122,6 +127,34 @@ impl MarketRequest {
         }
     }
 
+    /// Returns the subject whose command ids the request must read at its start, if it has one.
+    pub fn get_subject(&self) -> Option<CommandSubject> {
+        match *self {
+            Self::SetPhase { .. } => Some(CommandSubject::Phase),
+            Self::Resume { symbol, .. } => Some(CommandSubject::Halt(symbol)),
+            Self::ResumeAll { .. } => Some(CommandSubject::Restriction(RestrictionScope::Venue)),
+            // A halt is always safe, and the others name their day or cut.
+            Self::Halt { .. } | Self::HaltAll | Self::EndDay { .. } | Self::CutJournal { .. } => {
+                None
+            }
+        }
+    }
+
+    /// Returns the request's changes, if it has `command_id` and read `observed_ids` at its start.
+    pub fn list_restriction_changes(
+        &self,
+        command_id: u64,
+        observed_ids: &CommandIds,
+    ) -> Vec<RestrictionChange> {
+        match *self {
+            Self::HaltAll => vec![RestrictionScope::Venue.create_engagement(command_id)],
+            Self::ResumeAll { auction_ms } => {
+                RestrictionScope::Venue.create_releases(observed_ids, auction_ms)
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// Like [`is_complete`](Self::is_complete), for a request with a `command_id`. The state cannot
     /// tell, because other requests and members' orders change it too.
     pub fn is_confirmed(&self, status: &MarketStatus) -> bool {
@@ -135,17 +168,10 @@ impl MarketRequest {
         }
     }
 
-    /// Returns whether a later request or transition has reversed this one in a partition that
+    /// Returns whether a later request or transition has replaced this phase in a partition that
     /// has confirmed it.
     pub fn is_reversed(&self, status: &MarketStatus) -> bool {
-        match *self {
-            Self::SetPhase { phase } => status.phase != phase && !status.is_ending_day,
-            Self::HaltAll => {
-                status.count_halted_with_all() == 0 && status.unhalted_instrument_count > 0
-            }
-            Self::ResumeAll { .. } => status.count_halted_with_all() > 0,
-            _ => false,
-        }
+        matches!(*self, Self::SetPhase { phase } if status.phase != phase && !status.is_ending_day)
     }
 
     /// Returns whether a partition that the request applies to shows its complete effect.
@@ -180,6 +206,12 @@ pub enum MarketError {
     /// The leader of the symbol's partition does not list it.
     #[error("the symbol {0} is not listed")]
     UnknownSymbol(Symbol),
+    /// The request's subject depends on a command that it did not read at its start.
+    #[error(
+        "another command, which this one did not see at its start, has changed the same state; \
+         check that, and repeat this one if it still applies"
+    )]
+    Superseded,
     /// The phase is not a market phase.
     #[error("{0} is a phase of one instrument, not of the market")]
     InvalidPhase(TradingPhase),

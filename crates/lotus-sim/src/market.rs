@@ -131,7 +131,10 @@ pub(crate) fn draw_market_request(
     use TradingPhase::*;
     match random.draw_uniform(0..=4) {
         0 => MarketRequest::EndDay { day_number: random.choose(&[1, 1, 2]) },
-        1 | 2 => MarketRequest::Halt { symbol: random.choose(instruments).symbol },
+        kind @ (1 | 2) => match random.choose(instruments).symbol {
+            symbol if kind == 2 && symbol == instruments[0].symbol => MarketRequest::HaltAll,
+            symbol => MarketRequest::Halt { symbol },
+        },
         _ => MarketRequest::SetPhase {
             phase: random.choose(&[Closed, PreOpen, OpeningAuction, ClosingAuction]),
         },
@@ -142,6 +145,7 @@ pub(crate) fn draw_market_request(
 pub(crate) fn get_reopening_request(request: MarketRequest) -> MarketRequest {
     match request.get_symbol() {
         Some(symbol) => MarketRequest::Resume { symbol, auction_ms: None },
+        None if request == MarketRequest::HaltAll => MarketRequest::ResumeAll { auction_ms: None },
         None => MarketRequest::SetPhase { phase: TradingPhase::Continuous },
     }
 }

@@ -6,8 +6,9 @@ use crate::simulation::Simulation;
 use lotus_access::{FirmLimits, ReferenceChange};
 use lotus_node::OperatorCommand;
 use lotus_types::{
-    CancelScope, FirmId, Instrument, JournalRecord, OperatorAction, PartitionId, Price,
-    ProtectionAction, Quantity, RateLimits, RiskLimits, SessionId, Side, Symbol,
+    CancelScope, CommandIds, CommandSubject, FirmId, Instrument, JournalRecord, OperatorAction,
+    PartitionId, Price, ProtectionAction, Quantity, RateLimits, RiskLimits, SessionId, Side,
+    Symbol,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -94,12 +95,32 @@ impl Simulation {
         &mut self,
         command: OperatorCommand,
     ) -> BTreeMap<PartitionId, u64> {
+        let observed_ids = self.read_command_ids(command.action.get_subject());
+        self.poll_started_command(command, &observed_ids)
+    }
+
+    /// Returns the ids that a command for `subject` reads from the running nodes at its start.
+    pub fn read_command_ids(&mut self, subject: Option<CommandSubject>) -> CommandIds {
+        let (now, nodes) = (self.now, self.nodes.iter_mut());
+        let Some(subject) = subject else { return CommandIds::new() };
+        nodes
+            .filter_map(|node| node.access_venue(now, |node| node.list_command_ids(subject)))
+            .flatten()
+            .collect()
+    }
+
+    /// Like [`poll_operator_command`](Self::poll_operator_command), after an earlier read.
+    pub fn poll_started_command(
+        &mut self,
+        command: OperatorCommand,
+        observed_ids: &CommandIds,
+    ) -> BTreeMap<PartitionId, u64> {
         let (now, mut counts) = (self.now, BTreeMap::new());
         for (host, node) in self.nodes.iter_mut().enumerate() {
-            counts.extend(
-                node.access_venue(now, |node| node.poll_operator_command(command, |_| true))
-                    .unwrap_or_default(),
-            );
+            let result = node.access_venue(now, |node| {
+                node.poll_operator_command(command, observed_ids, |_| true)
+            });
+            counts.extend(result.and_then(Result::ok).unwrap_or_default());
             self.network.wake_host(host, now);
         }
         counts

@@ -18,6 +18,7 @@ mod protection;
 mod reductions;
 mod report;
 mod request;
+mod restriction;
 mod scalar;
 mod secret;
 mod send_limiter;
@@ -50,6 +51,10 @@ pub use report::{
 };
 pub use request::{
     Action, Instrument, OrderOptions, Origin, Request, SelfTradePrevention, Side, TimeInForce,
+};
+pub use restriction::{
+    CommandIds, CommandSubject, RestrictionChange, RestrictionOperation, RestrictionScope,
+    Restrictions,
 };
 pub use scalar::{
     AveragePrice, FirmId, OrderId, ParsePriceError, PartitionId, Price, Quantity, RequestId,

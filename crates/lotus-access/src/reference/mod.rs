@@ -10,6 +10,7 @@ mod importer;
 mod missing_row;
 mod record;
 mod request;
+mod restrictions;
 
 pub use change::{PreparedChange, ReferenceChange, ReferenceError};
 pub use event::ReferenceEvent;
@@ -53,6 +54,8 @@ pub struct AffectedLogins {
 pub struct PartitionChanges {
     /// What has happened, even if `records` or later ones have reversed it.
     pub events: Vec<ReferenceEvent>,
+    /// The halts of the venue and the kill switches, and their releases.
+    pub restriction_changes: Vec<lotus_types::RestrictionChange>,
     /// The records other than logins.
     pub records: Vec<ReferenceRecord>,
     /// The sessions in the changed pages that are revoked now.
@@ -71,6 +74,7 @@ pub struct Reference {
     pub control: Control,
     parser: Rc<RulesParser>,
     protection: Cell<ProtectionOptions>,
+    restrictions: RefCell<restrictions::RestrictionRecords>,
     /// Every record except the logins.
     records: RefCell<BTreeMap<RecordKey, ReferenceRecord>>,
     /// The number of instruments of each partition, including delisted ones.
@@ -91,6 +95,7 @@ impl Reference {
             control,
             parser,
             protection: Cell::default(),
+            restrictions: RefCell::default(),
             records: RefCell::default(),
             instrument_counts: vec![Cell::new(0); partition_count.into()].into(),
         })
@@ -163,7 +168,8 @@ impl Reference {
     pub fn read_partition_changes(&self, after_version: u64) -> PartitionChanges {
         let batch = self.read_records(after_version, true);
         let mut changes = PartitionChanges { version: batch.version, ..Default::default() };
-        let PartitionChanges { events, records, revoked_sessions, version } = &mut changes;
+        changes.restriction_changes.extend(batch.iterate_restriction_changes());
+        let PartitionChanges { events, records, revoked_sessions, version, .. } = &mut changes;
         batch.into_values().for_each(|value| match value {
             StoredValue::LoginPage(_, page) if page.version > *version => {}
             StoredValue::LoginPage(index, page) => {
@@ -190,6 +196,9 @@ impl Reference {
     pub fn apply_next_version(&self, affected: &mut AffectedLogins) -> Result<bool, String> {
         let Some(batch) = self.read_next_version(self.get_version()) else { return Ok(false) };
         let version = batch.version;
+        for change in batch.iterate_restriction_changes() {
+            self.restrictions.borrow_mut().recorded.apply_change(change);
+        }
         for value in batch.into_values() {
             match value {
                 StoredValue::Record(record) => self.apply_record(record, affected)?,

@@ -2,9 +2,12 @@
 
 use super::MissingRow;
 use super::event::{EVENT_KEY_PREFIX, ReferenceEvent};
+use super::restrictions::RESTRICTION_KEY_PREFIX;
 use crate::logins::{LoginPage, LoginRecord, get_page_index};
 use lotus_placement::Record;
-use lotus_types::{FirmId, Instrument, Price, RateLimits, RiskLimits, SessionId, Symbol};
+use lotus_types::{
+    FirmId, Instrument, Price, RateLimits, RestrictionChange, RiskLimits, SessionId, Symbol,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -184,6 +187,12 @@ impl StoredRecords {
             }
             None => StoredValue::Record(decode_value::<ReferenceRecord>(&record).upgrade_format()),
         })
+    }
+
+    pub(super) fn iterate_restriction_changes(&self) -> impl Iterator<Item = RestrictionChange> {
+        let records =
+            self.records.iter().filter(|(key, _)| key.starts_with(RESTRICTION_KEY_PREFIX));
+        records.map(|(_, record)| decode_value(record))
     }
 
     pub(super) fn remove_login_pages(&mut self) {

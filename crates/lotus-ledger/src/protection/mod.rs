@@ -8,7 +8,7 @@ mod trade_break;
 
 pub use limits::FirmRisk;
 pub(super) use status::MassStatus;
-pub(super) use sweep::Sweep;
+pub(super) use sweep::{Requester, Sweep};
 pub(super) use trade_break::BreakState;
 
 use super::{
@@ -23,7 +23,7 @@ use lotus_types::{
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
-use sweep::{OrderFilter, Requester, Scope};
+use sweep::{OrderFilter, Scope};
 
 /// In a request for every instrument, the instrument index is this plus the partition number.
 const WILDCARD_INDEX_BASE: InstrumentIndex = InstrumentIndex::MAX - u16::MAX as InstrumentIndex;
@@ -51,7 +51,7 @@ pub enum ProtectionCommand {
     SetFirmLimits(FirmId, Option<RiskLimits>),
     /// The log reflects this cluster's reference data up to this version.
     SetReferenceVersion([u8; 16], u64),
-    /// Has no effect if a recent command had the same `command_id`.
+    /// What formats 1 to 3 log in place of `OrderedAction`.
     Operator {
         /// Identifies the command, so that a repetition has no effect.
         command_id: u64,
@@ -97,6 +97,16 @@ pub enum ProtectionCommand {
     AttemptAuctionBreak(Box<(BreakAttempt, lotus_types::CrossTrade)>),
     /// Stores a copy of the control group's trading days, unless the ledger has one as new.
     SetDays(Box<(lotus_days::RegisterVersion, lotus_days::DayRegister)>),
+    /// Has no effect if a recent command had the same `command_id`, or if it is
+    /// [superseded](Ledger::is_superseded).
+    OrderedAction {
+        /// Identifies the command.
+        command_id: u64,
+        /// What to do.
+        action: OperatorAction,
+        /// The ids that the command read at its start.
+        observed_ids: Box<lotus_types::CommandIds>,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -168,6 +178,9 @@ impl Ledger {
                     self.apply_operator_action(action, Requester::Operator { command_id }, step)?;
                 }
             }
+            ProtectionCommand::OrderedAction { command_id, action, observed_ids } => {
+                self.apply_ordered_action(command_id, action, &observed_ids, step)?
+            }
             ProtectionCommand::Disconnect(connections) => {
                 charge_reductions(connections.len());
                 let ended = connections
@@ -209,7 +222,10 @@ impl Ledger {
                     if is_last {
                         self.protection.record_operator_result(command_id, 0);
                     }
-                    command.map_or(Ok(()), |command| self.apply_market_command(command, step))?;
+                    if let Some(command) = command {
+                        self.record_market_command(command, command_id);
+                        self.apply_market_command(command, step)?;
+                    }
                 }
             }
             ProtectionCommand::SetDays(copy) => self.set_days(*copy),
@@ -221,7 +237,7 @@ impl Ledger {
         Ok(())
     }
 
-    fn apply_operator_action(
+    pub(super) fn apply_operator_action(
         &mut self,
         action: OperatorAction,
         requester: Requester,

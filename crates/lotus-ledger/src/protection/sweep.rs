@@ -37,7 +37,7 @@ pub(super) struct OrderFilter {
 
 /// Who is told that a sweep is complete.
 #[derive(Clone, Copy)]
-pub(super) enum Requester {
+pub(crate) enum Requester {
     Member { session: SessionId, request_id: RequestId, symbol: Symbol },
     Operator { command_id: u64 },
     Venue,
@@ -208,7 +208,7 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn complete_request(
+    pub(crate) fn complete_request(
         &mut self,
         requester: Requester,
         canceled_count: u64,

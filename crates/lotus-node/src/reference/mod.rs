@@ -102,6 +102,7 @@ impl Follower {
             return Ok(Duration::ZERO);
         }
         let delay = self.partitions.propose_commands(reference, partitions, now);
+        reference.submit_restrictions();
         let has_work = delay.is_zero()
             || self.sessions.update_sessions(
                 &reference.logins,

@@ -8,7 +8,7 @@ use super::{COMMIT_POLL_INTERVAL, POLL_INTERVAL};
 use lotus_access::{
     ListingRecord, PartitionChanges, RecordKey, Reference, ReferenceEvent, ReferenceRecord,
 };
-use lotus_ledger::{Command, Ledger, Listing, ProtectionCommand};
+use lotus_ledger::{Command, Ledger, Listing, MarketCommand, ProtectionCommand};
 use lotus_partition::Partitions;
 use lotus_runtime::Time;
 use lotus_types::{FirmId, PartitionId};
@@ -85,11 +85,13 @@ impl Progress {
 pub(super) struct PartitionUpdater {
     partition_count: u16,
     progress: BTreeMap<PartitionId, Progress>,
+    /// The revision of each ledger's restrictions when they were last queued for the control group.
+    restriction_revisions: BTreeMap<PartitionId, usize>,
 }
 
 impl PartitionUpdater {
     pub fn new(partition_count: u16) -> Self {
-        Self { partition_count, progress: BTreeMap::new() }
+        Self { partition_count, progress: BTreeMap::new(), restriction_revisions: BTreeMap::new() }
     }
 
     /// Proposes one batch in at most one partition, and returns the delay until the next call.
@@ -102,6 +104,10 @@ impl PartitionUpdater {
         let mut delay = POLL_INTERVAL;
         for partition in partitions.list_partitions() {
             partition.propose_commands(|term, ledger| {
+                let revision = ledger.get_restrictions().get_revision();
+                if self.restriction_revisions.insert(partition.id, revision) != Some(revision) {
+                    reference.record_restrictions(ledger.get_restrictions().iterate_changes());
+                }
                 let version = ledger.protection.get_reference_version(reference.cluster_id);
                 if delay.is_zero() || version >= reference.get_version() {
                     return Vec::new();
@@ -142,6 +148,10 @@ impl PartitionUpdater {
         } else if !progress.revoke_discarded_logins(reference, (ledger, version), &mut commands) {
             let (changes, next_version) = progress.read_changes(reference, version);
             progress.proposal = next_version.map(|_| (version, now + RETRY_INTERVAL));
+            let restriction_changes = changes.restriction_changes.iter().copied();
+            commands.extend(
+                restriction_changes.map(MarketCommand::ChangeRestriction).map(Command::Market),
+            );
             self.copy_events(reference, (partition, ledger), &changes, &mut commands);
             self.copy_records(reference, (partition, ledger), changes, &mut commands);
             if next_version.is_some_and(|next_version| next_version < version) {

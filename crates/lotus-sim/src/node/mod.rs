@@ -487,7 +487,11 @@ impl SimulatedNode {
     pub fn submit_market_request(&mut self, request: MarketRequest, now: u64) {
         if let Some(incarnation) = self.get_responsive_incarnation(now) {
             // A new leader does not know a symbol until its listing has committed.
-            run_market_pass(&incarnation.node, Some(request));
+            let has_id =
+                matches!(request, MarketRequest::HaltAll | MarketRequest::ResumeAll { .. });
+            let command_id = 2 * now + u64::from(request == MarketRequest::HaltAll);
+            let mut pass = lotus_node::MarketPass::new(has_id.then_some(command_id));
+            while !incarnation.node.continue_market_pass(&mut pass, Some(request)) {}
         }
     }
 

@@ -5,6 +5,7 @@ pub(super) mod issued_days;
 mod limits;
 mod operator;
 mod outages;
+mod restrictions;
 
 use super::scenarios::*;
 use crate::clock::WALL_TIME_ORIGIN;

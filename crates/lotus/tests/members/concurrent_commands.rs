@@ -3,9 +3,7 @@
 use crate::common::{LOTUS, capture_output, create_command, format_output, run_lotus};
 use crate::node_commands::{AddedNodes, intercept_commands, start_proxy};
 use crate::venue::*;
-use lotus_admin::{
-    MarketResponse, ReferenceFiles, execute_market_request, execute_operator_action,
-};
+use lotus_admin::{ReferenceFiles, execute_market_request, execute_operator_action};
 use lotus_config::ClusterConfig;
 use lotus_partition::MarketRequest;
 use lotus_testing::wait_until;
@@ -48,7 +46,7 @@ fn assert_superseded(
 ) {
     let result = execute_around_command(venue, route, execute, (later_command, 0));
     let error = format!("{:#}", result.unwrap_err());
-    assert!(error.contains("a later command has reversed"), "{error}");
+    assert!(error.contains("did not see at its start"), "{error}");
 }
 
 #[test]
@@ -82,35 +80,25 @@ fn keeps_a_halt_that_is_made_while_a_resume_waits() {
 }
 
 #[test]
-fn keeps_a_resume_by_name_that_is_made_while_a_halt_of_all_waits() {
-    let venue = Venue::start_with(&[SYMBOL, "MSFT".parse().unwrap()], |_| {});
-    let config = venue.cluster.get_config();
-    let submission = serde_json::json!({
-        "command_id": 1, "request": MarketRequest::HaltAll, "confirmed_partitions": [],
-        "start": { "time": std::time::UNIX_EPOCH, "age": std::time::Duration::from_secs(3600) },
-    });
-    venue.run_command("admin resume AAPL --auction 0", 0);
-    // The command omits a node that is unresponsive, and any node can become the leader.
-    for client in [0, 1, 2].map(|node| venue.cluster.get_admin_client(node)) {
-        let resume = MarketRequest::Resume { symbol: SYMBOL, auction_ms: Some(0) };
-        wait_until(|| client.post_json::<MarketResponse>("/market", &resume).is_ok());
+fn keeps_a_halt_of_all_or_a_close_that_is_made_while_its_opposite_waits() {
+    let (auction_ms, phase) = (Some(0), lotus_types::TradingPhase::Continuous);
+    for (request, later_command, expected) in [
+        (MarketRequest::ResumeAll { auction_ms }, "admin halt --all", "halt"),
+        (MarketRequest::Resume { symbol: SYMBOL, auction_ms }, "admin halt --all", "halt"),
+        (MarketRequest::SetPhase { phase }, "admin phase closed", "closed"),
+    ] {
+        let venue = Venue::start();
+        venue.run_command(later_command, 0);
+
+        assert_superseded(
+            &venue,
+            ("/market-commands", r#"{"partitions": []}"#),
+            |config| execute_market_request(config, request, TIMEOUT).map(drop),
+            later_command,
+        );
+
+        venue.assert_output(&format!("order new buy AAPL 1 99 {RETRIES}"), 3, expected);
     }
-
-    let mut pending = Vec::from_iter(0..config.partition_count);
-    wait_until(|| {
-        for client in [0, 1, 2].map(|node| venue.cluster.get_admin_client(node)) {
-            let response = client.post_json::<MarketResponse>("/market-commands", &submission);
-            for status in response.into_iter().flat_map(|response| response.partitions) {
-                pending.retain(|&id| id != status.partition.0 || !status.has_applied_request);
-            }
-        }
-        pending.is_empty()
-    });
-
-    venue.assert_output(&format!("order new buy MSFT 1 99 {RETRIES}"), 3, "halt");
-    venue.assert_output(&format!("order new buy AAPL 1 99 {RETRIES}"), 0, "accepted");
-    venue.run_command("admin halt --all", 0);
-    venue.assert_output(&format!("order new buy AAPL 1 99 {RETRIES}"), 3, "halt");
 }
 
 #[test]
@@ -156,7 +144,7 @@ fn sets_a_waiting_reference_price_although_an_invalid_one_follows() {
 #[test]
 fn reverses_no_command_that_completes_during_its_first_read() {
     for (earlier_command, later_command, expected_error) in [
-        ("reference-price AAPL 100", "reference-price AAPL 10", "a later command has reversed"),
+        ("reference-price AAPL 100", "reference-price AAPL 10", "did not see at its start"),
         ("set max_open_orders=7", "set max_open_orders=8", "another command has changed"),
     ] {
         let (venue, has_read) = (Venue::start(), Arc::new(AtomicBool::new(false)));

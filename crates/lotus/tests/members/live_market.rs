@@ -28,6 +28,18 @@ fn halts_every_instrument_and_resumes_only_those_that_were_not_halted_singly() {
 }
 
 #[test]
+fn halts_an_instrument_that_is_listed_during_a_halt_of_all() {
+    let (venue, order) = (Venue::start(), format!("order new buy NEW 1 10 {RETRIES}"));
+    venue.run_command("admin halt --all", 0);
+
+    venue.run_command("admin list-instrument NEW --tick-size 0.01 --lot-size 1", 0);
+
+    venue.assert_output(&order, 3, "halted");
+    venue.run_command("admin resume --all", 0);
+    venue.assert_output(&order, 0, "accepted");
+}
+
+#[test]
 fn metrics_show_trades_the_market_phase_and_a_failing_archive() {
     // No directory can be created below a file.
     let venue = Venue::start_with(&[SYMBOL], |settings| {

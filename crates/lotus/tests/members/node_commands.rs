@@ -539,7 +539,7 @@ fn sends_an_operator_command_only_to_the_partitions_that_have_to_confirm_it() {
     let request = OperatorRequest {
         command: OperatorCommand { command_id: 1, action },
         partitions: vec![other_partition],
-        start: lotus_admin::CommandStart::start_timer()(),
+        observed_ids: Default::default(),
     };
     let send_request = |node| {
         let client = venue.cluster.get_admin_client(node);

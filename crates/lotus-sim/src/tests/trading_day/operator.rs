@@ -46,7 +46,6 @@ fn ignores_a_repetition_after_a_later_request_and_a_failover() {
                     !statuses.is_empty()
                         && statuses.iter().all(|status| resume.is_confirmed(status))
                 );
-                assert_eq!(resume.is_reversed(&statuses[0]), resume.get_symbol().is_none());
             }
 
             let expected = "halted reopening-auction continuous ".repeat(2) + "halted";
@@ -130,9 +129,10 @@ fn sends_no_request_to_a_partition_that_has_confirmed_and_forgotten_it() {
         |simulation, Roles { leader, .. }| {
             let mut pass = lotus_node::MarketPass::new(Some(1));
             pass.confirmed_partitions.push(PARTITION);
+            let symbol = simulation.plan.instruments[0].symbol;
 
             simulation.nodes[leader].access_venue(simulation.now, |node| {
-                assert!(node.continue_market_pass(&mut pass, Some(MarketRequest::HaltAll)));
+                assert!(node.continue_market_pass(&mut pass, Some(MarketRequest::Halt { symbol })));
             });
 
             simulation.run_for(SECOND)?;

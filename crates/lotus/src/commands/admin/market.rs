@@ -200,7 +200,9 @@ fn format_market(statuses: &[MarketStatus], partition_count: u16) -> String {
     let (halted, others): (Vec<_>, _) = interruptions.partition(|found| found.is_halted_with_all);
     let summary = format!("{} instruments: halted until `lotus admin resume --all`", halted.len());
     let schedule = statuses.iter().max_by_key(|status| status.day_number).and_then(format_schedule);
-    let states = states.chain(schedule).chain((!halted.is_empty()).then_some(summary));
+    let is_venue_halted = statuses.iter().any(|status| status.is_venue_halted);
+    let states =
+        states.chain(schedule).chain((is_venue_halted || !halted.is_empty()).then_some(summary));
     states.chain(others.into_iter().map(format_interruption)).collect::<Vec<_>>().join("\n")
 }
 

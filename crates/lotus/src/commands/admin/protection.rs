@@ -5,7 +5,9 @@ use crate::arguments::SwitchOperation;
 use crate::output::print_result;
 use anyhow::{Result, bail, ensure};
 use lotus_access::{RecordKey, ReferenceRecord};
-use lotus_admin::{CommandStart, Directory, check_action, check_names, execute_started_action};
+use lotus_admin::{
+    Directory, check_action, check_names, execute_started_action, fetch_command_ids,
+};
 use lotus_types::{FirmId, OperatorAction, Price, SessionId, Symbol};
 use serde_json::json;
 
@@ -73,16 +75,17 @@ pub fn run(command: Command) -> Result<()> {
             return set_reference_price(symbol, price, &target);
         }
     };
-    let (get_start, config) = (CommandStart::start_timer(), target.load_config()?);
+    let config = target.load_config()?;
+    let observed_ids = fetch_command_ids(&config, action.get_subject())?;
     check_action(&config, action)?;
-    let count = execute_started_action(&config, action, get_start, target.timeout)?;
+    let count = execute_started_action(&config, action, &observed_ids, target.timeout)?;
     print_result(format!("{prefix}Canceled {count} orders."), json!({ "canceled_count": count }))
 }
 
 fn set_reference_price(symbol: Symbol, price: Price, target: &Target) -> Result<()> {
-    let get_start = CommandStart::start_timer();
     let (config, price_text) = (target.load_config()?, price.format_decimal());
     let action = OperatorAction::SetReferencePrice { symbol, price };
+    let observed_ids = fetch_command_ids(&config, action.get_subject())?;
     // An invalid price must not supersede a valid one that is waiting.
     let directory = Directory::fetch(&config)?;
     let Some(ReferenceRecord::Listing(listing)) =
@@ -94,7 +97,7 @@ fn set_reference_price(symbol: Symbol, price: Price, target: &Target) -> Result<
     let (max_price, _) =
         directory.resolve_settings(&config.settings)?.get_trading_rules().get_order_maximums();
     if listing.instrument.check_reference_price(price, max_price).is_err()
-        || execute_started_action(&config, action, get_start, target.timeout)? == 0
+        || execute_started_action(&config, action, &observed_ids, target.timeout)? == 0
     {
         let tick_size = listing.instrument.tick_size.format_decimal();
         bail!(

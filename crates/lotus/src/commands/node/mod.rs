@@ -59,7 +59,6 @@ struct RunningNode {
     log_device: LogDevice,
     file_system: Arc<SlowFileSystem>,
     is_restart_requested: bool,
-    command_order: lotus_admin::CommandOrder,
     restart_lease: lotus_admin::RestartLease,
 }
 
@@ -207,7 +206,6 @@ fn start_node(
         log_device,
         file_system,
         is_restart_requested: false,
-        command_order: Default::default(),
         restart_lease: Default::default(),
     })
 }

@@ -1,4 +1,4 @@
-//! `POST /operator-commands` and `GET /firm-risks`: kill switches and mass cancels.
+//! `POST /operator-commands`, `POST /command-ids` and `GET /firm-risks`.
 
 use super::{Answer, Api};
 use axum::extract::State;
@@ -6,28 +6,37 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use lotus_admin::OperatorRequest;
 use lotus_ledger::FirmRisk;
-use lotus_types::{FirmId, PartitionId};
+use lotus_types::{CommandIds, CommandSubject, FirmId, PartitionId};
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
 pub(super) fn create_routes() -> Router<Api> {
     Router::new()
         .route("/operator-commands", post(poll_command))
+        .route("/command-ids", post(list_command_ids))
         .route("/firm-risks", get(list_firm_risks))
 }
 
 async fn poll_command(
     State(api): State<Api>,
-    Json(OperatorRequest { command, partitions, start }): Json<OperatorRequest>,
+    Json(OperatorRequest { command, partitions, observed_ids }): Json<OperatorRequest>,
 ) -> Answer<Option<BTreeMap<PartitionId, u64>>> {
     tracing::info!(?command, "an operator sent a command");
     api.execute(move |running| {
-        let is_admitted = running.command_order.admit_action(command.action, start);
-        is_admitted
-            .then(|| running.node.poll_operator_command(command, |id| partitions.contains(&id.0)))
+        running
+            .node
+            .poll_operator_command(command, &observed_ids, |id| partitions.contains(&id.0))
+            .ok()
     })
     .await
     .map(Json)
+}
+
+async fn list_command_ids(
+    State(api): State<Api>,
+    Json(subject): Json<CommandSubject>,
+) -> Answer<CommandIds> {
+    api.execute(move |running| running.node.list_command_ids(subject)).await.map(Json)
 }
 
 async fn list_firm_risks(
