@@ -248,23 +248,6 @@ impl Ledger {
         Ok(false)
     }
 
-    pub(super) fn set_initial_price(
-        &mut self,
-        symbol: Symbol,
-        price: Price,
-        step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<(), ApplyError> {
-        if let Some(index) = self.find_instrument(symbol)
-            && self.trading_day.instruments[index as usize].initial_price.replace(price)
-                != Some(price)
-            && step.read_book(index, |book| book.get_last_price())?.is_none()
-            && !self.set_reference_price(symbol, price, step)?
-        {
-            tracing::error!(%symbol, %price, "ignoring a reference_price that no order can have");
-        }
-        Ok(())
-    }
-
     /// Returns false, and changes nothing, unless an order in `symbol` could have `price`.
     pub(super) fn set_reference_price(
         &mut self,

@@ -76,8 +76,9 @@ pub(crate) fn generate_operator_command(plan: &Plan, random: &mut Random) -> Ope
 
 pub(crate) fn generate_reference_change(plan: &Plan, random: &mut Random) -> ReferenceChange {
     if random.draw_chance(50) {
-        let limits =
-            FirmLimits { risk: generate_risk_limits(random), rates: plan.protection.rate_limits };
+        let mut risk = lotus_types::RiskOverrides::from(generate_risk_limits(random));
+        risk.max_open_orders.take_if(|limit| *limit == 0);
+        let limits = FirmLimits { risk, ..FirmLimits::default() };
         let firm = plan.get_firm(random.draw_index(plan.member_count));
         return ReferenceChange::SetFirmLimits(firm, random.draw_chance(80).then_some(limits));
     }

@@ -43,7 +43,7 @@ pub use market::{
 pub use node::NodeId;
 pub use protection::{
     CancelScope, DropCopy, OperatorAction, ProtectionAction, ProtectionEvent, RateLimits,
-    RiskLimits,
+    RateOverrides, RiskLimits, RiskOverrides,
 };
 pub use reductions::{charge_bytes, charge_reductions, get_reduction_count};
 pub use report::{

@@ -68,6 +68,41 @@ pub struct RateLimits {
     pub mass_cancel_rate: u32,
 }
 
+macro_rules! define_overrides {
+    ($name:ident, $limits:ident, $value:ty, $($field:ident),+) => {
+        #[doc = concat!("The [`", stringify!($limits), "`] that a firm has in place of the venue's.")]
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(deny_unknown_fields)]
+        pub struct $name {
+            $(#[doc = "`None` follows the venue."] pub $field: Option<$value>),+
+        }
+
+        impl $name {
+            /// Returns the limits that are in effect while the venue has `defaults`.
+            pub fn resolve_limits(self, defaults: $limits) -> $limits {
+                $limits { $($field: self.$field.unwrap_or(defaults.$field)),+ }
+            }
+        }
+
+        impl From<$limits> for $name {
+            fn from(limits: $limits) -> Self {
+                Self { $($field: Some(limits.$field)),+ }
+            }
+        }
+    };
+}
+
+define_overrides!(
+    RiskOverrides,
+    RiskLimits,
+    u64,
+    max_order_quantity,
+    max_order_notional,
+    max_open_orders,
+    max_traded_notional
+);
+define_overrides!(RateOverrides, RateLimits, u32, session_rate, firm_rate, mass_cancel_rate);
+
 /// An operator's intervention. Each partition applies it separately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]

@@ -11,6 +11,7 @@ mod missing_row;
 mod record;
 mod request;
 mod restrictions;
+mod stored_limits;
 
 pub use change::{PreparedChange, ReferenceChange, ReferenceError};
 pub use event::ReferenceEvent;
@@ -119,7 +120,9 @@ impl Reference {
     /// Returns the request rates of `firm`.
     pub fn get_rate_limits(&self, firm: FirmId) -> RateLimits {
         match self.records.borrow().get(&RecordKey::Firm(firm)) {
-            Some(ReferenceRecord::Firm(_, FirmRecord { limits: Some(limits), .. })) => limits.rates,
+            Some(ReferenceRecord::Firm(_, FirmRecord { limits: Some(limits), .. })) => {
+                limits.rates.resolve_limits(self.get_protection().rate_limits)
+            }
             _ => self.get_protection().rate_limits,
         }
     }

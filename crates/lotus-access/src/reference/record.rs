@@ -6,7 +6,7 @@ use super::restrictions::RESTRICTION_KEY_PREFIX;
 use crate::logins::{LoginPage, LoginRecord, get_page_index};
 use lotus_placement::Record;
 use lotus_types::{
-    FirmId, Instrument, Price, RateLimits, RestrictionChange, RiskLimits, SessionId, Symbol,
+    FirmId, Instrument, Price, RateOverrides, RestrictionChange, RiskOverrides, SessionId, Symbol,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -17,14 +17,14 @@ const PAGE_KEY_PREFIX: &str = "reference/login-page/";
 /// Format 3 has lists of replaced secrets under these keys. Nothing reads them.
 const RETIRED_KEY_PREFIX: &str = "reference/retired/";
 
-/// The limits of a firm that does not have the default ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The limits that a firm has in place of the venue's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FirmLimits {
     /// Applied by each partition.
-    pub risk: RiskLimits,
+    pub risk: RiskOverrides,
     /// Applied by each gateway.
-    pub rates: RateLimits,
+    pub rates: RateOverrides,
 }
 
 /// A member firm.
@@ -36,6 +36,7 @@ pub struct FirmRecord {
     /// Whether all its logins are refused.
     pub is_revoked: bool,
     /// `None` selects the settings' limits.
+    #[serde(with = "super::stored_limits")]
     pub limits: Option<FirmLimits>,
 }
 

@@ -14,6 +14,7 @@ pub(super) use trade_break::BreakState;
 use super::{
     ApplyError, Books, InstrumentIndex, Ledger, Listing, OutputSink, RequestCommand, Step,
 };
+use crate::versioned::AddedIn;
 use limits::RiskTable;
 use lotus_types::{
     AppliedRequest, BreakAttempt, BreakCommand, CancelReason, CancelScope, FirmId, OperatorAction,
@@ -21,7 +22,7 @@ use lotus_types::{
     Sequence, SessionId, Symbol, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use sweep::{OrderFilter, Scope};
 
@@ -47,7 +48,7 @@ pub fn get_wildcard_symbol(index: InstrumentIndex) -> Option<Symbol> {
 pub enum ProtectionCommand {
     /// Sets the limits of the firms that have none of their own.
     SetDefaultLimits(RiskLimits),
-    /// Gives a firm its own limits, or with `None` the default ones.
+    /// What formats 1 to 3 log in place of `OverrideLimits`.
     SetFirmLimits(FirmId, Option<RiskLimits>),
     /// The log reflects this cluster's reference data up to this version.
     SetReferenceVersion([u8; 16], u64),
@@ -72,7 +73,8 @@ pub enum ProtectionCommand {
     RevokeFirm(FirmId, Range<u32>),
     /// Stores the text of the venue settings, from which every leader derives the same rules.
     SetSettings(Box<str>),
-    /// Sets the reference price of an instrument that has never traded. A repetition has no effect.
+    /// Sets the reference price of an instrument that has never traded or was just listed again.
+    /// A repetition has no effect.
     SetInitialPrice(Symbol, Price),
     /// Breaks a trade of the current day. Only format 2 logs it.
     BreakTrade(Box<BreakCommand>),
@@ -107,6 +109,8 @@ pub enum ProtectionCommand {
         /// The ids that the command read at its start.
         observed_ids: Box<lotus_types::CommandIds>,
     },
+    /// Gives a firm some limits of its own, or with `None` only the default ones.
+    OverrideLimits(FirmId, Option<Box<lotus_types::RiskOverrides>>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -117,6 +121,12 @@ pub struct ProtectionState {
     pub(crate) operator_results: VecDeque<(u64, u64)>,
     pub(crate) settings: Option<Box<str>>,
     pub(crate) delisted_instruments: BTreeSet<InstrumentIndex>,
+    /// The instruments that are listed again, until the command with that listing's price.
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    pub(crate) relisted_instruments: BTreeSet<InstrumentIndex>,
+    /// The source of each [`FirmRisk::limits`].
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    pub(crate) limit_overrides: BTreeMap<FirmId, lotus_types::RiskOverrides>,
 }
 
 impl ProtectionState {
@@ -150,14 +160,12 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         match command {
-            ProtectionCommand::SetDefaultLimits(limits) => {
-                self.protection.risk.default_limits = limits;
-                step.sink.handle_protection(step.timestamp, ProtectionEvent::DefaultLimits(limits));
-            }
+            ProtectionCommand::SetDefaultLimits(limits) => self.set_default_limits(limits, step),
             ProtectionCommand::SetFirmLimits(firm, limits) => {
-                self.protection.risk.update_firm(firm, |risk| risk.limits = limits);
-                let event = ProtectionEvent::FirmLimits(firm, limits);
-                step.sink.handle_protection(step.timestamp, event);
+                self.set_firm_limits(firm, limits, step)
+            }
+            ProtectionCommand::OverrideLimits(firm, overrides) => {
+                self.override_limits(firm, overrides.as_deref().copied(), step)
             }
             ProtectionCommand::SetInitialPrice(symbol, price) => {
                 self.set_initial_price(symbol, price, step)?;

@@ -3,7 +3,8 @@
 use super::sweep::Requester;
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, Listing, OutputSink, Step};
 use lotus_types::{
-    BookControl, FirmId, OperatorAction, ProtectionEvent, SessionId, Symbol, TradingPhase,
+    BookControl, FirmId, OperatorAction, Price, ProtectionEvent, RiskLimits, RiskOverrides,
+    SessionId, Symbol, TradingPhase, charge_reductions,
 };
 
 impl Ledger {
@@ -29,13 +30,56 @@ impl Ledger {
         self.sessions.get(session).is_some() && self.sessions.get_firm(session) != firm
     }
 
+    pub(super) fn set_default_limits(
+        &mut self,
+        limits: RiskLimits,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        let previous = std::mem::replace(&mut self.protection.risk.default_limits, limits);
+        step.sink.handle_protection(step.timestamp, ProtectionEvent::DefaultLimits(limits));
+        if previous != limits {
+            charge_reductions(self.protection.limit_overrides.len());
+            for (firm, overrides) in self.protection.limit_overrides.clone() {
+                self.set_firm_limits(firm, Some(overrides.resolve_limits(limits)), step);
+            }
+        }
+    }
+
+    pub(super) fn override_limits(
+        &mut self,
+        firm: FirmId,
+        overrides: Option<RiskOverrides>,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        self.protection.limit_overrides.remove(&firm);
+        self.protection.limit_overrides.extend(overrides.map(|overrides| (firm, overrides)));
+        let defaults = self.protection.risk.default_limits;
+        self.set_firm_limits(
+            firm,
+            overrides.map(|overrides| overrides.resolve_limits(defaults)),
+            step,
+        );
+    }
+
+    pub(super) fn set_firm_limits(
+        &mut self,
+        firm: FirmId,
+        limits: Option<RiskLimits>,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        self.protection.risk.update_firm(firm, |risk| risk.limits = limits);
+        step.sink.handle_protection(step.timestamp, ProtectionEvent::FirmLimits(firm, limits));
+    }
+
     pub(super) fn update_listing(
         &mut self,
         listing: Listing,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         if let Some(index) = self.find_instrument(listing.instrument.symbol) {
-            self.protection.delisted_instruments.remove(&index);
+            if self.protection.delisted_instruments.remove(&index) && self.rules_version >= 4 {
+                self.protection.relisted_instruments.insert(index);
+            }
             if self.instruments[index as usize] == listing.instrument {
                 return Ok(());
             }
@@ -43,13 +87,33 @@ impl Ledger {
         self.apply_listing(listing, step)
     }
 
+    pub(super) fn set_initial_price(
+        &mut self,
+        symbol: Symbol,
+        price: Price,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        if let Some(index) = self.find_instrument(symbol)
+            && let previous =
+                self.trading_day.instruments[index as usize].initial_price.replace(price)
+            && (self.protection.relisted_instruments.remove(&index)
+                || previous != Some(price)
+                    && step.read_book(index, |book| book.get_last_price())?.is_none())
+            && !self.set_reference_price(symbol, price, step)?
+        {
+            tracing::error!(%symbol, %price, "ignoring a reference_price that no order can have");
+        }
+        Ok(())
+    }
+
     pub(super) fn remove_initial_price(
         &mut self,
         symbol: Symbol,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        if let Some(index) = self.find_instrument(symbol)
-            && let Some(price) = self.trading_day.instruments[index as usize].initial_price.take()
+        let Some(index) = self.find_instrument(symbol) else { return Ok(()) };
+        self.protection.relisted_instruments.remove(&index);
+        if let Some(price) = self.trading_day.instruments[index as usize].initial_price.take()
             && !self.operator_priced_instruments.contains(&index)
             && step.read_book(index, |book| (book.get_last_price(), book.get_reference_price()))?
                 == (None, Some(price))

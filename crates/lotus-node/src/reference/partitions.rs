@@ -240,7 +240,7 @@ impl PartitionUpdater {
                 }
                 ReferenceRecord::Firm(firm, record) => {
                     let limits = record.limits.map(|limits| limits.risk);
-                    add_command(ProtectionCommand::SetFirmLimits(firm, limits));
+                    add_command(ProtectionCommand::OverrideLimits(firm, limits.map(Box::new)));
                     if record.is_revoked {
                         create_revocations(firm, ledger).for_each(&mut add_command);
                     }

@@ -233,7 +233,7 @@ fn keeps_a_firms_limits_at_a_successor_that_has_lost_its_disk() {
     run_with_orders(|simulation, roles| {
         let firm = simulation.plan.get_firm(simulation.plan.member_count);
         let risk = RiskLimits { max_open_orders: 2, ..RiskLimits::default() };
-        let limits = Some(FirmLimits { risk, rates: Default::default() });
+        let limits = Some(FirmLimits { risk: risk.into(), rates: Default::default() });
         assert!(simulation.change_reference(3, ReferenceChange::SetFirmLimits(firm, limits)));
         simulation.run_for(SECOND)?;
         let (nodes, damage) = (vec![roles.successor], Some(crate::node::Damage::Wipe));

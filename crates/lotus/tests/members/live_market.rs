@@ -191,3 +191,31 @@ fn lists_only_the_members_own_orders_also_after_earlier_listings() {
     assert_eq!(run_json(&venue, "order list --session 0", 0).len(), 5001);
     venue.run_command("order list NOPE", 3);
 }
+
+#[test]
+fn centers_the_price_band_on_the_price_of_a_new_listing_only_if_it_gives_one() {
+    let venue = Venue::start();
+    venue.run_command("admin set price_band=20%", 0);
+    let assert_order =
+        |order: &str, status| venue.run_command(&format!("order new {order} {RETRIES}"), status);
+    let list_again = |option: &str| {
+        venue.run_command("admin delist-instrument AAPL", 0);
+        venue.run_command(
+            &format!("admin list-instrument AAPL --tick-size 0.01 --lot-size 1{option}"),
+            0,
+        );
+        venue.run_command("admin resume AAPL --auction 0", 0);
+    };
+    for _ in 0..2 {
+        venue.run_command("admin reference-price AAPL 100", 0);
+        assert_order("buy AAPL 1 100 --session 1", 0);
+        assert_order("sell AAPL 1 100 --session 2", 0);
+
+        list_again("");
+        assert_order("buy AAPL 1 100", 0);
+        list_again(" --reference-price 10");
+
+        assert_order("buy AAPL 1 100", 3);
+        assert_order("sell AAPL 1 10", 0);
+    }
+}

@@ -207,3 +207,20 @@ fn prints_every_field_of_a_drop_copy_as_json_without_large_numbers() {
     }
     assert!(actual["timestamp_ns"].is_string() && actual["request_id"].is_string(), "{line}");
 }
+
+#[test]
+fn applies_a_change_of_the_venues_limits_to_those_that_a_firm_has_not_overridden() {
+    let venue = Venue::start();
+    let format_order = |quantity| format!("order new buy AAPL {quantity} 1 --session 1 {RETRIES}");
+    venue.run_command("admin set-limits 1 --max-open-orders 2", 0);
+
+    venue.run_command("admin set max_order_quantity=7 max_open_orders=1 session_rate=777", 0);
+
+    venue.assert_output(&format_order(8), 3, "quantity");
+    for status in [0, 0, 3] {
+        venue.run_command(&format_order(7), status);
+    }
+    let firms: serde_json::Value =
+        serde_json::from_str(&venue.run_command("admin firms --json", 0)).unwrap();
+    assert!(firms.as_array().unwrap().iter().all(|firm| firm["session_rate"] == 777), "{firms}");
+}

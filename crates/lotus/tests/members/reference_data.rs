@@ -279,7 +279,10 @@ fn rejects_a_change_of_a_record_that_has_changed_since_it_was_read_unless_it_rev
     let set_limits = |max_order_quantity, session_rate| {
         let risk = RiskLimits { max_order_quantity, ..Default::default() };
         let rates = RateLimits { session_rate, ..Default::default() };
-        ReferenceChange::SetFirmLimits(FirmId(1), Some(FirmLimits { risk, rates }))
+        ReferenceChange::SetFirmLimits(
+            FirmId(1),
+            Some(FirmLimits { risk: risk.into(), rates: rates.into() }),
+        )
     };
     let hashes = Some(SecretHashes::compute(&Secret([1; 32])));
     assert_eq!(send(1, set_limits(10, 0)), None);

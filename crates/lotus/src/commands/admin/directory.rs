@@ -5,17 +5,11 @@ use crate::output::print_result;
 use anyhow::Result;
 use lotus_access::{FirmLimits, FirmRecord, ReferenceRecord};
 use lotus_admin::{Directory, fetch_firm_risks};
-use lotus_config::{ClusterConfig, escape_cell};
+use lotus_config::escape_cell;
 use lotus_ledger::FirmRisk;
 use lotus_types::{FirmId, Instrument, Price, RateLimits, RiskLimits};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
-
-/// Returns the limits of a firm that has none of its own.
-pub fn find_default_limits(directory: &Directory, config: &ClusterConfig) -> Result<FirmLimits> {
-    let settings = directory.resolve_settings(&config.settings)?;
-    Ok(FirmLimits { risk: settings.get_risk_limits(), rates: settings.get_rate_limits() })
-}
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -73,7 +67,7 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Firms(ref target) => {
             let partitions = fetch_firm_risks(&config, target.timeout)?;
-            let default_limits = find_default_limits(&directory, &config)?;
+            let settings = directory.resolve_settings(&config.settings)?;
             for record in directory.iterate_records() {
                 let ReferenceRecord::Firm(firm, record) = record else { continue };
                 let FirmRecord { name, is_revoked, limits } = record;
@@ -81,15 +75,15 @@ pub fn run(command: Command) -> Result<()> {
                     |firms: &BTreeMap<_, _>| firms.get(firm).copied().unwrap_or_default();
                 let risks: Vec<FirmRisk> = partitions.values().map(get_risk).collect();
                 let traded = risks.iter().map(|risk| risk.traded_notional).max().unwrap_or(0);
-                let FirmLimits { risk, rates } = limits.unwrap_or(default_limits);
+                let FirmLimits { risk, rates } = limits.unwrap_or_default();
                 rows.push(serde_json::to_value(FirmRow {
                     firm: *firm,
                     name,
                     state: format_state(*is_revoked),
                     firm_kill_switch: format_switch(&risks, |risk| risk.is_killed_by_firm),
                     operator_kill_switch: format_switch(&risks, |risk| risk.is_killed_by_operator),
-                    risk,
-                    rates,
+                    risk: risk.resolve_limits(settings.get_risk_limits()),
+                    rates: rates.resolve_limits(settings.get_rate_limits()),
                     highest_traded_notional: (traded / u128::from(Price::SCALE)).to_string(),
                 })?);
             }

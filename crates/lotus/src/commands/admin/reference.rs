@@ -1,7 +1,6 @@
 //! The subcommands of `lotus admin` that change instruments, firms and logins.
 
 use super::Target;
-use super::directory::find_default_limits;
 use crate::output::print_result;
 use anyhow::{Context, Result, bail};
 use lotus_access::{
@@ -135,30 +134,24 @@ pub struct LimitArguments {
     /// Mass cancels per second of one session
     #[arg(long, value_name = "RATE")]
     mass_cancel_rate: Option<u32>,
-    /// Take the limits that are not given from the cluster's settings, instead of keeping them
+    /// Let the limits that are not given follow the venue's settings again
     #[arg(long = "reset")]
     resets: bool,
 }
 
 impl LimitArguments {
-    fn resolve_limits(
-        &self,
-        firm: FirmId,
-        directory: &Directory,
-        config: &ClusterConfig,
-    ) -> Result<Option<FirmLimits>> {
-        let default_limits = find_default_limits(directory, config)?;
+    fn resolve_limits(&self, firm: FirmId, directory: &Directory) -> Result<Option<FirmLimits>> {
         let current = directory.find_firm(firm)?.limits.filter(|_| !self.resets);
-        let mut limits = current.unwrap_or(default_limits);
+        let mut limits = current.unwrap_or_default();
         let FirmLimits { risk, rates } = &mut limits;
-        risk.max_order_quantity = self.max_order_quantity.unwrap_or(risk.max_order_quantity);
-        risk.max_order_notional = self.max_order_notional.unwrap_or(risk.max_order_notional);
-        risk.max_open_orders = self.max_open_orders.unwrap_or(risk.max_open_orders);
-        risk.max_traded_notional = self.max_traded_notional.unwrap_or(risk.max_traded_notional);
-        rates.session_rate = self.session_rate.unwrap_or(rates.session_rate);
-        rates.firm_rate = self.firm_rate.unwrap_or(rates.firm_rate);
-        rates.mass_cancel_rate = self.mass_cancel_rate.unwrap_or(rates.mass_cancel_rate);
-        Ok((!self.resets || limits != default_limits).then_some(limits))
+        risk.max_order_quantity = self.max_order_quantity.or(risk.max_order_quantity);
+        risk.max_order_notional = self.max_order_notional.or(risk.max_order_notional);
+        risk.max_open_orders = self.max_open_orders.or(risk.max_open_orders);
+        risk.max_traded_notional = self.max_traded_notional.or(risk.max_traded_notional);
+        rates.session_rate = self.session_rate.or(rates.session_rate);
+        rates.firm_rate = self.firm_rate.or(rates.firm_rate);
+        rates.mass_cancel_rate = self.mass_cancel_rate.or(rates.mass_cancel_rate);
+        Ok((limits != FirmLimits::default()).then_some(limits))
     }
 }
 
@@ -171,13 +164,22 @@ pub fn run(command: Command) -> Result<()> {
             let directory = Directory::fetch(&config)?;
             (notice, base_version) =
                 (describe_relisting(&directory, instrument), Some(directory.version));
+            let is_delisted = matches!(directory.find_record(RecordKey::Instrument(symbol)), Some(ReferenceRecord::Listing(listing)) if listing.is_delisted);
             if let Some(price) = reference_price {
+                if !is_delisted && has_traded(&config, symbol) {
+                    let warning = format!(
+                        "{symbol} has traded, so only `lotus admin reference-price` moves its price controls."
+                    );
+                    notice = Some(Vec::from_iter(notice.into_iter().chain([warning])).join("\n"));
+                }
                 let rules = directory.resolve_settings(&config.settings)?.get_trading_rules();
                 let (max_price, _) = rules.get_order_maximums();
                 instrument.check_reference_price(price, max_price).map_err(anyhow::Error::msg)?;
                 let listing = ListingRecord { instrument, is_delisted: false, reference_price };
                 (target, ReferenceChange::Import(ReferenceRecord::Listing(listing)))
-            } else if is_price_off_tick(&directory, instrument) && has_traded(&config, symbol) {
+            } else if (is_delisted || is_price_off_tick(&directory, instrument))
+                && has_traded(&config, symbol)
+            {
                 // The listed price has had no effect since the first trade.
                 (target, ReferenceChange::Import(instrument.into()))
             } else {
@@ -200,7 +202,7 @@ pub fn run(command: Command) -> Result<()> {
             let config = target.load_config()?;
             let directory = Directory::fetch(&config)?;
             base_version = Some(directory.version);
-            let limits = limits.resolve_limits(FirmId(firm), &directory, &config)?;
+            let limits = limits.resolve_limits(FirmId(firm), &directory)?;
             (target, ReferenceChange::SetFirmLimits(FirmId(firm), limits))
         }
         Command::AddLogin { login: LoginArguments { session, target }, firm, secret_file } => {
