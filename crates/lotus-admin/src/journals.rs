@@ -163,9 +163,8 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
         let error = store.get_state_file().verify_files(has_all_files).err();
         missing_data.extend(error.map(|error| format!("node {node}: {error}")));
     }
-    let has_retention = config.settings.retained_days.is_some();
     for group in layout.placement.iterate_groups() {
-        missing_data.extend(check_replicas(group, &layout, &stores, is_unused, has_retention)?);
+        missing_data.extend(check_replicas(group, &layout, &stores, is_unused)?);
     }
     let partition_count = config.partition_count;
     Ok(OpenedJournals {
@@ -183,14 +182,13 @@ pub fn open_journals(config: &ClusterConfig) -> Result<OpenedJournals> {
 }
 
 /// Returns what the replicas of `group` lack. Fails if the voters without a usable log form a
-/// majority, which may have committed entries that no other replica has. With `has_retention`, it
+/// majority, which may have committed entries that no other replica has. It
 /// omits the gaps that every peer has expired, since a replica removes those only after its catch-up.
 fn check_replicas(
     group: GroupId,
     layout: &Layout,
     stores: &[(u16, StoreContents)],
     is_unused_restore: bool,
-    has_retention: bool,
 ) -> Result<Vec<String>> {
     let (mut missing_data, mut usable_logs) = (Vec::new(), BTreeMap::new());
     let is_host = |node| layout.iterate_hosts(group).any(|host| host.0 == node);
@@ -206,7 +204,7 @@ fn check_replicas(
             let get_coverage = |store: &StoreContents| store.get_archive(group).get_coverage();
             let peers = stores.iter().filter(|(peer, _)| peer != node && is_host(*peer));
             let first_index = peers.map(|(_, store)| get_coverage(store).first_index).min();
-            let first_index = first_index.filter(|_| has_retention).unwrap_or(1);
+            let first_index = first_index.unwrap_or(1);
             if let Some(gap) = get_coverage(store).gaps.iter().find(|gap| *gap.end() >= first_index)
             {
                 report(&format!("lacks entries {} to {}", gap.start(), gap.end()));
@@ -380,7 +378,7 @@ mod tests {
                 (node_id, read_store(Arc::new(OsFileSystem), &path, identity).unwrap())
             });
 
-            let result = check_replicas(group, &layout, &stores, true, false);
+            let result = check_replicas(group, &layout, &stores, true);
 
             assert_eq!(result.is_ok(), expected, "{nodes:?}: {result:?}");
         }

@@ -26,7 +26,7 @@ impl Replicas {
     }
 
     /// Selects for the next query the replica that retains most, among those that reach the index of the most
-    /// current one within [`CATCH_UP_TIMEOUT`]. Each node has its own retention.
+    /// current one within [`CATCH_UP_TIMEOUT`]. A replica removes an expired day only after it has archived it.
     fn prefer_longest_history(&mut self, partition: PartitionId) {
         let Some(&(min_index, _)) = self.0.last() else { return };
         let path = format!("/partitions/{partition}/traces");

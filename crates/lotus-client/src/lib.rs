@@ -46,7 +46,6 @@
 mod attempts;
 mod blocking;
 mod book;
-mod expiry_search;
 mod fix;
 mod gateways;
 mod machine;

@@ -15,7 +15,6 @@ const NODE_KEYS: &[&str] = &[
     "busy_poll",
     "cancel_deadline",
     "development",
-    "discard_unarchived_days",
     "disk_reserve_size",
     "disk_warning_size",
     "durability",
@@ -36,7 +35,6 @@ const NODE_KEYS: &[&str] = &[
     "private_network",
     "rerequest_rate",
     "rerequest_sources",
-    "retained_days",
     "session_heartbeat_interval",
 ];
 

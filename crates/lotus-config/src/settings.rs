@@ -136,7 +136,7 @@ pub struct Settings {
     pub archive_directory: Option<std::path::PathBuf>,
     /// The closed days that stay in the data directories; all of them if it is absent.
     pub retained_days: Option<u32>,
-    /// Allows `retained_days` without an `archive_directory`, which frees the most space but deletes
+    /// Allows `retained_days` without two archived copies, which frees the most space but deletes
     /// the only record of older trades. For test venues (`journal/retention-and-backup.md`).
     pub discard_unarchived_days: bool,
     /// The available disk space, in bytes, below which a node raises an alert.

@@ -65,11 +65,28 @@ pub enum FrameHeader {
     Presence,
     /// One [`PeerReplay`] follows.
     PeerReplay(PartitionId),
-    /// The first log index that the sender's replica can replay. Nothing follows.
-    ReplayableStart(PartitionId, u64),
+    /// One [`RetentionReport`] follows.
+    RetentionReport(PartitionId),
 }
 
-/// Between a leader that no longer retains a session's next report and another replica.
+/// What a replica tells the others of its partition about its closed days.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetentionReport {
+    /// The generation of the sender's history. A replica in another one ignores the report.
+    pub generation: u64,
+    /// The index before which it has removed its entries.
+    pub first_index: u64,
+    /// Its first entry from there on, which may be after a gap.
+    pub first_held_index: u64,
+    /// The end of a day up to which it has read back its archived copies, if it writes any. It has the snapshot there.
+    pub verified_index: u64,
+    /// Whether it copies closed days.
+    pub has_archive_directory: bool,
+}
+
+impl Item for RetentionReport {}
+
+/// Between a leader whose scan for a session's next report is overdue and another replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerReplay {
     /// The generation of the sender's history. A replica in another one ignores the message.
@@ -86,14 +103,9 @@ pub struct PeerReplay {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerReplayBody {
     /// Asks for the next reports. The leader repeats it until it has an answer.
-    Query {
-        /// The first log index that the leader can replay, or `u64::MAX` if its scan is overdue.
-        start_index: u64,
-    },
+    Query,
     /// Consecutive reports, at most [`REPLAY_CHUNK_LENGTH`].
     Reports(Vec<LabeledReport>),
-    /// The replica adds no report up to this number to those of the leader.
-    Expired(u64),
 }
 
 impl Item for PeerReplay {}

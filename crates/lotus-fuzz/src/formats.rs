@@ -59,9 +59,11 @@ fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
             FrameHeader,
             lotus_frames::PeerReplay,
         )>(frame)?),
-        header @ (FrameHeader::SkipVote(..) | FrameHeader::ReplayableStart(..)) => {
-            postcard::to_stdvec(&header)
-        }
+        FrameHeader::RetentionReport(_) => postcard::to_stdvec(&postcard::from_bytes::<(
+            FrameHeader,
+            lotus_frames::RetentionReport,
+        )>(frame)?),
+        header @ FrameHeader::SkipVote(..) => postcard::to_stdvec(&header),
     }
 }
 
@@ -197,6 +199,7 @@ pub fn create_log(instrument: Instrument, actions: &[Action]) -> Vec<Vec<u8>> {
     let setup = [
         Command::StartFormat2,
         Command::StartFormat3,
+        Command::Expire(1),
         Command::SetRules(lotus_ledger::RULES_VERSION),
         Command::List(Listing { instrument, partition_count: 1 }),
         Command::Fence { gateway, nonce: 7 },

@@ -51,7 +51,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
     let list_addresses = |first| (first..first + NODE_COUNT).map(get_address).collect();
     let options = NodeOptions {
         rules_parser: RulesParser::new(|_| Ok(Default::default())),
-        retention: Default::default(),
+        archive_directory: None,
         cluster: ClusterOptions {
             node: NodeId(node),
             cluster_id: identity.cluster_id,

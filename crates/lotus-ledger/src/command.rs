@@ -79,6 +79,8 @@ pub enum Command {
     RejectUnlisted(Symbol, RequestCommand),
     /// Later commands follow this [rules version](crate::RULES_VERSION), unless a higher one is set.
     SetRules(u16),
+    /// Raises the [retention boundary](crate::Ledger::retention_boundary) to this index.
+    Expire(u64),
 }
 
 /// Lists an instrument if a locate code is left, or changes its tick and lot size.

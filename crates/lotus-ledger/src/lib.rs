@@ -105,6 +105,9 @@ pub struct Ledger {
     log_time: Timestamp,
     #[serde(deserialize_with = "rules_version::deserialize")]
     rules_version: u16,
+    /// The entries before this index, and the output of the entry at it, have expired on every replica.
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    pub retention_boundary: u64,
     /// Number of the last feed message.
     pub feed_number: u64,
     /// The restores and forced recoveries of this history.
@@ -232,6 +235,10 @@ impl Ledger {
             Command::StartFormat2 => self.set_rules_version(2, step)?,
             Command::StartFormat3 => self.set_rules_version(3, step)?,
             Command::SetRules(version) => self.set_rules_version(version, step)?,
+            Command::Expire(index) => {
+                self.retention_boundary =
+                    index.min(self.applied_index).max(self.retention_boundary);
+            }
             Command::CheckClaim(gateway, claim) => {
                 let result = self.check_report_number(claim.session, claim.number);
                 step.sink.handle_claim(gateway, claim, result);

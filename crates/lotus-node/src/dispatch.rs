@@ -76,10 +76,10 @@ impl Dispatcher {
                         .map(|message| applier.handle_peer_replay(from, message))
                 })
             }
-            FrameHeader::ReplayableStart(partition, start_index) => {
-                (self.partitions.find_partition(partition)?.applier)
-                    .call(|applier, _| applier.handle_replayable_start(from, start_index))
-                    .map(Ok)
+            FrameHeader::RetentionReport(partition) => {
+                let partition = self.partitions.find_partition(partition)?;
+                Ok(postcard::from_bytes(body)
+                    .map(|report| partition.handle_retention_report(from, report)))
             }
             FrameHeader::SkipVote(partition, position) => {
                 (self.partitions.find_partition(partition)?.applier)

@@ -76,7 +76,7 @@ impl Node {
             replica,
             venue,
             rules_parser,
-            retention,
+            archive_directory,
             address_book,
             fix_address,
             feed_addresses,
@@ -134,7 +134,7 @@ impl Node {
             peers: peers.clone(),
             venue,
             rules_parser,
-            retention,
+            archive_directory,
             feed_queue: feed_publisher.queue.clone(),
         };
         let shared_replicas = replicas.clone();

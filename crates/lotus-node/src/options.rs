@@ -3,7 +3,6 @@
 use lotus_access::{AddressBook, ReferenceRecord};
 use lotus_feed::MoldOptions;
 use lotus_options::{RulesParser, VenueOptions};
-use lotus_partition::RetentionOptions;
 use lotus_placement::ControlOptions;
 use lotus_replication::ReplicaOptions;
 use lotus_transport::ClusterOptions;
@@ -26,8 +25,8 @@ pub struct NodeOptions {
     pub venue: VenueOptions,
     /// Interprets the venue settings that the control group stores.
     pub rules_parser: Rc<RulesParser>,
-    /// What happens to the journal of closed days.
-    pub retention: RetentionOptions,
+    /// Where the replicas copy closed days. No other cluster may use it.
+    pub archive_directory: Option<std::path::PathBuf>,
     /// The order and ITCH addresses of each node. The node listens on those that it has; MoldUDP64
     /// uses the ITCH port for UDP.
     pub address_book: AddressBook,

@@ -2,7 +2,7 @@
 
 mod rules;
 
-pub use rules::{MarketOptions, ProtectionOptions, RulesParser, VenueRules};
+pub use rules::{MarketOptions, ProtectionOptions, RetentionPolicy, RulesParser, VenueRules};
 
 use std::time::Duration;
 

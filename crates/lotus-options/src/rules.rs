@@ -14,6 +14,17 @@ pub struct VenueRules {
     pub market: MarketOptions,
     /// What protects the members.
     pub protection: ProtectionOptions,
+    /// When closed days expire.
+    pub retention: RetentionPolicy,
+}
+
+/// When closed days expire. By default none does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RetentionPolicy {
+    /// The closed days that stay in the data directories, or `None` for all.
+    pub retained_day_count: Option<u32>,
+    /// Whether a day may expire although fewer than two replicas have an archive directory.
+    pub discards_unarchived_days: bool,
 }
 
 /// The trading rules and the schedule.

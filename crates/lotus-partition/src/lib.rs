@@ -8,7 +8,8 @@
 //! └─ state         one_for_all: everything that is a function of the log
 //!    ├─ sequencer      admits requests and proposes batches (leader only)
 //!    ├─ applier        applies committed entries and delivers reports
-//!    └─ retention      archives and removes closed days
+//!    ├─ retention      archives and removes closed days
+//!    └─ expiry         logs the retention boundary
 //! ```
 //!
 //! Reports and feed messages are numbered across instruments, so a crash of any `state` process
@@ -50,7 +51,7 @@ pub use applier::unconfirmed::{UnconfirmedChoice, UnconfirmedRequest, Unconfirme
 pub use history::{
     ArchivedReplay, BreakSearch, OpenOrder, OrderQuery, TraceQuery, TraceSearch, TradeState,
 };
-pub use history::{History, HistoryError, RetentionOptions, TradePage, TradeQuery, TradeSide};
+pub use history::{History, HistoryError, TradePage, TradeQuery, TradeSide};
 pub use hosted::{PartitionHost, Partitions};
 pub use inspection::Depth;
 pub use market_control::{Interruption, MarketError, MarketRequest, MarketStatus};
@@ -70,7 +71,7 @@ use lotus_runtime::{
 };
 use lotus_transport::{GroupId, Peers};
 use lotus_types::PartitionId;
-use retention::Retention;
+use retention::{Retention, RetentionCoordinator};
 use sequencer::Sequencer;
 use std::cell::Cell;
 use std::rc::Rc;
@@ -102,8 +103,8 @@ pub struct PartitionOptions {
     pub is_reference_current: ReferenceCheck,
     /// Returns whether the node has a newer register of the trading days than a ledger.
     pub has_newer_days: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
-    /// What happens to the journal of closed days.
-    pub retention: RetentionOptions,
+    /// Each replica copies each closed day into a subdirectory of this one. No other cluster may use it.
+    pub archive_directory: Option<std::path::PathBuf>,
     /// Where market data and drop copies leave the scheduler thread.
     pub feed_queue: Rc<FeedQueue>,
 }
@@ -130,7 +131,8 @@ pub struct Partition {
     is_reference_current: ReferenceCheck,
     has_newer_days: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
     retention: Address<Retention>,
-    retention_options: RetentionOptions,
+    retention_coordinator: Address<RetentionCoordinator>,
+    archive_directory: Option<std::path::PathBuf>,
     hash_seed: u64,
     trade_count: Counter,
     /// The command on which a book failed last, until a rebuild gets past it.
@@ -178,7 +180,11 @@ impl Partition {
                 format!("retention-{id}"),
                 ProcessOptions::with_class(Class::Background),
             ),
-            retention_options: options.retention,
+            retention_coordinator: system.create_address(
+                format!("expiry-{id}"),
+                ProcessOptions::with_class(Class::Background),
+            ),
+            archive_directory: options.archive_directory,
             hash_seed: system.generate_random(),
             last_failure: Cell::new(None),
         });
@@ -194,6 +200,10 @@ impl Partition {
         let shared = partition.clone();
         supervisor.start_child(&partition.retention, Restart::Permanent, move || {
             Retention::new(shared.clone())
+        });
+        let shared = partition.clone();
+        supervisor.start_child(&partition.retention_coordinator, Restart::Permanent, move || {
+            RetentionCoordinator::new(shared.clone())
         });
         partition
     }
@@ -211,7 +221,7 @@ impl Partition {
             feed_number,
             is_generation_current: self.is_generation_current(),
             replica,
-            retention: self.retention.call(|process, _| process.status.clone()).unwrap_or_default(),
+            retention: self.get_retention_status(),
         }
     }
 

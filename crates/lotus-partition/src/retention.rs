@@ -1,15 +1,20 @@
 //! The process that runs the work for a replica's closed days, in paced background jobs.
 
+mod boundary;
+mod coordinator;
+
+pub(super) use coordinator::RetentionCoordinator;
+
 use super::Partition;
-use crate::history::{ClosedDays, HistoryError, PeriodEnd, list_period_ends};
+use crate::history::{ClosedDays, HistoryError, RetentionGoal, list_period_ends};
 use crate::journal_copy::{COPY_STEP_INTERVAL, CopyName};
 use crate::status::RetentionStatus;
+use lotus_frames::RetentionReport;
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The delay after a failure that an operator must correct.
 const ERROR_DELAY: Duration = Duration::from_secs(2);
 /// A step in the archive directory that takes this long is reported as a failure.
@@ -26,8 +31,12 @@ pub(super) struct Retention {
     days: Option<ClosedDays>,
     job: Option<Job<(ClosedDays, Result<(), HistoryError>)>>,
     has_timed_out: bool,
-    /// The last [missed expiry](lotus_replication::Group::find_missed_expiry) that caused work.
-    handled_expiry: Option<u64>,
+    /// Whether it waits for `ERROR_DELAY` to pass.
+    is_delayed: bool,
+    /// The last goal for which the work has ended without an error.
+    reached_goal: Option<RetentionGoal>,
+    /// See [`RetentionReport::verified_index`].
+    verified_index: u64,
     /// The number of entries that awaited a backfill at the start of the work, if any did, and when
     /// that number was first seen.
     backfill_progress: Option<(u64, Time)>,
@@ -41,7 +50,9 @@ impl Retention {
             days: None,
             job: None,
             has_timed_out: false,
-            handled_expiry: None,
+            is_delayed: false,
+            reached_goal: None,
+            verified_index: 0,
             backfill_progress: None,
         }
     }
@@ -69,55 +80,55 @@ impl Retention {
             && self.backfill_progress.is_some_and(|(_, time)| now < time + BACKFILL_TIMEOUT)
     }
 
-    /// Returns the work for the closed days, if one is unfinished and the archive holds them all.
-    fn find_work(&mut self) -> Option<ClosedDays> {
+    /// Starts the work for `goal`, which must be that of the present ledger, unless it is busy.
+    fn start_work(&mut self, goal: &RetentionGoal, context: &mut Context<Self>) {
         let partition = &self.partition;
-        // A peer's expiry shows that the current period has closed, which a full disk cannot store.
-        let missed_expiry = partition
-            .group
-            .find_missed_expiry()
-            .filter(|index| Some(*index) != self.handled_expiry);
-        let boundaries = partition.access_ledger(|ledger| {
-            let day = &ledger.trading_day;
-            let count = day.boundaries.len() + day.journal_cuts.len();
-            let has_work = count > self.status.finished_day_count || missed_expiry.is_some();
-            (has_work && !partition.is_generation_due(ledger)).then(|| {
-                let mut ends = list_period_ends(ledger);
-                let open_end = missed_expiry.and_then(|_| partition.find_open_end(&ends));
-                ends.extend(
-                    open_end.map(|index| PeriodEnd::create_open(index, day.get_day_number())),
-                );
-                ends
-            })
-        })??;
-        if partition.group.get_archived_index() < boundaries.last()?.index {
-            partition.group.request_archiving();
-            return None;
+        if self.job.is_some()
+            || self.days.is_some()
+            || self.is_delayed
+            || self.reached_goal.as_ref() == Some(goal)
+        {
+            return;
         }
-        let (history, options) =
-            (partition.capture_history()?, partition.retention_options.clone());
-        self.handled_expiry = missed_expiry.or(self.handled_expiry);
-        let mut days = ClosedDays::new(
-            history,
-            boundaries,
-            partition.get_copy_name(),
-            options,
-            partition.options,
-        );
-        days.lost_gaps = partition.group.list_lost_gaps();
+        let Some(ends) = partition.access_ledger(list_period_ends) else {
+            return;
+        };
+        if ends.last().is_some_and(|end| partition.group.get_archived_index() < end.index) {
+            return partition.group.request_archiving();
+        } else if ends.is_empty() && goal.peer_first_index.is_none() {
+            return;
+        }
+        let Some(history) = partition.capture_history() else { return };
+        let (name, directory) = (partition.get_copy_name(), partition.archive_directory.clone());
+        let mut days =
+            ClosedDays::new(history, ends, name, directory, goal.clone(), partition.options);
+        // Only the copies that await their expiry stay verified.
+        let is_verified = |reached: RetentionGoal| {
+            goal.peer_first_index.is_none() && reached.lost_gaps == goal.lost_gaps
+        };
+        let is_still_verified = self.reached_goal.take().is_some_and(is_verified);
+        self.verified_index =
+            if is_still_verified { self.verified_index.min(goal.due_boundary) } else { 0 };
+        days.verified_index = self.verified_index;
+        self.days = Some(days);
         self.update_backfill_progress();
-        Some(days)
+        context.set_timer(context.get_time());
     }
 }
 
 impl Partition {
-    /// Returns the index of the newest archived snapshot after `ends` and the first index.
-    fn find_open_end(&self, ends: &[PeriodEnd]) -> Option<u64> {
-        let archive = self.group.get_archive();
-        let start_index =
-            ends.last().map_or(1, |end| end.index).max(archive.get_coverage().first_index);
-        let mut snapshots = archive.list_snapshots().into_iter();
-        snapshots.rfind(|&index| index > start_index && archive.contains_entry(index))
+    /// Records what the replica at `node` has reported.
+    pub fn handle_retention_report(&self, node: lotus_types::NodeId, report: RetentionReport) {
+        let _ = self.retention_coordinator.call(|process, _| process.reports.insert(node, report));
+    }
+
+    pub(crate) fn get_retention_status(&self) -> RetentionStatus {
+        let mut status =
+            self.retention.call(|process, _| process.status.clone()).unwrap_or_default();
+        status.error = status.error.or_else(|| {
+            self.retention_coordinator.call(|process, _| process.error.clone()).ok()?
+        });
+        status
     }
 
     pub(crate) fn get_copy_name(&self) -> CopyName {
@@ -132,17 +143,13 @@ impl Partition {
 impl Process for Retention {
     type Message = Infallible;
 
-    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
-        self.handle_timer(context)
-    }
-
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         if self.job.is_some() {
             self.has_timed_out = true;
             self.report_error(format!(
                 "the archive directory has not responded for {EXPORT_TIMEOUT:?}"
             ));
-        } else if let Some(mut days) = self.days.take().or_else(|| self.find_work())
+        } else if let Some(mut days) = self.days.take()
             && let Some(queue) = days.get_next_queue()
         {
             self.job =
@@ -150,14 +157,11 @@ impl Process for Retention {
                     let result = days.run_step();
                     (days, result)
                 }));
-            if queue == JobQueue::Export
-                && self.partition.retention_options.archive_directory.is_some()
-            {
+            if queue == JobQueue::Export && self.partition.archive_directory.is_some() {
                 context.set_timer(context.get_time() + EXPORT_TIMEOUT);
             }
-        } else {
-            context.set_timer(context.get_time() + POLL_INTERVAL);
         }
+        self.is_delayed = false;
         Ok(())
     }
 
@@ -169,22 +173,28 @@ impl Process for Retention {
         if std::mem::take(&mut self.has_timed_out) {
             self.status.error = None;
         }
-        if days.finished_count > self.status.finished_day_count {
+        self.verified_index = days.verified_index;
+        // A day that awaits its expiry is not finished.
+        if days.finished_count > self.status.finished_day_count
+            && days.verified_index <= days.goal.boundary
+        {
             self.status = RetentionStatus { finished_day_count: days.finished_count, error: None };
         }
         let delay = match result {
+            Ok(()) if days.get_next_queue().is_none() => {
+                (self.reached_goal, self.status.error) = (Some(days.goal), None);
+                return Ok(());
+            }
             Ok(()) => {
                 self.days = Some(days);
-                // A node with a full disk commits nothing that a faster copy could delay.
-                let is_urgent = self.partition.group.find_missed_expiry().is_some();
-                COPY_STEP_INTERVAL * if is_urgent { 1 } else { CONCURRENT_COPY_COUNT }
+                COPY_STEP_INTERVAL * CONCURRENT_COPY_COUNT
             }
             Err(error) if days.is_fatal(&error) => return Err(self.partition.stop_node(&error)),
             Err(error) => {
                 if !self.awaits_backfill(&error, context.get_time()) {
                     self.report_error(error.to_string());
                 }
-                self.handled_expiry = None;
+                self.is_delayed = true;
                 ERROR_DELAY
             }
         };

@@ -62,6 +62,7 @@ impl PartitionState {
     /// Returns `None` while the archive lags too far.
     pub fn capture_history(&self, partition: &Partition) -> Option<History> {
         Some(History {
+            retention_boundary: self.ledger.retention_boundary,
             log: LogView::try_capture(&partition.group, self.ledger.applied_index)?,
             amendments: self.ledger.get_amendments(),
             hash_seed: partition.hash_seed,

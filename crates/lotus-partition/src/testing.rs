@@ -125,7 +125,12 @@ impl TestLog {
     pub fn get_history(&self) -> History {
         let last_index = self.archive.get_last_position().index;
         let log = LogView::new(self.archive.clone(), last_index, Vec::new());
-        History { log, amendments: self.amendments.clone(), hash_seed: 1 }
+        History {
+            log,
+            amendments: self.amendments.clone(),
+            hash_seed: 1,
+            retention_boundary: u64::MAX,
+        }
     }
 
     pub fn apply_entries(&self, sink: &mut impl OutputSink) -> Replay {

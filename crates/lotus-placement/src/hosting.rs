@@ -184,8 +184,7 @@ impl Hosting {
             layout.iterate_retiring_nodes(group.get_id()).next().is_some() && {
                 let GroupStatus { is_serving, readiness, history, .. } = group.get_status();
                 // A replica that has not caught up does not know its gaps yet.
-                !(is_serving || readiness == Readiness::Ready)
-                    || history.missing_entry_count + history.unconfirmed_entry_count > 0
+                !(is_serving || readiness == Readiness::Ready) || history.missing_entry_count > 0
             }
         };
         let groups = self.groups.values().map(|hosted| &hosted.group);

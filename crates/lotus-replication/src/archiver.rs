@@ -144,7 +144,7 @@ impl Archiver {
             ArchiveUpdate::SetFirstIndex(_)
             | ArchiveUpdate::DiscardSnapshots(_)
             | ArchiveUpdate::QuarantineEntries(_)
-            | ArchiveUpdate::SetExpiredGaps(..)
+            | ArchiveUpdate::SetLostGaps(_)
             | ArchiveUpdate::SetLossRecords(_)
             | ArchiveUpdate::Barrier => 0,
         };
@@ -242,9 +242,7 @@ impl Archiver {
                 consensus.set_loss_records(self.archive.list_loss_records());
             }
             self.maintenance.handle_coverage(now, &coverage);
-            if !coverage.gaps.is_empty() {
-                consensus.set_snapshots(self.archive.list_snapshots());
-            }
+            consensus.set_snapshots(self.archive.list_snapshots());
             consensus.set_coverage(coverage);
         }
     }

@@ -88,8 +88,7 @@ pub(super) enum ArchiveUpdate {
     /// Discards the snapshots beyond both this commit index and the last archived entry.
     DiscardSnapshots(u64),
     SetFirstIndex(u64),
-    /// The expired and the lost gaps.
-    SetExpiredGaps(Vec<RangeInclusive<u64>>, Vec<RangeInclusive<u64>>),
+    SetLostGaps(Vec<RangeInclusive<u64>>),
     SetLossRecords(Vec<lotus_journal::LossRecord>),
     /// Changes nothing. Like every update, it ends after all earlier ones.
     Barrier,
@@ -235,8 +234,7 @@ pub(super) fn apply_update(archive: &Archive, update: &ArchiveUpdate) -> Result<
         ArchiveUpdate::Barrier => Ok(()),
         ArchiveUpdate::SetFirstIndex(index) => Ok(archive.set_first_index(*index)?),
         ArchiveUpdate::SetLossRecords(records) => Ok(archive.write_loss_records(records)?),
-        ArchiveUpdate::SetExpiredGaps(gaps, lost_gaps) => {
-            archive.set_expired_gaps(gaps.clone());
+        ArchiveUpdate::SetLostGaps(lost_gaps) => {
             archive.set_lost_gaps(lost_gaps.clone());
             Ok(())
         }

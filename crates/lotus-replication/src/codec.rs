@@ -176,8 +176,8 @@ fn has_valid_counters(message: &Message) -> bool {
         | Message::RestartToken(_)
         | Message::RestartTokenHeld(_)
         | Message::RestartTokenShares { .. }
-        | Message::FirstIndexRequest
-        | Message::FirstIndex(_)
+        | Message::RetentionBoundaryRequest
+        | Message::RetentionBoundary { .. }
         | Message::ReadPending { .. }
         | Message::Behind { .. } => true,
     }

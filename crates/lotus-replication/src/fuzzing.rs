@@ -79,6 +79,8 @@ pub fn create_replica_frames() -> Vec<Vec<u8>> {
         Message::Resync,
         Message::ReadinessRequest,
         Message::Forced { index: 8, term: 3 },
+        Message::RetentionBoundaryRequest,
+        Message::RetentionBoundary { index: 8, term: 3 },
         Message::ReserveTerm { term: 4 },
         Message::TermReserved { term: 4 },
         Message::Committed(last),
@@ -108,6 +110,7 @@ pub fn create_replica_frames() -> Vec<Vec<u8>> {
             nonce: 5,
             term: 3,
             first_index: 1,
+            retention_boundary: Some(1),
             archived_index: 9,
             terms: Some(lotus_journal::TermTable {
                 first_index: 1,

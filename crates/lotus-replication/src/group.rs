@@ -230,14 +230,16 @@ impl Group {
         self.get_consensus().get_log().archived_index
     }
 
-    /// Returns the index up to which a peer has removed its history, if a full disk keeps this
-    /// replica from committing that index.
-    pub fn find_missed_expiry(&self) -> Option<u64> {
-        self.get_consensus().find_missed_expiry()
+    /// Declares that the committed entries have expired the history before `index`. No replica then
+    /// fetches or awaits it. Until the first call, peers conclude nothing from what this archive has removed.
+    pub fn set_retention_boundary(&self, index: u64) {
+        if self.get_consensus().get_retention_boundary() < Some(index) {
+            self.state.consensus.borrow_mut().set_retention_boundary(index);
+        }
     }
 
     /// Returns the gaps of the archive that every other replica, running or retiring, has answered
-    /// that it has too. They still count as missing, and are still requested.
+    /// that it has too. They are still requested.
     pub fn list_lost_gaps(&self) -> Vec<std::ops::RangeInclusive<u64>> {
         self.get_consensus().list_lost_gaps()
     }

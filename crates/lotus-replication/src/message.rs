@@ -82,9 +82,12 @@ pub(super) enum Message {
         shares: TokenShares,
     },
     /// The sender's disk is full, so it cannot learn from the log what has expired.
-    FirstIndexRequest,
-    /// The first index that the sender retains.
-    FirstIndex(u64),
+    RetentionBoundaryRequest,
+    /// The sender's retention boundary, and the term of its last committed entry.
+    RetentionBoundary {
+        index: u64,
+        term: u64,
+    },
     /// The sender is still reading the answer to the request with `nonce`.
     ReadPending {
         nonce: u64,
@@ -100,8 +103,10 @@ pub(super) struct ChunkHeader {
     pub term: u64,
     /// The source's last committed position, which identifies its history.
     pub commit: LogPosition,
-    /// The first index that the sender retains, or the end of the expired gap that was requested.
+    /// The first index that the sender retains.
     pub first_index: u64,
+    /// The entries before it have expired. It is `None` until the sender's application has reported it.
+    pub retention_boundary: Option<u64>,
     /// The last index of the sender's archive.
     pub archived_index: u64,
     /// See [`Chunk::terms`](super::chunk::Chunk::terms).

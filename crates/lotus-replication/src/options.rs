@@ -40,8 +40,8 @@ pub struct ReplicaOptions {
     pub scrub_step_interval: Duration,
     /// The time before each pass of the scrubber over the archive.
     pub scrub_pause: Duration,
-    /// Whether entries that one peer has removed are removed here too. It is always set for the
-    /// control group, whose snapshots replace its history.
+    /// Whether the first index of every replica counts as a [retention boundary](crate::Group::set_retention_boundary).
+    /// It is always set for the control group, whose snapshots replace its history.
     pub adopts_peer_expiry: bool,
     /// The recent terms of each group whose first entries the node remembers. With 0, a forced
     /// recovery keeps all requests of a deposed leader, as it does if no other node has survived.

@@ -80,9 +80,6 @@ pub struct HistoryStatus {
     /// The retained entries that no replica holds.
     #[serde(default)]
     pub lost_entry_count: u64,
-    /// The retained entries that count as expired, although an unreachable retiring replica may hold them.
-    #[serde(default)]
-    pub unconfirmed_entry_count: u64,
     /// The node from which it is fetching them.
     pub backfill_source: Option<NodeId>,
     /// Whether it recovered as a voter with a gap that is still open, unless every other voter has

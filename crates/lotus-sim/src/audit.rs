@@ -60,6 +60,9 @@ impl Simulation {
             {
                 return Err(format!("the archive has {name} after {previous_name}").into());
             }
+            if copies.len() < 2 && self.plan.cluster_id == lotus_journal::ClusterId([1; 16]) {
+                return Err(format!("{name} has expired with one archived copy").into());
+            }
             let copies = copies.into_iter().map(|(node, store)| store.map(|store| (node, store)));
             let day = ClusterJournals::new(copies.collect::<Result<Vec<_>, _>>()?);
             if day.get_start_index(partition) != indexes.start {

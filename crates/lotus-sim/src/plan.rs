@@ -10,8 +10,7 @@ use lotus_client::{Credentials, OrderLifetime, SessionOptions, SubscriberOptions
 use lotus_config::Settings;
 use lotus_journal::{ClusterId, Durability, GroupId, Identity, StoreOptions};
 use lotus_node::NodeOptions;
-use lotus_options::{MarketOptions, ProtectionOptions, VenueOptions, VenueRules};
-use lotus_partition::RetentionOptions;
+use lotus_options::{MarketOptions, ProtectionOptions, RetentionPolicy, VenueOptions, VenueRules};
 use lotus_placement::ControlOptions;
 use lotus_replication::ReplicaOptions;
 use lotus_transport::{ClusterOptions, DetectorOptions, Placement, PlacementNode};
@@ -69,7 +68,9 @@ pub(crate) struct Plan {
     pub cluster_id: ClusterId,
     /// Further logins of the probing firm, which never connect.
     pub idle_login_count: usize,
-    pub retention: RetentionOptions,
+    /// Whether the nodes that start from now on copy closed days.
+    pub has_archive_directory: bool,
+    pub retention: RetentionPolicy,
     /// Whether members use order options and an operator interrupts trading.
     pub has_market_features: bool,
     /// Whether native members give orders and replaces the ids of their earlier orders.
@@ -126,7 +127,8 @@ impl Plan {
             edited_nodes: Vec::new(),
             cluster_id: ClusterId([1; 16]),
             idle_login_count: 0,
-            retention: RetentionOptions::default(),
+            has_archive_directory: false,
+            retention: RetentionPolicy::default(),
             has_market_features: false,
             reuses_order_ids: false,
             fix_garble_percent: None,
@@ -270,7 +272,7 @@ impl Plan {
             replica: self.replica,
             venue: self.venue,
             rules_parser: self.create_rules_parser(),
-            retention: self.retention.clone(),
+            archive_directory: self.has_archive_directory.then(|| ARCHIVE_DIRECTORY.into()),
             address_book: AddressBook {
                 configured_nodes: (0..node_count)
                     .filter_map(|node| parse_description(&self.describe_node(node)))

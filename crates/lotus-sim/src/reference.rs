@@ -22,7 +22,11 @@ pub(crate) const EDITED_SYMBOL: Symbol = Symbol(*b"EDITED\0\0");
 
 impl Plan {
     pub fn create_rules_parser(&self) -> Rc<RulesParser> {
-        let rules = VenueRules { market: self.market.clone(), protection: self.protection };
+        let rules = VenueRules {
+            market: self.market.clone(),
+            protection: self.protection,
+            retention: self.retention,
+        };
         let edited_rules = self.edited_rules.clone();
         let mut rescheduled_rules = rules.clone();
         rescheduled_rules.market.calendar = self.other_calendar.clone();

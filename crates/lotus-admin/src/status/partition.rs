@@ -55,8 +55,6 @@ pub struct ReplicaSummary {
     pub missing_entry_count: u64,
     /// Older entries of the retained history that no replica holds.
     pub lost_entry_count: u64,
-    /// Older entries of the retained history that only an unreachable retiring replica may hold.
-    pub unconfirmed_entry_count: u64,
     /// The nodes that its recovery or election waits for.
     pub waiting_for: Vec<u16>,
     /// Whether its recovery waits for something that an operator can override.
@@ -191,9 +189,6 @@ impl PartitionSummary {
             if replica.lost_entry_count > 0 {
                 text += &format!(" ({} older entries lost)", replica.lost_entry_count);
             }
-            if let count @ 1.. = replica.unconfirmed_entry_count {
-                text += &format!(" ({count} older entries await a retiring replica)");
-            }
             if !waiting_for.is_empty() {
                 text += &format!(" (waiting for nodes {waiting_for:?})");
             }
@@ -312,8 +307,6 @@ pub(super) fn summarize_group(
         lag: view.map(|view| commit_index.saturating_sub(view.replica.durable_index)),
         missing_entry_count: view.map_or(0, |view| view.replica.history.missing_entry_count),
         lost_entry_count: view.map_or(0, |view| view.replica.history.lost_entry_count),
-        unconfirmed_entry_count: view
-            .map_or(0, |view| view.replica.history.unconfirmed_entry_count),
         waiting_for: view.map_or(Vec::new(), |view| {
             view.replica.waiting_for.iter().map(|node| node.0).collect()
         }),
@@ -365,7 +358,6 @@ mod tests {
             lag: None,
             missing_entry_count: 0,
             lost_entry_count: 0,
-            unconfirmed_entry_count: 0,
             waiting_for: Vec::new(),
             can_force_recovery: false,
         };

@@ -1,7 +1,6 @@
 //! Reads one channel over SoupBinTCP, from whichever node can serve it.
 
 use super::{StreamEvent, StreamPosition};
-use crate::expiry_search::ExpirySearch;
 use crate::machine::{CommandQueue, MILLISECOND, convert_to_ns};
 use crate::retry::{Backoff, Timeout};
 use crate::{Command, ConnectionId, Credentials, StateMachine, TlsOptions};
@@ -86,7 +85,6 @@ pub struct SoupReceiver {
     options: SoupOptions,
     next_position: StreamPosition,
     has_started: bool,
-    expiry_search: Option<ExpirySearch<SocketAddr, StreamPosition>>,
     phase: Phase,
     address_index: usize,
     backoff: Backoff,
@@ -105,7 +103,6 @@ impl SoupReceiver {
             options,
             next_position: start,
             has_started: false,
-            expiry_search: None,
             phase: Phase::WaitingUntil(0),
             backoff: Backoff::default(),
             random: SeedableRng::seed_from_u64(seed),
@@ -191,7 +188,6 @@ impl SoupReceiver {
             phase: Phase::Connected(link),
             next_position,
             has_started,
-            expiry_search,
             options,
             address_index,
             ..
@@ -209,17 +205,8 @@ impl SoupReceiver {
                     return Err(LinkEnd::Refused);
                 }
                 (_, ServerPacket::Debug(text)) if text == EXPIRED_TEXT.as_bytes() => {
-                    if ExpirySearch::record_expiry(
-                        expiry_search,
-                        *next_position,
-                        address,
-                        &options.addresses,
-                        now,
-                    ) {
-                        events.push(StreamEvent::Expired(*next_position));
-                        return Err(LinkEnd::Refused);
-                    }
-                    return Err(LinkEnd::Failed);
+                    events.push(StreamEvent::Expired(*next_position));
+                    return Err(LinkEnd::Refused);
                 }
                 (_, ServerPacket::Debug(text)) => match parse_addresses(text) {
                     Some(listed) => adopt_addresses(&mut options.addresses, address_index, listed),

@@ -6,7 +6,6 @@
 
 use super::link::CopyHeader;
 use super::{FeedAnomaly, Snapshot, Start, SubscriberEvent, Subscription};
-use crate::expiry_search::ExpirySearch;
 use crate::{InstrumentSnapshot, RestingOrder};
 use lotus_protocol::{ClientMessage, DAY_START_NUMBER, ServerMessage};
 use lotus_types::{DropCopy, PartitionId};
@@ -43,7 +42,6 @@ pub(super) struct Channel {
     pub link_indexes: Vec<usize>,
     /// Replicas that have failed the channel since it last made progress.
     pub failed_link_indexes: Vec<usize>,
-    pub expiry_search: Option<ExpirySearch<usize, Option<Start>>>,
     /// What remains to be delivered. Its start is `Start::Number` once the stream has begun.
     pub subscription: Option<Subscription>,
     pub assignment: Option<Assignment>,
@@ -55,7 +53,6 @@ impl Channel {
             partition,
             link_indexes: Vec::new(),
             failed_link_indexes: Vec::new(),
-            expiry_search: None,
             subscription: None,
             assignment: None,
         }
@@ -63,18 +60,6 @@ impl Channel {
 
     pub fn assign(&mut self, link_index: usize) {
         self.assignment = Some(Assignment { link_index, ..Assignment::default() });
-    }
-
-    /// Records that the next message has expired at `link_index`. Returns whether the search is over.
-    pub fn record_expiry(&mut self, link_index: usize, now: u64) -> bool {
-        let start = self.subscription.map(|subscription| subscription.start);
-        ExpirySearch::record_expiry(
-            &mut self.expiry_search,
-            start,
-            link_index,
-            &self.link_indexes,
-            now,
-        )
     }
 
     pub fn get_link_index(&self) -> Option<usize> {

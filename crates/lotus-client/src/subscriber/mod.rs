@@ -110,7 +110,6 @@ impl SubscriberState {
         }
         self.release_channel(index);
         self.channels[index].subscription = Some(subscription);
-        self.channels[index].expiry_search = None;
         self.assign_channel(now, index);
         Ok(())
     }
@@ -289,16 +288,13 @@ impl SubscriberState {
         if channel.get_link_index() == Some(link_index) {
             if let ServerMessage::SubscribeRejected { reason, .. } = message {
                 match reason {
-                    // Each node applies its own retention.
-                    SubscribeRejectReason::Expired if channel.record_expiry(link_index, now) => {
+                    SubscribeRejectReason::Expired => {
                         return Err(DisconnectReason::Expired(partition));
                     }
                     SubscribeRejectReason::HistoryLost => {
                         return Err(DisconnectReason::HistoryLost(partition));
                     }
-                    SubscribeRejectReason::Expired
-                    | SubscribeRejectReason::NotHosted
-                    | SubscribeRejectReason::Unavailable => {}
+                    SubscribeRejectReason::NotHosted | SubscribeRejectReason::Unavailable => {}
                 }
             }
             let address = self.links[link_index].address;

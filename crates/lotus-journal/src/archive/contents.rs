@@ -52,9 +52,7 @@ pub(super) struct Contents {
     pub damaged_snapshots: BTreeSet<u64>,
     /// The first indexes of the files that failed a read.
     pub damaged_files: BTreeSet<u64>,
-    /// The gaps that no peer can fill, because retention has removed their entries. Not stored.
-    pub expired_gaps: Vec<RangeInclusive<u64>>,
-    /// The gaps that no peer can fill for another reason. Not stored.
+    /// The gaps that no peer can fill. Not stored.
     pub lost_gaps: Vec<RangeInclusive<u64>>,
     pub loss_records: Vec<LossRecord>,
 }

@@ -30,6 +30,17 @@ impl Archive {
         directory.remove_file(&get_marker_name(old_index))
     }
 
+    /// Durably moves the start of the history back to `first_index`. What has been removed becomes a gap.
+    pub fn lower_first_index(&self, first_index: u64) -> Result<()> {
+        self.prepare_write()?;
+        if first_index >= self.get_coverage().first_index {
+            return Ok(());
+        }
+        self.0.directory.open_file(&get_marker_name(first_index), OpenMode::Create)?;
+        self.0.directory.sync()?;
+        self.revoke_first_index_after(first_index)
+    }
+
     /// Durably undoes each [`set_first_index`](Self::set_first_index) beyond `last_index`. The
     /// entries that have been removed become a gap.
     pub(super) fn revoke_first_index_after(&self, last_index: u64) -> Result<()> {
@@ -43,19 +54,12 @@ impl Archive {
         Ok(())
     }
 
-    /// Declares which gaps of the [coverage](Self::get_coverage) have expired on the peers. The
-    /// entries before such a gap stay.
-    pub fn set_expired_gaps(&self, gaps: Vec<RangeInclusive<u64>>) {
-        lock(&self.0.contents).expired_gaps = gaps;
-    }
-
-    /// Declares the gaps that every peer lacks although none has removed them. Replays start after
-    /// them, but they do not count as expired, which would permit a removal without a copy.
+    /// Declares the gaps that every peer lacks. Replays start after them.
     pub fn set_lost_gaps(&self, gaps: Vec<RangeInclusive<u64>>) {
         lock(&self.0.contents).lost_gaps = gaps;
     }
 
-    /// Returns the first index, or the index after the last expired or lost gap. No replay that reaches the
+    /// Returns the first index, or the index after the last lost gap. No replay that reaches the
     /// last entry will ever start before it.
     pub fn find_replayable_start(&self) -> u64 {
         let contents = lock(&self.0.contents);
@@ -63,30 +67,11 @@ impl Archive {
         let mut gaps = contents.get_coverage().gaps;
         // A missing snapshot interrupts no replay, unless the history starts with it.
         gaps.retain(|gap| *gap.start() == first_index || contents.find_file(*gap.end()).is_none());
-        let is_permanent =
-            |gap: &&_| contents.expired_gaps.contains(gap) || contents.lost_gaps.contains(gap);
-        let Some(gap) = gaps.iter().rfind(is_permanent) else {
+        let Some(gap) = gaps.iter().rfind(|gap| contents.lost_gaps.contains(gap)) else {
             return first_index;
         };
         let next_index = gap.end() + 1;
         contents.snapshots.range(next_index..).next().copied().unwrap_or(next_index)
-    }
-
-    /// Returns whether the history at `indexes` cannot be replayed, and no backfill will change that.
-    pub fn is_range_expired(&self, indexes: RangeInclusive<u64>) -> bool {
-        let start_index = self.find_consecutive_start(*indexes.end());
-        let contents = lock(&self.0.contents);
-        let snapshot_index = contents.snapshots.range(start_index - 1..).next();
-        let is_replayable = start_index == 1
-            || (start_index <= *indexes.start()
-                && snapshot_index.is_some_and(|index| index <= indexes.start()));
-        let mut gaps = contents.get_coverage().gaps;
-        gaps.retain(|gap| gap.start() <= indexes.end());
-        // The last condition fails if a gap was filled between the two uses of the lock.
-        !is_replayable
-            && gaps.iter().all(|gap| contents.expired_gaps.contains(gap))
-            && (start_index == contents.expired_index + 1
-                || contents.find_file(start_index - 1).is_none())
     }
 
     /// Removes one file that lies before the first index, and returns whether there was one.

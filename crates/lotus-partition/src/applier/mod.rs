@@ -178,17 +178,12 @@ impl Applier {
         self.skip_votes.handle_vote(voter, position, &self.partition);
     }
 
-    /// Handles a leader's query for reports that it has removed, or a replica's answer.
+    /// Handles a leader's query for reports, or a replica's answer.
     pub fn handle_peer_replay(&mut self, node: NodeId, message: lotus_frames::PeerReplay) {
         let ledger =
             if let Phase::Running(state) = &self.phase { Some(&state.ledger) } else { None };
         self.replays.handle_peer_message(node, message, ledger, &self.partition);
         self.partition.applier.wake();
-    }
-
-    /// Records that the replica at `node` can replay nothing before `start_index`.
-    pub fn handle_replayable_start(&mut self, node: NodeId, start_index: u64) {
-        self.replays.sources.record_start(node, start_index, self.partition.system.get_time());
     }
 
     fn queue_replay(&mut self, query: ReplayQuery) {
@@ -473,9 +468,8 @@ impl Applier {
 impl Process for Applier {
     type Message = std::convert::Infallible;
 
-    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+    fn handle_start(&mut self, _: &mut Context<Self>) -> Outcome {
         self.start_rebuild();
-        context.set_timer(self.replays.sources.poll(&self.partition));
         Ok(())
     }
 
@@ -489,7 +483,6 @@ impl Process for Applier {
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = context.get_time();
-        context.set_timer(self.replays.sources.poll(&self.partition));
         match self.phase {
             Phase::AwaitingHistory(time) if now < time => context.set_timer(time),
             Phase::AwaitingHistory(_) => self.start_rebuild(),

@@ -35,19 +35,20 @@ fn run_retention(log: &TestLog, node: u16, complete_log: &TestLog) -> Result<(),
     finish_days(create_closed_days(log, node, complete_log))
 }
 
+/// Every closed day has expired.
 fn create_closed_days(log: &TestLog, node: u16, complete_log: &TestLog) -> ClosedDays {
     let history = complete_log.get_history();
     let mut replay = load_latest_state(&history.log, 1, |_| true).unwrap();
     replay.ledger.set_amendments(&history.amendments).unwrap();
     apply_log(&mut replay, &history.log, &mut (), |_, _| Ok(true)).unwrap();
+    let ends = list_period_ends(&replay.ledger);
+    let goal = RetentionGoal { boundary: find_due_boundary(&ends, 0), ..RetentionGoal::default() };
     ClosedDays::new(
         log.get_history(),
-        list_period_ends(&replay.ledger),
+        ends,
         CopyName { partition: PartitionId(0), partition_count: 1, node },
-        RetentionOptions {
-            archive_directory: Some(ARCHIVE_DIRECTORY.into()),
-            retained_day_count: Some(0),
-        },
+        Some(ARCHIVE_DIRECTORY.into()),
+        goal,
         Default::default(),
     )
 }
@@ -263,8 +264,9 @@ fn supersedes_only_the_discarded_pieces_of_an_incomplete_day() {
     replica.archive.write_snapshot(index, &snapshot).unwrap();
     end_day(&mut discarded, 1);
     replica.archive.append(&discarded.archive.read(index, usize::MAX).unwrap()).unwrap();
-    replica.archive.set_expired_gaps(replica.archive.get_coverage().gaps);
-    run_retention(&replica, 1, &discarded).unwrap();
+    let mut days = create_closed_days(&replica, 1, &discarded);
+    days.goal.lost_gaps = replica.archive.get_coverage().gaps;
+    finish_days(days).unwrap();
 
     end_day(&mut log, 1);
     run_retention(&log, 0, &log).unwrap();
@@ -343,7 +345,7 @@ fn starts_no_copy_of_a_day_with_a_gap() {
 fn copies_every_held_entry_before_it_removes_a_day_with_a_lost_gap() {
     let (log, replica) = create_replica_with_gap(2);
     let mut days = create_closed_days(&replica, 0, &log);
-    days.lost_gaps = replica.archive.get_coverage().gaps;
+    days.goal.lost_gaps = replica.archive.get_coverage().gaps;
 
     finish_days(days).unwrap();
 
@@ -357,18 +359,6 @@ fn copies_every_held_entry_before_it_removes_a_day_with_a_lost_gap() {
 }
 
 #[test]
-fn copies_the_entries_after_a_lost_gap_if_a_peer_has_removed_the_day_first() {
-    let (log, replica) = create_replica_with_gap(2);
-    replica.archive.set_expired_gaps(replica.archive.get_coverage().gaps);
-
-    run_retention(&replica, 0, &log).unwrap();
-
-    let expected = ["day-000002", "incomplete-day-000001", "incomplete-day-000001-from-5"];
-    assert_eq!(list_archived_days(&log), expected);
-    assert_eq!(replica.archive.get_coverage().first_index, 9);
-}
-
-#[test]
 fn copies_the_entries_between_a_lost_gap_and_the_next_snapshot() {
     // The gap is 3..=4, and the days end at 8, 10 and 12.
     let cases = [
@@ -376,9 +366,7 @@ fn copies_the_entries_between_a_lost_gap_and_the_next_snapshot() {
         (Some(9), vec!["incomplete-day-000002-from-9"], vec![5..=8, 8..=9]),
         (None, vec![], vec![5..=8, 8..=10, 10..=12]),
     ];
-    for ((snapshot_index, mut expected_names, expected_ranges), is_expired) in
-        cases.into_iter().flat_map(|case| [(case.clone(), false), (case, true)])
-    {
+    for (snapshot_index, mut expected_names, expected_ranges) in cases {
         let mut log = TestLog::new();
         let replica = log.copy_to_directory("/replica");
         (1..=4).for_each(|quantity| append_order(&mut log, quantity));
@@ -396,10 +384,7 @@ fn copies_the_entries_between_a_lost_gap_and_the_next_snapshot() {
         }
         let create_days = || {
             let mut days = create_closed_days(&replica, 0, &log);
-            match is_expired {
-                true => replica.archive.set_expired_gaps(vec![3..=4]),
-                false => days.lost_gaps = vec![3..=4],
-            }
+            days.goal.lost_gaps = vec![3..=4];
             days
         };
 
@@ -444,7 +429,7 @@ fn copies_the_snapshot_at_the_end_of_a_lost_gap_with_the_entries_after_it() {
         replica.archive.append(&log.archive.read(snapshot_index + 1, usize::MAX).unwrap()).unwrap();
         let create_days = || {
             let mut days = create_closed_days(&replica, 0, &log);
-            days.lost_gaps = vec![3..=snapshot_index];
+            days.goal.lost_gaps = vec![3..=snapshot_index];
             days
         };
 

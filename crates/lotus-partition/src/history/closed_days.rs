@@ -1,5 +1,5 @@
 //! What follows the end of a trading day: a snapshot at its boundary, a copy of its journal in the
-//! archive directory, and the removal of the days that are no longer retained.
+//! archive directory, and the removal of the days before the retention boundary.
 //!
 //! Every step can be repeated, and progress is read from the disk, so a restart loses nothing.
 
@@ -14,15 +14,19 @@ use lotus_runtime::JobQueue;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-/// What happens to the journal of closed trading days. The default keeps it in the data directory.
+/// Everything on which the work for a replica's closed days depends.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct RetentionOptions {
-    /// Each replica copies each closed day into a subdirectory of this one. No other cluster may
-    /// use it.
-    pub archive_directory: Option<PathBuf>,
-    /// The closed days that stay in the data directory, or `None` for all. With an
-    /// `archive_directory`, a day is removed only after it has been copied.
-    pub retained_day_count: Option<u32>,
+pub(crate) struct RetentionGoal {
+    /// The number of closed days and cuts.
+    pub period_count: usize,
+    /// The logged retention boundary.
+    pub boundary: u64,
+    /// The boundary that the settings call for. The copies up to it are read back.
+    pub due_boundary: u64,
+    /// The gaps whose entries no replica of the partition holds.
+    pub lost_gaps: Vec<RangeInclusive<u64>>,
+    /// The index from which a peer retains entries that this replica has removed before they expired.
+    pub peer_first_index: Option<u64>,
 }
 
 /// The end of a day, or of a part of one whose journal was cut.
@@ -31,26 +35,12 @@ pub(crate) struct PeriodEnd {
     day_number: u32,
     /// From 1, or `None` for a whole day.
     part_number: Option<u32>,
-    /// Whether the period continues, up to an end that this replica has not received.
-    is_open: bool,
     /// Whether it counts toward `retained_day_count`.
     pub(super) is_counted: bool,
 }
 
 impl PeriodEnd {
-    /// Ends the received part of the current period at the snapshot `index`.
-    pub fn create_open(index: u64, day_number: u32) -> Self {
-        Self { index, day_number, part_number: None, is_open: true, is_counted: true }
-    }
-
     fn format_name(&self) -> String {
-        if self.is_open {
-            return format!(
-                "{INCOMPLETE_PREFIX}{}-to-{}",
-                format_day_name(self.day_number),
-                self.index
-            );
-        }
         let suffix = self.part_number.map(|number| format!("-part-{number:06}"));
         format_day_name(self.day_number) + &suffix.unwrap_or_default()
     }
@@ -72,10 +62,22 @@ pub(crate) fn list_period_ends(ledger: &Ledger) -> Vec<PeriodEnd> {
                 true => !ledger.days.has_missed_day(day_number),
                 false => uncounted_cuts().all(|cut| cut.1 != index),
             };
-            periods.push(PeriodEnd { index, day_number, part_number, is_open: false, is_counted });
+            periods.push(PeriodEnd { index, day_number, part_number, is_counted });
         }
     }
     periods
+}
+
+/// Returns the last of `ends` that `retained_day_count` counted periods follow, or 0.
+pub(crate) fn find_due_boundary(ends: &[PeriodEnd], retained_day_count: u32) -> u64 {
+    let mut later_count = 0;
+    for end in ends.iter().rev() {
+        if later_count >= retained_day_count {
+            return end.index;
+        }
+        later_count += u32::from(end.is_counted);
+    }
+    0
 }
 
 /// The entries of one copy.
@@ -146,12 +148,13 @@ pub(crate) struct ClosedDays {
     history: History,
     boundaries: Vec<PeriodEnd>,
     name: CopyName,
-    options: RetentionOptions,
+    archive_directory: Option<PathBuf>,
+    pub goal: RetentionGoal,
     venue_options: VenueOptions,
     /// The number of `boundaries` for which nothing remains to be done.
     pub finished_count: usize,
-    /// The gaps whose entries no replica of the partition holds.
-    pub lost_gaps: Vec<RangeInclusive<u64>>,
+    /// The last end of a period up to `goal.due_boundary` at which the history can start.
+    pub verified_index: u64,
     /// The ranges of the current day whose copies are complete.
     copied_ranges: Vec<RangeInclusive<u64>>,
     /// How far the copy of these indexes has got.
@@ -166,7 +169,8 @@ impl ClosedDays {
         history: History,
         boundaries: Vec<PeriodEnd>,
         name: CopyName,
-        options: RetentionOptions,
+        archive_directory: Option<PathBuf>,
+        goal: RetentionGoal,
         venue_options: VenueOptions,
     ) -> Self {
         let (copy, missing_snapshot) = (None, None);
@@ -174,10 +178,11 @@ impl ClosedDays {
             history,
             boundaries,
             name,
-            options,
+            archive_directory,
+            goal,
             venue_options,
             finished_count: 0,
-            lost_gaps: Vec::new(),
+            verified_index: 0,
             copied_ranges: Vec::new(),
             copy,
             missing_snapshot,
@@ -188,7 +193,8 @@ impl ClosedDays {
     pub fn get_next_queue(&self) -> Option<JobQueue> {
         let queue =
             if self.missing_snapshot.is_some() { JobQueue::Compute } else { JobQueue::Export };
-        (self.finished_count < self.boundaries.len()).then_some(queue)
+        (self.finished_count < self.boundaries.len() || self.goal.peer_first_index.is_some())
+            .then_some(queue)
     }
 
     /// Returns whether `error`, from a step, is a failure of the node's own disk.
@@ -196,7 +202,7 @@ impl ClosedDays {
         let HistoryError::Storage(error @ lotus_journal::Error::Io { path, .. }) = error else {
             return false;
         };
-        let archive_directory = self.options.archive_directory.as_ref();
+        let archive_directory = self.archive_directory.as_ref();
         let concerns_copy = archive_directory
             .is_some_and(|directory| path.starts_with(directory) || directory.starts_with(path));
         !concerns_copy && !error.is_disk_full()
@@ -204,7 +210,9 @@ impl ClosedDays {
 
     pub fn run_step(&mut self) -> Result<(), HistoryError> {
         let archive = self.history.log.archive.clone();
-        if let Some(index) = self.missing_snapshot.take() {
+        if let Some(index) = self.goal.peer_first_index.take() {
+            return Ok(archive.lower_first_index(index)?);
+        } else if let Some(index) = self.missing_snapshot.take() {
             let History { amendments, hash_seed, .. } = &self.history;
             let log = LogView::new(archive.clone(), index, Vec::new());
             write_due_snapshots(&log, amendments, &self.venue_options, *hash_seed)?;
@@ -221,39 +229,28 @@ impl ClosedDays {
         let Some((day, later_days)) = remaining_days.split_first() else { return Ok(()) };
         let period_start = earlier_days.last().map_or(1, |day| day.index);
         let start_index = period_start.max(first_retained_index);
-        let later_count = later_days.iter().filter(|later| later.is_counted).count();
-        let is_expired =
-            self.options.retained_day_count.is_some_and(|count| later_count >= count as usize);
-
-        if day.is_open && !is_expired {
-            self.boundaries.pop();
-            return Ok(());
-        }
-        let (indexes, end_index) = (start_index..=day.index, day.index);
-        let has_expired_gap = archive.is_range_expired(indexes.clone());
-        let has_lost_gap = has_only_lost_gaps(&archive, &indexes, &self.lost_gaps);
-        let is_incomplete = has_expired_gap || has_lost_gap || start_index > period_start;
-        let name_prefix = if is_incomplete && !day.is_open { INCOMPLETE_PREFIX } else { "" };
-        let mut held_ranges = match has_lost_gap || has_expired_gap {
+        let is_expired = day.index <= self.goal.boundary;
+        let is_due = !is_expired && day.index <= self.goal.due_boundary;
+        let indexes = start_index..=day.index;
+        let has_lost_gap = has_only_lost_gaps(&archive, &indexes, &self.goal.lost_gaps);
+        let is_incomplete = has_lost_gap || start_index > period_start;
+        let name_prefix = if is_incomplete { INCOMPLETE_PREFIX } else { "" };
+        let mut held_ranges = match has_lost_gap {
+            // The peers have archived the whole period.
+            false if is_expired && is_incomplete => Vec::new(),
             true => split_at_gaps(&archive, &indexes),
             false => vec![CopyRange { indexes, is_replayable: true, lacks_first_entry: false }],
         };
         // Readers must tell a lost period from one that is not archived yet.
-        if let Some(directory) = &self.options.archive_directory
+        if let Some(directory) = &self.archive_directory
             && has_lost_gap
             && held_ranges.is_empty()
         {
             let path = directory.join(format!("{UNREPLAYABLE_PREFIX}{}", day.format_name()));
             archive.create_copy_marker(&path.join(format_loss_marker(self.name.partition)))?;
         }
-        // The peers have archived such a period, and a single entry is shared with its neighbor.
-        if has_expired_gap && !has_lost_gap {
-            held_ranges.retain(|range| range.indexes.start() < range.indexes.end());
-        }
         held_ranges.retain(|range| !self.copied_ranges.contains(&range.indexes));
-        if let (Some(directory), Some(range)) =
-            (&self.options.archive_directory, held_ranges.first())
-        {
+        if let (Some(directory), Some(range)) = (&self.archive_directory, held_ranges.first()) {
             let (indexes, is_replayable) = (range.indexes.clone(), range.is_replayable);
             let name_prefix = if is_replayable { name_prefix } else { UNREPLAYABLE_PREFIX };
             let suffix =
@@ -271,7 +268,7 @@ impl ClosedDays {
                 indexes: indexes.clone(),
                 needs_snapshot: is_replayable && *indexes.start() > 1,
                 lacks_first_entry: range.lacks_first_entry,
-                needs_check: is_expired,
+                needs_check: (is_expired || is_due) && day.index > self.verified_index,
             };
             let stage = self.copy.take().filter(|(copied_indexes, _)| *copied_indexes == indexes);
             let stage = copy.run_step(stage.map(|(_, stage)| stage).unwrap_or_default())?;
@@ -287,28 +284,26 @@ impl ClosedDays {
         }
         self.copied_ranges.clear();
         if has_lost_gap {
-            tracing::error!(replica = %self.name, day = day.day_number, gaps = ?self.lost_gaps, "a closed day lacks entries that no replica holds");
-        } else if is_incomplete {
-            tracing::warn!(replica = %self.name, day = day.day_number, "the peers removed a day before this replica received all of it");
+            tracing::error!(replica = %self.name, day = day.day_number, gaps = ?self.goal.lost_gaps, "a closed day lacks entries that no replica holds");
         }
-        if archive.is_range_expired(day.index..=day.index)
-            || (has_lost_gap && !can_compute_state(&archive, day.index))
-        {
+        if has_lost_gap && !can_compute_state(&archive, day.index) {
             // The history cannot start here, so the day is removed together with a later one.
             self.finished_count += 1;
             return Ok(());
         }
-        if (is_expired || later_days.is_empty()) && archive.verify_snapshot(day.index).is_err() {
+        if (is_expired || is_due || later_days.is_empty())
+            && archive.verify_snapshot(day.index).is_err()
+        {
             self.missing_snapshot = Some(day.index);
             return Ok(());
         }
         if is_expired {
             tracing::info!(replica = %self.name, day = day.day_number, "removing a closed day");
             archive.set_first_index(day.index)?;
+        } else if is_due {
+            self.verified_index = self.verified_index.max(day.index);
         }
-        if self.boundaries.pop_if(|last| last.is_open && last.index == end_index).is_none() {
-            self.finished_count += 1;
-        }
+        self.finished_count += 1;
         Ok(())
     }
 }

@@ -25,8 +25,7 @@ mod tests;
 
 pub use archived_parts::ArchivedReplay;
 pub use break_search::{BreakSearch, TradeState};
-pub use closed_days::RetentionOptions;
-pub(crate) use closed_days::{ClosedDays, PeriodEnd, list_period_ends};
+pub(crate) use closed_days::{ClosedDays, RetentionGoal, find_due_boundary, list_period_ends};
 pub use firm_queries::{TradePage, TradeQuery, TradeSide};
 pub(crate) use log_view::{LogView, SharedPrefix, get_skipped_position};
 pub use order_queries::{OpenOrder, OrderQuery, TraceQuery, TraceSearch};

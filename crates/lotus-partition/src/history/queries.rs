@@ -23,6 +23,7 @@ pub struct History {
     pub(crate) log: LogView,
     pub(crate) amendments: Amendments,
     pub(crate) hash_seed: u64,
+    pub(crate) retention_boundary: u64,
 }
 
 impl History {
@@ -63,7 +64,10 @@ impl History {
     pub(super) fn explain_late_start(&self, earliest: &Replay) -> HistoryError {
         let (index, first_index) =
             (earliest.ledger.applied_index, self.log.archive.find_replayable_start());
-        match first_index > 1 && index <= first_index {
+        // Another replica may hold what this one has removed without a logged boundary.
+        let is_start_logged =
+            self.log.archive.get_coverage().first_index <= self.retention_boundary.max(1);
+        match is_start_logged && first_index > 1 && index <= first_index {
             true => HistoryError::Expired(first_index),
             false => HistoryError::MissingEntry(index),
         }

@@ -5,10 +5,9 @@
 
 mod buffers;
 mod fair_queue;
-mod peer_search;
+mod hedging;
 mod ring_search;
 mod scan_jobs;
-mod sources;
 
 use super::Partition;
 use super::state::PartitionState;
@@ -20,11 +19,9 @@ use lotus_frames::{Downstream, REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT};
 use lotus_ledger::{Ledger, NumberedStream};
 use lotus_runtime::{ExitReason, JobQueue, Time, Waker};
 use lotus_types::{FirmId, Fork, GatewayId, LabeledReport, SessionId, charge_reductions};
-use peer_search::PeerSearch;
 use ring_search::{RingResult, RingSearch};
 use scan_jobs::ScanJobs;
-use sources::ReplaySources;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A gap of more reports than this is a long replay.
@@ -82,7 +79,8 @@ struct OpenQuery {
     query: ReplayQuery,
     /// Whether it is in a lane's queue. Otherwise it waits for a scan or another replica.
     is_queued: bool,
-    search: PeerSearch,
+    /// The time of the query's entry in `hedge_timers`.
+    hedge_time: Option<Time>,
 }
 
 #[derive(Default)]
@@ -111,11 +109,8 @@ pub(super) struct Replays {
     expired_numbers: BTreeMap<SessionId, u64>,
     /// The report number up to which each session's replay stays in the long lane.
     long_replay_ends: BTreeMap<SessionId, u64>,
-    /// When the queries that wait for other replicas are queued again, in order of time.
-    peer_retries: VecDeque<(Time, SessionId)>,
     /// When the queries that wait for a local scan are sent to the other replicas.
     hedge_timers: BTreeSet<(Time, QueryKey)>,
-    pub sources: ReplaySources,
     is_active: bool,
 }
 
@@ -133,8 +128,8 @@ impl Replays {
         let previous = self.queries.remove(&key);
         let was_queued = previous.as_ref().is_some_and(|open| open.is_queued);
         let previous = previous.filter(|open| open.query == query);
-        let search = previous.map(|open| open.search).unwrap_or_default();
-        self.queries.insert(key, OpenQuery { query, is_queued: true, search });
+        let hedge_time = previous.and_then(|open| open.hedge_time);
+        self.queries.insert(key, OpenQuery { query, is_queued: true, hedge_time });
         if !was_queued {
             let (lane_index, firm) = match query.create_request(ledger) {
                 Some(request) => (self.select_lane(request), request.firm),
@@ -157,10 +152,9 @@ impl Replays {
         partition.applier.wake();
     }
 
-    /// Forgets everything except `sources`, because the partition's state is rebuilt.
+    /// Forgets everything, because the partition's state is rebuilt.
     pub fn reset(&mut self, partition: &Partition) {
-        let Self { queries, lanes, buffers, ring_search, sources, .. } = std::mem::take(self);
-        self.sources = sources;
+        let Self { queries, lanes, buffers, ring_search, .. } = std::mem::take(self);
         let scanners = lanes.map(|lane| lane.scans.scanner);
         drop_in_background(partition, (queries, scanners, buffers, ring_search));
     }
@@ -176,12 +170,6 @@ impl Replays {
     ) -> Result<Option<Time>, ExitReason> {
         let (system, mut deadlines) = (&partition.system, [None; 4]);
         let now = system.get_time();
-        while let Some((_, session)) = self.peer_retries.pop_front_if(|(time, _)| *time <= now) {
-            self.queue_queries(session, &state.ledger);
-            if system.should_yield() {
-                break;
-            }
-        }
         for lane_index in 0..self.lanes.len() {
             while self.take_result(lane_index, &state.ledger, partition, now)?
                 && !system.should_yield()
@@ -200,8 +188,7 @@ impl Replays {
             deadlines[index + 2] =
                 (!lane.queue.is_empty()).then(|| now.max(lane.next_send_time - SEND_BURST));
         }
-        let retry_time = self.peer_retries.front().map(|&(time, _)| time);
-        let deadline = deadlines.into_iter().flatten().chain(retry_time).chain(hedge_time).min();
+        let deadline = deadlines.into_iter().flatten().chain(hedge_time).min();
         self.is_active = deadline.is_some();
         Ok(deadline)
     }
@@ -262,7 +249,7 @@ impl Replays {
         let key = (lane.next_send_time <= now + SEND_BURST).then(|| lane.queue.pop());
         let Some(Some(key)) = key else { return false };
         charge_reductions(QUERY_REDUCTIONS);
-        let OpenQuery { query, mut search, .. } =
+        let OpenQuery { query, mut hedge_time, .. } =
             self.queries.remove(&key).expect("a queued query is open");
         if query
             .nonce
@@ -271,7 +258,7 @@ impl Replays {
             return true;
         }
         let mut report_count = 0;
-        match self.find_answer(query, &mut search, state, partition) {
+        match self.find_answer(query, &mut hedge_time, state, partition) {
             Answer::Ready(answer) => {
                 if let Downstream::Replayed { reports, .. } = &answer {
                     report_count = reports.len();
@@ -287,7 +274,7 @@ impl Replays {
                 self.insert_query(query, &state.ledger);
             }
             Answer::Scanning => {
-                _ = self.queries.insert(key, OpenQuery { query, is_queued: false, search })
+                _ = self.queries.insert(key, OpenQuery { query, is_queued: false, hedge_time })
             }
         }
         let send_time = &mut self.lanes[lane_index].next_send_time;
@@ -298,7 +285,7 @@ impl Replays {
     fn find_answer(
         &mut self,
         query: ReplayQuery,
-        search: &mut PeerSearch,
+        hedge_time: &mut Option<Time>,
         PartitionState { ledger, reports: ring, .. }: &PartitionState,
         partition: &Partition,
     ) -> Answer {
@@ -315,13 +302,9 @@ impl Replays {
         if let Some(&expired_number) = self.expired_numbers.get(&session)
             && after_number < expired_number
         {
-            let Some(peer_number) = self.poll_peers(query, search, ledger, partition) else {
-                return Answer::Scanning;
-            };
-            let last_report_number = expired_number.min(peer_number);
             // The session must reach the fork, which voids reports that it may have.
             let last_report_number =
-                fork.map_or(last_report_number, |fork| fork.last_number.min(last_report_number));
+                fork.map_or(expired_number, |fork| fork.last_number.min(expired_number));
             return Answer::Ready(Downstream::ReportsExpired { session, last_report_number });
         }
         if request.count_reports() <= partition.options.ring_capacity.next_power_of_two() as u64
@@ -336,7 +319,7 @@ impl Replays {
         }
         let lane_index = self.select_lane(request);
         self.lanes[lane_index].scans.requests.insert(session, request);
-        self.schedule_hedge(query, search, lane_index, partition.system.get_time());
+        self.schedule_hedge(query, hedge_time, lane_index, partition.system.get_time());
         Answer::Scanning
     }
 }

@@ -3,9 +3,8 @@
 //! Each transfer covers one gap from its newest snapshot to its end, so the history that the
 //! application can replay grows backwards from the present. A catch-up takes precedence.
 //!
-//! Each node has its own retention, so a peer's expiry removes nothing here. A gap is *expired* if
-//! one peer has removed its entries and no other holds them. It does not make the replica incomplete.
-//! A gap is *lost* if every peer lacks its entries and none has removed them. Nor does that, since
+//! Nothing before the retention boundary is fetched. A later gap is *lost* if every possible holder
+//! has answered that it lacks the entries. That does not make the replica incomplete, since
 //! waiting cannot fill it, but the status reports it. The archive stores which nodes lack it, because
 //! a restarted replica cannot ask those that have died since.
 
@@ -16,16 +15,8 @@ use lotus_transport::NodeSet;
 
 use crate::options::TICKS_PER_TIMEOUT;
 
-/// The ticks between two requests for an expired gap, which a peer may have filled since it answered.
-const EXPIRED_RETRY_TICKS: u32 = 10 * TICKS_PER_TIMEOUT;
-
-struct ExpiredGap {
-    indexes: RangeInclusive<u64>,
-    /// The peers that have answered that they lack `indexes`.
-    sources: NodeSet,
-    /// Those of `sources` that may hold `indexes` on an unmounted volume.
-    empty_sources: NodeSet,
-}
+/// The ticks between two requests for a lost gap, which a peer may have filled since it answered.
+const LOST_GAP_RETRY_TICKS: u32 = 10 * TICKS_PER_TIMEOUT;
 
 struct UnfilledGap {
     indexes: RangeInclusive<u64>,
@@ -38,8 +29,10 @@ struct UnfilledGap {
 #[derive(Default)]
 pub(super) struct Backfill {
     coverage: Coverage,
-    /// The indexes of the archive's snapshots. They are current only while it has a gap.
+    /// The indexes of the archive's snapshots.
     pub snapshots: Vec<u64>,
+    /// The committed retention boundary, once the application has reported it.
+    pub retention_boundary: Option<u64>,
     /// The transfers started since the coverage changed. Each tries another gap, so that one which
     /// no peer can fill does not block the others.
     attempt_count: usize,
@@ -47,10 +40,8 @@ pub(super) struct Backfill {
     is_waiting: bool,
     /// Whether the archive has been incomplete since this replica recovered as a voter.
     is_restoring: bool,
-    /// Each equals one of `coverage.gaps`.
-    expired_gaps: Vec<ExpiredGap>,
-    /// Whether the archive has yet to be told of a change of `expired_gaps` or `lost_gaps`.
-    has_expiry_changed: bool,
+    /// Whether the archive has yet to be told of a change of `lost_gaps`.
+    have_lost_gaps_changed: bool,
     unfilled_gaps: Vec<UnfilledGap>,
     /// Those of `unfilled_gaps` that every possible holder lacks.
     lost_gaps: Vec<RangeInclusive<u64>>,
@@ -64,45 +55,12 @@ impl Backfill {
         self.iterate_missing_ranges().next().is_none() && !self.coverage.has_damage
     }
 
-    /// Iterates over the gaps that are neither expired nor lost.
+    /// Iterates over the gaps that are not lost.
     pub fn iterate_missing_ranges(&self) -> impl Iterator<Item = &RangeInclusive<u64>> {
-        (self.coverage.gaps.iter())
-            .filter(|gap| !self.is_expired(*gap.start()) && !self.lost_gaps.contains(gap))
-    }
-
-    /// Iterates over the expired gaps that one of `nodes` may hold, because it is silent or empty.
-    pub fn iterate_unconfirmed_gaps(
-        &self,
-        nodes: NodeSet,
-    ) -> impl Iterator<Item = &RangeInclusive<u64>> {
-        let gaps = self
-            .expired_gaps
-            .iter()
-            .filter(move |gap| !(nodes - (gap.sources - gap.empty_sources)).is_empty());
-        gaps.map(|gap| &gap.indexes)
-    }
-
-    /// Returns whether `index` is in an expired gap.
-    pub fn is_expired(&self, index: u64) -> bool {
-        self.expired_gaps.iter().any(|gap| gap.indexes.contains(&index))
+        (self.coverage.gaps.iter()).filter(|gap| !self.lost_gaps.contains(gap))
     }
 
     /// Records that `sources` lack `indexes`, unless those are only a part of a gap.
-    pub fn record_expiry(
-        &mut self,
-        indexes: RangeInclusive<u64>,
-        sources: NodeSet,
-        empty_sources: NodeSet,
-    ) {
-        if let Some(gap) = self.expired_gaps.iter_mut().find(|gap| gap.indexes == indexes) {
-            (gap.sources, gap.empty_sources) = (sources, empty_sources);
-        } else if self.coverage.gaps.contains(&indexes) {
-            self.expired_gaps.push(ExpiredGap { indexes, sources, empty_sources });
-            self.has_expiry_changed = true;
-        }
-    }
-
-    /// Records that `sources` lack `indexes` without an expiry, unless those are only a part of a gap.
     pub fn set_lacking_sources(&mut self, indexes: RangeInclusive<u64>, sources: NodeSet) {
         // A record counts only after a transfer has failed, in which a peer has confirmed the gap.
         let recorded_nodes =
@@ -140,7 +98,7 @@ impl Backfill {
         gap.filter(|gap| gap.has_been_lost).map_or(NodeSet::default(), |gap| gap.sources)
     }
 
-    /// Counts those gaps as lost that each of `required_sources` lacks without an expiry.
+    /// Counts those gaps as lost that each of `required_sources` lacks.
     pub fn update_lost_gaps(&mut self, required_sources: NodeSet) {
         let mut lost_gaps = Vec::new();
         for gap in &mut self.unfilled_gaps {
@@ -149,9 +107,8 @@ impl Backfill {
                 lost_gaps.push(gap.indexes.clone());
             }
         }
-        lost_gaps.retain(|gap| !self.is_expired(*gap.start()));
         lost_gaps.sort_unstable_by_key(|gap| *gap.start());
-        self.has_expiry_changed |= lost_gaps != self.lost_gaps;
+        self.have_lost_gaps_changed |= lost_gaps != self.lost_gaps;
         self.lost_gaps = lost_gaps;
     }
 
@@ -159,21 +116,9 @@ impl Backfill {
         &self.lost_gaps
     }
 
-    /// Makes each expired gap missing again that one of `required_sources` has not answered for.
-    pub fn reopen_gaps(&mut self, required_sources: NodeSet) {
-        self.retain_expired_gaps(|gap| (required_sources - gap.sources).is_empty());
-    }
-
-    fn retain_expired_gaps(&mut self, predicate: impl Fn(&ExpiredGap) -> bool) {
-        let old_count = self.expired_gaps.len();
-        self.expired_gaps.retain(predicate);
-        self.has_expiry_changed |= self.expired_gaps.len() != old_count;
-    }
-
-    /// Returns the expired gaps, if they have changed since the last call.
-    pub fn take_expiry_change(&mut self) -> Option<Vec<RangeInclusive<u64>>> {
-        std::mem::take(&mut self.has_expiry_changed)
-            .then(|| self.expired_gaps.iter().map(|gap| gap.indexes.clone()).collect())
+    /// Returns the lost gaps, if they have changed since the last call.
+    pub fn take_lost_gap_change(&mut self) -> Option<Vec<RangeInclusive<u64>>> {
+        std::mem::take(&mut self.have_lost_gaps_changed).then(|| self.lost_gaps.clone())
     }
 
     pub fn get_coverage(&self) -> &Coverage {
@@ -198,7 +143,6 @@ impl Backfill {
     pub fn set_coverage(&mut self, coverage: Coverage) {
         if coverage != self.coverage {
             let was_restoring = self.is_restoring();
-            self.retain_expired_gaps(|gap| coverage.gaps.contains(&gap.indexes));
             self.unfilled_gaps.retain(|gap| coverage.gaps.contains(&gap.indexes));
             (self.coverage, self.attempt_count, self.is_waiting) = (coverage, 0, false);
             self.is_restoring = was_restoring && !self.is_complete();
@@ -211,7 +155,7 @@ impl Backfill {
     }
 
     pub fn take_due_gap(&mut self) -> Option<RangeInclusive<u64>> {
-        let gaps = if self.ticks_since_attempt >= EXPIRED_RETRY_TICKS {
+        let gaps = if self.ticks_since_attempt >= LOST_GAP_RETRY_TICKS {
             Vec::from_iter(&self.coverage.gaps)
         } else {
             Vec::from_iter(self.iterate_missing_ranges())

@@ -183,12 +183,14 @@ impl Consensus {
             Message::RestartTokenShares { node, shares } => {
                 restart_token::handle_token_shares(&mut self.core, node, shares)
             }
-            Message::FirstIndexRequest => {
-                let index = self.transfers.backfill.get_coverage().first_index;
-                self.core.env.send(from, Message::FirstIndex(index));
+            Message::RetentionBoundaryRequest => {
+                if let Some(index) = self.transfers.get_retention_boundary(&self.core) {
+                    let term = self.get_log().get_commit_position().term;
+                    self.core.env.send(from, Message::RetentionBoundary { index, term });
+                }
             }
-            Message::FirstIndex(index) => {
-                self.transfers.peer_first_index = self.transfers.peer_first_index.max(index);
+            Message::RetentionBoundary { index, term } => {
+                self.transfers.handle_peer_boundary(&mut self.core, index, term)
             }
             Message::ReadPending { nonce } => self.transfers.handle_read_pending(nonce),
             Message::ReserveTerm { term } => {
@@ -527,12 +529,12 @@ impl Consensus {
         self.transfers.term_starts = starts;
     }
 
-    /// Returns the highest first index of a peer, if this replica's disk is full and it has not
-    /// committed that index.
-    pub fn find_missed_expiry(&self) -> Option<u64> {
-        let is_full = self.core.persistence.get_disk_level() == DiskLevel::Full;
-        let index = self.transfers.peer_first_index;
-        (is_full && index > self.get_log().hard_state.commit).then_some(index)
+    pub fn get_retention_boundary(&self) -> Option<u64> {
+        self.transfers.get_retention_boundary(&self.core)
+    }
+
+    pub fn set_retention_boundary(&mut self, index: u64) {
+        self.transfers.backfill.retention_boundary = Some(index);
     }
 
     pub fn list_lost_gaps(&self) -> Vec<std::ops::RangeInclusive<u64>> {
@@ -608,7 +610,7 @@ impl Consensus {
         self.transfers.backfill.loss_records = records;
     }
 
-    /// Must accompany each coverage that has a gap.
+    /// Must accompany each coverage.
     pub fn set_snapshots(&mut self, indexes: Vec<u64>) {
         self.transfers.backfill.snapshots = indexes;
     }

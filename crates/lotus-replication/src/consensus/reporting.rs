@@ -104,10 +104,6 @@ pub fn get_history_status(core: &Core, transfers: &Transfers) -> HistoryStatus {
         first_index: transfers.backfill.get_coverage().first_index,
         missing_entry_count: gaps.map(count_entries).sum(),
         lost_entry_count: transfers.backfill.get_lost_gaps().iter().map(count_entries).sum(),
-        unconfirmed_entry_count: (transfers.backfill)
-            .iterate_unconfirmed_gaps(core.peers.get_retiring_nodes())
-            .map(count_entries)
-            .sum(),
         backfill_source: transfers.get_source().filter(|_| !transfers.is_catching_up()),
         // A gap that no replica can fill must not keep the node out of service.
         is_restoring: transfers.backfill.is_restoring()

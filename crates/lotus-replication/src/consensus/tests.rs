@@ -431,6 +431,7 @@ fn rejects_deposed_leader_after_catching_up_from_archive() {
         first_index: 1,
         archived_index: 4,
         terms: None,
+        retention_boundary: None,
         lacking_nodes: NodeSet::default(),
         piece_count: 1,
         content,

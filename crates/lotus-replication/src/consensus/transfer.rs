@@ -7,6 +7,7 @@
 
 mod catch_up;
 mod commit_check;
+mod expiry;
 mod gap_fill;
 mod tail;
 mod unreached_snapshots;
@@ -87,8 +88,6 @@ struct Transfer {
 #[derive(Default)]
 pub(super) struct Transfers {
     pub backfill: Backfill,
-    /// The highest first index that a peer has reported while the local disk was full.
-    pub peer_first_index: u64,
     /// The term starts that the node knows of, in ascending order.
     pub term_starts: Vec<TermStart>,
     transfer: Option<Transfer>,
@@ -164,11 +163,16 @@ impl Transfers {
         });
     }
 
-    fn start_due_backfill(&mut self, core: &Core) {
+    fn start_due_backfill(&mut self, core: &mut Core) {
         if self.transfer.is_none()
             && !self.has_pending_update()
             && let Some(gap) = self.backfill.take_due_gap()
         {
+            if let Some(boundary) =
+                self.backfill.retention_boundary.filter(|index| index > gap.start())
+            {
+                return self.expire_gap(core, *gap.end(), boundary);
+            }
             let purpose = Purpose::Backfill(GapFill::new(*gap.end()));
             self.start_transfer(core, purpose, *gap.start(), core.raft.get_leader());
         }
@@ -176,7 +180,7 @@ impl Transfers {
 
     /// Sends the next request, or ends the transfer if it is complete.
     pub fn advance_transfer(&mut self, core: &mut Core) {
-        self.update_expired_gaps(core);
+        self.store_lost_gaps(core);
         self.start_due_backfill(core);
         let Some(transfer @ Transfer { request: None, .. }) = &self.transfer else { return };
         // A transfer normally receives one chunk while it stores another.
@@ -250,7 +254,7 @@ impl Transfers {
         if let Some(source) = select_source(core, transfer.leader, transfer.failed_sources) {
             self.transfer = Some(Transfer { source, snapshot: None, request: None, ..transfer });
         } else if let Purpose::Backfill(gap_fill) = transfer.purpose {
-            self.handle_unfilled_gap(core, transfer.next_index, gap_fill);
+            self.handle_unfilled_gap(transfer.next_index, gap_fill);
         }
     }
 
@@ -258,9 +262,7 @@ impl Transfers {
         self.backfill.tick_backfill();
         self.discard_unreached_snapshots(core, core.raft.get_term());
         if core.persistence.get_disk_level() == DiskLevel::Full {
-            core.peers.broadcast(&mut core.env, &Message::FirstIndexRequest);
-        } else {
-            self.peer_first_index = 0;
+            core.peers.broadcast(&mut core.env, &Message::RetentionBoundaryRequest);
         }
         for PendingRead { node, nonce, tick_count } in &mut self.pending_reads {
             *tick_count = tick_count.saturating_add(1);
@@ -321,10 +323,6 @@ impl Transfers {
         if self.has_snapshot_before_override(core, core.raft.get_term()) {
             return;
         }
-        let first_index = match content {
-            ChunkContent::Gap { next } if self.backfill.is_expired(next.index - 1) => next.index,
-            _ => self.backfill.get_coverage().first_index,
-        };
         let lacking_nodes = match content {
             ChunkContent::Gap { next } => self.backfill.find_lacking_nodes(next.index - 1),
             _ => NodeSet::default(),
@@ -334,7 +332,8 @@ impl Transfers {
             nonce,
             term: core.raft.get_term(),
             commit: core.raft.get_log().get_commit_position(),
-            first_index,
+            first_index: self.backfill.get_coverage().first_index,
+            retention_boundary: self.get_retention_boundary(core),
             archived_index: core.raft.get_log().archived_index,
             terms,
             piece_count: pieces.len(),
@@ -392,9 +391,8 @@ impl Transfers {
         {
             return self.handle_commit_answer(core, loss, first_index, &header, pieces);
         }
-        let is_expired = matches!(query, ArchiveQuery::Entries { first_index, .. } if first_index < header.first_index);
-        let (source, retained_index) = (transfer.source, is_expired.then_some(header.first_index));
-        match (&transfer.purpose, header.content, retained_index) {
+        let is_removed = matches!(query, ArchiveQuery::Entries { first_index, .. } if first_index < header.first_index);
+        match (&transfer.purpose, header.content, is_removed) {
             (Purpose::CatchUp(_), ChunkContent::Gap { next }, _) => {
                 if self.continue_after_snapshot(core, next.index)
                     || self.skip_start_snapshot(core, query)
@@ -403,10 +401,10 @@ impl Transfers {
                 }
                 return self.handle_source_gap(core, &header, next);
             }
-            (Purpose::CatchUp(_), ChunkContent::Nothing, Some(index)) => {
-                return self.handle_source_expiry(core, source, index);
+            (Purpose::CatchUp(_), ChunkContent::Nothing, true) => {
+                return self.handle_source_start(core, &header);
             }
-            (Purpose::CatchUp(_), ChunkContent::Nothing, None) => {
+            (Purpose::CatchUp(_), ChunkContent::Nothing, false) => {
                 if !self.skip_start_snapshot(core, query) {
                     self.leave_source(core);
                 }
@@ -418,7 +416,7 @@ impl Transfers {
             {
                 return self.leave_source(core);
             }
-            (Purpose::Backfill(fill), ChunkContent::Gap { next }, None)
+            (Purpose::Backfill(fill), ChunkContent::Gap { next }, false)
                 if (transfer.next_index + 1..=fill.last_index).contains(&next.index) =>
             {
                 return transfer.skip_entries(next.index);
@@ -429,29 +427,13 @@ impl Transfers {
                 return self.leave_source(core);
             }
             (Purpose::Backfill(_), ChunkContent::Gap { .. }, _)
-            | (Purpose::Backfill(_), ChunkContent::Nothing, Some(_)) => {
-                let nodes = header.lacking_nodes | source.into();
-                return self.handle_absent_range(core, retained_index, nodes);
-            }
-            // That proves no loss, because the source's volume may merely be unmounted.
-            (Purpose::Backfill(_), ChunkContent::Nothing, None)
-                if has_retired_before(core, source, &header, transfer.next_index) =>
-            {
-                if let Purpose::Backfill(fill) = &mut transfer.purpose
-                    && !(1..transfer.next_index)
-                        .contains(&header.commit.index.max(header.archived_index))
-                {
-                    fill.empty_sources = fill.empty_sources | source.into();
-                }
-                return self.handle_absent_range(core, None, NodeSet::default());
+            | (Purpose::Backfill(_), ChunkContent::Nothing, true) => {
+                return self.handle_absent_range(core, &header);
             }
             _ => {}
         }
         // Pieces are lost if the link changes between them.
         if header.content == ChunkContent::Nothing || pieces.len() != header.piece_count {
-            if let Purpose::Backfill(fill) = &mut transfer.purpose {
-                fill.inconclusive_sources = fill.inconclusive_sources | source.into();
-            }
             return self.leave_source(core);
         }
         // No entry replaces the snapshot at which the history starts, so every peer is asked for it.
@@ -498,7 +480,7 @@ impl Transfers {
         };
         if lacks_start_snapshot {
             (transfer.next_index, transfer.may_skip) = (start, true);
-            self.handle_absent_range(core, None, source.into());
+            self.handle_absent_range(core, &header);
         }
         self.update_archive(core, update);
     }
@@ -523,19 +505,6 @@ impl Transfers {
             self.transfer = None;
         }
     }
-}
-
-/// Returns whether `source` is a retiring replica that gets no further entries, and whose history
-/// is empty or ends before `index`.
-fn has_retired_before(core: &Core, source: NodeId, header: &ChunkHeader, index: u64) -> bool {
-    let ends_earlier = (1..index).contains(&header.commit.index.max(header.archived_index));
-    let is_stalled =
-        core.peers.find_peer(source).is_some_and(|peer| peer.readiness == Readiness::Stalled);
-    core.peers.get_retiring_nodes().contains(source)
-        && match core.peers.get_voters().contains(source) {
-            true => ends_earlier && is_stalled,
-            false => ends_earlier || header.archived_index == 0,
-        }
 }
 
 /// Returns the best source outside `failed_sources`. A standby is preferred, to keep the reads

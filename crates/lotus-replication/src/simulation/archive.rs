@@ -284,13 +284,13 @@ impl World {
                 self.get_archive(node).discard_snapshots_after(*index)
             }
             ArchiveUpdate::Snapshot(..)
-            | ArchiveUpdate::SetExpiredGaps(..)
+            | ArchiveUpdate::SetLostGaps(_)
             | ArchiveUpdate::Barrier => {}
             ArchiveUpdate::SetLossRecords(records) => {
                 self.get_archive(node).loss_records.clone_from(records)
             }
             ArchiveUpdate::SetFirstIndex(index) => {
-                let may_remove = self.parameters.options.adopts_peer_expiry;
+                let may_remove = self.has_retention_boundary() && *index <= self.max_first_index;
                 let archive = self.get_archive(node);
                 // The entry at a first index above 1 has no use without the snapshot there.
                 let start_index = archive.expired_index + 1 + u64::from(archive.expired_index > 0);
@@ -305,11 +305,18 @@ impl World {
         Ok(())
     }
 
+    /// Returns false if each replica removes entries by itself, as releases before 0.4.0 did.
+    fn has_retention_boundary(&self) -> bool {
+        self.parameters.options.adopts_peer_expiry || !self.has_local_retention
+    }
+
     /// Tells the replica on `node`, if it is running, what its archive holds.
     pub fn report_coverage(&mut self, node: usize) {
         let coverage = self.get_archive(node).get_coverage();
         let snapshots = Vec::from_iter(self.get_archive(node).snapshots.keys().copied());
+        let boundary = if self.has_retention_boundary() { coverage.first_index } else { 1 };
         if let Some(running) = &mut self.nodes[node].running {
+            running.consensus.set_retention_boundary(boundary);
             running.consensus.set_snapshots(snapshots);
             running.consensus.set_coverage(coverage);
         }
@@ -361,7 +368,7 @@ impl World {
                     && (!archive.entries.contains_key(gap.end())
                         || source.snapshots.contains_key(gap.end()))
             };
-            !self.parameters.options.adopts_peer_expiry
+            !self.has_retention_boundary()
                 && *gap.end() < self.max_first_index
                 && !self.target.iter().any(can_fill)
         };

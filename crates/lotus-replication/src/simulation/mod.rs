@@ -90,7 +90,7 @@ pub enum ViolationKind {
     NoProgress,
     /// An archive kept a gap after the faults.
     IncompleteHistory,
-    /// A replica removed an archived entry because a peer had removed it.
+    /// A replica removed an archived entry that no retention boundary had expired.
     RemovedHistory,
     /// An override kept the numbers of an entry at whose index another had been committed.
     ReusedIndex,
@@ -114,6 +114,7 @@ pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violat
     // A witness deposes stale leaders early, so most seeds run without one.
     world.has_witness = seed % 8 == 3;
     world.has_clean_stops = matches!(seed % 8, 1 | 6);
+    world.has_local_retention = matches!(seed % 8, 0 | 2 | 7);
     world.has_slow_jobs = seed.is_multiple_of(4);
     world.has_damaged_survivors = matches!(seed % 16, 2..=4 | 13);
     if seed % 4 == 2 {

@@ -79,6 +79,8 @@ pub(super) struct World {
     pub summary: Summary,
     /// The highest index up to which retention has removed entries on any node.
     pub max_first_index: u64,
+    /// Whether retention sets no boundary.
+    pub has_local_retention: bool,
     pub is_proposing: bool,
     /// Whether a replica learns the latest committed position whenever its view of a peer changes.
     pub has_witness: bool,
@@ -122,6 +124,7 @@ impl World {
             checker: Checker::default(),
             summary: Summary::default(),
             max_first_index: 1,
+            has_local_retention: false,
             is_proposing: true,
             has_witness: false,
             has_clean_stops: false,

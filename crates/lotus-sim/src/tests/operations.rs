@@ -8,9 +8,8 @@ mod trade_model;
 use super::generations::forget_term_starts;
 use super::scenarios::run_script;
 use super::storage::set_small_files;
-use crate::plan::{ARCHIVE_DIRECTORY, NodePlan, Plan};
+use crate::plan::{NodePlan, Plan};
 use crate::random::Random;
-use lotus_partition::RetentionOptions;
 use operator::{InFlight, Operation, Operator, Survivor};
 
 fn run_operations(seed: u64, retained_day_count: Option<u32>, operations: &[Operation]) {
@@ -28,8 +27,8 @@ fn run_operations_with(
     let adjust_plan = |plan: &mut Plan| {
         adjust_replicas(plan);
         set_small_files(plan);
-        let archive_directory = Some(ARCHIVE_DIRECTORY.into());
-        plan.retention = RetentionOptions { archive_directory, retained_day_count };
+        (plan.has_archive_directory, plan.retention.retained_day_count) =
+            (true, retained_day_count);
         let create_node =
             |zone| NodePlan { zone, is_matching: true, is_gateway: zone == 0, drift_ppm: 0 };
         plan.nodes.extend((0..3).map(create_node));

@@ -1,7 +1,9 @@
 //! An operator who paces disk replacements by the nodes' readiness.
 
 use super::administration::{create_stop, get_control, restart_nodes, run_cluster, write_record};
-use super::retention::{trade_day, wait_for_removal};
+use super::retention::{
+    edit_settings, get_retention_error, trade_day, wait_for_days, wait_for_removal,
+};
 use super::scenarios::{PARTITION, get_status, send_traffic};
 use super::storage::{list_files, set_small_files};
 use crate::administration::{AdminAction, add_spare_node};
@@ -178,36 +180,27 @@ fn keeps_a_replaced_replica_until_every_voter_has_the_history() {
     }
 }
 
+/// No closed day is retained until the settings are edited, and every day after that.
 fn set_archiving_and_healing(plan: &mut Plan) {
     set_small_files(plan);
-    plan.retention.archive_directory = Some(crate::plan::ARCHIVE_DIRECTORY.into());
-    plan.retention.retained_day_count = None;
+    plan.has_archive_directory = true;
+    plan.retention.retained_day_count = Some(0);
+    plan.edited_rules = lotus_options::VenueRules {
+        market: plan.market.clone(),
+        protection: plan.protection,
+        ..Default::default()
+    };
     plan.control.heal_delay = std::time::Duration::from_secs(2);
 }
 
-/// Restarts each of `nodes` with `retained_day_count`. Later starts use the plan's setting.
-fn restart_with_retention(
-    simulation: &mut Simulation,
-    nodes: &[usize],
-    retained_day_count: Option<u32>,
-) -> Verdict {
-    let planned_count =
-        std::mem::replace(&mut simulation.plan.retention.retained_day_count, retained_day_count);
-    for &node in nodes {
-        restart_nodes(simulation, &[node], None);
-        simulation.wait_until_healthy()?;
-    }
-    simulation.plan.retention.retained_day_count = planned_count;
-    Ok(())
-}
-
-/// Trades day 1, and makes only `nodes` remove it.
-fn remove_first_day(simulation: &mut Simulation, nodes: &[usize]) -> Verdict {
+/// Trades day 1, waits until it has expired, and then retains every later day.
+fn remove_first_day(simulation: &mut Simulation) -> Verdict {
+    let voters = get_voters(simulation);
     simulation.set_trading(false);
-    restart_with_retention(simulation, nodes, Some(0))?;
     send_traffic(simulation, 3000)?;
     trade_day(simulation, 1)?;
-    wait_for_removal(simulation, nodes)
+    wait_for_removal(simulation, &voters)?;
+    edit_settings(simulation, voters[0])
 }
 
 fn wait_for_release(simulation: &mut Simulation, node: usize) -> Verdict {
@@ -227,113 +220,91 @@ fn find_history_start(simulation: &mut Simulation, node: usize) -> u64 {
 }
 
 #[test]
-fn keeps_a_dead_replica_whose_days_only_its_replacement_would_retain() {
-    for (retained_day_count, is_discarded) in [(None, false), (None, true), (Some(0), false)] {
-        let adjust_plan = |plan: &mut Plan| {
-            set_archiving_and_healing(plan);
-            plan.retention.retained_day_count = retained_day_count;
-        };
-        run_cluster((6, 1), adjust_plan, |simulation| {
-            let [holder, others @ ..] = get_voters(simulation);
-            remove_first_day(simulation, &others)?;
-            let stop = create_stop(&[holder], None);
+fn releases_a_dead_or_emptied_replica_after_the_retention_was_raised() {
+    for is_emptied in [false, true] {
+        run_cluster((6, 1), set_archiving_and_healing, |simulation| {
+            let [node, peer, _] = get_voters(simulation);
+            remove_first_day(simulation)?;
+            trade_day(simulation, 2)?;
+            let stop = create_stop(&[node], is_emptied.then_some(Damage::Wipe));
+
             simulation.start_fault(&stop);
-
-            simulation.run_for(10 * SECOND)?;
-
-            assert_eq!(is_hosted(simulation, holder), retained_day_count.is_none());
-            assert!(!get_voters(simulation).contains(&holder));
-            if is_discarded {
-                let node = lotus_types::NodeId(holder as u16);
-                let change = Change::Layout(LayoutChange::DiscardRetiringReplicas(node));
-                let _submission = simulation.submit_change(others[0], change);
-                simulation.run_for(SECOND)?;
-                assert!(!is_hosted(simulation, holder));
+            if is_emptied {
+                simulation.poll_until(30 * SECOND, MILLISECOND, |simulation| {
+                    simulation.refresh_layout();
+                    (!get_voters(simulation).contains(&node))
+                        .then_some(())
+                        .ok_or("it is a voter".into())
+                })?;
+                simulation.end_fault(&stop);
             }
-            simulation.end_fault(&stop);
-            wait_for_release(simulation, holder)?;
-            let start_index = find_history_start(simulation, (holder + 3) % 6);
-            assert_eq!(start_index == 1, retained_day_count.is_none() && !is_discarded);
+
+            wait_for_release(simulation, node)?;
+            let expected = find_history_start(simulation, peer);
+            assert_eq!(find_history_start(simulation, (node + 3) % 6), expected);
+            if !is_emptied {
+                simulation.end_fault(&stop);
+            }
             Ok(())
         });
     }
 }
 
 #[test]
-fn keeps_retained_days_although_a_retiring_node_starts_without_its_volume() {
-    run_cluster((6, 1), set_archiving_and_healing, |simulation| {
-        let [holder, others @ ..] = get_voters(simulation);
-        remove_first_day(simulation, &others)?;
-        let stop = create_stop(&[holder], None);
+fn archives_a_day_whose_last_holder_returns_after_its_replacement() {
+    let adjust_plan = |plan: &mut Plan| {
+        set_slow_backfill(plan);
+        plan.has_archive_directory = true;
+    };
+    run_cluster((6, 1), adjust_plan, |simulation| {
+        let voters = get_voters(simulation);
+        wipe_two_voters(simulation, voters)?;
+        let (stop, replacement) = (create_stop(&voters[..1], None), (voters[0] + 3) % 6);
         simulation.start_fault(&stop);
-        simulation.run_for(10 * SECOND)?;
-        let volume = simulation.nodes[holder].copy_disk();
-
-        simulation.nodes[holder].damage_disk(Damage::Wipe);
-        simulation.end_fault(&stop);
-        simulation.run_for(10 * SECOND)?;
-        simulation.start_fault(&stop);
-        simulation.nodes[holder].install_disk(volume);
-        simulation.end_fault(&stop);
-
-        wait_for_release(simulation, holder)?;
-        let start_index = find_history_start(simulation, (holder + 3) % 6);
-        assert_eq!(start_index, 1, "the replacement lacks day 1");
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "the replica stays")]
-fn known_issue_raised_retention_blocks_dead_node_removal() {
-    run_cluster((6, 1), set_archiving_and_healing, |simulation| {
-        let voters @ [node, ..] = get_voters(simulation);
-        remove_first_day(simulation, &voters)?;
-        restart_with_retention(simulation, &voters, None)?;
-        let stop = create_stop(&[node], None);
-
-        simulation.start_fault(&stop);
-
-        wait_for_release(simulation, node)?;
-        simulation.end_fault(&stop);
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "the replacement has not archived day 2")]
-fn known_issue_backfilled_day_is_not_archived() {
-    run_cluster((6, 1), set_archiving_and_healing, |simulation| {
-        let [holder, others @ ..] = get_voters(simulation);
-        remove_first_day(simulation, &others)?;
-        send_traffic(simulation, 100)?;
-        simulation.run_for(SECOND)?;
-        let stop = create_stop(&[holder], None);
-        simulation.start_fault(&stop);
-        // The replacement must not receive day 2 before `others` have removed it.
-        let replacement = (holder + 3) % 6;
-        let replacement_stop = create_stop(&[replacement], None);
-        simulation.start_fault(&replacement_stop);
-        simulation.run_for(2 * SECOND)?;
-        send_traffic(simulation, 3000)?;
-        trade_day(simulation, 2)?;
         simulation.run_for(5 * SECOND)?;
-        simulation.end_fault(&replacement_stop);
-        simulation.run_for(10 * SECOND)?;
-        assert!(get_status(simulation, replacement).history.unconfirmed_entry_count > 0);
+        trade_day(simulation, 1)?;
+        simulation.run_for(5 * SECOND)?;
+        assert!(list_files(simulation, replacement, "day-000001").is_empty());
 
         simulation.end_fault(&stop);
-        wait_for_release(simulation, holder)?;
-        simulation.run_for(10 * SECOND)?;
 
-        let has_copy = |simulation: &Simulation| {
-            !list_files(simulation, replacement, "incomplete-day-000002").is_empty()
-        };
-        let was_archived = has_copy(simulation);
-        restart_nodes(simulation, &[replacement], None);
-        simulation.run_for(10 * SECOND)?;
-        assert!(has_copy(simulation), "the restart has written no copy");
-        assert!(was_archived, "the replacement has not archived day 2 before its restart");
+        wait_for_release(simulation, voters[0])?;
+        wait_for_days(simulation, &[replacement], 1)?;
+        assert!(!list_files(simulation, replacement, "/day-000001").is_empty());
+        Ok(())
+    });
+}
+
+#[test]
+fn keeps_a_day_that_only_one_zone_archives_through_the_drain_of_every_replica() {
+    let adjust_plan = |plan: &mut Plan| {
+        set_archiving_and_healing(plan);
+        plan.has_archive_directory = false;
+    };
+    run_cluster((6, 1), adjust_plan, |simulation| {
+        let voters = get_voters(simulation);
+        simulation.set_trading(false);
+        simulation.plan.has_archive_directory = true;
+        restart_nodes(simulation, &[voters[0], (voters[0] + 3) % 6], None);
+        simulation.plan.has_archive_directory = false;
+        simulation.wait_until_healthy()?;
+        trade_day(simulation, 1)?;
+
+        for node in voters {
+            simulation.start_admin_action((node + 1) % 6, AdminAction::Drain(node));
+            simulation.complete_administration()?;
+            wait_for_release(simulation, node)?;
+        }
+        simulation.run_for(5 * SECOND)?;
+
+        for node in get_voters(simulation) {
+            assert_eq!(find_history_start(simulation, node), 1);
+            assert!(
+                get_retention_error(simulation, node)
+                    .unwrap()
+                    .contains("two replicas have an archive_directory")
+            );
+        }
         Ok(())
     });
 }
@@ -342,7 +313,7 @@ fn known_issue_backfilled_day_is_not_archived() {
 fn replaces_a_replica_with_a_hung_disk_after_retention_has_removed_a_day() {
     let adjust_plan = |plan: &mut Plan| {
         set_small_files(plan);
-        plan.retention.archive_directory = Some(crate::plan::ARCHIVE_DIRECTORY.into());
+        plan.has_archive_directory = true;
         plan.retention.retained_day_count = Some(0);
     };
     run_cluster((6, 1), adjust_plan, |simulation| {

@@ -6,18 +6,31 @@ use super::storage::{list_files, set_small_files};
 use super::trading_day::execute_request;
 use crate::fault::Fault;
 use crate::node::Damage;
-use crate::plan::{ARCHIVE_DIRECTORY, DATA_DIRECTORY, Plan};
+use crate::plan::{DATA_DIRECTORY, Plan};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_ledger::{Command, MarketCommand};
-use lotus_partition::{MarketRequest, RetentionOptions};
+use lotus_partition::MarketRequest;
 use lotus_protocol::{PartitionPosition, ServerMessage};
 use lotus_types::TradingPhase;
 
 fn set_retention(plan: &mut Plan) {
     set_small_files(plan);
-    let archive_directory = Some(ARCHIVE_DIRECTORY.into());
-    plan.retention = RetentionOptions { archive_directory, retained_day_count: Some(1) };
+    (plan.has_archive_directory, plan.retention.retained_day_count) = (true, Some(1));
+}
+
+/// Applies `Plan::edited_rules`, as `lotus admin set` does.
+pub(super) fn edit_settings(simulation: &mut Simulation, node: usize) -> Verdict {
+    let (previous, settings) = (String::new(), crate::reference::EDITED_SETTINGS.to_owned());
+    assert!(simulation.change_reference(
+        node,
+        lotus_access::ReferenceChange::ReplaceSettings { previous, settings, schedule_start: None }
+    ));
+    simulation.run_for(SECOND)
+}
+
+pub(super) fn get_retention_error(simulation: &mut Simulation, node: usize) -> Option<String> {
+    simulation.nodes[node].get_status().unwrap().partitions.remove(0).retention.error
 }
 
 pub(super) fn trade_day(simulation: &mut Simulation, day_number: u32) -> Verdict {
@@ -36,7 +49,11 @@ pub(super) fn wait_for_removal(simulation: &mut Simulation, nodes: &[usize]) -> 
     })
 }
 
-fn wait_for_days(simulation: &mut Simulation, nodes: &[usize], expected_count: usize) -> Verdict {
+pub(super) fn wait_for_days(
+    simulation: &mut Simulation,
+    nodes: &[usize],
+    expected_count: usize,
+) -> Verdict {
     simulation.wait_until(30 * SECOND, |simulation| {
         nodes.iter().try_for_each(|&node| {
             let status = simulation.nodes[node].get_status().ok_or("a node is not running")?;
@@ -135,7 +152,7 @@ fn removes_nothing_by_default_or_while_a_day_cannot_be_archived() {
 }
 
 #[test]
-fn archives_what_it_holds_of_the_days_that_the_others_removed_while_it_was_down() {
+fn awaits_and_archives_none_of_the_days_that_expired_while_it_was_down() {
     for seed in 0..4 {
         let violations = find_violations(seed, set_retention, |simulation, roles| {
             // Without space for the copy, the replica stops before it has archived day 1.
@@ -153,51 +170,66 @@ fn archives_what_it_holds_of_the_days_that_the_others_removed_while_it_was_down(
             wait_for_days(simulation, &REPLICAS, 4)?;
             wait_for_removal(simulation, &REPLICAS)?;
 
-            for name in ["day-000001", "incomplete-day-000002"] {
-                let files =
-                    list_files(simulation, roles.third, &format!("{ARCHIVE_DIRECTORY}/{name}"));
-                assert!(format!("{files:?}").contains("manifest"), "{name} has {files:?}");
-            }
+            let [expected, actual] =
+                [roles.leader, roles.third].map(|node| get_status(simulation, node).history);
+            assert_eq!(actual, expected);
+            assert!(list_files(simulation, roles.third, "incomplete-day").is_empty());
             Ok(())
         });
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
 }
 
+/// Makes `nodes` remove the first day without a boundary, as releases before 0.4.0 did.
+fn remove_day_locally(simulation: &mut Simulation, nodes: &[usize]) {
+    for &node in nodes {
+        simulation.nodes[node].access_venue(simulation.now, |venue| {
+            let partition = venue.find_partition(PARTITION).unwrap();
+            let index = partition.access_ledger(|ledger| ledger.trading_day.boundaries[0].index);
+            let archive = partition.group.get_archive();
+            archive.set_first_index(index.unwrap()).unwrap();
+            while archive.remove_expired_file().unwrap() {}
+        });
+    }
+}
+
 #[test]
-fn reads_offline_the_days_that_only_one_replica_has_removed() {
-    let violations = find_violations(0, set_small_files, |simulation, Roles { third, .. }| {
-        simulation.plan.retention.retained_day_count = Some(0);
-        run_fault(simulation, &create_kill(&[third]), ROUND_TRIP)?;
-        simulation.wait_until_healthy()?;
+fn fetches_again_the_days_that_a_replica_has_removed_without_a_boundary() {
+    let violations = find_violations(0, set_small_files, |simulation, roles| {
         trade_day(simulation, 1)?;
-        // No archive directory exists, so the history check needs day 1 from the other two.
-        wait_for_removal(simulation, &[third])
+        wait_for_days(simulation, &REPLICAS, 1)?;
+
+        remove_day_locally(simulation, &[roles.leader, roles.third]);
+        // No archive directory exists, so the offline tools need day 1 from the successor.
+        assert_eq!(simulation.open_journals().unwrap().get_start_index(PARTITION), 0);
+        simulation.run_for(5 * SECOND)?;
+
+        for node in REPLICAS {
+            let history = get_status(simulation, node).history;
+            assert_eq!(
+                (history.first_index, history.missing_entry_count, history.lost_entry_count),
+                (1, 0, 0)
+            );
+        }
+        Ok(())
     });
     assert_eq!(violations, Vec::<String>::new());
 }
 
-/// Runs `script` after the nodes of `select_nodes` have removed the first day.
-fn run_after_removal(
-    select_nodes: fn(Roles) -> Vec<usize>,
-    script: impl Fn(&mut Simulation, Roles) -> Verdict,
-) {
+/// Runs `script` after the first day has closed, and has expired if `is_expired`.
+fn run_after_first_day(is_expired: bool, script: impl Fn(&mut Simulation, Roles) -> Verdict) {
     let adjust_plan = |plan: &mut Plan| {
         let heal_delay = plan.control.heal_delay;
         super::readiness::set_slow_backfill(plan);
         plan.control.heal_delay = heal_delay;
         plan.replica.leader_return_delay = std::time::Duration::from_millis(100);
         plan.venue.session_heartbeat_interval = std::time::Duration::from_secs(10);
+        (plan.has_archive_directory, plan.retention.retained_day_count) =
+            (true, is_expired.then_some(0));
     };
     let violations = run_script(0, adjust_plan, |simulation, roles| {
-        simulation.plan.retention.retained_day_count = Some(0);
-        for node in select_nodes(roles) {
-            run_fault(simulation, &create_kill(&[node]), ROUND_TRIP)?;
-            simulation.wait_until_healthy()?;
-        }
-        simulation.run_for(2 * SECOND)?;
         trade_day(simulation, 1)?;
-        wait_for_removal(simulation, &select_nodes(roles))?;
+        wait_for_days(simulation, &REPLICAS, 1)?;
         send_traffic(simulation, 100)?;
         assert_eq!(simulation.find_leader(PARTITION), Some(roles.leader));
         script(simulation, roles)
@@ -245,123 +277,88 @@ fn check_replay(
     Err(vec![format!("the replay is incomplete: {messages:?}")])
 }
 
-/// Asserts whether a session gets a replay of the day that the nodes of `select_nodes` have removed.
-/// The third replica pauses at the login for `pause_duration`.
-fn replay_after_removal(
-    select_nodes: fn(Roles) -> Vec<usize>,
-    pause_duration: u64,
-    is_replay_expected: bool,
-) {
-    run_after_removal(select_nodes, |simulation, roles| {
-        let connection = request_replay(simulation);
-        if pause_duration > 0 {
-            run_fault(simulation, &Fault::Pause { nodes: vec![roles.third] }, pause_duration)?;
-        }
-        check_replay(simulation, connection, is_replay_expected)
-    });
-}
-
 #[test]
-fn replays_the_reports_that_only_a_standby_has_removed() {
-    replay_after_removal(|roles| vec![roles.third], 0, true);
-}
-
-#[test]
-fn replays_the_reports_that_only_the_leader_has_removed() {
-    replay_after_removal(|roles| vec![roles.leader], 0, true);
-}
-
-#[test]
-fn replays_the_reports_that_only_a_paused_replica_retains_unless_it_stays_silent() {
-    for (seconds, is_replay_expected) in [(0, true), (3, true), (5, false)] {
-        let select_nodes = |roles: Roles| vec![roles.leader, roles.successor];
-        replay_after_removal(select_nodes, seconds * SECOND, is_replay_expected);
-    }
-}
-
-#[test]
-#[should_panic(expected = "whether the first day is replayed")]
-fn known_issue_silent_replica_expires_retained_reports() {
-    replay_after_removal(|roles| vec![roles.leader, roles.successor], 5 * SECOND, true);
-}
-
-#[test]
-fn replays_the_reports_that_only_a_hung_disk_retains_unless_it_stays_hung() {
-    for (seconds, is_replay_expected) in [(1, true), (5, false)] {
-        let select_nodes = |roles: Roles| vec![roles.leader, roles.successor];
-        run_after_removal(select_nodes, |simulation, roles| {
-            // Afterwards the reports are not in memory.
-            simulation.plan.retention.retained_day_count = None;
-            run_fault(simulation, &create_kill(&[roles.third]), ROUND_TRIP)?;
+fn replays_the_unexpired_reports_that_only_a_silent_replica_holds_once_it_answers() {
+    for (seconds, is_disk_hung) in [(3, false), (5, false), (20, false), (5, true)] {
+        run_after_first_day(false, |simulation, Roles { leader, successor, third, .. }| {
+            // Afterwards the reports are not in its memory.
+            run_fault(simulation, &create_kill(&[third]), ROUND_TRIP)?;
             simulation.wait_until_healthy()?;
-            let hang = Fault::HangDisk { node: roles.third };
-            simulation.start_fault(&hang);
-            send_traffic(simulation, 10)?;
-            simulation.run_for(2 * SECOND)?;
+            let fault = if is_disk_hung {
+                Fault::HangDisk { node: third }
+            } else {
+                Fault::Pause { nodes: vec![third] }
+            };
+            simulation.start_fault(&fault);
+            remove_day_locally(simulation, &[leader, successor]);
 
             let connection = request_replay(simulation);
             simulation.run_for(seconds * SECOND)?;
-            simulation.end_fault(&hang);
+            assert!(is_disk_hung || get_retention_error(simulation, leader).is_some());
+            simulation.end_fault(&fault);
+            simulation.run_for(2 * SECOND)?;
 
-            check_replay(simulation, connection, is_replay_expected)
+            check_replay(simulation, connection, true)
         });
     }
 }
 
 #[test]
-fn delays_no_replay_for_a_crashed_replica_with_the_same_retention() {
+fn expires_the_reports_that_every_replica_has_removed_without_a_boundary() {
+    run_after_first_day(false, |simulation, _| {
+        remove_day_locally(simulation, &REPLICAS);
+        simulation.run_for(SECOND)?;
+
+        let connection = request_replay(simulation);
+
+        check_replay(simulation, connection, false)
+    });
+}
+
+#[test]
+fn delays_no_replay_of_expired_reports_for_a_crashed_replica() {
     for is_leader in [false, true] {
-        run_after_removal(
-            |_| REPLICAS.into(),
-            |simulation, roles| {
-                simulation.run_for(SECOND)?;
-                let node = if is_leader { roles.leader } else { roles.third };
-                simulation.start_fault(&create_kill(&[node]));
-                simulation.run_for(SECOND)?;
+        run_after_first_day(true, |simulation, roles| {
+            simulation.run_for(SECOND)?;
+            let node = if is_leader { roles.leader } else { roles.third };
+            simulation.start_fault(&create_kill(&[node]));
+            simulation.run_for(SECOND)?;
 
-                let connection = request_replay(simulation);
+            let connection = request_replay(simulation);
 
-                check_replay(simulation, connection, false)
-            },
-        );
+            check_replay(simulation, connection, false)
+        });
     }
 }
 
 #[test]
 fn delays_no_replay_for_a_replica_that_backfills_later_entries() {
-    run_after_removal(
-        |_| REPLICAS.into(),
-        |simulation, roles| {
-            simulation.set_trading(false);
-            send_traffic(simulation, 10_000)?;
-            // Only the backfill tells the wiped node of the expiry.
-            simulation.plan.retention.retained_day_count = None;
-            let damage = Some(Damage::Wipe);
-            let wipe = Fault::Stop { nodes: vec![roles.third], is_power_loss: true, damage };
-            run_fault(simulation, &wipe, ROUND_TRIP)?;
-            simulation.wait_until(5 * SECOND, |simulation| {
-                let has_recovered = simulation.nodes[roles.third].has_recovered();
-                has_recovered.then_some(()).ok_or("the third replica is recovering".into())
-            })?;
+    run_after_first_day(true, |simulation, roles| {
+        simulation.set_trading(false);
+        send_traffic(simulation, 10_000)?;
+        let damage = Some(Damage::Wipe);
+        let wipe = Fault::Stop { nodes: vec![roles.third], is_power_loss: true, damage };
+        run_fault(simulation, &wipe, ROUND_TRIP)?;
+        simulation.wait_until(5 * SECOND, |simulation| {
+            let has_recovered = simulation.nodes[roles.third].has_recovered();
+            has_recovered.then_some(()).ok_or("the third replica is recovering".into())
+        })?;
 
-            let messages =
-                request_replay(simulation).receive_messages(simulation, 15 * ROUND_TRIP)?;
+        let messages = request_replay(simulation).receive_messages(simulation, 15 * ROUND_TRIP)?;
 
-            let missing_entry_count =
-                get_status(simulation, roles.third).history.missing_entry_count;
-            assert!(missing_entry_count > 0, "the backfill has ended");
-            let is_expiry = |message| matches!(message, ServerMessage::ReportsExpired { .. });
-            assert!(messages.into_iter().any(is_expiry), "the replay has not started");
-            Ok(())
-        },
-    );
+        let missing_entry_count = get_status(simulation, roles.third).history.missing_entry_count;
+        assert!(missing_entry_count > 0, "the backfill has ended");
+        let is_expiry = |message| matches!(message, ServerMessage::ReportsExpired { .. });
+        assert!(messages.into_iter().any(is_expiry), "the replay has not started");
+        Ok(())
+    });
 }
 
 #[test]
 fn reports_a_day_that_awaits_a_backfill_only_once_that_has_stalled() {
     let adjust_plan = |plan: &mut Plan| {
         super::readiness::set_slow_backfill(plan);
-        plan.retention.archive_directory = Some(ARCHIVE_DIRECTORY.into());
+        plan.has_archive_directory = true;
     };
     let violations = run_script(0, adjust_plan, |simulation, Roles { third, .. }| {
         simulation.set_trading(false);
@@ -377,18 +374,15 @@ fn reports_a_day_that_awaits_a_backfill_only_once_that_has_stalled() {
         })?;
         let reserve_size = simulation.plan.store.disk_reserve_size;
         simulation.nodes[third].set_free_bytes(Some(reserve_size / 2));
-        let get_error = |simulation: &mut Simulation| {
-            simulation.nodes[third].get_status().unwrap().partitions.remove(0).retention.error
-        };
 
         simulation.run_for(10 * SECOND)?;
-        assert_eq!(get_error(simulation), None);
+        assert_eq!(get_retention_error(simulation, third), None);
         simulation.run_for(30 * SECOND)?;
-        assert!(get_error(simulation).is_some());
+        assert!(get_retention_error(simulation, third).is_some());
 
         simulation.nodes[third].set_free_bytes(None);
         wait_for_days(simulation, &[third], 1)?;
-        assert_eq!(get_error(simulation), None);
+        assert_eq!(get_retention_error(simulation, third), None);
         Ok(())
     });
     assert_eq!(violations, Vec::<String>::new());
@@ -428,15 +422,13 @@ fn sequences_no_command_behind_the_end_of_a_day_in_its_entry() {
 }
 
 #[test]
-fn frees_a_full_disk_that_cannot_store_the_end_of_the_day_only_by_its_own_setting() {
+fn frees_a_full_disk_that_cannot_store_the_boundary_only_once_that_has_committed() {
     for retained_day_count in [None, Some(1), Some(0)] {
-        let violations = find_violations(0, set_small_files, |simulation, roles| {
-            // The leader keeps every day, for the history check.
-            for (node, count) in [(roles.successor, Some(0)), (roles.third, retained_day_count)] {
-                simulation.plan.retention.retained_day_count = count;
-                run_fault(simulation, &create_kill(&[node]), ROUND_TRIP)?;
-                simulation.wait_until_healthy()?;
-            }
+        let adjust_plan = |plan: &mut Plan| {
+            set_retention(plan);
+            plan.retention.retained_day_count = retained_day_count;
+        };
+        let violations = find_violations(0, adjust_plan, |simulation, roles| {
             send_traffic(simulation, 2000)?;
             simulation.run_for(SECOND)?;
             let reserve_size = simulation.plan.store.disk_reserve_size;
@@ -444,14 +436,37 @@ fn frees_a_full_disk_that_cannot_store_the_end_of_the_day_only_by_its_own_settin
             simulation.run_for(SECOND)?;
 
             trade_day(simulation, 1)?;
-            wait_for_removal(simulation, &[roles.successor])?;
+            wait_for_days(simulation, &[roles.leader, roles.successor], 1)?;
             simulation.run_for(3 * SECOND)?;
 
-            let first_index = get_status(simulation, roles.third).history.first_index;
-            assert_eq!(first_index > 1, retained_day_count == Some(0));
+            let status = get_status(simulation, roles.third);
+            assert_eq!(status.history.first_index > 1, retained_day_count == Some(0));
+            assert_eq!(
+                status.readiness == lotus_replication::Readiness::Stalled,
+                retained_day_count != Some(0)
+            );
             simulation.nodes[roles.third].set_free_bytes(None);
             Ok(())
         });
         assert_eq!(violations, Vec::<String>::new(), "{retained_day_count:?}");
     }
+}
+
+#[test]
+fn expires_no_day_until_a_second_replica_has_archived_it() {
+    let violations = find_violations(0, set_retention, |simulation, roles| {
+        for node in [roles.successor, roles.third] {
+            simulation.nodes[node].occupy_job_queue(
+                lotus_runtime::JobQueue::Export,
+                simulation.now,
+                10 * SECOND,
+            );
+        }
+        (1..=2).try_for_each(|day_number| trade_day(simulation, day_number))?;
+        simulation.run_for(5 * SECOND)?;
+
+        assert_eq!(get_status(simulation, roles.leader).history.first_index, 1);
+        wait_for_removal(simulation, &REPLICAS)
+    });
+    assert_eq!(violations, Vec::<String>::new());
 }

@@ -186,16 +186,26 @@ fn restarts_nodes_and_cuts_the_journal_although_most_disks_are_full() {
 }
 
 #[test]
+fn sets_the_retention_although_most_disks_are_full() {
+    let venue = start_venue(|_| {});
+    venue.run_operator_command("admin end-day", 0);
+    venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 1);
+    restart_with_reserve(&venue, &[1, 2], FULL_DISK_FACTOR);
+    venue.wait_for_status(|status| status.is_disk_full(1) && status.is_disk_full(2));
+
+    venue.run_operator_command("admin set retained_days=0 discard_unarchived_days=true", 0);
+
+    venue.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);
+}
+
+#[test]
 fn cuts_the_journal_on_a_full_disk_that_no_quorum_needs() {
     let venue = start_venue(|_| {});
     submit_action(&mut venue.connect_client(1, 0), create_order(1, Side::Buy, 1, "99"));
     restart_with_reserve(&venue, &[2], FULL_DISK_FACTOR);
     venue.wait_for_status(|status| status.is_disk_full(2));
-    let mut settings = lotus_admin::load_cluster_config(venue.directory.path()).unwrap().settings;
-    (settings.retained_days, settings.discard_unarchived_days) = (Some(0), true);
-    lotus_config::update_settings(venue.cluster.get_config(), &settings).unwrap();
 
-    venue.assert_output("admin rolling-restart --node 2", 0, "Restarted node 2");
+    venue.run_operator_command("admin set retained_days=0 discard_unarchived_days=true", 0);
     venue.assert_output("admin cut-journal", 0, "The journal is cut");
 
     venue.wait_for_status(|status| {
@@ -220,7 +230,9 @@ pub(crate) fn intercept_commands(
 
 #[test]
 fn cuts_the_journal_although_a_full_node_outside_the_quorum_keeps_its_reserve() {
-    let venue = start_venue(|_| {});
+    let venue = start_venue(|settings| {
+        (settings.retained_days, settings.discard_unarchived_days) = (Some(0), true);
+    });
     restart_with_reserve(&venue, &[2], FULL_DISK_FACTOR);
     venue.wait_for_status(|status| status.is_disk_full(2));
     intercept_commands(&venue, 2, |line| line.contains("/release-reserve").then(|| "?".to_owned()));
@@ -395,7 +407,7 @@ fn resumes_a_replacement_of_a_secret_that_was_committed_but_not_in_effect() {
 }
 
 #[test]
-fn verifies_a_journal_whose_gap_has_expired_on_the_peers() {
+fn removes_what_has_expired_during_its_absence_although_the_retention_was_raised() {
     let set_retention = |settings: &mut Settings| {
         (settings.retained_days, settings.discard_unarchived_days) = (Some(0), true);
     };
@@ -408,23 +420,10 @@ fn verifies_a_journal_whose_gap_has_expired_on_the_peers() {
     submit_action(&mut venue.connect_client(1, 0), create_order(1, Side::Buy, 1, "99"));
     venue.run_operator_command("admin cut-journal", 0);
     venue.wait_for_status(|status| count_cut_replicas(status) == 2 * usize::from(PARTITION_COUNT));
+    venue.run_operator_command("admin set retained_days=default", 0);
+    venue.cluster.start_node(2).unwrap();
+    venue.wait_for_status(|status| count_cut_replicas(status) == 3 * usize::from(PARTITION_COUNT));
     venue.cluster.stop().unwrap();
-    // Without retention, node 2 keeps its gap until the stop.
-    let config = lotus_admin::load_cluster_config(venue.directory.path()).unwrap();
-    let mut settings = config.settings.clone();
-    (settings.retained_days, settings.discard_unarchived_days) = (None, false);
-    let config = lotus_config::update_settings(&config, &settings).unwrap();
-    venue.cluster.start().unwrap();
-    venue.wait_for_status(|status| {
-        let mut replicas = status.iterate_groups().flat_map(|group| &group.replicas);
-        replicas.all(|replica| replica.is_ready() && replica.missing_entry_count == 0)
-    });
-    venue.cluster.stop().unwrap();
-    let output = crate::common::run_lotus("journal verify", venue.directory.path(), 1);
-    assert!(output.contains("on node 2 lacks entries"), "{output}");
-
-    set_retention(&mut settings);
-    lotus_config::update_settings(&config, &settings).unwrap();
 
     crate::common::run_lotus("journal verify", venue.directory.path(), 0);
 }

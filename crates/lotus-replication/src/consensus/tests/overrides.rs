@@ -69,6 +69,7 @@ fn catches_up_from_a_forced_source_only_once_the_disk_shows_the_override() {
         first_index: 1,
         archived_index: 4,
         terms: None,
+        retention_boundary: None,
         lacking_nodes: NodeSet::default(),
         piece_count: 1,
         content: ChunkContent::Entries { first_index: 1, last_index: 4 },

@@ -27,8 +27,10 @@ pub(super) struct CatchUp {
     target_index: u64,
     /// The end of the source's archive. Copying up to it leaves the least for the shared log.
     source_index: u64,
-    /// A source has reported that the entries before this index have expired.
+    /// A source has reported that its history starts at this index.
     pub first_retained_index: u64,
+    /// The retention boundary of that source.
+    retention_boundary: u64,
     /// Whether the group cannot commit without this replica.
     pub is_urgent: bool,
     pub tail: TailEvidence,
@@ -72,6 +74,7 @@ impl Transfers {
                 target_index: base_index,
                 source_index: 0,
                 first_retained_index: 0,
+                retention_boundary: 0,
                 is_urgent,
                 tail: TailEvidence::default(),
                 checked_fork_count: 0,
@@ -133,19 +136,23 @@ impl Transfers {
         self.leave_source(core);
     }
 
-    /// Handles a `source` whose history starts at `first_index`, after the requested entry. What
-    /// the replica skips becomes a gap, for which the backfill asks every peer.
-    pub fn handle_source_expiry(&mut self, core: &mut Core, source: NodeId, first_index: u64) {
-        if !core.env.options.adopts_peer_expiry && !self.may_discard_log(core) {
-            if let Some(Transfer { purpose: Purpose::CatchUp(catch_up), .. }) = &mut self.transfer {
-                catch_up.tail.record_gap_source(core, source, true);
-            }
-            self.leave_source(core);
-        } else if let Some(Transfer { purpose: Purpose::CatchUp(catch_up), snapshot, .. }) =
+    /// Handles a source whose history starts after the requested entry. Unless that has expired,
+    /// what the replica skips becomes a gap, for which the backfill asks every peer.
+    pub fn handle_source_start(&mut self, core: &mut Core, header: &ChunkHeader) {
+        let Some(Transfer { purpose: Purpose::CatchUp(catch_up), source, snapshot, .. }) =
             &mut self.transfer
+        else {
+            return;
+        };
+        catch_up.retention_boundary = header.retention_boundary.unwrap_or(0);
+        if header.first_index <= catch_up.retention_boundary
+            || catch_up.tail.may_discard_log(core.raft.get_log())
         {
-            catch_up.first_retained_index = first_index;
-            *snapshot = Some((first_index, 0));
+            catch_up.first_retained_index = header.first_index;
+            *snapshot = Some((header.first_index, 0));
+        } else {
+            catch_up.tail.record_gap_source(core, *source, true);
+            self.leave_source(core);
         }
     }
 
@@ -161,7 +168,7 @@ impl Transfers {
             ArchiveQuery::Entries { .. } => return false,
         };
         let is_log_expired =
-            core.env.options.adopts_peer_expiry && core.raft.get_log().get_last_index() < index;
+            index <= catch_up.retention_boundary && core.raft.get_log().get_last_index() < index;
         if index != catch_up.first_retained_index || !(may_discard_log || is_log_expired) {
             return false;
         }

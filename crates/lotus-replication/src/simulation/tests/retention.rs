@@ -1,12 +1,13 @@
-//! Replicas whose retention differs.
+//! Expired and lost gaps.
 
 use super::*;
 
 impl Scenario {
     /// Stops node 1 while `expiring_nodes` remove the entries that follow its log, and starts it
     /// again. Returns its commit index at the stop.
-    fn miss_expiry(expiring_nodes: &[usize]) -> (Self, u64) {
+    fn miss_expiry(expiring_nodes: &[usize], has_local_retention: bool) -> (Self, u64) {
         let mut scenario = Self::start_with(|parameters| parameters.snapshot_interval = 200);
+        scenario.0.has_local_retention = has_local_retention;
         scenario.stop_load();
         scenario.advance(ELECTION_TIMEOUT);
         let GroupStatus { commit_index, archived_index, .. } = scenario.get_status(1);
@@ -22,8 +23,8 @@ impl Scenario {
 }
 
 #[test]
-fn fetches_entries_that_one_peer_has_removed_from_the_other() {
-    let (mut scenario, _) = Scenario::miss_expiry(&[2]);
+fn fetches_entries_that_one_peer_has_removed_without_a_boundary_from_the_other() {
+    let (mut scenario, _) = Scenario::miss_expiry(&[2], true);
     assert_eq!(scenario.0.nodes[1].disk.archive.get_coverage(), Default::default());
 
     scenario.inject(&[Wipe(1), Start(1)]);
@@ -32,16 +33,24 @@ fn fetches_entries_that_one_peer_has_removed_from_the_other() {
 }
 
 #[test]
-fn keeps_its_entries_and_is_ready_when_every_peer_has_removed_the_next_ones() {
-    let (mut scenario, commit_index) = Scenario::miss_expiry(&[0, 2]);
+fn keeps_its_entries_and_is_ready_when_every_peer_has_removed_the_next_ones_without_a_boundary() {
+    let (mut scenario, commit_index) = Scenario::miss_expiry(&[0, 2], true);
     let coverage = scenario.0.nodes[1].disk.archive.get_coverage();
     assert_eq!((coverage.first_index, &coverage.gaps[..]), (1, &[commit_index + 1..=1199][..]));
     let status = scenario.get_status(1);
     assert_eq!((status.readiness, status.history.missing_entry_count), (Readiness::Ready, 0));
+    scenario.finish();
+}
 
-    scenario.inject(&[Wipe(1), Start(1)]);
-    scenario.advance(10 * ELECTION_TIMEOUT);
-    assert_eq!(scenario.get_status(1).history.first_index, 1200);
+#[test]
+fn adopts_the_retention_boundary_of_its_peers() {
+    let (mut scenario, _) = Scenario::miss_expiry(&[0, 2], false);
+    for _ in 0..2 {
+        let coverage = scenario.0.nodes[1].disk.archive.get_coverage();
+        assert_eq!((coverage.first_index, coverage.gaps), (1200, vec![]));
+        scenario.inject(&[Wipe(1), Start(1)]);
+        scenario.advance(10 * ELECTION_TIMEOUT);
+    }
     scenario.finish();
 }
 
@@ -134,14 +143,6 @@ fn expires_a_gap_although_a_retiring_replica_is_empty() {
     scenario.advance(10 * ELECTION_TIMEOUT);
 
     let status = scenario.get_status(1);
-    assert_eq!((status.readiness, status.history.first_index), (Readiness::Ready, 1));
-    assert_eq!(status.history.missing_entry_count, 0);
-    assert_eq!(status.history.unconfirmed_entry_count, 1199);
-
-    scenario.0.get_running(1).consensus.set_retiring_nodes(Default::default());
-    scenario.advance(20 * ELECTION_TIMEOUT);
-
-    let status = scenario.get_status(1);
     assert_eq!((status.readiness, status.history.first_index), (Readiness::Ready, 1200));
 }
 
@@ -163,7 +164,7 @@ fn expires_a_gap_that_starts_after_the_log_of_a_retiring_replica_with_a_full_dis
     scenario.advance(10 * ELECTION_TIMEOUT);
 
     let coverage = scenario.0.nodes[1].disk.archive.get_coverage();
-    assert_eq!(coverage.gaps, [scenario.get_status(2).commit_index + 1..=1199]);
+    assert_eq!((coverage.first_index, coverage.gaps), (1200, vec![]));
     assert_eq!(scenario.get_status(1).history.missing_entry_count, 0);
 }
 

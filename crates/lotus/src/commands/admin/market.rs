@@ -158,8 +158,11 @@ fn end_day(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
 /// Retention would count a second cut in place of the part that it should keep.
 fn cut_journal(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
     let config = &target.load_config()?;
-    for error in lotus_admin::release_disk_reserves(config)? {
-        eprintln!("warning: {error:#}");
+    let settings = lotus_admin::Directory::fetch_with_timeout(config, target.timeout)?
+        .resolve_settings(&config.settings)?;
+    // Without retention, a cut frees no space.
+    if settings.retained_days.is_some() {
+        super::settings::release_disk_reserves(config)?;
     }
     let statuses = wait_for_market_status(config, target.timeout)?;
     let highest_count = statuses.iter().map(|status| status.cut_count).max().unwrap_or_default();
@@ -175,7 +178,7 @@ fn cut_journal(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
         true => "The cut of an earlier, unconfirmed command is complete",
         false => "The journal is cut",
     };
-    let effect = match config.settings.retained_days {
+    let effect = match settings.retained_days {
         Some(count) => format!("The data directories keep the last {count} closed days or parts."),
         None => "No disk space is freed until retained_days is set.".to_owned(),
     };

@@ -382,20 +382,10 @@ fn check_votes_moved(status: &ClusterStatus, node: NodeId) -> Result<()> {
 fn check_backfills(status: &ClusterStatus, node: NodeId) -> Result<()> {
     for group in status.iterate_groups() {
         let is_kept = |replica: &ReplicaSummary| replica.node == node.0 && replica.is_retiring;
-        let is_unconfirmed =
-            |replica: &ReplicaSummary| !replica.is_retiring && replica.unconfirmed_entry_count > 0;
-        let has_gap = |replica: &ReplicaSummary| {
-            (!replica.is_retiring && replica.missing_entry_count > 0) || is_unconfirmed(replica)
-        };
+        let has_gap =
+            |replica: &ReplicaSummary| !replica.is_retiring && replica.missing_entry_count > 0;
         let has_source = group.replicas.iter().any(ReplicaSummary::is_ready);
-        // An unreachable replica comes first. One with a hung disk still reports a `lag`.
-        let retiring_replicas = group.replicas.iter().filter(|replica| replica.is_retiring);
-        let silent_replica = retiring_replicas.min_by_key(|replica| replica.lag.is_some());
-        let holder = match group.replicas.iter().any(is_unconfirmed) {
-            true => silent_replica.map(|replica| NodeId(replica.node)),
-            false => (!has_source).then_some(node),
-        };
-        let remark = holder.map_or(String::new(), |node| {
+        let remark = (!has_source).then_some(node).map_or(String::new(), |node| {
             format!(
                 "; node {node} may hold the last copy, so start it, or give that history up with \
                  `lotus admin remove {node} --accept-data-loss`"

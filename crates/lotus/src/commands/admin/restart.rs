@@ -229,7 +229,7 @@ fn check_readiness(status: &ClusterStatus, node: u16, stage: Stage) -> Result<()
             && !replica.is_retiring
     };
     iterate_groups(status, node).try_for_each(|group| {
-        // Such a group has stopped already, and only a restart can apply `retained_days`.
+        // Such a group has stopped already, and only a restart can apply `archive_directory`.
         if status.depends_on_full_disks(group) {
             return Ok(());
         }

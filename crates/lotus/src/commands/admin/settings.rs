@@ -100,6 +100,10 @@ fn change_settings(
             );
         }
     }
+    if settings.retained_days.is_some() && overrides.iter().any(|item| item.key == "retained_days")
+    {
+        release_disk_reserves(&config)?;
+    }
     // After a stall, `start_settings` may include a later command, so any change is a conflict.
     let (version, _) = match has_read_stalled {
         true => commit_changes_since(&config, start_version, &[change], target.timeout)?,
@@ -113,6 +117,14 @@ fn change_settings(
     drop(lock);
     let notice = has_new_schedule.then(|| describe_schedule_start(&config)).flatten();
     report_change(target, &config, (version, &[]), notice)
+}
+
+/// Lets full disks store the entries that free them.
+pub(super) fn release_disk_reserves(config: &lotus_config::ClusterConfig) -> Result<()> {
+    for error in lotus_admin::release_disk_reserves(config)? {
+        eprintln!("warning: {error:#}");
+    }
+    Ok(())
 }
 
 fn describe_effect(Difference { description, change }: &Difference) -> String {

@@ -8,7 +8,6 @@ use lotus_feed::MoldOptions;
 use lotus_journal::StoreOptions;
 use lotus_node::NodeOptions;
 use lotus_options::{MarketOptions, ProtectionOptions, RulesParser, VenueOptions, VenueRules};
-use lotus_partition::RetentionOptions;
 use lotus_placement::ControlOptions;
 use lotus_replication::ReplicaOptions;
 use lotus_runtime::RuntimeOptions;
@@ -63,10 +62,7 @@ pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeO
             session_heartbeat_interval: settings.session_heartbeat_interval,
             ..VenueOptions::default()
         },
-        retention: RetentionOptions {
-            archive_directory: get_archive_directory(config),
-            retained_day_count: settings.retained_days,
-        },
+        archive_directory: get_archive_directory(config),
         rules_parser: RulesParser::new(parse_rules),
         address_book: AddressBook {
             configured_nodes: config.nodes.iter().map(get_member_addresses).collect(),
@@ -114,6 +110,10 @@ fn parse_rules(text: &str) -> Result<VenueRules, String> {
     let settings =
         Settings::default().with_venue_settings(text).map_err(|error| error.to_string())?;
     Ok(VenueRules {
+        retention: lotus_options::RetentionPolicy {
+            retained_day_count: settings.retained_days,
+            discards_unarchived_days: settings.discard_unarchived_days,
+        },
         protection: ProtectionOptions {
             cancel_on_disconnect: settings.cancel_on_disconnect,
             disconnect_grace_period: settings.disconnect_grace_period,

@@ -188,3 +188,33 @@ fn keeps_the_orders_of_a_session_whose_row_has_another_firm_at_the_upgrade_from_
     venue.cluster.stop().unwrap();
     list_trades(venue.directory.path());
 }
+
+#[test]
+fn takes_the_longest_retention_of_the_nodes_at_the_upgrade() {
+    let directory =
+        extract_fixture(&get_repository_path(FIXTURE_DIRECTORY).join("format-3.tar.gz"));
+    assign_free_ports(&directory.path().join("cluster.toml"));
+    let cluster = lotus_admin::LocalCluster::open(directory.path())
+        .unwrap()
+        .with_executable(crate::common::LOTUS);
+    for (node, day_count) in [(0, 0), (1, 1), (2, 0)] {
+        let config = lotus_admin::load_cluster_config(directory.path()).unwrap();
+        let mut settings = config.settings.clone();
+        (settings.retained_days, settings.discard_unarchived_days) = (Some(day_count), node > 0);
+        lotus_config::update_settings(&config, &settings).unwrap();
+        cluster.start_node(node).unwrap();
+        // A node logs nothing before it has read the file.
+        let log_path = directory.path().join(format!("node-{node}/node.log"));
+        lotus_testing::wait_until(|| fs::metadata(&log_path).is_ok_and(|file| file.len() > 0));
+    }
+    let venue = Venue::open(directory);
+
+    lotus_testing::wait_until(|| {
+        venue.run_operator_command("admin settings", 0).contains("retained_days")
+    });
+
+    venue.assert_output("admin settings", 0, "retained_days = 1");
+    venue.assert_output("admin settings", 0, "discard_unarchived_days = false");
+    check_report_replay(&venue, 0, 8);
+    venue.end_and_remove_day();
+}

@@ -220,31 +220,6 @@ fn repeats_a_restore_that_was_killed_while_it_linked_the_archive() {
 }
 
 #[test]
-fn traces_an_order_that_only_one_replica_retains() {
-    let venue = Venue::start();
-    venue.run_command("order new sell AAPL 3 99 --order-id 777", 0);
-    venue.run_command("order new buy AAPL 3 99 --session 1", 0);
-    venue.run_operator_command("admin end-day", 0);
-    venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 1);
-    venue.cluster.stop().unwrap();
-    venue.cluster.start_node(0).unwrap();
-    venue.wait_for_status(|status| status.nodes[0].error.is_none());
-    let mut settings = venue.cluster.get_config().settings.clone();
-    (settings.retained_days, settings.discard_unarchived_days) = (Some(0), true);
-    lotus_config::update_settings(venue.cluster.get_config(), &settings).unwrap();
-    (1..3).for_each(|node| venue.cluster.start_node(node).unwrap());
-    venue.wait_until_replicated();
-    venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 1);
-
-    // During an election, node 0 can be the only replica that does not answer.
-    lotus_testing::wait_until(|| {
-        let mut command = crate::common::create_command("admin trace 777");
-        let output = command.arg("--dir").arg(venue.directory.path()).output().unwrap();
-        String::from_utf8_lossy(&output.stdout).contains("filled")
-    });
-}
-
-#[test]
 fn links_the_parts_of_the_backups_own_cluster_and_reports_missing_ones() {
     let (archive, restored) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let venue = start_venue_with_removed_part(|settings| {

@@ -13,6 +13,7 @@ mod nodes;
 mod protection;
 mod recovery;
 mod reference;
+mod retention_upgrade;
 mod status;
 
 use super::RunningNode;
@@ -121,6 +122,7 @@ pub(super) fn start_server(
         file_report: file_monitor::start_monitor(config, node_id, requests.clone())?,
         requests,
     };
+    retention_upgrade::start_upgrade(api.clone(), &config.settings, node_id)?;
     let router = Router::new()
         .merge(backup::create_routes())
         .merge(faults::create_routes())

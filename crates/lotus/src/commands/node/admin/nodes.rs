@@ -127,13 +127,9 @@ async fn discard_replicas(State(api): State<Api>, Path(id): Path<u16>) -> Answer
     get_layout(State(api)).await
 }
 
-/// Does nothing without `retained_days`, because a cut then frees no space on this node.
-async fn release_reserve(State(api): State<Api>, Extension(config): Config) -> Answer<()> {
-    if config.settings.retained_days.is_some() {
-        tracing::warn!("an operator releases the reserve of a full disk for a cut of the journal");
-        api.execute(|running| running.node.release_disk_reserve()).await?;
-    }
-    Ok(Json(()))
+async fn release_reserve(State(api): State<Api>) -> Answer<()> {
+    tracing::warn!("an operator releases the reserve of a full disk, so that days can expire");
+    api.execute(|running| running.node.release_disk_reserve()).await.map(Json)
 }
 
 /// Answers once a write to the data directory is durable, and so never if its disk hangs.

@@ -1,0 +1,145 @@
+//! The process that exchanges [`RetentionReport`]s, logs the retention boundary on the leader, and
+//! sets the goal of the work for the closed days.
+
+use super::boundary::ReplicaReports;
+use crate::Partition;
+use crate::history::{RetentionGoal, find_due_boundary, list_period_ends};
+use lotus_frames::{FrameHeader, RetentionReport, send_frame};
+use lotus_ledger::encoding::Item;
+use lotus_ledger::{Command, Ledger};
+use lotus_options::RetentionPolicy;
+use lotus_runtime::{Context, Outcome, Process};
+use lotus_transport::NodeSet;
+use lotus_types::NodeId;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct RetentionCoordinator {
+    partition: Rc<Partition>,
+    /// The last report of each replica, including this one.
+    pub reports: BTreeMap<NodeId, RetentionReport>,
+    /// Why the boundary cannot advance without an operator.
+    pub error: Option<String>,
+    policy: RetentionPolicy,
+    goal: RetentionGoal,
+}
+
+impl RetentionCoordinator {
+    pub fn new(partition: Rc<Partition>) -> Self {
+        let (reports, error, policy, goal) = Default::default();
+        Self { partition, reports, error, policy, goal }
+    }
+
+    /// Takes the policy and the goal from `ledger`, and returns its generation.
+    fn follow_ledger(&mut self, ledger: &Ledger) -> u64 {
+        let rules = ledger
+            .get_settings()
+            .and_then(|text| self.partition.rules_parser.parse_rules(text).ok());
+        let (policy, day) =
+            (rules.map(|rules| rules.retention).unwrap_or_default(), &ledger.trading_day);
+        let period_count = day.boundaries.len() + day.journal_cuts.len();
+        if (policy, period_count) != (self.policy, self.goal.period_count) {
+            (self.policy, self.goal.period_count) = (policy, period_count);
+            self.goal.due_boundary = (policy.retained_day_count)
+                .map_or(0, |count| find_due_boundary(&list_period_ends(ledger), count));
+        }
+        self.goal.boundary = ledger.retention_boundary.max(1);
+        ledger.generations.get_current_number()
+    }
+
+    /// Sends `own` to the other replicas. Returns what all have reported, and those that have not.
+    fn exchange_reports(&mut self, own: RetentionReport) -> (ReplicaReports, NodeSet) {
+        let Partition { id, group, peers, .. } = &*self.partition;
+        let (status, local_node) = (group.get_status(), peers.get_local_node());
+        let voters = NodeSet::from_iter(status.voters.iter().chain(&status.target_voters).copied());
+        let nodes = voters | group.get_retiring_nodes() | local_node.into();
+        for node in (nodes - local_node.into()).iter() {
+            send_frame(peers, node, FrameHeader::RetentionReport(*id), |output| {
+                own.append_to(output)
+            });
+        }
+        self.reports.insert(local_node, own);
+        self.reports
+            .retain(|node, report| nodes.contains(*node) && report.generation == own.generation);
+        let silent_nodes = nodes - self.reports.keys().copied().collect();
+        let reports = ReplicaReports {
+            reports: self.reports.values().copied().collect(),
+            is_complete: silent_nodes.is_empty(),
+            target_voter_count: status.target_voters.len(),
+            boundary: self.goal.boundary,
+        };
+        (reports, silent_nodes)
+    }
+
+    /// Exchanges reports once some replica has removed, or is due to remove, more than the boundary says.
+    fn advance_boundary(&mut self, generation: u64, verified_index: u64) {
+        let (partition, archive) = (self.partition.clone(), self.partition.group.get_archive());
+        let RetentionGoal { boundary, due_boundary, .. } = self.goal;
+        let first_index = archive.get_coverage().first_index;
+        (self.error, self.goal.peer_first_index) = (None, None);
+        if self.reports.is_empty() && first_index.max(due_boundary) <= boundary {
+            return;
+        }
+        // An empty replica may have its entries on a volume that is not mounted.
+        let Some(held_range) =
+            archive.list_held_ranges(&(first_index..=u64::MAX)).into_iter().next()
+        else {
+            return;
+        };
+        let (reports, silent_nodes) = self.exchange_reports(RetentionReport {
+            generation,
+            first_index,
+            first_held_index: *held_range.start(),
+            verified_index,
+            has_archive_directory: partition.archive_directory.is_some(),
+        });
+        let may_discard = self.policy.discards_unarchived_days;
+        if let Some(index) = reports.find_next_boundary(due_boundary, may_discard) {
+            return partition.propose_commands(|_, _| [Command::Expire(index)]);
+        } else if !partition.is_current() {
+            // It may have adopted a boundary that its ledger has yet to reach.
+            return;
+        }
+        self.goal.peer_first_index = reports.find_earlier_start(first_index);
+        if due_boundary > boundary && !may_discard && reports.lacks_archive_directories() {
+            self.error = Some("no day expires until two replicas have an archive_directory, or discard_unarchived_days is set".to_owned());
+        } else if first_index > boundary
+            && let Some(node) = silent_nodes.iter().find(|&node| partition.peers.is_suspected(node))
+        {
+            self.error = Some(format!(
+                "replays from before entry {first_index} wait for node {node}, which may retain them; \
+                 start or remove it, or expire them with `lotus admin set retained_days=N`"
+            ));
+        }
+    }
+}
+
+impl Process for RetentionCoordinator {
+    type Message = Infallible;
+
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.handle_timer(context)
+    }
+
+    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
+        context.set_timer(context.get_time() + POLL_INTERVAL);
+        let partition = self.partition.clone();
+        let generation = partition.access_ledger(|ledger| {
+            partition.group.set_retention_boundary(ledger.retention_boundary);
+            (!partition.is_generation_due(ledger)).then(|| self.follow_ledger(ledger))
+        });
+        if let Some(Some(generation)) = generation {
+            let verified_index = partition.retention.call(|process, _| process.verified_index);
+            self.advance_boundary(generation, verified_index.unwrap_or(0));
+            self.goal.lost_gaps = partition.group.list_lost_gaps();
+            let _ = partition
+                .retention
+                .call(|process, context| process.start_work(&self.goal, context));
+        }
+        Ok(())
+    }
+}
