@@ -19,6 +19,8 @@ About 85 fixed bugs were in that code, and three were open: [one](bugs/silent_re
 | Where is the longest retention computed? | In each partition from reports, or once in the control group | Once. The first would remain as a second mechanism, and a move to other nodes would change its result |
 | Where does a full disk start its history? | At the boundary, or at its own newest snapshot before that | Its snapshot. The boundary lies beyond its log, and it has no space to fetch the snapshot there |
 
+The manifest of an archived copy also lists its files, because a missing `amendments` file silently changed the numbers of its reports. The list has no second checksum of their contents, which would need another pass over the day. It was first a file of its own, whose loss then went unnoticed.
+
 ## Limits of the plan
 
 - `Expired` was to mean only "before the boundary". It also covers output before a range that every replica has answered that it lacks. That is a recorded fact too, and a session cannot trade until its replay ends.

@@ -83,6 +83,14 @@ impl OpenFile {
         Ok(bytes)
     }
 
+    /// Reads the unverified trailer of the body that the header describes as `body`.
+    pub fn read_trailer(&self, body: BodySummary) -> Result<Vec<u8>> {
+        let end_offset = body.length.saturating_add(FILE_HEADER_SIZE as u64);
+        let trailer = self.read_range(end_offset - u64::from(body.trailer_length), end_offset)?;
+        let is_complete = trailer.len() == body.trailer_length as usize;
+        is_complete.then_some(trailer).ok_or_else(|| crate::format::new_body_damage(&self.path))
+    }
+
     /// Durably shortens the file to `length`.
     pub fn truncate(&self, length: u64) -> Result<()> {
         self.file.set_length(length).add_context("truncate", &self.path)?;

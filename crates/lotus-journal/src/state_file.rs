@@ -7,7 +7,7 @@ use crate::directory::Directory;
 use crate::format::{FileKind, FileLabel};
 use crate::{Error, FileSystem, Identity, Result};
 
-const AMENDMENTS_FILE_NAME: &str = "amendments";
+pub(crate) const AMENDMENTS_FILE_NAME: &str = "amendments";
 const FILE_NAME: &str = "state";
 const CHANGES_FILE_NAME: &str = "recent-state";
 const FOUNDING_FILE_NAME: &str = "founding";

@@ -144,6 +144,7 @@ pub fn read_store_with_segment_size(
 ) -> Result<StoreContents> {
     let root = Directory::new(file_system, directory, identity);
     let mut scan = StoreScan::read(&root, segment_size)?;
+    crate::archive::verify_file_list(&root)?;
     if !scan.damage.is_empty() {
         // Files that a running node changes during the scan can look damaged.
         root.lock()?;

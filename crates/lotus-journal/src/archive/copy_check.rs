@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use super::copy::STEP_BYTES;
-use super::{Archive, scan_archive};
+use super::{Archive, scan_archive, verify_file_list};
 use crate::directory::Directory;
 use crate::log::manifest::Manifest;
 use crate::restore::find_owner;
@@ -139,6 +139,7 @@ impl Archive {
         indexes: RangeInclusive<u64>,
         needs_snapshot: bool,
     ) -> Result<CopyCheck> {
+        verify_file_list(&self.0.directory.with_path(path))?;
         let (copy, index) = (self.open_copy(&self.0.directory.with_path(path))?, *indexes.start());
         if copy.get_coverage().first_index != index {
             return Err(Error::Missing { path: path.to_owned(), index });
@@ -238,6 +239,7 @@ impl Archive {
 
     /// Durably moves the copy in `staging_path` to `path`.
     pub fn publish_copy(&self, staging_path: &Path, path: &Path) -> Result<()> {
+        self.write_file_list(staging_path)?;
         let parent = self.0.directory.with_path(path.parent().unwrap_or(path));
         parent.create()?;
         parent.rename_path(staging_path, &get_name(path))?;

@@ -7,6 +7,7 @@
 mod contents;
 mod copy;
 mod copy_check;
+mod copy_manifest;
 mod file;
 mod gaps;
 mod loss_records;
@@ -28,6 +29,7 @@ use contents::Contents;
 pub use contents::{ArchiveEnd, Coverage};
 pub use copy::ArchiveCopy;
 pub use copy_check::{CopyCheck, CopyState};
+pub(crate) use copy_manifest::verify_file_list;
 use file::EntriesFile;
 pub use loss_records::LossRecord;
 pub(crate) use open::{ArchiveScan, scan_archive};

@@ -50,10 +50,7 @@ fn verify_body(handle: &OpenFile, body: BodySummary) -> Result<()> {
 }
 
 fn read_origin(handle: &OpenFile, body: BodySummary) -> Result<SnapshotOrigin> {
-    let end_offset = body.length.saturating_add(BODY_OFFSET);
-    let trailer = handle.read_range(end_offset - u64::from(body.trailer_length), end_offset)?;
-    SnapshotOrigin::decode_trailer(&trailer)
-        .filter(|_| trailer.len() == body.trailer_length as usize)
+    SnapshotOrigin::decode_trailer(&handle.read_trailer(body)?)
         .ok_or_else(|| new_body_damage(&handle.path))
 }
 

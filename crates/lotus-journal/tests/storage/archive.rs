@@ -290,3 +290,29 @@ fn keeps_quarantined_entries_in_a_file_that_is_readable_under_its_original_name(
     disk.rename_file(path, &path.with_file_name("entries-000000000001-000000000003")).unwrap();
     assert_eq!(read(&disk).unwrap().get_archive(GROUP).read(1, usize::MAX).unwrap(), entries);
 }
+
+#[test]
+fn reports_each_missing_file_of_a_published_copy() {
+    let disk = create_disk();
+    let source = Node::with_disk(&disk).store.get_archive(GROUP);
+    source.append(&create_entries(1..=200, 1)).unwrap();
+    source.write_snapshot(5, b"state").unwrap();
+    let [staging_path, path] = ["/unfinished", "/day/copy"].map(std::path::Path::new);
+    source.write_copy_amendments(staging_path, b"amendments").unwrap();
+    let mut copy = source.start_copy(staging_path, 5..=200, Vec::new()).unwrap();
+    while copy.copy_part().unwrap() {}
+    copy.finish().unwrap();
+    source.publish_copy(staging_path, path).unwrap();
+    let read_copy = |disk| read_store(std::sync::Arc::new(disk), path, IDENTITY);
+    read_copy(disk.copy_disk()).unwrap();
+
+    let mut files = disk.list_files();
+    files.retain(|(file, _)| file.starts_with(path));
+    assert_eq!(files.len(), 5, "{files:?}");
+    for (file, _) in files {
+        let disk = disk.copy_disk();
+        disk.remove_file(&file).unwrap();
+
+        assert!(read_copy(disk).is_err_and(|error| error.is_damage()), "{file:?}");
+    }
+}
