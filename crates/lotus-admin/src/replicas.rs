@@ -2,14 +2,11 @@
 
 use crate::AdminClient;
 use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use lotus_config::ClusterConfig;
 use lotus_types::PartitionId;
 use serde::{Serialize, de::DeserializeOwned};
-use std::cmp::Reverse;
 use std::time::Duration;
-
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The applied index and client of each replica that has not failed, the preferred one last.
 pub(crate) struct Replicas(Vec<(u64, AdminClient)>);
@@ -25,30 +22,6 @@ impl Replicas {
         Ok(Self(replicas))
     }
 
-    /// Selects for the next query the replica that retains most, among those that reach the index of the most
-    /// current one within [`CATCH_UP_TIMEOUT`]. A replica removes an expired day only after it has archived it.
-    fn prefer_longest_history(&mut self, partition: PartitionId) {
-        let Some(&(min_index, _)) = self.0.last() else { return };
-        let path = format!("/partitions/{partition}/traces");
-        let mut starts =
-            crate::map_concurrently(self.0.iter().enumerate(), |(position, replica)| {
-                let client = replica.1.clone().with_timeout(NODE_TIMEOUT);
-                (client.get_json(&path).unwrap_or(u64::MAX), Reverse(position), client)
-            });
-        starts.sort_by_key(|&(start_index, position, _)| (start_index, position));
-        let preferred = starts.into_iter().find(|(_, Reverse(position), client)| {
-            let check_index = || {
-                let index = client.fetch_applied_index(partition)?;
-                ensure!(index >= min_index, "applied index {index} is below {min_index}");
-                Ok(())
-            };
-            self.0[*position].0 == min_index || retry_until(CATCH_UP_TIMEOUT, check_index).is_ok()
-        });
-        if let Some((_, Reverse(position), _)) = preferred {
-            self.0[position..].rotate_left(1);
-        }
-    }
-
     /// Continues at another replica if one fails or exceeds `timeout`.
     pub fn post_json<T: DeserializeOwned>(
         &mut self,
@@ -57,9 +30,6 @@ impl Replicas {
         timeout: Duration,
     ) -> Result<T> {
         loop {
-            if resource.1.ends_with("traces") {
-                self.prefer_longest_history(resource.0);
-            }
             let (_, client) = self.0.last().context("no node answers")?;
             match client.clone().with_timeout(timeout).post_to_replica(resource, query) {
                 Err(_) if self.0.len() > 1 => _ = self.0.pop(),
@@ -75,19 +45,17 @@ mod tests {
     use std::io::{BufRead, BufReader, Read, Write};
     use std::net::TcpListener;
 
-    /// Starts a replica at applied index 100 that answers a trace with `start_index`, or fails if that is 1.
-    fn start_replica(start_index: u64) -> (u64, AdminClient) {
+    /// Starts a replica at applied index 100 that answers a trace with `body`, or fails if that is 1.
+    fn start_replica(body: u64) -> (u64, AdminClient) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         std::thread::spawn(move || {
             for stream in listener.incoming().flatten() {
                 let mut reader = BufReader::new(&stream);
                 let lines = reader.by_ref().lines().map_while(Result::ok);
-                let request = String::from_iter(lines.take_while(|line| !line.is_empty()));
-                let is_query = request.starts_with("POST");
-                reader.read_exact(&mut [0][..usize::from(is_query)]).unwrap();
-                let status = if is_query && start_index == 1 { 503 } else { 200 };
-                let body = if request.contains("/traces") { start_index } else { 100 };
+                lines.take_while(|line| !line.is_empty()).for_each(drop);
+                reader.read_exact(&mut [0]).unwrap();
+                let status = if body == 1 { 503 } else { 200 };
                 _ = write!(&stream, "HTTP/1.1 {status} OK\r\nContent-Length: 3\r\n\r\n{body:3}");
             }
         });
@@ -95,8 +63,8 @@ mod tests {
     }
 
     #[test]
-    fn traces_on_the_next_longest_history_if_the_longest_fails() {
-        let mut replicas = Replicas([2, 1, 50].map(start_replica).into());
+    fn traces_on_the_next_replica_if_the_preferred_one_fails() {
+        let mut replicas = Replicas([50, 2, 1].map(start_replica).into());
 
         let answer =
             replicas.post_json::<u64>((PartitionId(0), "traces"), &0, Duration::from_secs(60));

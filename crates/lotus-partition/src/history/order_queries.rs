@@ -54,11 +54,6 @@ fn precedes_reports(Ledger { trading_day, sessions, .. }: &Ledger, day_number: u
 }
 
 impl History {
-    /// Returns the first retained index after the last permanent gap.
-    pub fn find_replayable_start(&self) -> u64 {
-        self.log.archive.find_replayable_start()
-    }
-
     /// Starts no later than `day_number` does, as far as the history is retained.
     pub(super) fn start_replay_of_day(&self, day_number: u32) -> Result<Replay, HistoryError> {
         let replay = self.start_replay(|ledger| precedes_reports(ledger, day_number))?;

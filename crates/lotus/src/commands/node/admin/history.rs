@@ -31,7 +31,7 @@ pub(super) fn create_routes() -> Router<Api> {
     Router::new()
         .route("/partitions/{partition}/trades", get(get_applied_index).post(query_trades))
         .route("/partitions/{partition}/orders", post(query_orders))
-        .route("/partitions/{partition}/traces", get(get_start_index).post(query_traces))
+        .route("/partitions/{partition}/traces", post(query_traces))
         .route("/partitions/{partition}/retained-traces", post(query_retained_traces))
         .route("/partitions/{partition}/broken-trades", post(break_trade))
 }
@@ -91,13 +91,6 @@ async fn get_applied_index(
         return Err((StatusCode::SERVICE_UNAVAILABLE, "the node's disk hangs".to_owned()));
     }
     Ok(Json(api.capture_history(partition).await?.get_last_index()))
-}
-
-async fn get_start_index(
-    State(api): State<Api>,
-    Path(partition): Path<PartitionId>,
-) -> Answer<u64> {
-    Ok(Json(api.capture_history(partition).await?.find_replayable_start()))
 }
 
 async fn query_trades(
