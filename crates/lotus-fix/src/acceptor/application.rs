@@ -6,6 +6,7 @@ use super::held_responses::HeldResponses;
 use super::in_doubt::{InDoubt, ResentRequest};
 use super::member_clock::{MIN_ORDER_LIFETIME, MemberClock};
 use super::report_log::ReportLog;
+use super::request_bounds::convert_to_microseconds;
 use super::request_ids::RequestIds;
 use super::requests::{DecodedRequest, decode_request};
 use super::resend::{ResendQueue, copy_body, parse_stored_frame};
@@ -65,7 +66,8 @@ pub(super) struct Application {
     pub report_numbers: Vec<u64>,
     pub partitions: Vec<PartitionProgress>,
     pub is_replay_awaited: bool,
-    /// Bounds the `SendingTime`, in microseconds, of the requests with a replayed report.
+    /// Bounds the `SendingTime`, in microseconds, of the requests with a replayed report, and of
+    /// those that the checkpoint covered at the `Logon`.
     pub replayed_request_time: u64,
     pub in_doubt: InDoubt,
     pub summaries: Summaries,
@@ -113,7 +115,7 @@ impl Application {
             report_numbers: confirmed.report_numbers.clone(),
             partitions: confirmed.report_numbers.iter().map(create_progress).collect(),
             is_replay_awaited: false,
-            replayed_request_time: 0,
+            replayed_request_time: checkpoint.omitted_requests.sending_time,
             in_doubt: InDoubt::new(confirmed.inbound_number..logon.number),
             summaries: Summaries::default(),
             held_responses: HeldResponses::default(),
@@ -300,6 +302,18 @@ impl Application {
         partition.map_or(0..self.partitions.len() as u16, |id| id.0..id.0 + 1).map(PartitionId)
     }
 
+    /// Returns whether an earlier connection may have executed a request with `original_time`,
+    /// although that follows the `SendingTime` of the `Logon`.
+    fn may_be_from_faster_clock(
+        &self,
+        partition: Option<PartitionId>,
+        original_time: Timestamp,
+    ) -> bool {
+        original_time > self.logon.sending_time
+            && (!self.is_replayed(partition)
+                || convert_to_microseconds(original_time) <= self.replayed_request_time)
+    }
+
     fn handle_request(
         &mut self,
         sender: &mut Sender,
@@ -366,7 +380,8 @@ impl Application {
             && (is_expired
                 || self.logon.may_follow(original_time)
                 || (action.get_created_order_id().is_some()
-                    && self.submitted_requests.is_renumbered(&label, original_time)))
+                    && (self.submitted_requests.is_renumbered(&label, original_time)
+                        || self.may_be_from_faster_clock(partition, original_time))))
         {
             let may_be_in_flight =
                 self.submitted_requests.may_contain_request(&label, original_time);

@@ -217,3 +217,36 @@ fn cites_the_last_report_for_a_lost_order_from_the_whole_second_of_a_reset() {
 
     gateway.expect_messages(&[&format_dropped_copy(1, "")]);
 }
+
+/// The `Logon` has an earlier `SendingTime` than the original, as after a clock step or from a second engine.
+#[test]
+fn submits_no_renumbered_copy_from_an_earlier_connection_with_a_faster_clock() {
+    for (is_confirmed, is_replayed) in [(true, true), (false, true), (false, false)] {
+        let mut gateway = Gateway::start();
+        let request = submit_order(&mut gateway, 2, "a", LATER_TIME);
+        gateway.accept_order(&request, 1);
+        if is_confirmed {
+            gateway.confirm_position(3);
+        }
+        gateway.log_on(&format!("34=1|141=Y|52={ORDER_TIME}"));
+        let replay_reports = |gateway: &mut Gateway| {
+            if !is_confirmed {
+                gateway.accept_order(&request, 1);
+            }
+            gateway.complete_replay(1);
+        };
+        if is_replayed {
+            replay_reports(&mut gateway);
+        }
+
+        gateway.send(&format!("35=0|34=3|52={LATER_TIME}"));
+        send_copy(&mut gateway, 2, "a", LATER_TIME);
+
+        assert_eq!(gateway.take_requests(), [], "{is_confirmed} {is_replayed}");
+        if !is_replayed {
+            replay_reports(&mut gateway);
+        }
+        let answer = gateway.take_messages().pop().unwrap();
+        assert!(answer.contains("|380=0|") && answer.contains("last_report=1"), "{answer}");
+    }
+}
