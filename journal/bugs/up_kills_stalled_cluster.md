@@ -5,5 +5,4 @@ Status: fixed
 - **Symptom.** All nodes stalled for 5 s. `GET /reference/versions` timed out, and the command exited and killed them.
 - **Cause.** The request only served the printed hints, but any error ends the command, which owns the nodes until it detaches.
 - **Fix.** Once the cluster trades, a failure to list the instruments or to record removed nodes is a warning. `--set` now waits up to 120 s for each step.
-  It still stops the cluster if it fails, because the cluster would otherwise trade under settings that the operator has overridden.
 - **Tests.** `keeps_the_cluster_running_if_up_cannot_read_the_instruments`.

@@ -5,7 +5,7 @@ use crate::arguments::{CreationArguments, START_TIMEOUT};
 use crate::output::{
     open_text_output, print_diagnostic, print_json, print_warnings, run_with_progress,
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lotus_access::{ListingRecord, ReferenceRecord};
 use lotus_admin::{Interrupt, LocalCluster, NodeAdministration, ReferenceFiles};
 use lotus_config::{ClusterConfig, MAX_NODE_COUNT, SettingOverride};
@@ -48,20 +48,29 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let status = run_with_progress("Starting the cluster", || {
         cluster.wait_until_trading(START_TIMEOUT, || interrupt.check())
     })?;
+    // The cluster trades, so no later failure of a call to its nodes may stop it.
+    if arguments.detach {
+        cluster.detach()?;
+    }
     if is_restart {
         let mut nodes = NodeAdministration { config: cluster.get_config().clone(), status };
         let error = nodes.store_missing_removals().err();
         print_warnings(
             error.map(|error| format!("the cluster file lists removed nodes: {error:#}")),
         );
-        // This alone stops a cluster that trades, which must not keep settings that were overridden.
-        change_venue_settings(cluster.get_config(), &arguments.creation)?;
+        let result = change_venue_settings(cluster.get_config(), &arguments.creation).context(
+            "the cluster keeps trading, but a venue setting of --set may not be in effect; check \
+             `lotus admin settings`, and repeat the change with `lotus admin set`",
+        );
+        match result {
+            Err(error) if !arguments.detach => print_warnings([format!("{error:#}")]),
+            result => result?,
+        }
     }
     // The file has any setting that was just changed.
     let config = ClusterConfig::load(&cluster.get_config().path)?;
     print_warnings(super::doctor::find_deadline_warning(&config));
     if arguments.detach {
-        cluster.detach()?;
         return print_usage(&config, &arguments);
     }
     print_usage(&config, &arguments)?;
