@@ -111,6 +111,7 @@ impl JournalModel {
         } else if applied.outcome == Err(RejectReason::UnknownSymbol) {
             // A delisting shows only as a halt, and makes only orders and replaces invalid.
             if let Some(book) = self.books.get(&request.symbol)
+                && !request.symbol.excludes_action(&request.action)
                 && (request.action.is_cancel() || book.get_phase() != TradingPhase::Halted)
             {
                 add_violation!(violations, "the symbol is listed: {applied:?}");

@@ -379,7 +379,9 @@ impl Ledger {
         let RequestCommand { session, request_id, action, .. } = *command;
         if self.are_requests_discarded(step.position.index) {
             return;
-        } else if self.find_request_instrument(symbol, &action).is_some() {
+        } else if self.find_request_instrument(symbol, &action).is_some()
+            && !(self.rules_version >= 4 && symbol.excludes_action(&action))
+        {
             // The leader had not applied the listing yet.
             return self.refuse_request(command, step.sink);
         }

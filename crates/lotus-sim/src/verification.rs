@@ -9,10 +9,7 @@ use crate::simulation::{Simulation, Verdict};
 use lotus_check::{CheckOptions, PartitionChecker};
 use lotus_partition::PartitionStatus;
 use lotus_replication::{Readiness, RecoveryPhase};
-use lotus_types::{
-    Action, BookControl, JournalRecord, NodeId, OrderId, OrderOptions, PartitionId, Price,
-    Quantity, RequestId, Side, TimeInForce,
-};
+use lotus_types::{BookControl, JournalRecord, NodeId, PROBE_ORDER, PartitionId, RequestId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -25,21 +22,11 @@ const MIN_OBSERVATION: u64 = 300 * MILLISECOND;
 /// Covers the error of the clock offsets between nodes.
 const CLOCK_TOLERANCE: u64 = 10_000;
 
-/// An order that never trades or rests.
-const PROBE: Action = Action::New {
-    order_id: OrderId(1),
-    side: Side::Buy,
-    price: Some(Price(1)),
-    quantity: Quantity(1),
-    time_in_force: TimeInForce::ImmediateOrCancel,
-    options: OrderOptions::NONE,
-};
-
 impl Simulation {
     pub fn send_probe(&mut self, partition: PartitionId) {
         let symbol = self.plan.probe_symbols[usize::from(partition.0)];
         self.access_member(self.plan.member_count, |member, context| {
-            member.send_request(symbol, PROBE, context);
+            member.send_request(symbol, PROBE_ORDER, context);
         });
     }
 

@@ -62,5 +62,5 @@ pub use scalar::{
 };
 pub use secret::{LoginVersion, ParseSecretError, Secret};
 pub use send_limiter::SendLimiter;
-pub use symbol::{MAX_PARTITION_COUNT, ParseSymbolError, Symbol};
+pub use symbol::{MAX_PARTITION_COUNT, PROBE_ORDER, ParseSymbolError, Symbol};
 pub use trade_break::{BreakAttempt, BreakCommand, BrokenSide, CrossTrade, OrderChange};

@@ -1,12 +1,22 @@
 //! Instrument names and their assignment to partitions.
 
-use crate::PartitionId;
+use crate::{Action, OrderId, OrderOptions, PartitionId, Price, Quantity, Side, TimeInForce};
 use serde::{Deserialize, Serialize};
 use std::hash::{Hash, Hasher};
 use std::{fmt, str::FromStr};
 
 /// Most partitions that a venue can have. A login with one entry for each fits in one frame.
 pub const MAX_PARTITION_COUNT: u16 = 1024;
+
+/// An order that neither rests nor trades in a reserved symbol. Its id is therefore always free.
+pub const PROBE_ORDER: Action = Action::New {
+    order_id: OrderId(1),
+    side: Side::Buy,
+    price: Some(Price(1)),
+    quantity: Quantity(1),
+    time_in_force: TimeInForce::ImmediateOrCancel,
+    options: OrderOptions::NONE,
+};
 
 /// One to eight printable ASCII characters, padded on the right with NUL. Case is significant.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,6 +70,15 @@ impl Symbol {
     /// reserved symbols.
     pub fn is_reserved(self) -> bool {
         self.0[0] == b'_'
+    }
+
+    /// Returns whether the instrument counts as unlisted for `action`. No export has the orders of a
+    /// reserved symbol, so it takes only [`PROBE_ORDER`].
+    #[inline]
+    pub fn excludes_action(self, action: &Action) -> bool {
+        self.is_reserved()
+            && matches!(action, Action::New { .. } | Action::Replace { .. })
+            && *action != PROBE_ORDER
     }
 
     /// Fails for a reserved symbol that is not one of the [probes](Self::list_probes).

@@ -11,23 +11,11 @@ use super::{
 };
 use anyhow::Result;
 use lotus_client::SessionEvent;
-use lotus_types::{
-    Action, OrderId, OrderOptions, Price, Quantity, Report, ReportKind, Side, TimeInForce,
-};
+use lotus_types::{PROBE_ORDER, RejectReason, Report, ReportKind};
 use std::time::Duration;
 
 const OUTAGE_INTERVAL_NS: u64 = 1_000_000;
 const NORMAL_INTERVAL_NS: u64 = 20_000_000;
-
-/// An order that neither rests nor trades. Its id is therefore always free.
-pub(super) const PROBE_ORDER: Action = Action::New {
-    order_id: OrderId(1),
-    side: Side::Buy,
-    price: Some(Price(1)),
-    quantity: Quantity(1),
-    time_in_force: TimeInForce::ImmediateOrCancel,
-    options: OrderOptions::NONE,
-};
 
 #[derive(Clone, Default)]
 struct PartitionState {
@@ -97,12 +85,11 @@ impl Worker for Prober {
     fn run_iteration(&mut self) -> Result<()> {
         self.send_probes();
         self.sessions.poll(Duration::from_millis(1), |Observation { time, event, tag, .. }| {
+            // A probe crosses an offer of one tick that a member has left from before rules version 4.
             if let Some(fault_count) = tag
-                && let SessionEvent::Report {
-                    partition,
-                    report: Report { kind: ReportKind::Accepted { .. }, .. },
-                    ..
-                } = event
+                && let SessionEvent::Report { partition, report: Report { kind, .. }, .. } = event
+                && let ReportKind::Accepted { .. }
+                | ReportKind::Rejected { reason: RejectReason::WouldTrade, .. } = kind
             {
                 let state = &mut self.partitions[usize::from(partition.0)];
                 state.recovery_times.resize(fault_count.max(state.recovery_times.len()), time);

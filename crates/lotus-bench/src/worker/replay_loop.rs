@@ -2,14 +2,13 @@
 
 use super::{
     Environment, IDLE_TIMEOUT, LastSequences, Output, SessionPlan, Worker, WorkerSummary,
-    prober::PROBE_ORDER,
     send_window::SendWindow,
     sessions::{Observation, Sessions},
     storage::Recorder,
 };
 use anyhow::Result;
 use lotus_client::{Poller, SessionEvent, SessionOptions, SessionState};
-use lotus_types::Timestamp;
+use lotus_types::{PROBE_ORDER, Timestamp};
 use std::time::Duration;
 
 /// Most unanswered orders while the history to replay is being created.

@@ -84,6 +84,7 @@ impl Applier {
             if free_count > 0
                 && envelope.deadline >= safe_deadline
                 && record.has_ordinary_action()
+                && !envelope.symbol.is_reserved()
                 && let Some(ledger) = ledger
                 && let Some(instrument) = sequencer.symbols.find_instrument(envelope.symbol, ledger)
                 && !ledger.is_delisted(instrument.into())
@@ -193,6 +194,7 @@ impl Applier {
         let RequestCommand { session, login_token, request_id, action, .. } = command;
         let instrument = self
             .get_state()
+            .filter(|_| !symbol.excludes_action(&action))
             .and_then(|state| state.ledger.find_request_instrument(symbol, &action));
         let instrument = instrument.or_else(|| {
             use ProtectionAction::{KillSwitch, MassCancel, MassStatus};

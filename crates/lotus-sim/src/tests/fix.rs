@@ -103,12 +103,12 @@ fn logs_on_while_a_partition_that_holds_its_checkpoint_is_unavailable() {
         simulation.start_fault(&fault);
         simulation.access_member(0, |member, context| member.reconnect(false, context));
         simulation.run_for(SECOND)?;
-        let (symbol, order) = (simulation.plan.probe_symbols[1], create_order(1, Side::Buy, 1));
+        let (symbol, order) = (simulation.plan.probe_symbols[1], lotus_types::PROBE_ORDER);
         simulation.access_member(0, |member, context| member.send_request(symbol, order, context));
         simulation.run_for(SECOND)?;
 
         assert!(!get_status(simulation, roles.third).is_serving, "{PARTITION} has a leader");
-        assert_eq!(simulation.members[0].reports.len(), 1);
+        assert_eq!(simulation.members[0].reports.len(), 2, "the probe is accepted and canceled");
         simulation.end_fault(&fault);
         Ok(())
     });

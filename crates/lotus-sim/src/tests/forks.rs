@@ -130,6 +130,7 @@ fn exceeds_the_numbers_of_a_lost_generation_that_a_gateway_knows_after_the_clock
 fn copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones() {
     let adjust_plan = |plan: &mut Plan| {
         add_other_partitions(plan);
+        super::logins::list_tradable_probes(plan);
         plan.edited_rules.protection.risk_limits.max_order_quantity = 5;
         plan.venue.session_heartbeat_interval = std::time::Duration::from_secs(10);
     };

@@ -740,7 +740,7 @@ pub(super) fn add_other_partitions(plan: &mut Plan) {
     (plan.partition_count, plan.probe_symbols) = (3, Symbol::list_probes(3));
 }
 
-/// Order 2 would get the report number of the lost order 1, and hide that loss from the member.
+/// The second order would get the report numbers of the lost first one, and hide that loss from the member.
 #[test]
 fn applies_no_request_behind_a_fence_that_proves_a_loss() {
     let adjust_plan = |plan: &mut Plan| {
@@ -751,19 +751,19 @@ fn applies_no_request_behind_a_fence_that_proves_a_loss() {
     };
     for seed in 0..4 {
         let violations = run_script(seed, adjust_plan, |simulation, _| {
-            let send_order = |simulation: &mut Simulation, order_id| {
+            let send_order = |simulation: &mut Simulation| {
                 let symbol = simulation.plan.probe_symbols[0];
                 simulation.access_member(simulation.plan.member_count, |member, context| {
-                    member.send_request(symbol, create_order(order_id, Side::Buy, 10), context);
+                    member.send_request(symbol, lotus_types::PROBE_ORDER, context);
                 });
                 simulation.run_for(ROUND_TRIP)
             };
             REPLICAS.iter().for_each(|&node| simulation.nodes[node].back_up_disk());
-            send_order(simulation, 1)?;
+            send_order(simulation)?;
             simulation.start_fault(&create_kill(&REPLICAS));
             REPLICAS.iter().for_each(|&node| simulation.nodes[node].damage_disk(Damage::Rollback));
             simulation.run_for(ROUND_TRIP)?;
-            send_order(simulation, 2)?;
+            send_order(simulation)?;
             // The leader would drop a request that arrives before its node has synchronized.
             let gateway = simulation.nodes.len() - 1;
             let links = list_two_way_links(&[gateway], &Vec::from_iter(0..gateway));
@@ -831,7 +831,7 @@ fn assert_loss_of_fix_report_is_proven(restarted_nodes: &[usize]) {
         simulation.run_for(SECOND)?;
         REPLICAS.iter().for_each(|&node| simulation.nodes[node].back_up_disk());
         simulation.access_member(0, |member, context| {
-            member.send_request(symbol, create_order(1, Side::Buy, 10), context);
+            member.send_request(symbol, lotus_types::PROBE_ORDER, context);
         });
         // The member confirms the report.
         simulation.run_for(2 * SECOND)?;

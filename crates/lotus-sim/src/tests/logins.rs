@@ -198,11 +198,7 @@ pub(super) fn run_script_with_plan(
         };
         plan.nodes = (0..PARTITION_COUNT + 2).map(create_node).collect();
         (plan.partition_count, plan.idle_login_count) = (PARTITION_COUNT, 2);
-        // The scripts trade these instruments, so they must not have reserved symbols.
-        plan.probe_symbols = Vec::from_iter((0..PARTITION_COUNT).filter_map(|partition| {
-            let mut symbols = (0..).map(|index| format!("P{index}").parse::<Symbol>().unwrap());
-            symbols.find(|symbol| symbol.get_partition(PARTITION_COUNT).0 == partition)
-        }));
+        list_tradable_probes(plan);
         plan.replica.leader_return_delay = Duration::from_millis(100);
         plan.venue.order_deadline = Duration::from_millis(100);
         plan.venue.session_heartbeat_interval = Duration::from_secs(10);
@@ -284,6 +280,15 @@ fn check_replay_ends(simulation: &mut Simulation, messages: &[ServerMessage]) ->
     let actual = list_replay_ends(messages);
     let violation = format!("the replays ended at {actual:?}, but the journals at {expected:?}");
     (actual == expected).then_some(()).ok_or(vec![violation])
+}
+
+/// Gives the instruments of [`Connection::send_action`] ordinary symbols, in which orders can rest.
+pub(super) fn list_tradable_probes(plan: &mut Plan) {
+    let count = plan.partition_count;
+    plan.probe_symbols = Vec::from_iter((0..count).filter_map(|partition| {
+        let mut symbols = (0..).map(|index| format!("P{index}").parse::<Symbol>().unwrap());
+        symbols.find(|symbol| symbol.get_partition(count).0 == partition)
+    }));
 }
 
 #[test]

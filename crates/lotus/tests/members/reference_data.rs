@@ -523,16 +523,23 @@ fn refuses_a_reference_price_for_a_delisted_instrument() {
 }
 
 #[test]
-fn rejects_every_order_that_would_trade_a_probe() {
-    let venue = Venue::start_with(&[SYMBOL, "_0".parse().unwrap()], |_| {});
-    venue.run_command("order new sell _0 5 10 --session 1", 0);
-    venue.run_command("order new buy _0 5 9 --order-id 1", 0);
+fn accepts_only_the_probe_order_in_a_reserved_symbol() {
+    let symbol = "_0".parse().unwrap();
+    let venue = Venue::start_with(&[SYMBOL, symbol], |_| {});
+    venue.run_command("admin list-instrument _0 --tick-size 0.0001 --lot-size 1", 0);
 
     for order in
-        ["new buy _0 5 10", "new buy _0 5 11 --tif fok", "market buy _0 5", "replace buy _0 1 5 10"]
+        ["new sell _0 1 0.0001", "new buy _0 5 9", "market buy _0 5", "replace buy _0 1 5 10"]
     {
-        venue.assert_output(&format!("order {order}"), 3, "probe order");
+        venue.assert_output(&format!("order {order} --session 1"), 3, "not listed");
     }
 
-    venue.assert_output("order new buy _0 1 0.01 --tif ioc", 0, "accepted");
+    let mut client = venue.connect_client(0, 0);
+    let report = lotus_testing::retry_until_ok(|| {
+        match client.submit(symbol, PROBE_ORDER, TIMEOUT).unwrap() {
+            Outcome::Report(report) => Ok(report),
+            outcome => Err(format!("the probe got {outcome:?}")),
+        }
+    });
+    assert!(matches!(report.kind, ReportKind::Accepted { .. }), "{report:?}");
 }

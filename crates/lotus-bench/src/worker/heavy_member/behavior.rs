@@ -1,12 +1,9 @@
 //! What each kind of heavy member prepares, and what it then sends.
 
 use super::bystander;
-use crate::{
-    HeavyMemberKind,
-    worker::{HeavyMemberPlan, prober::PROBE_ORDER},
-};
+use crate::{HeavyMemberKind, worker::HeavyMemberPlan};
 use lotus_types::{
-    Action, CancelScope, OrderId, OrderOptions, Price, ProtectionAction, Quantity,
+    Action, CancelScope, OrderId, OrderOptions, PROBE_ORDER, Price, ProtectionAction, Quantity,
     SelfTradePrevention, Side, TimeInForce,
 };
 

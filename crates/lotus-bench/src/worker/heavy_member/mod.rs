@@ -7,7 +7,6 @@ mod replay_check;
 
 use super::{
     DRAIN_TIMEOUT, Environment, HeavyMemberPlan, LastSequences, Output, Worker, WorkerSummary,
-    prober::PROBE_ORDER,
     send_window::SendWindow,
     sessions::{Observation, Sessions},
     storage::Recorder,
@@ -18,7 +17,7 @@ use behavior::{BYSTANDER_SESSION, Behavior, HEAVY_SESSIONS, Stage};
 use bystander::Bystander;
 use lotus_client::{SessionEvent, SessionPosition};
 use lotus_types::{
-    Action, OrderId, ProtectionAction, RejectReason, Report, ReportKind, Side, Symbol,
+    Action, OrderId, PROBE_ORDER, ProtectionAction, RejectReason, Report, ReportKind, Side, Symbol,
 };
 use replay_check::ReplayCheck;
 use std::time::Duration;
