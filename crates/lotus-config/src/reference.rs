@@ -9,7 +9,7 @@ use std::hash::Hash;
 use std::path::Path;
 
 const INSTRUMENT_COLUMNS: [&str; 4] = ["symbol", "tick_size", "lot_size", "reference_price"];
-const FIRM_COLUMNS: [&str; 2] = ["firm", "name"];
+const FIRM_COLUMNS: [&str; 3] = ["firm", "name", "is_revoked"];
 /// A spreadsheet evaluates a cell that starts with one of these, unless `'` precedes it.
 const FORMULA_PREFIXES: [char; 4] = ['=', '+', '-', '@'];
 
@@ -20,6 +20,15 @@ pub struct Firm {
     pub id: FirmId,
     /// For display.
     pub name: String,
+    /// A revoked firm keeps its row, because its logins keep theirs for `restore-firm`.
+    pub is_revoked: bool,
+}
+
+impl Firm {
+    /// Returns an active firm.
+    pub fn new(id: FirmId, name: impl Into<String>) -> Self {
+        Self { id, name: name.into(), is_revoked: false }
+    }
 }
 
 /// The reference price until the first trade, of each instrument that has one.
@@ -125,14 +134,20 @@ pub(crate) fn check_instruments(
     Ok(())
 }
 
-/// Reads a CSV file with the columns `firm` and `name`.
+/// Reads a CSV file with the columns `firm`, `name` and optionally `is_revoked`.
 pub fn read_firms(path: &Path) -> Result<Vec<Firm>, ConfigError> {
     read_unique_rows(path, &FIRM_COLUMNS, 2, |row| {
         let (id, text) = (FirmId(row.parse_integer(0)?), row.get_text(1)?);
         if text.is_empty() || text.contains(char::is_control) {
             return Err(row.create_error(format!("name {text:?} must be one non-empty line")));
         }
-        Ok((id, Firm { id, name: unescape_cell(text) }))
+        let flag = if row.is_empty(2) { "no" } else { row.get_text(2)? };
+        let is_revoked = match flag.to_ascii_lowercase().as_str() {
+            "yes" | "true" | "1" => true,
+            "no" | "false" | "0" => false,
+            _ => return Err(row.create_error(format!("is_revoked {flag:?} must be yes or no"))),
+        };
+        Ok((id, Firm { id, name: unescape_cell(text), is_revoked }))
     })
 }
 
@@ -141,8 +156,8 @@ pub fn update_firms(path: &Path, firms: &[Firm]) -> Result<(), ConfigError> {
     update_table(path, FIRM_COLUMNS, 2, firms, |firm, _| format_firm(firm))
 }
 
-fn format_firm(Firm { id, name }: &Firm) -> [String; 2] {
-    [id.to_string(), escape_cell(name)]
+fn format_firm(Firm { id, name, is_revoked }: &Firm) -> [String; 3] {
+    [id.to_string(), escape_cell(name), if *is_revoked { "yes" } else { "" }.to_owned()]
 }
 
 /// Returns a warning for each of the instruments, firms and logins files, in that order, that has
@@ -202,7 +217,14 @@ impl ReferenceData {
 
     /// Returns the contents of a firms file.
     pub fn format_firms(&self) -> Vec<u8> {
-        format_table(FIRM_COLUMNS, &self.firms, format_firm)
+        if self.firms.iter().any(|firm| firm.is_revoked) {
+            return format_table(FIRM_COLUMNS, &self.firms, format_firm);
+        }
+        let [columns @ .., _] = FIRM_COLUMNS;
+        format_table(columns, &self.firms, |firm| {
+            let [values @ .., _] = format_firm(firm);
+            values
+        })
     }
 
     pub(crate) fn format_logins(&self) -> Vec<u8> {

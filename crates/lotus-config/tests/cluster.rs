@@ -18,7 +18,7 @@ fn create_reference_data(login_count: u32) -> ReferenceData {
             tick_size: Price(12_500),
             lot_size: Quantity(1000),
         }],
-        firms: vec![Firm { id: FirmId(7), name: "=Müller, \"Söhne\"".to_owned() }],
+        firms: vec![Firm::new(FirmId(7), "=Müller, \"Söhne\"")],
         logins: (0..login_count).map(create_login).collect(),
     }
 }

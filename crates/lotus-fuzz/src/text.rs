@@ -67,7 +67,7 @@ pub fn check_tables(input: &[u8]) -> bool {
     }
     let firms = check_result(&path, read_firms(&path)).unwrap_or_default();
     assert_unique(firms.iter().map(|firm| firm.id));
-    let known_firms = [Firm { id: FirmId(1), name: "Firm".to_owned() }];
+    let known_firms = [Firm::new(FirmId(1), "Firm")];
     let logins = check_result(&path, read_logins(&path, &known_firms, || None)).unwrap_or_default();
     assert_unique(logins.iter().map(|login| login.session));
     assert!(logins.iter().all(|login| login.firm == FirmId(1)), "{logins:?}");

@@ -37,9 +37,11 @@ pub(crate) fn back_up_reference(
     let files = ReferenceFiles::from_directory(&directory);
     files.write_files(TABLE_FILES.map(|name| backup_directory.join(name)))?;
     let rows = files.create_directory();
-    let is_missing = |&record: &&ReferenceRecord| {
-        !matches!(record, ReferenceRecord::Settings(_))
-            && rows.find_record(record.get_key()) != Some(record)
+    let is_missing = |&record: &&ReferenceRecord| match record {
+        ReferenceRecord::Settings(_) => false,
+        // The revocation must take precedence over the row of an older firms file.
+        ReferenceRecord::Firm(_, firm) if firm.is_revoked => true,
+        _ => rows.find_record(record.get_key()) != Some(record),
     };
     let text = serde_json::to_vec(&Vec::from_iter(directory.iterate_records().filter(is_missing)))?;
     write_file(&backup_directory.join(BACKUP_RECORDS_FILE), &text, WriteMode::Create)?;
@@ -110,7 +112,7 @@ fn describe_differences(backup: &Directory, restored: &Directory) -> Vec<String>
             _ if previous == Some(record) => continue,
             _ if previous.is_none() => "added, because the files have it and the backup does not",
             _ if deactivate_record(record.clone()).as_ref() == Some(record) => {
-                "revoked or delisted, because the files omit it"
+                "revoked or delisted, because the files omit it or mark it so"
             }
             _ => "as in the files, which differ from the backup",
         };

@@ -168,8 +168,8 @@ impl ReferenceFiles {
                 reference_price,
             })
         });
-        let firms = self.firms.iter().flatten().map(|Firm { id, name }| {
-            ReferenceRecord::Firm(*id, FirmRecord { name: name.clone(), ..FirmRecord::default() })
+        let firms = self.firms.iter().flatten().map(|&Firm { id, ref name, is_revoked }| {
+            ReferenceRecord::Firm(id, FirmRecord { name: name.clone(), is_revoked, limits: None })
         });
         let logins = self.logins.iter().flatten().map(|&LoginRow { session, firm, credential }| {
             let hashes = Some(compute_hashes(credential));
@@ -223,7 +223,8 @@ impl ReferenceFiles {
                  restores it"
             ))
         };
-        let keys = self.iterate_records().map(|row| row.get_key());
+        let is_revoked = |row: &_| matches!(row, ReferenceRecord::Firm(_, firm) if firm.is_revoked);
+        let keys = self.iterate_records().filter(|row| !is_revoked(row)).map(|row| row.get_key());
         keys.filter(|&key| !is_probe(key)).filter_map(describe_row).collect()
     }
 
@@ -238,7 +239,9 @@ impl ReferenceFiles {
                     None => self.reference_prices.remove(&listing.instrument.symbol),
                 };
             }
-            ReferenceRecord::Firm(id, ref firm) => firms.push(Firm { id, name: firm.name.clone() }),
+            ReferenceRecord::Firm(id, FirmRecord { ref name, is_revoked, .. }) => {
+                firms.push(Firm { id, name: name.clone(), is_revoked })
+            }
             ReferenceRecord::Login(session, LoginRecord { firm, hashes: Some(hashes) }) => {
                 let credential = Credential::Hashes(hashes.to_bytes());
                 logins.push(LoginRow { session, firm, credential });
@@ -446,6 +449,10 @@ fn compare_row(directory: &Directory, row: ReferenceRecord) -> Option<Difference
         }
         (Listing(new), Some(Listing(old))) if new != *old && !old.is_delisted => {
             (describe_listing(&new), describe_listing(old), Ok(ReferenceChange::Import(row)))
+        }
+        (Firm(id, new), Some(Firm(_, old))) if new.is_revoked && !old.is_revoked => {
+            let change = ReferenceChange::SetFirmRevoked(id, true);
+            ("is_revoked yes".to_owned(), "no".to_owned(), Ok(change))
         }
         (Firm(id, FirmRecord { name, .. }), Some(Firm(_, old))) if name != old.name => {
             let (in_file, in_effect) = (format!("the name {name:?}"), format!("{:?}", old.name));

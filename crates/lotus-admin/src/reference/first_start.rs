@@ -113,8 +113,10 @@ impl RestoredRecords {
         });
         let records =
             self.records.into_iter().map(|record| match rows.find_record(record.get_key()) {
-                Some(_) => record,
-                None => deactivate_record(record.clone()).unwrap_or(record),
+                Some(row) if !matches!(row, ReferenceRecord::Firm(_, firm) if firm.is_revoked) => {
+                    record
+                }
+                _ => deactivate_record(record.clone()).unwrap_or(record),
             });
         // Of two records with the same key, the later one counts.
         let mut directory = Directory::default();

@@ -154,7 +154,7 @@ impl Roster {
         ReferenceData {
             reference_prices: Default::default(),
             instruments: self.instruments,
-            firms: firms.into_iter().map(|id| Firm { id, name: format!("Firm {id}") }).collect(),
+            firms: firms.into_iter().map(|id| Firm::new(id, format!("Firm {id}"))).collect(),
             logins: self.taken_logins.into_values().collect(),
         }
     }

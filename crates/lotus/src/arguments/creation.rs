@@ -95,6 +95,11 @@ impl CreationArguments {
         let has_same_logins = given.logins.len() == existing.logins.len()
             && given.logins.iter().zip(&existing.logins).all(is_same_login);
         let is_tradable = |instrument: &&Instrument| !instrument.symbol.is_reserved();
+        let is_same_firm = |(given, existing): (&Firm, &Firm)| {
+            given == existing || *given == Firm::new(existing.id, &existing.name)
+        };
+        let has_same_firms = given.firms.len() == existing.firms.len()
+            && given.firms.iter().zip(&existing.firms).all(is_same_firm);
         let comparisons = [
             (
                 "instruments",
@@ -105,7 +110,7 @@ impl CreationArguments {
                     .eq(existing.instruments.iter().filter(is_tradable))
                     && given.reference_prices == existing.reference_prices,
             ),
-            ("firms", given.firms == existing.firms),
+            ("firms", has_same_firms),
             ("logins", has_same_logins),
         ];
         Ok(comparisons.into_iter().find(|(_, is_same)| !is_same).map(|(name, _)| name))
@@ -151,7 +156,7 @@ pub fn create_samples() -> ReferenceData {
         tick_size: Price(Price::SCALE / 100),
         lot_size: Quantity(1),
     });
-    let create_firm = |(id, name): (u32, &str)| Firm { id: FirmId(id), name: name.to_owned() };
+    let create_firm = |(id, name): (u32, &str)| Firm::new(FirmId(id), name);
     let firms: Vec<_> = (1..).zip(SAMPLE_FIRM_NAMES).map(create_firm).collect();
     ReferenceData {
         instruments: instruments.into(),

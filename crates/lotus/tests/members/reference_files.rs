@@ -226,7 +226,7 @@ fn imports_no_files_with_a_login_that_has_no_secret() {
         partition_count: Some(1),
         settings: create_test_settings(),
         reference_data: lotus_config::ReferenceData {
-            firms: vec![lotus_config::Firm { id: lotus_types::FirmId(1), name: "One".to_owned() }],
+            firms: vec![lotus_config::Firm::new(lotus_types::FirmId(1), "One")],
             ..Default::default()
         },
     };

@@ -43,7 +43,7 @@ impl Venue {
     ) -> Self {
         let create_login =
             |id| Login { session: SessionId(id), firm: FirmId(id), secret: generate_secret() };
-        let create_firm = |id| Firm { id: FirmId(id), name: format!("Firm {id}") };
+        let create_firm = |id| Firm::new(FirmId(id), format!("Firm {id}"));
         let logins: Vec<_> = (0..login_count).map(create_login).collect();
         let create_instrument =
             |&symbol| Instrument { symbol, tick_size: Price(100), lot_size: Quantity(1) };

@@ -78,7 +78,7 @@ fn create_reference_data() -> ReferenceData {
     let mut data = create_samples();
     let firm = FirmId(data.firms.len() as u32 + 1);
     let session = SessionId(data.logins.len() as u32 + 1);
-    data.firms.push(Firm { id: firm, name: "Order ticket".to_owned() });
+    data.firms.push(Firm::new(firm, "Order ticket"));
     data.logins.push(Login { session, firm, secret: generate_secret() });
     data
 }

@@ -638,6 +638,34 @@ fn keeps_the_files_that_the_operator_gave_to_init_and_names_their_differences() 
     assert_eq!(find_hashes(&records, [1, 2]), [Some(Some(SecretHashes::LOCKED)), Some(None)]);
 }
 
+#[test]
+fn revokes_a_firm_that_either_the_backup_or_the_firms_file_has_revoked() {
+    let venue = Venue::start();
+    // The limits give firm 1 a record in the backup, besides its row.
+    for command in ["set-limits 1 --max-order-quantity 5", "revoke-firm 2"] {
+        venue.run_operator_command(&format!("admin {command}"), 0);
+    }
+    let backup = venue.write_backup("backup");
+    for command in ["revoke-firm 0", "revoke-firm 1", "restore-firm 2", "write-files"] {
+        venue.run_operator_command(&format!("admin {command}"), 0);
+    }
+    venue.assert_output("admin apply-files", 0, "The files agree");
+    let (directory, restored) = (venue.directory.path().display(), backup.with_file_name("new"));
+    let files = format!("--firms {directory}/firms.csv --logins {directory}/logins.csv");
+    run_lotus(&format!("{INIT} {files}"), &restored, 0);
+
+    let output = restore_backup(&backup, &restored, 0);
+
+    assert!(output.contains("firm 0, firm 1: revoked"), "{output}");
+    let config = lotus_admin::load_cluster_config(&restored).unwrap();
+    let records = lotus_admin::load_initial_records(&config).unwrap().unwrap();
+    let revoked_ids = records.iter().filter_map(|record| match record {
+        ReferenceRecord::Firm(id, firm) if firm.is_revoked => Some(id.0),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(revoked_ids), [0, 1, 2]);
+}
+
 fn find_hashes(
     records: &[ReferenceRecord],
     sessions: [u32; 2],
