@@ -5,8 +5,8 @@
 
 use crate::chunks::{create_step, join_chunks, split_steps};
 use lotus_journal::format::{
-    FRAME_ALIGNMENT, FRAME_HEADER_SIZE, FileKind, FileLabel, FrameCodec, FrameHeader, Record,
-    RecordKind, decode_value, encode_file_header, encode_value,
+    FRAME_ALIGNMENT, FRAME_HEADER_SIZE, FileKind, FileLabel, FrameCodec, FrameHeader, PADDING_BYTE,
+    Record, RecordKind, decode_value, encode_file_header, encode_value,
 };
 use lotus_journal::{
     ClusterId, Entry, FileSystem, GroupId, HardState, Identity, LogPosition, MemoryFileSystem,
@@ -33,7 +33,7 @@ const FILES: [(&str, FileKind, u64, u64); 8] = [
 const RAW: u8 = 1 << 3;
 /// Inverts the last byte of the file afterwards.
 const CORRUPT: u8 = 1 << 4;
-/// Appends two blocks of zeros afterwards.
+/// Appends two blocks of padding afterwards.
 const PAD: u8 = 1 << 5;
 
 fn create_disk(input: &[u8]) -> Arc<MemoryFileSystem> {
@@ -64,7 +64,7 @@ fn create_disk(input: &[u8]) -> Arc<MemoryFileSystem> {
             );
         }
         if operation & PAD != 0 {
-            bytes.extend([0; 8192]);
+            bytes.extend([PADDING_BYTE; 8192]);
         }
         if let Some(byte) = bytes.last_mut().filter(|_| operation & CORRUPT != 0) {
             *byte = !*byte;

@@ -42,9 +42,8 @@ use crc_fast::CrcAlgorithm;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::sectors::{
-    PADDING_BYTE, SECTOR_SIZE, compute_framed_length, compute_payload_capacity,
-};
+pub use self::sectors::PADDING_BYTE;
+pub(crate) use self::sectors::{SECTOR_SIZE, compute_framed_length, compute_payload_capacity};
 use crate::{
     ClusterId, Configuration, Entry, Error, GroupId, HardState, Identity, LogPosition, Result,
 };

@@ -15,7 +15,7 @@ const SECTOR_PAYLOAD_SIZE: usize = SECTOR_SIZE - FRAME_HEADER_SIZE;
 /// The first format with the invariant.
 const MIN_FORMAT_VERSION: u16 = 3;
 /// Fills the unused bytes of a segment. A discarded or erased sector reads as `0x00` or `0xff`.
-pub(crate) const PADDING_BYTE: u8 = 0xc3;
+pub const PADDING_BYTE: u8 = 0xc3;
 
 /// Returns the longest payload whose frames start at `offset` and fit in `length` bytes.
 pub(crate) fn compute_payload_capacity(offset: u64, length: usize) -> usize {
