@@ -271,6 +271,9 @@ fn shows_the_recent_trades_after_every_replica_has_restarted() {
 
     for node in 0..3 {
         venue.wait_until_replicated();
+        // Without a later snapshot, the restart would replay the trades into memory.
+        venue.run_operator_command("admin cut-journal", 0);
+        venue.run_command(&format!("order new buy AAPL 1 1 {RETRIES}"), 0);
         venue.cluster.stop_nodes(&[node]).unwrap();
         venue.cluster.start_node(node).unwrap();
     }
