@@ -116,6 +116,9 @@ async def test_trades_with_every_kind_of_request(venue):
         outcomes = await maker.cancel_all_orders(side=Side.BUY)
         assert sorted(outcome.canceled_count for outcome in outcomes) == [0, 0, 2]
         assert sum(outcome.canceled_count for outcome in await maker.set_kill_switch(True)) == 1
+        states = await maker.fetch_kill_switches()
+        switches = {(state.is_engaged_by_firm, state.is_engaged_by_operator) for state in states}
+        assert switches == {(True, False)}
         assert (await enter_order(maker, Side.BUY, 1, PRICE)).reason is RejectReason.KILL_SWITCH
         await maker.set_kill_switch(False)
         assert isinstance(await enter_order(maker, Side.BUY, 1, PRICE), Accepted)

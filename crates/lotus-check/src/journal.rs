@@ -21,7 +21,7 @@ pub(crate) struct JournalModel {
     pub(crate) books: FxHashMap<Symbol, ReferenceBook>,
     /// Log timestamp of the last request.
     last_timestamp: Timestamp,
-    rules_version: u16,
+    pub(crate) rules_version: u16,
     pub(crate) protection: ProtectionModel,
     pub(crate) day: DayModel,
     pub(crate) breaks: BreakModel,

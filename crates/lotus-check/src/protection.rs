@@ -220,8 +220,9 @@ impl JournalModel {
             }
             ProtectionAction::KillSwitch { is_engaged } => {
                 let canceled_count = self.set_kill_switch(timestamp, firm, 0, is_engaged);
-                ReportKind::MassCanceled { request_id, canceled_count }
+                self.create_switch_report(firm, request_id, canceled_count)
             }
+            ProtectionAction::KillSwitchStatus => self.create_switch_report(firm, request_id, 0),
             ProtectionAction::OrderStatus { order_id } => {
                 let order =
                     self.books.get(&symbol).and_then(|book| book.get_order(session, order_id));
@@ -360,6 +361,25 @@ impl JournalModel {
                     self.protection.auxiliary_orders = auxiliary_orders;
                 }
             }
+        }
+    }
+
+    fn create_switch_report(
+        &self,
+        firm: FirmId,
+        request_id: RequestId,
+        canceled_count: u64,
+    ) -> ReportKind {
+        if self.rules_version < 4 {
+            return ReportKind::MassCanceled { request_id, canceled_count };
+        }
+        let [is_engaged_by_firm, is_engaged_by_operator] =
+            self.protection.firms.get(&firm).map_or([false; 2], |firm| firm.kill_switches);
+        ReportKind::KillSwitchState {
+            request_id,
+            canceled_count,
+            is_engaged_by_firm,
+            is_engaged_by_operator,
         }
     }
 

@@ -192,6 +192,10 @@ pub enum ReportBody {
     MassCanceled {
         count: u64,
     },
+    KillSwitchState {
+        count: u64,
+        is_engaged: bool,
+    },
 }
 
 /// A field that the message lacks is 0.

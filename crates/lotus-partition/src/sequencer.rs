@@ -248,6 +248,10 @@ impl Sequencer {
             {
                 // It may span instruments, so it passes through no owner's mailbox.
                 return self.sequence_list(cancel, now);
+            } else if cancel.command.action
+                == Action::Protection(ProtectionAction::KillSwitchStatus)
+            {
+                return self.sequence_request(cancel, now);
             }
         }
         self.queued.track_cancel(&cancel);

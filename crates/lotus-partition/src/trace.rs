@@ -223,7 +223,9 @@ impl OutputSink for Tracer {
             | ReportKind::Canceled { order_id, .. }
             | ReportKind::Executed { order_id, .. }
             | ReportKind::Rejected { order_id, .. } => [order_id; 2],
-            ReportKind::MassCanceled { .. } | ReportKind::OrderStatus { .. } => return,
+            ReportKind::MassCanceled { .. }
+            | ReportKind::KillSwitchState { .. }
+            | ReportKind::OrderStatus { .. } => return,
             // Its order may have finished, and another may have that id now.
             ReportKind::TradeBroken(execution) => {
                 let is_execution =

@@ -230,6 +230,12 @@
     <field name="side" id="201" type="OptionalSide" offset="24"/>
   </sbe:message>
 
+  <sbe:message name="KillSwitchStatusRequest" id="12" blockLength="24" sinceVersion="3" description="Asks for the firm's kill switches in the symbol's partition">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+  </sbe:message>
+
   <sbe:message name="FeedLogin" id="21" blockLength="38" description="First message on the feed port">
     <field name="protocol_version" id="1" type="uint16" offset="0"/>
     <field name="session" id="2" type="uint32" offset="2"/>
@@ -397,7 +403,7 @@
     <field name="is_canceled" id="245" type="Boolean" offset="89"/>
   </sbe:message>
 
-  <sbe:message name="MassCanceled" id="117" blockLength="40" description="A MassCancel or KillSwitch is complete">
+  <sbe:message name="MassCanceled" id="117" blockLength="40" description="A MassCancel is complete">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
     <field name="symbol" id="10" type="Symbol" offset="16"/>
@@ -476,6 +482,16 @@
   <sbe:message name="SnapshotComplete" id="128" blockLength="10" description="Ends a snapshot">
     <field name="next_number" id="46" type="uint64" offset="0"/>
     <field name="partition" id="6" type="uint16" offset="8"/>
+  </sbe:message>
+
+  <sbe:message name="KillSwitchState" id="130" blockLength="42" sinceVersion="3" description="The firm's kill switches after a KillSwitch or KillSwitchStatusRequest">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="request_id" id="9" type="uint64" offset="24"/>
+    <field name="canceled_count" id="203" type="uint64" offset="32"/>
+    <field name="is_engaged_by_firm" id="320" type="Boolean" offset="40"/>
+    <field name="is_engaged_by_operator" id="321" type="Boolean" offset="41"/>
   </sbe:message>
 
   <sbe:message name="FeedAdded" id="131" blockLength="49" description="An order joined the back of its price level">

@@ -224,6 +224,11 @@ define_codec! { ClientMessage:
         request_id, symbol, action: Action::Protection(ProtectionAction::MassStatus { side }),
     } }]
 
+    12 KillSwitchStatusRequest { request_id: RequestId, symbol: Symbol, expiry: u64 }
+    = [Self::Request { expiry, request: Request {
+        request_id, symbol, action: Action::Protection(ProtectionAction::KillSwitchStatus),
+    } }]
+
     21 FeedLogin { protocol_version: u16, session: SessionId, secret: Secret }
     = [Self::FeedLogin { protocol_version, session, secret }]
 
@@ -381,6 +386,13 @@ define_codec! { ServerMessage:
 
     128 SnapshotComplete { next_number: u64, partition: PartitionId }
     = [Self::SnapshotComplete { partition, next_number }]
+
+    130 KillSwitchState {
+        number: u64, timestamp: Timestamp, symbol: Symbol, request_id: RequestId,
+        canceled_count: u64, is_engaged_by_firm: bool, is_engaged_by_operator: bool,
+    } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::KillSwitchState {
+        request_id, canceled_count, is_engaged_by_firm, is_engaged_by_operator,
+    } })]
 
     131 FeedAdded {
         number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence, price: Price,

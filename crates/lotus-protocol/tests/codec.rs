@@ -88,6 +88,7 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
                 side: is_set.then_some(side),
             })),
             create_request(Action::Protection(ProtectionAction::KillSwitch { is_engaged: is_set })),
+            create_request(Action::Protection(ProtectionAction::KillSwitchStatus)),
             create_request(Action::Protection(ProtectionAction::OrderStatus { order_id })),
             create_request(Action::Protection(ProtectionAction::MassStatus {
                 side: is_set.then_some(side),
@@ -165,6 +166,12 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
             average_price,
         }),
         ReportKind::MassCanceled { request_id, canceled_count: numbers[7] },
+        ReportKind::KillSwitchState {
+            request_id,
+            canceled_count: numbers[7],
+            is_engaged_by_firm: numbers[7] % 2 == 1,
+            is_engaged_by_operator: numbers[7] % 3 == 1,
+        },
         ReportKind::OrderStatus {
             request_id,
             order_id,

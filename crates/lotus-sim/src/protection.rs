@@ -48,6 +48,8 @@ fn generate_risk_limits(random: &mut Random) -> RiskLimits {
 pub(crate) fn generate_mass_action(random: &mut Random) -> ProtectionAction {
     if random.draw_chance(50) {
         return ProtectionAction::KillSwitch { is_engaged: random.draw_chance(15) };
+    } else if random.draw_chance(15) {
+        return ProtectionAction::KillSwitchStatus;
     }
     ProtectionAction::MassCancel {
         scope: random.choose(&[CancelScope::Session, CancelScope::Firm]),

@@ -31,6 +31,8 @@ pub enum ProtectionAction {
         /// One side, or `None` for both.
         side: Option<Side>,
     },
+    /// Asks for the firm's kill switches in the partition of the request's symbol.
+    KillSwitchStatus,
 }
 
 /// Whose orders a mass cancel removes.

@@ -112,7 +112,8 @@ pub enum ReportKind {
         /// Why it is invalid.
         reason: RejectReason,
     },
-    /// A mass cancel or kill switch request is complete. Its `Canceled` reports precede this one.
+    /// A mass cancel is complete. Its `Canceled` reports precede this one. Before rules version 4, it
+    /// also answers a kill switch request.
     MassCanceled {
         /// The request that this answers.
         request_id: RequestId,
@@ -140,6 +141,17 @@ pub enum ReportKind {
     },
     /// The operator has broken a trade, which will not settle. The order does not change.
     TradeBroken(BrokenExecution),
+    /// The firm's kill switches in one partition, after a request that sets its own or asks for both.
+    KillSwitchState {
+        /// The request that this answers.
+        request_id: RequestId,
+        /// The orders that it removed. Their `Canceled` reports precede this one.
+        canceled_count: u64,
+        /// Whether the firm's own switch is engaged.
+        is_engaged_by_firm: bool,
+        /// Whether the operator's switch is engaged.
+        is_engaged_by_operator: bool,
+    },
 }
 
 /// One side of a broken trade, and the present state of its order. It is part of the journal format.
@@ -175,6 +187,7 @@ impl ReportKind {
             Self::Accepted { request_id, .. }
             | Self::Replaced { request_id, .. }
             | Self::MassCanceled { request_id, .. }
+            | Self::KillSwitchState { request_id, .. }
             | Self::OrderStatus { request_id, .. }
             | Self::Rejected { request_id, .. } => Some(request_id),
             Self::Canceled { request_id, .. } => request_id,

@@ -10,6 +10,7 @@ from .events import Outcome
 from .messages import (
     Cancel,
     KillSwitch,
+    KillSwitchStatusRequest,
     MassCancel,
     MassStatusRequest,
     NewOrder,
@@ -20,7 +21,14 @@ from .messages import (
 )
 
 Request = (
-    NewOrder | Replace | Cancel | MassCancel | KillSwitch | OrderStatusRequest | MassStatusRequest
+    NewOrder
+    | Replace
+    | Cancel
+    | MassCancel
+    | KillSwitch
+    | KillSwitchStatusRequest
+    | OrderStatusRequest
+    | MassStatusRequest
 )
 
 _RETRY_AFTER_US = 10_000

@@ -292,6 +292,16 @@ class MassStatusRequest:
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
+class KillSwitchStatusRequest:
+    """Asks for the firm's kill switches in the symbol's partition."""
+
+    TEMPLATE_ID: ClassVar[int] = 12
+    request_id: Uint64
+    symbol: Symbol
+    expiry: Uint64
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
 class FeedLogin:
     """First message on the feed port."""
 
@@ -543,7 +553,7 @@ class TradeBroken:
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class MassCanceled:
-    """A MassCancel or KillSwitch is complete."""
+    """A MassCancel is complete."""
 
     TEMPLATE_ID: ClassVar[int] = 117
     number: Uint64
@@ -672,6 +682,20 @@ class SnapshotComplete:
     TEMPLATE_ID: ClassVar[int] = 128
     next_number: Uint64
     partition: Uint16
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class KillSwitchState(MassCanceled):
+    """The firm's kill switches after a KillSwitch or KillSwitchStatusRequest."""
+
+    TEMPLATE_ID: ClassVar[int] = 130
+    number: Uint64
+    timestamp: Timestamp
+    symbol: Symbol
+    request_id: Uint64
+    canceled_count: Uint64
+    is_engaged_by_firm: bool
+    is_engaged_by_operator: bool
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -846,6 +870,7 @@ ClientMessage = (
     | OrderStatusRequest
     | Probe
     | MassStatusRequest
+    | KillSwitchStatusRequest
     | FeedLogin
     | Subscribe
     | SnapshotRequest
@@ -880,6 +905,7 @@ ServerMessage = (
     | SnapshotInstrument
     | SnapshotOrder
     | SnapshotComplete
+    | KillSwitchState
     | FeedAdded
     | FeedExecuted
     | FeedReduced
@@ -894,7 +920,15 @@ ServerMessage = (
     | FeedTradeBroken
 )
 Report = (
-    Accepted | Replaced | Canceled | Executed | Rejected | TradeBroken | MassCanceled | OrderStatus
+    Accepted
+    | Replaced
+    | Canceled
+    | Executed
+    | Rejected
+    | TradeBroken
+    | MassCanceled
+    | OrderStatus
+    | KillSwitchState
 )
 FeedMessage = (
     FeedAdded

@@ -10,6 +10,7 @@ from .messages import (
     Cancel,
     CancelScope,
     KillSwitch,
+    KillSwitchStatusRequest,
     MassCancel,
     MassStatusRequest,
     NewOrder,
@@ -152,11 +153,16 @@ class Session(FailoverSession):
     async def set_kill_switch(self, is_engaged: bool) -> list[Outcome]:
         """Engages or releases the firm's kill switch, with one outcome per partition.
 
-        It is complete only if every outcome is `MassCanceled`. It is safe to repeat.
+        It is complete only if every outcome is `KillSwitchState`. It is safe to repeat.
         """
         symbols = await self._list_wildcards()
         requests = self._submit_requests(KillSwitch, symbols, is_engaged=is_engaged)
         return await asyncio.gather(*requests)
+
+    async def fetch_kill_switches(self) -> list[Outcome]:
+        """Returns one outcome per partition, which is a `KillSwitchState` unless it failed."""
+        symbols = await self._list_wildcards()
+        return await asyncio.gather(*self._submit_requests(KillSwitchStatusRequest, symbols))
 
     async def _list_wildcards(self) -> list[str]:
         """Suspends only before the first login, which tells the number of partitions."""

@@ -159,7 +159,9 @@ fn classify_response(event: &SessionEvent) -> (Outcome, Sequence) {
             ReportKind::Accepted { sequence, .. }
             | ReportKind::Replaced { sequence, .. }
             | ReportKind::Canceled { sequence, .. } => return (Outcome::Accepted, sequence),
-            ReportKind::MassCanceled { .. } | ReportKind::OrderStatus { .. } => Outcome::Accepted,
+            ReportKind::MassCanceled { .. }
+            | ReportKind::KillSwitchState { .. }
+            | ReportKind::OrderStatus { .. } => Outcome::Accepted,
             ReportKind::Rejected { .. }
             | ReportKind::Executed { .. }
             | ReportKind::TradeBroken(_) => Outcome::Rejected,

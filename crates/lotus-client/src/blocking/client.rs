@@ -155,7 +155,8 @@ impl Client {
                 match (event.get_resolved_request_id().and_then(|id| sent.remove(&id)), event) {
                     (None, event) => self.driver.events.push_back(event),
                     (_, SessionEvent::Report { report, .. }) => {
-                        if let ReportKind::MassCanceled { canceled_count: count, .. } = report.kind
+                        if let ReportKind::MassCanceled { canceled_count: count, .. }
+                        | ReportKind::KillSwitchState { canceled_count: count, .. } = report.kind
                         {
                             canceled_count += count;
                         }

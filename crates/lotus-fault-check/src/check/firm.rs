@@ -24,7 +24,7 @@ pub struct FirmChecker {
     kill_switch_requests: HashMap<u64, bool>,
     is_engaged: bool,
     live_orders: HashSet<(u32, Symbol, u64)>,
-    /// Orders canceled by a kill switch whose `MassCanceled` has yet to arrive.
+    /// Orders canceled by a kill switch whose `KillSwitchState` has yet to arrive.
     killed_count: u64,
 }
 
@@ -95,10 +95,11 @@ impl FirmChecker {
                 true
             }
             (ReportBody::Rejected { reason: RejectReason::KillSwitch }, _) => self.is_engaged,
-            (ReportBody::MassCanceled { count }, _) if report.symbol.is_wildcard() => {
+            (ReportBody::KillSwitchState { count, is_engaged }, _) => {
                 self.is_engaged =
                     self.kill_switch_requests.remove(&report.request_id) == Some(true);
                 count == take(&mut self.killed_count)
+                    && is_engaged == self.is_engaged
                     && if self.is_engaged { self.live_orders.is_empty() } else { count == 0 }
             }
             _ => self.killed_count == 0,

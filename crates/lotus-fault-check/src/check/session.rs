@@ -335,7 +335,7 @@ impl SessionChecker {
     /// Checks that `report` is a possible outcome of `entry`, given the session's earlier reports.
     fn check_outcome(&mut self, entry: &Outstanding, report: &Report, findings: &mut Findings) {
         use RejectReason::{AuctionInProgress, Halted, KillSwitch, UnknownOrder};
-        use ReportBody::{Accepted, Canceled, MassCanceled, Rejected, Replaced};
+        use ReportBody::{Accepted, Canceled, KillSwitchState, MassCanceled, Rejected, Replaced};
         let (session, Request { id, symbol, action, .. }) = (self.session, entry.request);
         let describe = || format!("session {session}: {entry:?} got {report:?}");
         let counter = match (action, report.body) {
@@ -350,7 +350,7 @@ impl SessionChecker {
             (Action::New(order), Rejected { reason: AuctionInProgress }) if !order.can_rest() => {
                 "rejected"
             }
-            (Action::KillSwitch { .. }, MassCanceled { .. }) => "kill switch requests",
+            (Action::KillSwitch { .. }, KillSwitchState { .. }) => "kill switch requests",
             (Action::Replace { order_id, .. }, Rejected { reason: UnknownOrder }) => {
                 findings.check_rule(
                     Rule::Cancel,
@@ -384,7 +384,10 @@ impl SessionChecker {
             _ => return findings.add_violation(Rule::Outcome, describe()),
         };
         findings.increment_counter(counter);
-        if matches!(report.body, Accepted { .. } | Replaced { .. } | MassCanceled { .. }) {
+        if matches!(
+            report.body,
+            Accepted { .. } | Replaced { .. } | MassCanceled { .. } | KillSwitchState { .. }
+        ) {
             if entry.is_canceled {
                 findings.add_violation(Rule::Cancel, describe());
             }

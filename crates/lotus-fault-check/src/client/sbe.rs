@@ -45,6 +45,7 @@ pub mod template {
     pub const SNAPSHOT_INSTRUMENT: u16 = 126;
     pub const SNAPSHOT_ORDER: u16 = 127;
     pub const SNAPSHOT_COMPLETE: u16 = 128;
+    pub const KILL_SWITCH_STATE: u16 = 130;
     pub const FEED_ADDED: u16 = 131;
     pub const FEED_EXECUTED: u16 = 132;
     pub const FEED_REDUCED: u16 = 133;
@@ -210,13 +211,18 @@ impl Frame<'_> {
             template::REJECTED => {
                 ReportBody::Rejected { reason: RejectReason::decode(self.get_u8(40)?)? }
             }
+            template::KILL_SWITCH_STATE => {
+                ReportBody::KillSwitchState { count: word(32)?, is_engaged: self.get_u8(40)? == 1 }
+            }
             template::MASS_CANCELED => ReportBody::MassCanceled { count: word(32)? },
             _ => return None,
         };
         let (sequence, request_id, order_id) = match body {
             ReportBody::Executed { .. } => (word(24)?, 0, word(32)?),
             ReportBody::Rejected { .. } => (0, word(24)?, word(32)?),
-            ReportBody::MassCanceled { .. } => (0, word(24)?, 0),
+            ReportBody::MassCanceled { .. } | ReportBody::KillSwitchState { .. } => {
+                (0, word(24)?, 0)
+            }
             _ => (word(24)?, word(32)?, word(40)?),
         };
         Some(Report { symbol: self.get_symbol(16)?, sequence, request_id, order_id, body })

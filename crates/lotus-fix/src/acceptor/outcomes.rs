@@ -200,7 +200,12 @@ impl Application {
                 );
             }
             // These answer a request in the native protocol, and change no order.
-            (None, ReportKind::MassCanceled { .. } | ReportKind::Rejected { .. }) => {}
+            (
+                None,
+                ReportKind::MassCanceled { .. }
+                | ReportKind::KillSwitchState { .. }
+                | ReportKind::Rejected { .. },
+            ) => {}
             (_, kind) => self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
                 response.write_execution_report(writer, &kind);
             }),

@@ -127,7 +127,9 @@ impl Response<'_> {
                 ("H", Some(execution.trade_sequence))
             }
             ReportKind::OrderStatus { .. } => ("I", None),
-            ReportKind::Rejected { .. } | ReportKind::MassCanceled { .. } => {
+            ReportKind::Rejected { .. }
+            | ReportKind::MassCanceled { .. }
+            | ReportKind::KillSwitchState { .. } => {
                 unreachable!("{kind:?} is not about an order")
             }
         }
@@ -488,7 +490,9 @@ fn get_order_state(kind: &ReportKind) -> OrderState {
         TradeBroken(execution) => {
             (execution.order_id, execution.side, execution.remaining_quantity)
         }
-        Rejected { .. } | MassCanceled { .. } => unreachable!("{kind:?} is not about an order"),
+        Rejected { .. } | MassCanceled { .. } | ReportKind::KillSwitchState { .. } => {
+            unreachable!("{kind:?} is not about an order")
+        }
     };
     match *kind {
         Replaced { executed_quantity, average_price, .. }

@@ -83,7 +83,10 @@ impl Restatements {
                 }
                 return false;
             }
-            OrderStatus { .. } | MassCanceled { .. } | TradeBroken(_) => return false,
+            OrderStatus { .. }
+            | MassCanceled { .. }
+            | ReportKind::KillSwitchState { .. }
+            | TradeBroken(_) => return false,
         };
         let keys = [Some(OrderKey::Id(order_id)), Some(OrderKey::Id(new_order_id)), label_key];
         let status_numbers = keys.map(|key| self.orders.get(&(symbol, key?)));

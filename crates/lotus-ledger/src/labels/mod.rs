@@ -268,7 +268,9 @@ impl LabelTable {
             ReportKind::Executed { order_id, .. } | ReportKind::Canceled { order_id, .. } => {
                 return self.orders.remove(&get_key(order_id));
             }
-            ReportKind::MassCanceled { .. } | ReportKind::TradeBroken(_) => return None,
+            ReportKind::MassCanceled { .. }
+            | ReportKind::KillSwitchState { .. }
+            | ReportKind::TradeBroken(_) => return None,
             // The live order with the id of a rejected new order is another one.
             ReportKind::Rejected { .. }
                 if self.rules_version >= 3

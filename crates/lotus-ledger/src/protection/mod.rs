@@ -351,7 +351,9 @@ impl Ledger {
             request: Request { request_id, symbol, action },
             outcome: Ok(Sequence(0)),
         };
-        let requester = Requester::Member { session, request_id, symbol };
+        let reports_switches =
+            self.rules_version >= 4 && !matches!(protection, ProtectionAction::MassCancel { .. });
+        let requester = Requester::Member { session, request_id, symbol, reports_switches };
         match protection {
             ProtectionAction::OrderStatus { order_id } => {
                 self.report_status(applied, instrument, order_id, step)?;
@@ -365,6 +367,10 @@ impl Ledger {
                 step.sink.handle_request(&applied);
                 self.protection.risk.update_firm(firm, |risk| risk.is_killed_by_firm = is_engaged);
                 self.finish_kill_switch(firm, is_engaged, requester, step);
+            }
+            ProtectionAction::KillSwitchStatus => {
+                step.sink.handle_request(&applied);
+                self.complete_request(requester, 0, step);
             }
             ProtectionAction::MassCancel { scope, side } => {
                 step.sink.handle_request(&applied);

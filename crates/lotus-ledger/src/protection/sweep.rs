@@ -38,8 +38,16 @@ pub(super) struct OrderFilter {
 /// Who is told that a sweep is complete.
 #[derive(Clone, Copy)]
 pub(crate) enum Requester {
-    Member { session: SessionId, request_id: RequestId, symbol: Symbol },
-    Operator { command_id: u64 },
+    Member {
+        session: SessionId,
+        request_id: RequestId,
+        symbol: Symbol,
+        /// Whether the outcome is a `KillSwitchState`.
+        reports_switches: bool,
+    },
+    Operator {
+        command_id: u64,
+    },
     Venue,
 }
 
@@ -215,8 +223,17 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
         match requester {
-            Requester::Member { session, request_id, symbol } => {
-                let kind = ReportKind::MassCanceled { request_id, canceled_count };
+            Requester::Member { session, request_id, symbol, reports_switches } => {
+                let risk = self.protection.risk.get_firms().get(&self.sessions.get_firm(session));
+                let kind = match reports_switches {
+                    true => ReportKind::KillSwitchState {
+                        request_id,
+                        canceled_count,
+                        is_engaged_by_firm: risk.is_some_and(|risk| risk.is_killed_by_firm),
+                        is_engaged_by_operator: risk.is_some_and(|risk| risk.is_killed_by_operator),
+                    },
+                    false => ReportKind::MassCanceled { request_id, canceled_count },
+                };
                 self.send_report(session, symbol, kind, step);
             }
             Requester::Operator { command_id } => {

@@ -131,7 +131,9 @@ impl CancelFilter {
                 false
             }
             Action::Protection(
-                ProtectionAction::OrderStatus { .. } | ProtectionAction::MassStatus { .. },
+                ProtectionAction::OrderStatus { .. }
+                | ProtectionAction::MassStatus { .. }
+                | ProtectionAction::KillSwitchStatus,
             ) => true,
         };
         may_have_effect

@@ -26,7 +26,9 @@ impl Meter {
 
     #[inline(always)]
     pub fn handle_report(&mut self, session: SessionId, kind: &ReportKind) {
-        if let ReportKind::MassCanceled { canceled_count: 0, .. } = kind {
+        if let ReportKind::MassCanceled { canceled_count: 0, .. }
+        | ReportKind::KillSwitchState { canceled_count: 0, .. } = kind
+        {
             self.add_charge(session);
         }
     }

@@ -197,10 +197,12 @@ impl Applier {
             .filter(|_| !symbol.excludes_action(&action))
             .and_then(|state| state.ledger.find_request_instrument(symbol, &action));
         let instrument = instrument.or_else(|| {
-            use ProtectionAction::{KillSwitch, MassCancel, MassStatus};
+            use ProtectionAction::{KillSwitch, KillSwitchStatus, MassCancel, MassStatus};
             let accepts_wildcard = matches!(
                 action,
-                Action::Protection(MassCancel { .. } | KillSwitch { .. } | MassStatus { .. })
+                Action::Protection(
+                    MassCancel { .. } | KillSwitch { .. } | MassStatus { .. } | KillSwitchStatus
+                )
             );
             let id = symbol.get_wildcard_partition()?;
             (accepts_wildcard && id == self.partition.id).then(|| create_wildcard_index(id))

@@ -238,10 +238,12 @@ fn admits_a_repeated_kill_switch_behind_a_queued_order() {
         wait_for_outcomes(simulation, member)?;
 
         let request_id = simulation.members[member].get_last_request_id();
-        assert!(
-            list_reports(simulation)
-                .contains(&ReportKind::MassCanceled { request_id, canceled_count: 0 })
-        );
+        assert!(list_reports(simulation).contains(&ReportKind::KillSwitchState {
+            request_id,
+            canceled_count: 0,
+            is_engaged_by_firm: true,
+            is_engaged_by_operator: false
+        }));
         simulation.run_for(SECOND)?;
         send_action(
             simulation,

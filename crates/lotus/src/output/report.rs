@@ -160,6 +160,23 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
                         "average_price": average_price.format_decimal() }),
             );
         }
+        ReportKind::KillSwitchState {
+            request_id: _,
+            canceled_count,
+            is_engaged_by_firm,
+            is_engaged_by_operator,
+        } => {
+            let [firm, operator] = [is_engaged_by_firm, is_engaged_by_operator]
+                .map(|is_engaged| if is_engaged { "engaged" } else { "released" });
+            return (
+                format!(
+                    "kill switch: firm {firm}, operator {operator}, {canceled_count} orders canceled"
+                ),
+                json!({ "type": "kill_switch_state", "canceled_count": canceled_count,
+                        "is_engaged_by_firm": is_engaged_by_firm,
+                        "is_engaged_by_operator": is_engaged_by_operator }),
+            );
+        }
         ReportKind::MassCanceled { request_id: _, canceled_count } => {
             return (
                 format!("mass cancel: {canceled_count} orders canceled"),

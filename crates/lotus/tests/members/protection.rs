@@ -224,3 +224,22 @@ fn applies_a_change_of_the_venues_limits_to_those_that_a_firm_has_not_overridden
         serde_json::from_str(&venue.run_command("admin firms --json", 0)).unwrap();
     assert!(firms.as_array().unwrap().iter().all(|firm| firm["session_rate"] == 777), "{firms}");
 }
+
+#[test]
+fn reports_both_kill_switches_to_a_query_and_in_the_drop_copy() {
+    let venue = Venue::start();
+    for (command, expected) in [
+        ("order kill-switch engage --session 1", "firm engaged, operator released"),
+        ("admin kill-switch engage 1", "firm engaged, operator engaged"),
+        ("order kill-switch release --session 1", "firm released, operator engaged"),
+        ("admin kill-switch release 1", "firm released, operator released"),
+    ] {
+        venue.run_command(command, 0);
+
+        let text = venue.run_command(&format!("order kill-switch status --session 1 {RETRIES}"), 0);
+
+        assert_eq!(text.matches(expected).count(), usize::from(PARTITION_COUNT), "{text}");
+    }
+    let command = "drop-copy --from 1 --session 1 --count 1";
+    venue.assert_output(command, 0, "kill switch: firm engaged, operator released");
+}

@@ -153,6 +153,7 @@ fn firm_can_neither_see_nor_change_the_order_of_another() {
                 report.kind,
                 ReportKind::Rejected { reason: RejectReason::UnknownOrder, .. }
                     | ReportKind::MassCanceled { canceled_count: 0, .. }
+                    | ReportKind::KillSwitchState { canceled_count: 0, .. }
             ),
             "{action:?} got {report:?}"
         );

@@ -65,7 +65,7 @@ impl Bystander {
             ReportKind::Canceled { .. } => {
                 record(&mut self.report.cancels, &mut self.report.cancel_max_ms)
             }
-            ReportKind::MassCanceled { canceled_count: 1.., .. } => {
+            ReportKind::KillSwitchState { canceled_count: 1.., .. } => {
                 record(&mut self.report.kill_switches, &mut self.report.kill_switch_max_ms);
             }
             _ => self.report.failed += u64::from(self.is_canceling()),

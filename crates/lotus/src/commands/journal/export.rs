@@ -155,6 +155,7 @@ pub fn format_action(symbol: Symbol, action: Action) -> impl Display {
                 ProtectionAction::KillSwitch { is_engaged: true } => ("engage_kill_switch", None),
                 ProtectionAction::KillSwitch { is_engaged: false } => ("release_kill_switch", None),
                 ProtectionAction::OrderStatus { .. } => ("status", None),
+                ProtectionAction::KillSwitchStatus => ("kill_switch_status", None),
                 ProtectionAction::MassStatus { side } => ("mass_status", side),
             };
             (name, side, None, None, None, None)

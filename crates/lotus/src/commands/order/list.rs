@@ -1,14 +1,14 @@
-//! `lotus order list`.
+//! `lotus order list` and `lotus order kill-switch status`.
 
 use super::retries::submit_with_retries;
 use super::{Arguments, EXIT_REFUSED, EXIT_REJECTED};
 use crate::output::{describe_report, open_text_output, print_diagnostic, print_result};
 use lotus_client::{Client, Outcome};
-use lotus_types::{Action, PartitionId, Symbol};
+use lotus_types::{Action, PartitionId, ProtectionAction, ReportKind, Symbol};
 use std::process::ExitCode;
 use std::time::Instant;
 
-pub(super) fn print_open_orders(
+pub(super) fn print_statuses(
     client: &mut Client,
     symbol: Option<Symbol>,
     action: Action,
@@ -19,6 +19,8 @@ pub(super) fn print_open_orders(
         Some(symbol) => vec![symbol],
         None => (0..partition_count).map(PartitionId).map(Symbol::create_wildcard).collect(),
     };
+    let lists_orders = action != Action::Protection(ProtectionAction::KillSwitchStatus);
+    let subject = if lists_orders { "orders" } else { "kill switches" };
     let mut reports = Vec::new();
     for symbol in symbols {
         let outcome = submit_with_retries(client, symbol, action, arguments, Instant::now())?;
@@ -27,18 +29,26 @@ pub(super) fn print_open_orders(
                 reports.extend(listed);
                 continue;
             }
+            Err(Outcome::Report(report))
+                if matches!(report.kind, ReportKind::KillSwitchState { .. }) =>
+            {
+                reports.push(report);
+                continue;
+            }
             Err(Outcome::Report(report)) => (describe_report(&report).0, EXIT_REJECTED),
             Err(Outcome::Invalid(reason)) => (reason.to_string(), EXIT_REJECTED),
             Err(Outcome::Refused { reason, .. }) => (reason.to_string(), EXIT_REFUSED),
             Err(Outcome::Voided) => ("the connection ended".to_owned(), EXIT_REFUSED),
         };
-        print_diagnostic(format_args!("cannot list the orders in {symbol}: {cause}"));
+        print_diagnostic(format_args!("cannot list the {subject} in {symbol}: {cause}"));
         return Ok(ExitCode::from(status));
     }
     for report in &reports {
         let (text, value) = describe_report(report);
         print_result(format!("{} {text}", report.symbol), value)?;
     }
-    writeln!(open_text_output(), "{} open orders.", reports.len())?;
+    if lists_orders {
+        writeln!(open_text_output(), "{} open orders.", reports.len())?;
+    }
     Ok(ExitCode::SUCCESS)
 }

@@ -2,7 +2,6 @@
 
 use super::request::SideArgument;
 use super::{EXIT_UNKNOWN, print_outcome};
-use crate::arguments::SwitchOperation;
 use crate::output::print_diagnostic;
 use lotus_client::ClientError;
 use lotus_types::{CancelScope, ProtectionAction, Symbol};
@@ -22,12 +21,22 @@ pub enum Command {
         #[arg(long = "firm")]
         includes_firm: bool,
     },
-    /// Engage or release the firm's own kill switch
+    /// Engage or release the firm's own kill switch, or show it and the operator's
     KillSwitch {
         /// What to do
         #[arg(ignore_case = true)]
-        operation: SwitchOperation,
+        operation: KillSwitchRequest,
     },
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum KillSwitchRequest {
+    /// Cancel the firm's orders, and reject new ones
+    Engage,
+    /// Accept orders again, unless the operator's switch is engaged
+    Release,
+    /// Show both switches in each partition
+    Status,
 }
 
 impl Command {
@@ -38,8 +47,11 @@ impl Command {
                 let scope = if includes_firm { CancelScope::Firm } else { CancelScope::Session };
                 (symbol, ProtectionAction::MassCancel { scope, side: side.map(Into::into) })
             }
+            Self::KillSwitch { operation: KillSwitchRequest::Status } => {
+                (None, ProtectionAction::KillSwitchStatus)
+            }
             Self::KillSwitch { operation } => {
-                let is_engaged = operation == SwitchOperation::Engage;
+                let is_engaged = operation == KillSwitchRequest::Engage;
                 (None, ProtectionAction::KillSwitch { is_engaged })
             }
         }
@@ -60,6 +72,11 @@ pub fn print_result(
         }
     };
     let line = match action {
+        ProtectionAction::KillSwitch { is_engaged } if is_json => {
+            json!({ "type": "kill_switch_state", "canceled_count": count,
+                    "is_engaged_by_firm": is_engaged })
+            .to_string()
+        }
         _ if is_json => json!({ "type": "mass_canceled", "canceled_count": count }).to_string(),
         ProtectionAction::KillSwitch { is_engaged: false } => "kill switch released".to_owned(),
         ProtectionAction::KillSwitch { .. } => {

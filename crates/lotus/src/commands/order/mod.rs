@@ -90,8 +90,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let options =
         SessionOptions { is_auxiliary: true, tls, ..SessionOptions::new(gateways, credentials) };
     let mut client = Client::connect(options, None, arguments.connection.timeout)?;
-    if let Command::List { .. } = arguments.command {
-        return list::print_open_orders(&mut client, symbol, action, &arguments);
+    if let Action::Protection(
+        ProtectionAction::MassStatus { .. } | ProtectionAction::KillSwitchStatus,
+    ) = action
+    {
+        return list::print_statuses(&mut client, symbol, action, &arguments);
     }
     let Some(symbol) = symbol else {
         let Action::Protection(action) = action else { unreachable!("{action:?} has a symbol") };
