@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
 use lotus_days::DayRegister;
 use lotus_partition::{MarketError, MarketRequest, MarketStatus};
-use lotus_types::{CommandIds, CommandSubject, PartitionId};
+use lotus_types::{CommandIds, CommandSubject, PartitionId, TradingPhase};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -134,9 +134,9 @@ pub fn execute_market_request(
     let (start, mut completed) = (Instant::now(), Vec::new());
     let observed_ids = fetch_command_ids(config, request.get_subject())?;
     let day_number = match request {
-        MarketRequest::SetPhase { .. } => (fetch_market_status(config)?.iter())
-            .map(|status| status.day_number + u32::from(status.is_ending_day))
-            .max(),
+        MarketRequest::SetPhase { phase } => {
+            select_phase_day(&fetch_market_status(config)?, phase)?
+        }
         _ => None,
     };
     let mut submission = MarketSubmission {
@@ -187,6 +187,26 @@ pub fn execute_market_request(
     }
 }
 
+/// Returns the day to which an operator's `phase` applies. An opening ends every earlier day, so it
+/// fails if a partition still trades within the hours of one.
+fn select_phase_day(statuses: &[MarketStatus], phase: TradingPhase) -> Result<Option<u32>> {
+    let day_number =
+        statuses.iter().map(|status| status.day_number + u32::from(status.is_ending_day)).max();
+    let is_open_in_earlier_day = |status: &&MarketStatus| {
+        Some(status.day_number) < day_number
+            && status.phase != TradingPhase::Closed
+            && status.next_transition.is_some()
+    };
+    match statuses.iter().find(is_open_in_earlier_day) {
+        Some(MarketStatus { partition, day_number, .. }) if phase != TradingPhase::Closed => bail!(
+            "partition {partition} still trades day {day_number}, which another has ended; nothing \
+             was changed. Run `lotus admin phase closed` to close it, or `lotus admin end-day` \
+             before you open the next day"
+        ),
+        _ => Ok(day_number),
+    }
+}
+
 /// Returns the partitions that `statuses` lack.
 pub fn list_leaderless_partitions(statuses: &[MarketStatus], partition_count: u16) -> Vec<u16> {
     let is_missing = |id: &u16| statuses.iter().all(|status| status.partition.0 != *id);
@@ -233,4 +253,49 @@ fn merge_responses(responses: Vec<MarketResponse>) -> Result<Vec<MarketStatus>> 
     let newest: BTreeMap<PartitionId, _> =
         statuses.into_iter().map(|status| (status.partition, status)).collect();
     Ok(newest.into_values().collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use TradingPhase::{Closed, ClosingAuction, Continuous};
+
+    fn create_status(day_number: u32, phase: TradingPhase, has_schedule: bool) -> MarketStatus {
+        let transition = lotus_types::Transition::EndDay;
+        MarketStatus {
+            partition: PartitionId(0),
+            applied_index: 1,
+            phase,
+            day_number,
+            business_date: None,
+            next_transition: has_schedule
+                .then(|| lotus_days::ScheduledTransition { time: Default::default(), transition }),
+            wait_cause: None,
+            ended_day_number: day_number - 1,
+            has_applied_request: false,
+            has_pending_request: false,
+            is_ending_day: false,
+            has_day_opened: phase != Closed,
+            listed_instrument_count: 1,
+            pending_instrument_count: 0,
+            unhalted_instrument_count: 1,
+            is_venue_halted: false,
+            cut_count: 0,
+            interruptions: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn refuses_a_phase_that_would_end_a_scheduled_day_in_which_a_partition_trades() {
+        for (earlier_phase, has_schedule, phase, expected) in [
+            (Continuous, true, ClosingAuction, None),
+            (Continuous, true, Closed, Some(2)),
+            (Closed, true, Continuous, Some(2)),
+            (Continuous, false, Continuous, Some(2)),
+        ] {
+            let statuses = [(1, earlier_phase), (2, Closed)]
+                .map(|(day_number, phase)| create_status(day_number, phase, has_schedule));
+            assert_eq!(select_phase_day(&statuses, phase).ok().flatten(), expected);
+        }
+    }
 }

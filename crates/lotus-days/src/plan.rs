@@ -33,6 +33,9 @@ pub struct DayPlan {
     pub change_time: Timestamp,
     /// The date of the last day with hours that had ended at a change.
     pub last_ended_date: Option<Date>,
+    /// The dates that keep their hours, or stay without any, because a change has started on the
+    /// [next day](crate::ScheduleStart::NextDay). `None` stands for an undated day.
+    pub exempt_dates: Vec<Option<Date>>,
 }
 
 /// What an operator does with a day. The order is part of the journal format.
@@ -122,6 +125,16 @@ impl DayPlan {
         self.days.retain(|day| day.number + 1 == number);
     }
 
+    /// Returns the first day of `calendar` that can follow the plan and ends after `start_time`.
+    pub(crate) fn find_next_day(
+        &self,
+        calendar: &dyn TradingCalendar,
+        start_time: Timestamp,
+    ) -> Option<(Date, TradingHours)> {
+        iterate_days(calendar, start_time, self.find_last_date())
+            .find(|&(date, _)| !self.exempt_dates.contains(&Some(date)))
+    }
+
     /// Appends the days of `calendar` that end after `start_time`, until enough are ahead of `now`.
     /// An empty plan continues at `first_number`.
     pub(crate) fn append_days(
@@ -131,9 +144,8 @@ impl DayPlan {
         (start_time, now): (Timestamp, Timestamp),
     ) {
         let is_future = |day: &&DayRecord| day.hours.get_start_time() > Some(now);
-        let mut days = iterate_days(calendar, start_time, self.find_last_date());
         while self.days.iter().filter(is_future).count() < FUTURE_DAY_COUNT
-            && let Some((date, hours)) = days.next()
+            && let Some((date, hours)) = self.find_next_day(calendar, start_time)
         {
             let number = self.days.last().map_or(first_number, |day| day.number + 1);
             self.days.push(DayRecord { number, date: Some(date), hours, is_extra: false });

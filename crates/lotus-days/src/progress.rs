@@ -145,11 +145,14 @@ impl DayProgress {
     /// Returns the last end that the other partitions would not make by their schedule. That includes
     /// a scheduled one which has preceded the removal of the schedule only here.
     pub fn get_shared_end(&self) -> DayEnd {
-        let is_undated = self.register.plan.as_ref().is_some_and(|plan| plan.days.is_empty());
-        match is_undated && self.last_end.day_number > self.last_requested_end.day_number {
+        match self.is_undated() && self.last_end.day_number > self.last_requested_end.day_number {
             true => self.last_end,
             false => self.last_requested_end,
         }
+    }
+
+    fn is_undated(&self) -> bool {
+        self.register.plan.as_ref().is_some_and(|plan| plan.days.is_empty())
     }
 
     /// Returns the ended days, oldest first.
@@ -220,10 +223,8 @@ impl DayProgress {
     pub fn answer_recall(&self, state: MarketState) -> Option<(Recall, DayPosition)> {
         let recall = self.register.recall?;
         let day_number = state.day_number - u32::from(!state.is_ending);
-        let is_manual = match state.has_opened {
-            true => self.phase_origin != PhaseOrigin::Automatic,
-            false => self.find_day(day_number + 1).is_none(),
-        };
+        let is_manual = self.phase_origin != PhaseOrigin::Automatic
+            || !state.has_opened && self.find_day(day_number + 1).is_none();
         let position = DayPosition {
             last_end: DayEnd { day_number, ..self.last_end },
             has_opened: state.has_opened,
@@ -244,6 +245,10 @@ impl DayProgress {
     ) {
         if self.has_version(version) {
             return;
+        }
+        // Without a schedule, it is the operator who has not opened the day.
+        if self.is_undated() && !state.has_opened {
+            self.phase_origin = PhaseOrigin::Manual;
         }
         let old_hours = self.find_day(state.day_number).map(|day| day.hours.clone());
         let plan = register.plan.or(self.register.plan.take());
@@ -333,8 +338,15 @@ impl DayProgress {
                 self.end_day(DayEnd { day_number, uncross_deadline }, state);
             }
             DayCommand::EndOnRequest => {
-                self.last_requested_end = DayEnd::from_request(day_number, now);
-                self.end_day(self.last_requested_end, state);
+                let mut end = DayEnd::from_request(day_number, now);
+                if let Some(plan) = &self.register.plan
+                    && let Some(end_time) = plan.find_end_time(day_number).filter(|&it| now < it)
+                {
+                    let scheduled_end = DayEnd::from_schedule(day_number, end_time);
+                    end.uncross_deadline = end.uncross_deadline.min(scheduled_end.uncross_deadline);
+                }
+                self.last_requested_end = end;
+                self.end_day(end, state);
             }
         }
     }

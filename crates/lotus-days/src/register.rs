@@ -113,7 +113,8 @@ impl DayPosition {
 pub enum ScheduleStart {
     /// Hours that are in progress apply, even to a closed market or on a date whose day has ended.
     Now,
-    /// Hours that are in progress do not apply, and the current day keeps those that it has.
+    /// Today's hours and those in progress do not apply, and the current day keeps those that it
+    /// has. That also holds for later changes, unless one starts [`Now`](Self::Now).
     NextDay,
 }
 
@@ -194,11 +195,17 @@ impl DayRegister {
             Some(DayRecord { number, date: Some(date), hours, is_extra: false })
         };
         if let Some(mut day) = plan.find_day(number).cloned().or_else(find_legacy_day) {
-            update_hours(&mut day, calendar, now);
+            if !plan.exempt_dates.contains(&day.date) {
+                update_hours(&mut day, calendar, now);
+            }
+            // A day without hours uses no date, so only its successor shows where the plan continues.
+            let next_day = plan.find_day(number + 1);
+            let next_start_time = next_day.and_then(|day| day.hours.get_start_time());
+            let start_time = next_start_time.unwrap_or_default().clamp(get_lookback_time(now), now);
             plan.keep_previous_day(number);
             plan.change_time = now;
             plan.days.push(day);
-            plan.append_days(calendar, number, (get_lookback_time(now), now));
+            plan.append_days(calendar, number, (start_time, now));
         } else {
             plan = create_plan(plan, position, calendar, now, None);
         }
@@ -244,6 +251,10 @@ impl DayRegister {
         now: Timestamp,
         start: Option<ScheduleStart>,
     ) -> Result<(), AmbiguousStart> {
+        let continued_position = (calendar.is_some() && start != Some(ScheduleStart::Now))
+            .then(|| self.find_continued_position(position, now))
+            .flatten();
+        let position = continued_position.as_ref().unwrap_or(position);
         let (number, old_plan) = (position.get_day_number(), self.plan.clone().unwrap_or_default());
         let had_started = old_plan.find_day(number).is_some_and(|day| day.hours.has_started(now));
         let plan = match calendar {
@@ -265,6 +276,25 @@ impl DayRegister {
         Ok(())
     }
 
+    /// Returns the position within the day before `position`, if neither an operator nor its hours
+    /// have ended it. A partition has then missed longer hours, and the others may still trade.
+    fn find_continued_position(
+        &self,
+        position: &DayPosition,
+        now: Timestamp,
+    ) -> Option<DayPosition> {
+        let (plan, number) = (self.plan.as_ref()?, position.last_end.day_number);
+        let is_in_progress = plan.find_day(number)?.hours.has_started(now)
+            && !plan.has_ended(number, now)
+            && number > self.last_end.day_number;
+        (is_in_progress && !position.has_opened).then(|| DayPosition {
+            last_end: DayEnd { day_number: number - 1, ..DayEnd::default() },
+            has_opened: true,
+            is_bound: true,
+            ..DayPosition::default()
+        })
+    }
+
     /// Makes day `number` an extra day of the current date, unless a partition has bound it. One that
     /// is to open gets the rest of that date's hours. It ends the recall.
     pub fn insert_extra_day(
@@ -281,8 +311,12 @@ impl DayRegister {
             let current = current.filter(|(date, hours)| *date <= today || hours.has_started(now));
             let (date, hours) = current.unwrap_or((today, TradingHours::default()));
             let hours = if action == DayAction::Open { hours } else { TradingHours::default() };
+            // `calendar` cannot issue an exempt day again.
+            let exempt_day = (plan.find_day(number).cloned())
+                .filter(|day| !day.is_extra && plan.exempt_dates.contains(&day.date));
             plan.keep_previous_day(number);
             plan.days.push(DayRecord { number, date: Some(date), hours, is_extra: true });
+            plan.days.extend(exempt_day.map(|day| DayRecord { number: number + 1, ..day }));
             plan.append_days(calendar, number, (now, now));
         }
         self.end_recall(position, plan);
@@ -302,45 +336,79 @@ fn create_plan(
     now: Timestamp,
     start: Option<ScheduleStart>,
 ) -> DayPlan {
-    let number = position.get_day_number();
-    let old_day = plan.find_day(number).filter(|day| day.date.is_some()).cloned();
-    let is_undated = old_day.is_none() && position.has_opened;
-    plan.keep_previous_day(number);
-    (plan.first_changed_number, plan.change_time) = (number, now);
-    let previous_date = plan.find_last_date();
+    let (number, today) = (position.get_day_number(), calendar.get_date(now));
     let create_day = |(date, hours)| DayRecord { number, date: Some(date), hours, is_extra: false };
-    let mut current = old_day.filter(|day| position.is_bound || day.hours.has_started(now));
-    let mut start_time = now;
-    if start == Some(ScheduleStart::NextDay) {
-        let hours = TradingHours::default();
-        current = current.or(is_undated.then_some(DayRecord {
-            number,
-            date: None,
-            hours,
-            is_extra: false,
-        }));
-        plan.first_changed_number += u32::from(current.is_some());
-        let started = iterate_days(calendar, now, None).next().filter(|day| day.1.has_started(now));
-        start_time =
-            started.map_or(now, |(_, hours)| hours.end_time.unwrap_or(Timestamp(u64::MAX)));
-    } else if let Some(day) = &mut current {
-        update_hours(day, calendar, now);
-        let stages = day.date.and_then(|date| calendar.find_day(date)).map(|day| day.1.segments);
-        plan.first_changed_number += u32::from(stages.as_ref() != Some(&day.hours.segments));
-    } else if is_undated
-        && position.manual_phase.is_some()
-        && let Some((date, hours)) = calendar.find_day(calendar.get_date(now))
-        && hours.has_ended(now)
-    {
-        // The day orders of an operator's day must not last into the next date.
-        current = Some(create_day((date, delay_end(hours, now))));
-    } else {
-        let repeated = iterate_days(calendar, now, None).next();
-        let repeated = repeated.filter(|_| start == Some(ScheduleStart::Now));
-        current =
-            repeated.or_else(|| iterate_days(calendar, now, previous_date).next()).map(create_day);
+    let day_without_hours = create_day((today, TradingHours::default()));
+    let undated_day = DayRecord { date: None, ..day_without_hours.clone() };
+    let old_day = plan.find_day(number).cloned().or(position.has_opened.then_some(undated_day));
+    let is_final = |day: &DayRecord| position.is_bound || day.hours.has_started(now);
+    let first_day = iterate_days(calendar, now, None).next();
+    let started_day = first_day.clone().filter(|(_, hours)| hours.has_started(now));
+    match start {
+        Some(ScheduleStart::Now) => plan.exempt_dates.clear(),
+        Some(ScheduleStart::NextDay) => {
+            let is_today_next =
+                plan.find_day(number + 1).is_some_and(|day| day.date == Some(today));
+            let dates = [
+                old_day
+                    .as_ref()
+                    .filter(|day| day.date.is_none() || is_final(day))
+                    .map(|day| day.date),
+                (!is_today_next).then_some(Some(today)),
+                started_day.as_ref().map(|&(date, _)| Some(date)),
+            ];
+            plan.exempt_dates = dates.into_iter().flatten().collect();
+            plan.exempt_dates.dedup();
+        }
+        None => {}
     }
+    plan.keep_previous_day(number);
+    let todays_day = calendar.find_day(today).filter(|&(date, _)| date == today);
+    let is_manual = position.has_opened && position.manual_phase.is_some();
+    let current = match old_day {
+        Some(day) if plan.exempt_dates.contains(&day.date) => Some(day),
+        // An open extra day takes the hours in progress, which would otherwise end it.
+        Some(day)
+            if let Some((date, hours)) = started_day
+                && day.date == Some(date)
+                && (plan.last_ended_date < day.date || start == Some(ScheduleStart::Now))
+                && day.hours == TradingHours::default()
+                && is_manual
+                && !position.is_manually_closed() =>
+        {
+            Some(DayRecord { hours, ..day })
+        }
+        Some(mut day) if day.date.is_some() && is_final(&day) => {
+            update_hours(&mut day, calendar, now);
+            Some(day)
+        }
+        // The day orders of an operator's day must not last into the next date.
+        Some(day)
+            if is_manual
+                && day.date.is_none_or(|date| date == today)
+                && let Some((date, hours)) = todays_day.clone()
+                && hours.has_ended(now) =>
+        {
+            Some(create_day((date, delay_end(hours, now))))
+        }
+        Some(day)
+            if is_manual
+                && day.date == Some(today)
+                && todays_day.is_none()
+                && position.manual_phase != Some(TradingPhase::Closed) =>
+        {
+            Some(DayRecord { is_extra: true, ..day_without_hours })
+        }
+        _ if start == Some(ScheduleStart::Now) => first_day.map(create_day),
+        _ => plan.find_next_day(calendar, now).map(create_day),
+    };
+    let keeps_old_hours = current.as_ref().is_some_and(|day| {
+        let new_day = day.date.and_then(|date| calendar.find_day(date));
+        plan.exempt_dates.contains(&day.date)
+            || new_day.is_none_or(|(_, hours)| hours.segments != day.hours.segments)
+    });
+    (plan.first_changed_number, plan.change_time) = (number + u32::from(keeps_old_hours), now);
     plan.days.extend(current);
-    plan.append_days(calendar, number, (start_time, now));
+    plan.append_days(calendar, number, (now, now));
     plan
 }

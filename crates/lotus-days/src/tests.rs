@@ -3,6 +3,7 @@
 mod changes;
 mod first_days;
 mod model;
+mod operator_choices;
 
 use crate::*;
 use lotus_types::{Timestamp, TradingPhase};
@@ -19,9 +20,10 @@ struct Calendar {
     open: u64,
     close: u64,
     holiday: i8,
+    later_holiday: i8,
 }
 
-const REGULAR: Calendar = Calendar { open: 1000, close: 1600, holiday: 0 };
+const REGULAR: Calendar = Calendar { open: 1000, close: 1600, holiday: 0, later_holiday: 0 };
 
 impl TradingCalendar for Calendar {
     fn get_date(&self, time: Timestamp) -> Date {
@@ -30,7 +32,7 @@ impl TradingCalendar for Calendar {
 
     fn find_day(&self, first_date: Date) -> Option<(Date, TradingHours)> {
         let first_day = first_date.max(jiff::civil::date(1970, 1, 1)).day();
-        let day = (first_day..31).find(|&day| day != self.holiday)?;
+        let day = (first_day..31).find(|day| ![self.holiday, self.later_holiday].contains(day))?;
         let stages = [
             (self.open - 100, Stage::PreOpen),
             (self.open, Stage::Continuous),
@@ -156,6 +158,7 @@ impl Venue {
     fn insert_needed_day(&mut self, action: DayAction) {
         let day_number = self.partition.state.day_number;
         if let (Some(plan), Some(calendar)) = (&self.register.plan, self.calendar)
+            && !self.partition.progress.is_bound(self.partition.state)
             && plan.needs_extra_day((day_number, action), &calendar, self.now)
         {
             let position = self.recall_days(RecallPurpose::ExtraDay(day_number, action));
@@ -165,7 +168,7 @@ impl Venue {
     }
 
     fn set_phase(&mut self, phase: TradingPhase) -> (u32, TradingPhase) {
-        if !self.partition.state.has_opened && phase != TradingPhase::Closed {
+        if self.partition.state.phase == TradingPhase::Closed && phase != TradingPhase::Closed {
             self.insert_needed_day(DayAction::Open);
         }
         self.partition

@@ -156,6 +156,8 @@ pub struct PreparedChange {
     pub writes: Vec<RecordWrite>,
     /// The record that results from each of those changes.
     pub records: Vec<ReferenceRecord>,
+    /// Whether an earlier copy of the request has committed those changes.
+    pub is_repeated: bool,
 }
 
 fn sum_lengths(writes: &[RecordWrite]) -> usize {

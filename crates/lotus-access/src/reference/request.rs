@@ -60,7 +60,7 @@ impl Reference {
         let mut prepared = if repeated_count > 0 {
             let keys = changes.iter().take(repeated_count).map(ReferenceChange::get_key);
             let records = keys.filter_map(|key| self.find_record(key)).collect();
-            PreparedChange { writes: Vec::new(), records }
+            PreparedChange { writes: Vec::new(), records, is_repeated: true }
         } else {
             self.prepare_changes(changes.iter().cloned(), |change| {
                 let version = self.get_record_version(change.get_key());

@@ -3,7 +3,9 @@
 use super::Days;
 use crate::PrepareError;
 use lotus_access::{ReferenceChange, ReferenceRecord};
-use lotus_days::{DayAction, DayPosition, DayRegister, Recall, RecallPurpose, WaitCause};
+use lotus_days::{
+    DayAction, DayPosition, DayRegister, Recall, RecallPurpose, ScheduleStart, WaitCause,
+};
 use lotus_placement::RecordWrite;
 use lotus_transport::{CONTROL_GROUP, GroupId};
 
@@ -64,7 +66,7 @@ impl Days {
     }
 
     /// Returns the write of the register that must commit together with `change`, if that has a new
-    /// schedule.
+    /// schedule or starts the current one now.
     pub fn prepare_change(
         &self,
         command_id: u64,
@@ -78,7 +80,8 @@ impl Days {
             _ => return Ok(None),
         };
         let calendar = self.parse_calendar(settings);
-        if format!("{calendar:?}") == format!("{:?}", self.find_calendar()) {
+        let is_unchanged = format!("{calendar:?}") == format!("{:?}", self.find_calendar());
+        if is_unchanged && (calendar.is_none() || start != Some(ScheduleStart::Now)) {
             return Ok(None);
         }
         let (mut register, calendar) = (self.read_register(), calendar.as_deref());

@@ -162,7 +162,8 @@ impl Node {
                 let result = reference.prepare_request(request);
                 let mut prepared =
                     result.map_err(|error| PrepareError::Rejected(error.to_string()))?;
-                for change in request.changes.iter().take(prepared.records.len()) {
+                let new_count = if prepared.is_repeated { 0 } else { prepared.records.len() };
+                for change in request.changes.iter().take(new_count) {
                     prepared.writes.extend(self.days.prepare_change(request.command_id, change)?);
                 }
                 Ok(prepared)

@@ -88,7 +88,8 @@ impl Partition {
                 return Err(MarketError::DayHasEnded(venue_number));
             }
             MarketRequest::SetPhase { .. }
-                if !state.has_opened && self.needs_extra_day(ledger, DayAction::Open) =>
+                if state.phase == TradingPhase::Closed
+                    && self.needs_extra_day(ledger, DayAction::Open) =>
             {
                 return Err(MarketError::NeedsExtraDay(number, DayAction::Open));
             }

@@ -329,3 +329,21 @@ fn follows_the_schedule_while_half_the_nodes_have_joined_but_not_started() {
         simulation.run_for(12 * SECOND)
     });
 }
+
+#[test]
+fn changes_no_day_when_a_committed_command_is_repeated_after_a_later_one() {
+    run_cluster((6, 2), schedule_three_days, |simulation| {
+        run_until(simulation, 3 * SECOND)?;
+        let first = create_command(0);
+        for command in [first, SettingsCommand { id: 2, settings: "", ..first }] {
+            assert_eq!(execute_command(simulation, command), Ok(()));
+        }
+
+        // The simulated command waits for its settings, which must not return.
+        assert!(execute_command(simulation, first).is_err());
+
+        run_until(simulation, 9 * SECOND)?;
+        assert_days(simulation, (2, 1, Continuous));
+        run_until(simulation, 21 * SECOND)
+    });
+}

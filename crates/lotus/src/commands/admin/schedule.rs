@@ -16,12 +16,12 @@ pub struct ScheduleArguments {
 enum StartArgument {
     /// Hours in progress apply, even after an operator's close outside a schedule or today's end of day
     Now,
-    /// Hours in progress do not apply, and the current day keeps its own
+    /// Today keeps its hours, or stays without any
     NextDay,
 }
 
 impl ScheduleArguments {
-    /// Adds the choice to `change`, and returns whether that has a new schedule.
+    /// Adds the choice to `change`, and returns whether that can change the trading days.
     pub fn apply_start(
         self,
         change: &mut ReferenceChange,
@@ -35,7 +35,9 @@ impl ScheduleArguments {
             StartArgument::NextDay => ScheduleStart::NextDay,
         });
         let parse_schedule = |text| node_settings.with_venue_settings(text).map(|it| it.schedule);
-        Ok(parse_schedule(previous)? != parse_schedule(settings)?)
+        let schedule = parse_schedule(settings)?;
+        let starts_now = schedule.is_some() && *schedule_start == Some(ScheduleStart::Now);
+        Ok(starts_now || parse_schedule(previous)? != schedule)
     }
 }
 
