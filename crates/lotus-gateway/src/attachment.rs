@@ -8,14 +8,14 @@
 //! precede this connection, also when the attach had to be repeated.
 
 use super::member::Member;
-use super::requests::InFlight;
+use super::report_cursor::ReportCursor;
+use super::request_queue::RequestQueue;
 use super::route::Stream;
 use lotus_access::Logout;
 use lotus_frames::{REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT, Upstream};
 use lotus_ledger::{AttachError, Attached};
 use lotus_protocol::{LogoutReason, ReportFrame, ServerMessage};
-use lotus_types::{Fork, LabeledReport, PartitionId, ReportKind, RequestId, charge_reductions};
-use std::collections::VecDeque;
+use lotus_types::{Fork, LabeledReport, PartitionId, ReportKind, charge_reductions};
 use std::time::Duration;
 
 /// Above this much unread output, reports are not queued but replayed when the client has read it.
@@ -26,63 +26,29 @@ const REPLAY_BURST: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct Attachment {
+    pub cursor: ReportCursor,
+    pub queue: RequestQueue,
     /// Whether the client waits for this partition's `ReplayComplete`.
     pub is_urgent: bool,
+    /// Whether `ReplayComplete` was sent.
+    is_announced: bool,
     /// Whether an attach is needed sooner than the background batches bring it.
     is_required: bool,
-    is_announced: bool,
     /// Whether the partition is among the member's active ones.
     pub is_active: bool,
     /// Whether the client has sent a request for this partition.
     pub has_requests: bool,
-    /// Whether a cancel may be among the requests that were never sent.
-    pub has_held_cancel: bool,
-    /// No request below this id is waiting to be sent for the first time.
-    pub first_held_id: RequestId,
-    /// The number of the last report that precedes this connection, once an attach was answered.
-    initial_number: Option<u64>,
-    /// The route's generation, as long as `known` includes every report that a fence has brought.
+    /// The route's generation, as long as `cursor.known` includes every report that a fence has brought.
     route_generation: Option<u32>,
-    /// The nonce of the last stream on which this connection sent an attach of its own.
-    attach_nonce: Option<u64>,
-    /// The nonce of the stream on which a replay request is unanswered.
-    replay_nonce: Option<u64>,
-    /// The number of the last report that the client has.
-    delivered: u64,
-    /// The number of the last report that `Member::aliases` reflects, even if it is undelivered.
-    pub observed_number: u64,
-    /// The highest value of `delivered` before a rewind.
-    rewound_number: u64,
-    /// The number of the last report known to exist.
-    known: u64,
-    /// The last report of this connection that may have been lost on its way to the gateway.
-    missed_number: u64,
-    /// The nonce of the last stream for which the void cancels were determined during a gap.
-    void_check_nonce: u64,
-    /// This connection's last journaled order or replace. No earlier one may be sent after it.
-    pub highest_request_id: RequestId,
-    /// The highest cancel that may be journaled. No earlier order or replace may be sent again: if
-    /// its refusal was lost, it would follow a cancel that named it.
-    pub highest_cancel_id: RequestId,
-    /// The last journaled release of the kill switch, which no earlier engagement may follow.
-    pub highest_release_id: RequestId,
-    /// The nonce of the stream on which all of `in_flight` was sent, if there is one.
-    pub settled_nonce: Option<u64>,
-    /// In order of request id.
-    pub in_flight: VecDeque<InFlight>,
-    /// The entries of `in_flight` that have their outcome. The first entry is never one of them.
-    pub answered_count: u8,
+    /// The nonce of the last stream on which this connection sent an attach of its own, if `has_sent_attach`.
+    attach_nonce: u64,
+    has_sent_attach: bool,
 }
 
+const _: () =
+    assert!(size_of::<Attachment>() <= 192, "each request and report prefetches all of it");
+
 impl Attachment {
-    pub fn get_delivered(&self) -> u64 {
-        self.delivered
-    }
-
-    pub fn set_delivered(&mut self, report_number: u64) {
-        (self.delivered, self.known) = (report_number, report_number);
-    }
-
     /// Makes the next stream start with an attach.
     pub fn require_again(&mut self) {
         self.route_generation = None;
@@ -91,21 +57,16 @@ impl Attachment {
     /// Returns whether a request can be forwarded on `stream` at once.
     #[inline]
     pub fn is_ready(&self, stream: Stream) -> bool {
-        self.settled_nonce == Some(stream.nonce) && !self.has_gap()
+        self.queue.settled_nonce == Some(stream.nonce) && !self.cursor.has_gap()
     }
 
     /// Returns whether an attach has succeeded.
     pub fn is_confirmed(&self) -> bool {
-        self.initial_number.is_some()
-    }
-
-    #[inline]
-    pub fn has_gap(&self) -> bool {
-        self.delivered < self.known
+        self.cursor.initial_number.is_some()
     }
 
     pub fn has_work(&self) -> bool {
-        self.is_required || !self.in_flight.is_empty() || self.has_gap()
+        self.is_required || !self.queue.in_flight.is_empty() || self.cursor.has_gap()
     }
 }
 
@@ -157,10 +118,10 @@ impl Member {
     /// Delivers the reports after `report_numbers`, which are indexed by partition, again.
     pub fn rewind_reports(&mut self, report_numbers: &[u64]) {
         for (partition, &number) in (0..).map(PartitionId).zip(report_numbers) {
-            let attachment = self.get_attachment(partition);
-            if number < attachment.delivered {
-                attachment.rewound_number = attachment.rewound_number.max(attachment.delivered);
-                attachment.delivered = number;
+            let cursor = &mut self.get_attachment(partition).cursor;
+            if number < cursor.delivered {
+                cursor.rewound_number = cursor.rewound_number.max(cursor.delivered);
+                cursor.delivered = number;
                 self.advance(partition);
             }
         }
@@ -179,23 +140,24 @@ impl Member {
             if let Some(stream) = route.get_request_stream()
                 && attachment.is_announced
                 && attachment.route_generation == Some(route.generation)
-                && !attachment.has_gap()
-                && !attachment.in_flight.iter().any(|entry| entry.is_in_doubt(stream))
+                && !attachment.cursor.has_gap()
+                && !attachment.queue.in_flight.iter().any(|entry| entry.is_in_doubt(stream))
             {
                 self.settle_requests(partition, stream);
             }
             return;
         };
         let attachment = self.get_attachment(partition);
-        if !attachment.is_confirmed() && attachment.attach_nonce.is_none() {
+        if !attachment.is_confirmed() && !attachment.has_sent_attach {
             // No request has been sent, so no report can answer one.
             attachment.route_generation = Some(route.generation);
         }
         let is_current = attachment.route_generation == Some(route.generation);
-        let (has_gap, replay_nonce) = (attachment.has_gap(), attachment.replay_nonce);
-        if !(is_current && attachment.is_confirmed())
-            && attachment.attach_nonce.replace(stream.nonce) != Some(stream.nonce)
-        {
+        let (has_gap, replay_nonce) = (attachment.cursor.has_gap(), attachment.cursor.replay_nonce);
+        let is_attached = is_current && attachment.is_confirmed();
+        let is_attaching = attachment.has_sent_attach && attachment.attach_nonce == stream.nonce;
+        if !is_attached && !is_attaching {
+            (attachment.attach_nonce, attachment.has_sent_attach) = (stream.nonce, true);
             let _ = (self.gateway.attacher)
                 .call(|attacher, _| attacher.send_batch(partition, stream, serial..serial + 1));
         }
@@ -204,10 +166,11 @@ impl Member {
         }
         let attachment = self.get_attachment(partition);
         if is_current
-            && attachment.missed_number <= attachment.observed_number
-            && std::mem::replace(&mut attachment.void_check_nonce, stream.nonce) != stream.nonce
+            && attachment.cursor.missed_number <= attachment.cursor.observed_number
+            && std::mem::replace(&mut attachment.queue.void_check_nonce, stream.nonce)
+                != stream.nonce
         {
-            attachment.hold_void_cancels(stream);
+            attachment.queue.hold_void_cancels(stream);
         }
         self.forward_held_cancels(partition, stream);
         // A replay needs no commit, so its answer would overtake that of the attach and be ignored.
@@ -226,11 +189,11 @@ impl Member {
         let now = self.get_time();
         let is_output_full = self.connection.socket.get_output_length() > REPORT_OUTPUT_LIMIT / 2;
         let attachment = &self.attachments[usize::from(partition.0)];
-        let Attachment { observed_number, missed_number, known, .. } = *attachment;
+        let ReportCursor { observed_number, missed_number, known, .. } = attachment.cursor;
         // Only the missed reports show whether a cancel is void, and which order a cancel of a failed
         // replace removes, so they do not wait for the client.
         let fetches_missed_reports = (missed_number > observed_number
-            && attachment.has_cancel_in_doubt(stream))
+            && attachment.queue.has_cancel_in_doubt(stream))
             || (is_output_full && known > observed_number && self.has_aliases());
         if is_output_full && !fetches_missed_reports {
             return self.request_timer(now + OUTPUT_POLL_INTERVAL);
@@ -239,11 +202,15 @@ impl Member {
             return self.request_timer(self.next_replay_time);
         }
         let attachment = self.get_attachment(partition);
-        attachment.replay_nonce = Some(stream.nonce);
-        let after_number =
-            if fetches_missed_reports { attachment.observed_number } else { attachment.delivered };
+        attachment.cursor.replay_nonce = Some(stream.nonce);
+        let after_number = if fetches_missed_reports {
+            attachment.cursor.observed_number
+        } else {
+            attachment.cursor.delivered
+        };
         let chunk_length =
-            attachment.known.saturating_sub(after_number).min(REPLAY_CHUNK_LENGTH as u64) as u32;
+            attachment.cursor.known.saturating_sub(after_number).min(REPLAY_CHUNK_LENGTH as u64)
+                as u32;
         self.next_replay_time =
             self.next_replay_time.max(now) + REPLAY_TIME_PER_REPORT * chunk_length;
         self.send_upstream(
@@ -256,14 +223,17 @@ impl Member {
     /// Sends `ReplayComplete` once the client has every report that precedes this connection.
     fn announce_replay_complete(&mut self, partition: PartitionId) {
         let attachment = self.get_attachment(partition);
-        let is_due = attachment.initial_number.is_some_and(|number| attachment.delivered >= number);
+        let is_due = attachment
+            .cursor
+            .initial_number
+            .is_some_and(|number| attachment.cursor.delivered >= number);
         if !is_due || std::mem::replace(&mut attachment.is_announced, true) {
             return;
         }
         let is_urgent = attachment.is_urgent;
         let message = ServerMessage::ReplayComplete {
             partition,
-            last_report_number: attachment.delivered,
+            last_report_number: attachment.cursor.delivered,
             reserved: 0,
         };
         self.unannounced_count -= 1;
@@ -288,7 +258,7 @@ impl Member {
         }
         let (route, session) = (self.get_route(partition), self.session);
         let attachment = self.get_attachment(partition);
-        let after_number = attachment.delivered;
+        let after_number = attachment.cursor.delivered;
         let attached = outcome.map_err(|error| explain_refusal(error, partition, after_number))?;
         if after_number > attached.last_report_number {
             // The partition has checked a member's claim. The venue has produced any other
@@ -299,14 +269,16 @@ impl Member {
             let text = format_args!("partition {partition} has lost reports of this session");
             return Err(Logout::with_text(LogoutReason::Move, text));
         }
-        if attached.last_report_number > attachment.known.max(attached.initial_report_number) {
-            attachment.missed_number = attached.last_report_number;
+        if attached.last_report_number > attachment.cursor.known.max(attached.initial_report_number)
+        {
+            attachment.cursor.missed_number = attached.last_report_number;
         }
-        attachment.known = attachment.known.max(attached.last_report_number);
+        attachment.cursor.known = attachment.cursor.known.max(attached.last_report_number);
         (attachment.route_generation, attachment.is_required) = (Some(route.generation), false);
         if !attachment.is_confirmed() {
-            attachment.initial_number = Some(attached.initial_report_number);
-            attachment.observed_number = attached.initial_report_number.max(attachment.delivered);
+            attachment.cursor.initial_number = Some(attached.initial_report_number);
+            attachment.cursor.observed_number =
+                attached.initial_report_number.max(attachment.cursor.delivered);
             self.announce_lease();
         }
         self.announce_replay_complete(partition);
@@ -320,15 +292,15 @@ impl Member {
         partition: PartitionId,
         last_report_number: u64,
     ) -> Result<(), Logout> {
-        let attachment = self.get_attachment(partition);
-        if attachment.replay_nonce.take().is_some() && attachment.delivered < last_report_number {
+        let cursor = &mut self.get_attachment(partition).cursor;
+        if cursor.replay_nonce.take().is_some() && cursor.delivered < last_report_number {
             // They may answer requests of this connection, which must not be declared void.
-            if last_report_number > attachment.rewound_number
-                && Some(last_report_number) > attachment.initial_number
+            if last_report_number > cursor.rewound_number
+                && Some(last_report_number) > cursor.initial_number
             {
                 return Err(LogoutReason::SlowConsumer.into());
             }
-            attachment.delivered = last_report_number;
+            cursor.delivered = last_report_number;
             self.send(&ServerMessage::ReportsExpired { partition, last_report_number });
             self.announce_replay_complete(partition);
         }
@@ -339,26 +311,25 @@ impl Member {
     /// Tells the client that its reports have reached `fork`, or that its last ones are lost.
     pub fn handle_fork(&mut self, partition: PartitionId, fork: Fork) -> Result<(), Logout> {
         let (Fork { last_number, generation }, is_native) = (fork, self.adapter.is_none());
-        let attachment = self.get_attachment(partition);
-        if (last_number..generation).contains(&attachment.observed_number) {
-            attachment.observed_number = generation;
-            attachment.known = attachment.known.max(generation);
+        let &mut Attachment { ref mut cursor, is_announced, .. } = self.get_attachment(partition);
+        if (last_number..generation).contains(&cursor.observed_number) {
+            cursor.observed_number = generation;
+            cursor.known = cursor.known.max(generation);
         }
         // Otherwise it answers an earlier connection, or the position before a rewind.
-        if attachment.replay_nonce.take().is_some()
-            && (last_number..generation).contains(&attachment.delivered)
+        if cursor.replay_nonce.take().is_some()
+            && (last_number..generation).contains(&cursor.delivered)
         {
             // The venue stores the position of a FIX session, so its member cannot choose another.
-            if is_native && attachment.delivered > last_number {
+            if is_native && cursor.delivered > last_number {
                 let error = AttachError::LostReport(last_number);
-                return Err(explain_refusal(error, partition, attachment.delivered));
-            } else if is_native && attachment.is_announced {
+                return Err(explain_refusal(error, partition, cursor.delivered));
+            } else if is_native && is_announced {
                 let text = format_args!("partition {partition} was recovered; log in again");
                 return Err(Logout::with_text(LogoutReason::Move, text));
             }
-            (attachment.delivered, attachment.known) =
-                (generation, attachment.known.max(generation));
-            attachment.observed_number = attachment.observed_number.max(generation);
+            (cursor.delivered, cursor.known) = (generation, cursor.known.max(generation));
+            cursor.observed_number = cursor.observed_number.max(generation);
             self.send(&ServerMessage::GenerationStarted { partition, fork });
             self.announce_replay_complete(partition);
         }
@@ -374,10 +345,10 @@ impl Member {
         let has_aliases = self.has_aliases();
         let (attachment, socket) =
             (&mut self.attachments[usize::from(partition.0)], &self.connection.socket);
-        attachment.in_flight.front().map(lotus_types::prefetch);
+        attachment.queue.in_flight.front().map(lotus_types::prefetch);
         if !attachment.is_announced
-            || attachment.has_gap()
-            || frame.number != attachment.delivered + 1
+            || attachment.cursor.has_gap()
+            || frame.number != attachment.cursor.delivered + 1
             || self.adapter.is_some()
             || has_aliases
             || !self.deferred_output.is_empty()
@@ -385,8 +356,8 @@ impl Member {
         {
             return false;
         }
-        (attachment.delivered, attachment.known) = (frame.number, frame.number);
-        attachment.observed_number = attachment.observed_number.max(frame.number);
+        (attachment.cursor.delivered, attachment.cursor.known) = (frame.number, frame.number);
+        attachment.cursor.observed_number = attachment.cursor.observed_number.max(frame.number);
         let _ = socket.write_with(|output| output.extend_from_slice(frame.bytes));
         self.complete_request(partition, frame.request_id, frame.is_rejection, None);
         true
@@ -400,31 +371,33 @@ impl Member {
         reports: impl IntoIterator<Item = LabeledReport>,
         is_replay: bool,
     ) -> Result<(), Logout> {
-        let Some(initial_number) = self.get_attachment(partition).initial_number else {
+        let Some(initial_number) = self.get_attachment(partition).cursor.initial_number else {
             // Only the reply to the attach shows whether they answer this connection's requests.
             self.get_attachment(partition).require_again();
             return Ok(());
         };
         let has_capacity = self.connection.socket.get_output_length() <= REPORT_OUTPUT_LIMIT;
-        let had_gap = self.get_attachment(partition).has_gap();
+        let had_gap = self.get_attachment(partition).cursor.has_gap();
         for LabeledReport { report, labels } in reports {
             charge_reductions(usize::from(is_replay));
             let attachment = &mut self.attachments[usize::from(partition.0)];
-            if report.number == attachment.observed_number + 1 {
-                attachment.observed_number = report.number;
+            if report.number == attachment.cursor.observed_number + 1 {
+                attachment.cursor.observed_number = report.number;
                 if let Some(aliases) = &mut self.aliases {
                     let count = self.gateway.get_partition_count();
-                    aliases.handle_report(&report, attachment.get_oldest_request_id(), |symbol| {
-                        symbol.get_partition(count) == partition
-                    });
+                    aliases.handle_report(
+                        &report,
+                        attachment.queue.get_oldest_request_id(),
+                        |symbol| symbol.get_partition(count) == partition,
+                    );
                 }
             }
-            if report.number > attachment.known + 1 {
-                attachment.missed_number = report.number - 1;
+            if report.number > attachment.cursor.known + 1 {
+                attachment.cursor.missed_number = report.number - 1;
             }
-            attachment.known = attachment.known.max(report.number);
-            if has_capacity && report.number == attachment.delivered + 1 {
-                attachment.delivered = report.number;
+            attachment.cursor.known = attachment.cursor.known.max(report.number);
+            if has_capacity && report.number == attachment.cursor.delivered + 1 {
+                attachment.cursor.delivered = report.number;
                 self.send_report(report, labels);
                 match report.number > initial_number {
                     true => self.complete_request(
@@ -435,15 +408,15 @@ impl Member {
                     ),
                     false => self.announce_replay_complete(partition),
                 }
-            } else if report.number > initial_number.max(attachment.delivered) {
+            } else if report.number > initial_number.max(attachment.cursor.delivered) {
                 self.release_permit(partition, report.kind.get_request_id());
             }
         }
         let attachment = self.get_attachment(partition);
         if is_replay {
-            attachment.replay_nonce = None;
+            attachment.cursor.replay_nonce = None;
         }
-        if is_replay || had_gap || attachment.has_gap() {
+        if is_replay || had_gap || attachment.cursor.has_gap() {
             self.advance(partition);
         }
         Ok(())

@@ -29,6 +29,8 @@ mod native;
 mod presence;
 mod read_lock;
 mod register;
+mod report_cursor;
+mod request_queue;
 mod requests;
 mod route;
 mod router;
@@ -52,7 +54,7 @@ use lotus_runtime::{
 use lotus_transport::Peers;
 use lotus_types::{FirmId, SessionId, charge_reductions};
 use member::Member;
-use requests::InFlight;
+use request_queue::InFlight;
 use route::Route;
 use rustc_hash::FxHashMap;
 use session::Session;

@@ -153,12 +153,14 @@ impl Member {
         charge_reductions(LOGIN_REDUCTIONS + self.attachments.len() + positions.len());
         self.start_lease();
         for position in positions {
-            self.get_attachment(position.partition).set_delivered(position.last_report_number);
+            self.get_attachment(position.partition)
+                .cursor
+                .set_delivered(position.last_report_number);
         }
         let Self { session, firm, login, policy, .. } = *self;
         let attach = Attach { session, firm, login, policy, last_report_number: 0 };
         // The positions of a FIX session come from the venue, and are no claims of the member.
-        let numbers = self.attachments.iter().map(Attachment::get_delivered);
+        let numbers = self.attachments.iter().map(|attachment| attachment.cursor.delivered);
         let claims = ((0..).map(PartitionId).zip(numbers))
             .filter(|&(_, number)| number > 0 && self.adapter.is_none())
             .collect();
@@ -326,7 +328,7 @@ impl Drop for Member {
             drop_queue.add_items(adapter.into_labels());
         }
         for attachment in &mut self.attachments {
-            drop_queue.add_items(std::mem::take(&mut attachment.in_flight).into_iter());
+            drop_queue.add_items(std::mem::take(&mut attachment.queue.in_flight).into_iter());
         }
         if !drop_queue.is_empty() {
             self.gateway.watchdog.wake();

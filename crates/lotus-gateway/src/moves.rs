@@ -254,6 +254,6 @@ impl Member {
     }
 
     fn has_requests_in_flight(&self) -> bool {
-        self.attachments.iter().any(|attachment| !attachment.in_flight.is_empty())
+        self.attachments.iter().any(|attachment| !attachment.queue.in_flight.is_empty())
     }
 }

@@ -1,8 +1,11 @@
 //! A connection's requests, from their arrival to their one outcome.
 
-use super::attachment::Attachment;
 use super::member::Member;
 use super::moves::MovePhase;
+use super::request_queue::{
+    InFlight, REQUESTS_PER_REDUCTION, RequestQueue, find_exemption_index, must_precede_cancels,
+    removes_orders,
+};
 use super::route::Stream;
 use super::window::Permit;
 use lotus_frames::{DeclineReason, RequestEnvelope};
@@ -25,30 +28,6 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_micros(500);
 const MAX_SPARE_QUEUE_COUNT: usize = 1024;
 /// A larger queue is freed. A flooding session would otherwise enlarge every spare one in turn.
 const MAX_SPARE_QUEUE_CAPACITY: usize = 256;
-/// An answered request further than this from both ends of its queue is removed with a batch of others.
-const MAX_SHIFT_COUNT: usize = 32;
-
-/// Examining this many requests in flight costs one reduction.
-const REQUESTS_PER_REDUCTION: usize = 8;
-
-/// Returns whether `action` only removes orders, so that it must not wait for a replay.
-fn removes_orders(action: &Action) -> bool {
-    matches!(action, Action::Cancel { .. }) || find_exemption_index(action).is_some()
-}
-
-/// Returns the index of a mass cancel or a kill switch engagement in the key of `Member::exempt_ids`.
-fn find_exemption_index(action: &Action) -> Option<usize> {
-    match action {
-        Action::Protection(ProtectionAction::MassCancel { .. }) => Some(0),
-        Action::Protection(ProtectionAction::KillSwitch { is_engaged: true }) => Some(1),
-        _ => None,
-    }
-}
-
-/// Includes the release of a kill switch, which must not follow a later engagement.
-fn must_precede_cancels(action: &Action) -> bool {
-    !removes_orders(action) && !action.is_status_request()
-}
 
 fn spans_instruments(symbol: Symbol, action: &Action) -> bool {
     symbol.get_wildcard_partition().is_some()
@@ -65,93 +44,6 @@ fn get_side_indices(action: &Action) -> std::ops::Range<usize> {
             Side::Sell => 1..2,
         },
         _ => 0..2,
-    }
-}
-
-/// A request that has no outcome yet.
-pub(super) struct InFlight {
-    request: Request,
-    arrival_time: Time,
-    deadline: Time,
-    /// The stream that carried it and when, or `None` while the gateway holds it. Once that stream
-    /// has ended, the request is in doubt.
-    sent: Option<(u64, Time)>,
-    is_pending_sent: bool,
-    /// Whether it is held, and a later cancel that is about to be sent may select it.
-    is_overtaken: bool,
-    /// Whether its report has arrived, but waits for earlier ones or for the client to read.
-    is_journaled: bool,
-    /// Whether it is a cancel whose session cannot pay for all earlier ids of its order.
-    exceeds_rate: bool,
-    /// `None` once it has its outcome.
-    permit: Option<Permit>,
-}
-
-impl Attachment {
-    /// Returns the id below which every request has had its outcome.
-    pub fn get_oldest_request_id(&self) -> RequestId {
-        self.in_flight.front().map_or(RequestId(u64::MAX), |entry| entry.request.request_id)
-    }
-
-    /// Ends the request at `index`, and returns its permit and its `sent`.
-    #[inline(never)]
-    fn remove_out_of_order(&mut self, index: usize) -> Option<(Permit, (u64, Time))> {
-        let removed = self.in_flight[index].permit.take().zip(self.in_flight[index].sent);
-        if index.min(self.in_flight.len() - index) <= MAX_SHIFT_COUNT {
-            self.in_flight.remove(index);
-        } else {
-            self.answered_count += 1;
-        }
-        while self.in_flight.pop_front_if(|entry| entry.permit.is_none()).is_some() {
-            self.answered_count -= 1;
-        }
-        if self.answered_count == u8::MAX {
-            self.remove_answered_requests();
-        }
-        removed
-    }
-
-    /// Holds the cancels that earlier streams carried without effect, unless a later order has had
-    /// one. Every report before the fence of `stream` must have arrived, even if it is undelivered.
-    pub fn hold_void_cancels(&mut self, stream: Stream) {
-        self.remove_answered_requests();
-        charge_reductions(self.in_flight.len() / (4 * REQUESTS_PER_REDUCTION));
-        for entry in self.in_flight.iter_mut().rev() {
-            let Request { request_id, action, .. } = entry.request;
-            if request_id < self.highest_request_id
-                || (entry.is_journaled && must_precede_cancels(&action))
-            {
-                break;
-            } else if entry.is_in_doubt(stream) && !entry.is_journaled && removes_orders(&action) {
-                (entry.sent, self.has_held_cancel) = (None, true);
-                self.first_held_id = self.first_held_id.min(request_id);
-            }
-        }
-    }
-
-    /// Returns whether a cancel that an earlier stream has carried has had no report.
-    pub fn has_cancel_in_doubt(&self, stream: Stream) -> bool {
-        charge_reductions(self.in_flight.len() / (4 * REQUESTS_PER_REDUCTION));
-        self.in_flight.iter().any(|entry| {
-            entry.is_in_doubt(stream)
-                && entry.permit.is_some()
-                && !entry.is_journaled
-                && removes_orders(&entry.request.action)
-        })
-    }
-
-    fn remove_answered_requests(&mut self) {
-        if std::mem::take(&mut self.answered_count) > 0 {
-            charge_reductions(self.in_flight.len() / (4 * REQUESTS_PER_REDUCTION));
-            self.in_flight.retain(|entry| entry.permit.is_some());
-        }
-    }
-}
-
-impl InFlight {
-    /// Returns whether a stream other than `stream` has carried it.
-    pub fn is_in_doubt(&self, stream: Stream) -> bool {
-        self.sent.is_some_and(|(nonce, _)| nonce != stream.nonce)
     }
 }
 
@@ -197,8 +89,8 @@ impl Member {
         {
             return self.refuse(request, RefuseReason::Throttled, delay);
         }
-        let Attachment { in_flight, answered_count, .. } =
-            &self.attachments[usize::from(partition.0)];
+        let RequestQueue { in_flight, answered_count, .. } =
+            &self.attachments[usize::from(partition.0)].queue;
         let get_oldest_send_time = || Some(in_flight.front()?.sent?.1);
         // The windows do not count requests whose reports wait for the client to read.
         let capacity = options.firm_window * (2 + CANCEL_CAPACITY_FACTOR);
@@ -212,15 +104,15 @@ impl Member {
         let exceeds_rate = self.has_aliases() && self.charge_cancel(request, now);
         let route = self.get_route(partition);
         let attachment = &mut self.attachments[usize::from(partition.0)];
-        if attachment.in_flight.capacity() == 0
+        if attachment.queue.in_flight.capacity() == 0
             && let Some(queue) = self.gateway.spare_queues.borrow_mut().pop()
         {
             // The old queue owns nothing.
-            std::mem::forget(std::mem::replace(&mut attachment.in_flight, queue));
+            std::mem::forget(std::mem::replace(&mut attachment.queue.in_flight, queue));
         }
         let stream = route.get_request_stream().filter(|&stream| attachment.is_ready(stream));
         let sent = stream.map(|stream| (stream.nonce, now));
-        attachment.in_flight.push_back(InFlight {
+        attachment.queue.in_flight.push_back(InFlight {
             request: *request,
             arrival_time,
             deadline,
@@ -236,10 +128,10 @@ impl Member {
             self.mark_active(partition);
             self.request_timer(pending_time);
         } else {
-            (attachment.settled_nonce, attachment.has_requests) = (None, true);
-            attachment.has_held_cancel |= removes_orders(&request.action);
+            (attachment.queue.settled_nonce, attachment.has_requests) = (None, true);
+            attachment.queue.has_held_cancel |= removes_orders(&request.action);
             self.advance(partition);
-            let is_held = self.get_attachment(partition).settled_nonce.is_none();
+            let is_held = self.get_attachment(partition).queue.settled_nonce.is_none();
             self.request_timer(if is_held { pending_time.min(deadline) } else { pending_time });
         }
     }
@@ -261,7 +153,7 @@ impl Member {
     #[cold]
     fn try_exempt(&mut self, partition: PartitionId, request: &Request) -> Option<Permit> {
         let key = (partition, find_exemption_index(&request.action)?);
-        let in_flight = &self.attachments[usize::from(partition.0)].in_flight;
+        let in_flight = &self.attachments[usize::from(partition.0)].queue.in_flight;
         let previous_id = self.exempt_ids.entry(key).or_default();
         let previous =
             in_flight.binary_search_by_key(previous_id, |entry| entry.request.request_id);
@@ -302,7 +194,7 @@ impl Member {
     ) {
         let Request { request_id, symbol, ref action } = *request;
         let label = self.adapter.as_ref().and_then(|adapter| adapter.get_label(request_id));
-        let report_number = self.attachments[usize::from(partition.0)].observed_number;
+        let report_number = self.attachments[usize::from(partition.0)].cursor.observed_number;
         let (previous_order_ids, chain_state) = match &self.aliases {
             Some(aliases) => aliases.find_chain(request, label.is_some(), report_number),
             None => (Vec::new(), None),
@@ -324,10 +216,12 @@ impl Member {
     /// refuses those that cannot go any more. Every report before the stream's fence is delivered.
     pub fn settle_requests(&mut self, partition: PartitionId, stream: Stream) {
         let attachment = self.get_attachment(partition);
-        if attachment.settled_nonce == Some(stream.nonce) || attachment.in_flight.is_empty() {
+        if attachment.queue.settled_nonce == Some(stream.nonce)
+            || attachment.queue.in_flight.is_empty()
+        {
             return;
         }
-        let Attachment { highest_request_id, highest_cancel_id, .. } = *attachment;
+        let RequestQueue { highest_request_id, highest_cancel_id, .. } = attachment.queue;
         let is_complete = self.retain_requests(partition, 0, |member, entry| {
             if entry.sent.is_some_and(|(nonce, _)| nonce == stream.nonce) {
                 return None;
@@ -342,7 +236,8 @@ impl Member {
         });
         if is_complete {
             let attachment = self.get_attachment(partition);
-            (attachment.settled_nonce, attachment.has_held_cancel) = (Some(stream.nonce), false);
+            (attachment.queue.settled_nonce, attachment.queue.has_held_cancel) =
+                (Some(stream.nonce), false);
         }
     }
 
@@ -356,13 +251,14 @@ impl Member {
     /// Sends the cancels that were never sent, while the other requests wait for missing reports.
     /// Earlier held orders in a cancel's instruments and sides are refused first, or it would miss them.
     pub fn forward_held_cancels(&mut self, partition: PartitionId, stream: Stream) {
-        if !self.get_attachment(partition).has_held_cancel {
+        if !self.get_attachment(partition).queue.has_held_cancel {
             return;
         } else if self.gateway.system.should_yield() {
             return self.request_timer(self.get_time());
         }
-        self.get_attachment(partition).remove_answered_requests();
-        let Attachment { in_flight, first_held_id, .. } = self.get_attachment(partition);
+        self.get_attachment(partition).queue.remove_answered_requests();
+        let RequestQueue { in_flight, first_held_id, .. } =
+            &mut self.get_attachment(partition).queue;
         let start = in_flight.partition_point(|entry| entry.request.request_id < *first_held_id);
         let mut selections = [(BTreeSet::new(), false), (BTreeSet::new(), false)];
         for entry in in_flight.range_mut(start..).rev().filter(|entry| entry.sent.is_none()) {
@@ -385,11 +281,11 @@ impl Member {
             if entry.sent.is_some() || !(entry.is_overtaken || removes_orders(&action)) {
                 return None;
             }
-            let highest_cancel_id = &mut member.get_attachment(partition).highest_cancel_id;
+            let highest_cancel_id = &mut member.get_attachment(partition).queue.highest_cancel_id;
             *highest_cancel_id = request_id.max(*highest_cancel_id);
             member.forward_entry(partition, stream, entry)
         });
-        self.get_attachment(partition).has_held_cancel = !is_complete;
+        self.get_attachment(partition).queue.has_held_cancel = !is_complete;
     }
 
     /// Sends a request that has had no effect, or returns why it cannot go any more.
@@ -403,7 +299,7 @@ impl Member {
         entry.is_overtaken |=
             matches!(entry.request.action, Action::Protection(ProtectionAction::KillSwitch { .. }))
                 && entry.request.request_id
-                    < self.attachments[usize::from(partition.0)].highest_release_id;
+                    < self.attachments[usize::from(partition.0)].queue.highest_release_id;
         if now >= entry.deadline && entry.sent.is_none() {
             return Some(DeclineReason::Refused(RefuseReason::DeadlineExpired));
         } else if now >= entry.deadline || entry.is_overtaken {
@@ -421,16 +317,16 @@ impl Member {
         let open_nonce = self.get_route(partition).get_stream().map(|stream| stream.nonce);
         let attachment = self.get_attachment(partition);
         // If every request is on the open stream, the oldest has the first timeout.
-        if let Some(oldest) = attachment.in_flight.front()
+        if let Some(oldest) = attachment.queue.in_flight.front()
             && open_nonce.is_some()
-            && attachment.settled_nonce == open_nonce
+            && attachment.queue.settled_nonce == open_nonce
             && let pending_time = oldest.arrival_time + options.order_deadline * 2
             && now < pending_time
         {
             return self.request_timer(pending_time.max(now + MIN_CHECK_INTERVAL));
         }
         let mut next_check_time = Time::MAX;
-        let has_gap = self.get_attachment(partition).has_gap();
+        let has_gap = self.get_attachment(partition).cursor.has_gap();
         self.retain_requests(partition, 0, |member, entry| {
             let is_in_doubt = entry.sent.is_some_and(|(nonce, _)| Some(nonce) != open_nonce);
             let timeout = match entry.sent {
@@ -476,8 +372,8 @@ impl Member {
         start: usize,
         mut decide: impl FnMut(&mut Self, &mut InFlight) -> Option<DeclineReason>,
     ) -> bool {
-        self.get_attachment(partition).remove_answered_requests();
-        let mut in_flight = std::mem::take(&mut self.get_attachment(partition).in_flight);
+        self.get_attachment(partition).queue.remove_answered_requests();
+        let mut in_flight = std::mem::take(&mut self.get_attachment(partition).queue.in_flight);
         let (mut index, mut retained_count) = (start, start);
         while index < in_flight.len() && !self.gateway.system.should_yield() {
             let entry = &mut in_flight[index];
@@ -493,7 +389,7 @@ impl Member {
         charge_reductions((index - start) / REQUESTS_PER_REDUCTION);
         let is_complete = index == in_flight.len();
         in_flight.drain(retained_count..index);
-        self.get_attachment(partition).in_flight = in_flight;
+        self.get_attachment(partition).queue.in_flight = in_flight;
         self.recycle_queue(partition);
         if !is_complete {
             self.request_timer(self.get_time());
@@ -515,18 +411,18 @@ impl Member {
             return;
         };
         let (now, attachment) = (self.get_time(), &mut self.attachments[usize::from(partition.0)]);
-        let InFlight { request, arrival_time, .. } = attachment.in_flight[index];
+        let InFlight { request, arrival_time, .. } = attachment.queue.in_flight[index];
         self.gateway.metrics.count_report(is_rejection);
         self.gateway.metrics.response_latency.record_interval(arrival_time, now);
         let highest_id = match request.action.is_cancel() {
-            true => &mut attachment.highest_cancel_id,
-            false => &mut attachment.highest_request_id,
+            true => &mut attachment.queue.highest_cancel_id,
+            false => &mut attachment.queue.highest_request_id,
         };
         *highest_id = request.request_id.max(*highest_id);
         if let Action::Protection(ProtectionAction::KillSwitch { is_engaged: false }) =
             request.action
         {
-            attachment.highest_release_id = request.request_id;
+            attachment.queue.highest_release_id = request.request_id;
         }
         // Unlisted symbols would let `overtaking_ids` grow without a limit.
         let is_unlisted = matches!(
@@ -549,7 +445,7 @@ impl Member {
     /// Frees the firm's window of the request, if any, whose report cannot be delivered yet.
     pub fn release_permit(&mut self, partition: PartitionId, request_id: Option<RequestId>) {
         if let Some(index) = request_id.and_then(|id| self.find_sent_request(partition, id)) {
-            let entry = &mut self.get_attachment(partition).in_flight[index];
+            let entry = &mut self.get_attachment(partition).queue.in_flight[index];
             (entry.permit, entry.is_journaled) = (Some(Permit::default()), true);
         }
     }
@@ -565,7 +461,7 @@ impl Member {
             && let Some(index) = self.find_sent_request(partition, request_id)
         {
             let InFlight { request, exceeds_rate, .. } =
-                self.get_attachment(partition).in_flight[index];
+                self.get_attachment(partition).queue.in_flight[index];
             self.remove_request(partition, index);
             let reason = match (reason, &self.throttle) {
                 (DeclineReason::Refused(RefuseReason::Overloaded), Some(throttle))
@@ -579,29 +475,14 @@ impl Member {
         }
     }
 
-    /// Returns the index in the partition's queue. It is 0 unless the leader has reordered requests.
     #[inline(always)]
     fn find_sent_request(&self, partition: PartitionId, request_id: RequestId) -> Option<usize> {
-        let in_flight = &self.attachments[usize::from(partition.0)].in_flight;
-        let oldest = in_flight.front()?;
-        if oldest.request.request_id == request_id {
-            return oldest.sent.map(|_| 0);
-        }
-        let index = in_flight.binary_search_by_key(&request_id, |entry| entry.request.request_id);
-        index
-            .ok()
-            .filter(|&index| in_flight[index].sent.is_some() && in_flight[index].permit.is_some())
+        self.attachments[usize::from(partition.0)].queue.find_sent_request(request_id)
     }
 
     #[inline(always)]
     fn remove_request(&mut self, partition: PartitionId, index: usize) {
-        let attachment = self.get_attachment(partition);
-        let removed = match (index, attachment.answered_count) {
-            (0, 0) => {
-                attachment.in_flight.pop_front().and_then(|entry| entry.permit.zip(entry.sent))
-            }
-            _ => attachment.remove_out_of_order(index),
-        };
+        let removed = self.get_attachment(partition).queue.remove_request(index);
         if let Some((mut permit, (_, send_time))) = removed {
             permit.record_response(send_time, self.get_time());
         }
@@ -610,7 +491,7 @@ impl Member {
 
     #[inline]
     fn recycle_queue(&mut self, partition: PartitionId) {
-        let in_flight = &mut self.attachments[usize::from(partition.0)].in_flight;
+        let in_flight = &mut self.attachments[usize::from(partition.0)].queue.in_flight;
         if in_flight.is_empty() && in_flight.capacity() > 0 {
             // This rewinds it to its first slot, which is the one in the cache.
             in_flight.clear();
@@ -656,40 +537,5 @@ impl Member {
             reason,
             retry_after_us,
         });
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::window::FirmWindows;
-
-    #[test]
-    fn removes_answered_requests_from_the_middle_in_batches_and_from_the_front_at_once() {
-        let (windows, mut attachment) =
-            (FirmWindows::new(1, &Default::default()), Attachment::default());
-        let action = Action::Protection(ProtectionAction::KillSwitch { is_engaged: true });
-        attachment.in_flight.extend((0..1000).map(|id| InFlight {
-            request: Request { request_id: RequestId(id), symbol: "A".parse().unwrap(), action },
-            arrival_time: Time::ZERO,
-            deadline: Time::MAX,
-            sent: Some((id, Time::ZERO)),
-            is_pending_sent: false,
-            is_overtaken: false,
-            is_journaled: false,
-            exceeds_rate: false,
-            permit: windows.try_acquire(PartitionId(0), &action, || None, Time::ZERO),
-        }));
-
-        let actual = [100..400, 0..100, 400..1000].map(|ids| {
-            for id in ids {
-                let index =
-                    attachment.in_flight.partition_point(|entry| entry.request.request_id.0 < id);
-                assert_eq!(attachment.remove_out_of_order(index).unwrap().1, (id, Time::ZERO));
-            }
-            (attachment.in_flight.len(), attachment.answered_count)
-        });
-
-        assert_eq!(actual, [(745, 45), (600, 0), (0, 0)]);
     }
 }
