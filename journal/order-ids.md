@@ -27,7 +27,27 @@ B-trees for it. Each replica also wrote 48 bytes of history for every report of 
 | A table of 16,384 | One cancel took 32,770 reductions in the gateway. 12,000 is about the memory of the earlier table |
 | Translate a script's ids in `lotus bench` | A script could then not test a change of id. It is sent as written |
 
-## What the first attempt missed
+## Instructions per request
+
+One node under `callgrind`, with four partitions and 100,000 requests of `--scenario throughput`, of which 8% are replaces. One run each. The figures are the scheduler
+thread's own instructions in the code that handles requests. The journal, the runtime and libc are left out, because the start and idle time dominate them in such a run.
+The two middle columns had 3% refusals, which add some failed replaces.
+
+| Code | 0.2.0 | 0.3.0 | Now, `--change-order-ids` | Now |
+|---|---|---|---|---|
+| Links, and all B-trees | 105 | 1,479 | 1,003 | 202 |
+| Decoding and encoding reports | 7 | 328 | 184 | 17 |
+| The rest of the gateway | 1,454 | 2,005 | 1,843 | 1,606 |
+| The rest of the ledger | 1,357 | 1,510 | 1,505 | 1,426 |
+| Book and partition | 1,225 | 1,209 | 1,252 | 1,235 |
+| **Sum** | **4,148** | **6,531** | **5,787** | **4,486** |
+
+The new table gains about 740 by itself, though that depends on how long replaces stay unanswered in a run. Keeping the id gains another 1,300, of which the ledger's history is 180 on
+each replica. A session that changes ids pays about 100 more for that history than in 0.3.0, to look up its last entry.
+
+Of the 340 that remain above 0.2.0, about 90 are a timer of the trading day, which does not grow with the load. The rest is spread thinly: 72 in `apply_request`, 71 in `complete_request` and 31 in `append_request`.
+
+## Traps
 
 - A replace that keeps the id can fill its order as the taker. The rules ignored a taker's fill, because its id had always been created in the same command. With 1 and 2 live, a
   failed replace from 1 to 2 and such a fill of 2, a cancel of 2 would remove 1. `Replaced` under the same id now ends the links to that id, but not the links from it.
