@@ -29,6 +29,23 @@ node's logins. A node that is isolated and has met a conflicting list refuses th
 A node that was not reachable for the command stores an adopted list in the background, before the control records but not before log entries. A crash
 within that write, followed by a second recovery from older disks with an earlier clock, can stop a partition; it cannot undo a record.
 
+## Positions
+
+| Option | Verdict |
+|---|---|
+| Random numbers in place of the clock | They must increase and stay below 2^53. With room for 200 recoveries, a lost history of 10^9 numbers is hit once in 35,000 times |
+| The recovery's id from the node list | A restored directory can be started twice, which gives two histories one id |
+| **An id that the leader draws for each generation** | Chosen. Whatever raises the fork count gets one, including a later promotion of a standby site |
+
+The logged attach cannot gain a field. So the gateway learns the ids with each fence, and turns a position with a wrong id into a number that no
+stream has. The log still makes the refusal, and a gateway that follows a deposed leader cannot refuse a valid position.
+
+A FIX checkpoint keeps only the latest id of each partition, because it is journaled at every confirmation. If that id is lost, the session continues before
+the newest generation. Two recoveries between its logons, of which the first also repeats the very numbers, would hide that first one's reports.
+
+Base 36 gives 42 million first names instead of 80,000. They start with a letter, so decimal names keep their meaning. The delay of up to 1 s, which kept the names of
+consecutive restores apart, is deleted.
+
 ## Unconfirmed requests
 
 | Option | Verdict |

@@ -181,6 +181,20 @@ def test_takes_any_part_of_a_replay_as_proof_of_the_attach(message):
     assert ledger.has_attached
 
 
+def test_sends_the_generation_id_of_each_position():
+    ledger = Ledger(SessionPosition(last_report_numbers=[0, 9], generation_ids=[0, 7]))
+    ledger.accept_login(2, first_request_id=1)
+    ledger.handle_message(
+        messages.GenerationStarted(partition=0, last_number=0, generation=1 << 50, generation_id=5)
+    )
+    assert [entry.generation_id for entry in ledger.begin_login()] == [5, 7]
+
+    options = ConnectionOptions(["127.0.0.1:1"], CREDENTIALS)
+    subscriber = DropCopySubscriber(options, {"0": 9}, generation_ids={"0": 7})
+    request = subscriber._create_request(channels.Channel(0, 10, channels.Backoff()))
+    assert (request.from_number, request.generation_id) == (10, 7)
+
+
 async def test_voids_only_earlier_requests_that_their_partition_did_not_replay():
     ledger = Ledger(SessionPosition())
     ledger.accept_login(2, first_request_id=1)

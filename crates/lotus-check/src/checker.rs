@@ -158,7 +158,11 @@ impl PartitionChecker {
         if std::mem::replace(&mut self.drop_copies.generation, generation) == generation {
             return;
         }
-        let create_fork = |last_number| lotus_types::Fork { last_number, generation };
+        let create_fork = |last_number| lotus_types::Fork {
+            last_number,
+            generation,
+            generation_id: Default::default(),
+        };
         self.subscribers.gaps.apply_fork(create_fork(self.model.get_last_feed_number()));
         for (&session, history) in &mut self.sessions {
             history.gaps.apply_fork(create_fork(self.model.get_last_report_number(session)));

@@ -38,7 +38,11 @@ mod tests {
             gaps.add_gap(last_number, next_number, format!("{last_number}-{next_number}"));
         }
 
-        gaps.apply_fork(Fork { last_number: 5, generation: 100 });
+        gaps.apply_fork(Fork {
+            last_number: 5,
+            generation: 100,
+            generation_id: Default::default(),
+        });
 
         assert_eq!(Vec::from_iter(gaps.0.iter().map(|gap| &gap.2)), ["4-101", "5-102"]);
     }

@@ -8,9 +8,9 @@ use crate::channel::{Channel, Stream};
 use crate::history::{Account, Failure, MessageQuery, Output, Query, Ticket};
 use crate::message_log::MessageLog;
 use crate::receiver::{Lease, Topic};
-use lotus_itch::{Content, SessionName};
+use lotus_itch::{Content, SessionName, select_first_day};
 use lotus_runtime::Waker;
-use lotus_types::{FirmId, Fork};
+use lotus_types::{FirmId, Fork, GenerationId};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -135,7 +135,14 @@ impl Cursor {
     pub fn find_session(&self, day: u32) -> Option<Session> {
         let live = self.stream.get_live()?;
         let (content, day, positions, is_truncated) = if self.encoding == Encoding::Native {
-            (day <= 1).then_some((Content::Native, 1, 1..u64::MAX, false))?
+            let current_day = select_first_day(self.find_generation_id(u64::MAX)).unwrap_or(1);
+            let day = if day == 0 { current_day } else { day };
+            self.has_native_session(day).then_some((
+                Content::Native,
+                day,
+                1..u64::MAX,
+                day != current_day,
+            ))?
         } else {
             let sessions = live.sessions.as_ref()?;
             let day = if day == 0 { sessions.get_day() } else { day };
@@ -149,6 +156,20 @@ impl Cursor {
         })
     }
 
+    /// Returns the id of the generation of the native message `number`.
+    pub fn find_generation_id(&self, number: u64) -> GenerationId {
+        let live = self.stream.get_live();
+        let fork =
+            live.as_ref().and_then(|it| it.forks.iter().rfind(|fork| fork.generation <= number));
+        fork.map_or(GenerationId::NONE, |fork| fork.generation_id)
+    }
+
+    /// Returns whether `day` names the native session in the first generation or a surviving one.
+    fn has_native_session(&self, day: u32) -> bool {
+        let has_name = |fork: &Fork| select_first_day(fork.generation_id) == Some(day);
+        day <= 1 || self.stream.get_live().is_none_or(|live| live.forks.iter().any(has_name))
+    }
+
     /// Returns the fork that ends the generation of the message before `position`. ITCH has none,
     /// because each generation has its own sessions.
     fn find_fork(&self, position: u64) -> Option<Fork> {
@@ -158,7 +179,8 @@ impl Cursor {
     /// Returns whether a fork has discarded the message `sequence`, from 1, of the session of `day`.
     pub fn is_discarded(&self, day: u32, sequence: u64) -> bool {
         if self.encoding != Encoding::Itch {
-            return self.find_fork(sequence).is_some_and(|fork| sequence > fork.last_number);
+            return !self.has_native_session(day)
+                || self.find_fork(sequence).is_some_and(|fork| sequence > fork.last_number);
         }
         self.stream.get_live().iter().flat_map(|live| &live.sessions).any(|sessions| {
             let positions = sessions.find_positions(day).unwrap_or_default();

@@ -35,6 +35,7 @@ struct PendingSubscription {
     cursor: Cursor,
     from_number: u64,
     count: u64,
+    generation_id: lotus_types::GenerationId,
 }
 
 pub(super) struct Subscriber {
@@ -120,12 +121,12 @@ impl Subscriber {
                 self.connection
                     .send(&ServerMessage::Heartbeat { client_time, gateway_time: now.0 });
             }
-            (true, ClientMessage::Subscribe { partition, from_number, count }) => {
+            (true, ClientMessage::Subscribe { partition, from_number, count, generation_id }) => {
                 self.subscriptions.remove(&partition);
                 self.pending_subscription = self.find_current_channel(partition).map(|channel| {
                     let cursor =
                         Cursor::new(&self.server, channel, self.encoding, context.get_waker());
-                    PendingSubscription { cursor, from_number, count }
+                    PendingSubscription { cursor, from_number, count, generation_id }
                 });
             }
             (true, ClientMessage::SnapshotRequest { partition, symbol }) => {
@@ -185,7 +186,8 @@ impl Subscriber {
     }
 
     fn start_subscription(&mut self, pending: PendingSubscription) {
-        let PendingSubscription { mut cursor, from_number, count } = pending;
+        let PendingSubscription { mut cursor, from_number, count, generation_id: claimed_id } =
+            pending;
         let partition = cursor.channel.id;
         let numbers = cursor
             .stream
@@ -201,7 +203,18 @@ impl Subscriber {
             _ => from_number,
         };
         let end_number = if count == 0 { u64::MAX } else { next_number.saturating_add(count) };
-        self.connection.send(&ServerMessage::Subscribed { partition, next_number });
+        let generation_id = cursor.find_generation_id(next_number - 1);
+        if next_number == from_number && claimed_id.contradicts(generation_id) {
+            // A replica that is behind may not know the generation yet.
+            return self.reject_request(
+                partition,
+                match cursor.channel.is_current() {
+                    true => SubscribeRejectReason::HistoryLost,
+                    false => SubscribeRejectReason::Unavailable,
+                },
+            );
+        }
+        self.connection.send(&ServerMessage::Subscribed { partition, next_number, generation_id });
         cursor.position = next_number;
         let subscription = Subscription { cursor, end_number, has_sent: false };
         self.subscriptions.insert(partition, subscription);

@@ -8,7 +8,7 @@ use lotus_types::{
 };
 
 /// Holds one formatted value.
-pub type ValueBuffer = ArrayVec<u8, 48>;
+pub type ValueBuffer = ArrayVec<u8, 64>;
 
 /// A type that can be read from a field.
 pub trait ParseValue<'a>: Sized {
@@ -108,7 +108,7 @@ fn split_at_byte(bytes: &[u8], separator: u8) -> Option<(&[u8], &[u8])> {
 }
 
 /// Names one report of a session, as `partition-number`. Every gateway gives it the same name.
-/// Parsing ignores the `-session` that follows it in an `ExecID`.
+/// Parsing ignores the session and generation that follow it in an `ExecID`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReportId {
     /// The partition of the report.

@@ -223,6 +223,8 @@ pub enum Downstream {
         position: StreamPosition,
         /// Whether the missed reports were resent.
         is_complete: bool,
+        /// The partition's generations.
+        generations: lotus_types::GenerationList,
     },
     /// The sender does not serve this stream.
     Closed,

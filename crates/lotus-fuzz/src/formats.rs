@@ -108,7 +108,11 @@ pub fn create_frames(request: Request) -> Vec<Vec<u8>> {
     let reason = DeclineReason::Refused(RefuseReason::Overloaded);
     let attached = Attached { initial_report_number: 3, last_report_number: 4 };
     let downstream = [
-        Downstream::Opened { position: Default::default(), is_complete: true },
+        Downstream::Opened {
+            position: Default::default(),
+            is_complete: true,
+            generations: Default::default(),
+        },
         Downstream::Attached(AttachReply {
             serials: 3..9,
             generation: 0,

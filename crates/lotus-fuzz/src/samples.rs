@@ -82,8 +82,12 @@ pub fn create_book() -> (Book, Vec<(RequestId, Event)>) {
 
 pub fn create_login(login_epoch: u64) -> ClientMessage {
     let Credentials { session, secret } = CREDENTIALS;
-    let partitions =
-        vec![PartitionPosition { partition: PARTITION, last_report_number: 0, is_urgent: true }];
+    let partitions = vec![PartitionPosition {
+        partition: PARTITION,
+        last_report_number: 0,
+        is_urgent: true,
+        generation_id: Default::default(),
+    }];
     ClientMessage::Login {
         protocol_version: PROTOCOL_VERSION,
         session,
@@ -115,7 +119,12 @@ pub fn list_feed_requests() -> Vec<ClientMessage> {
     vec![
         ClientMessage::FeedLogin { protocol_version: PROTOCOL_VERSION, session, secret },
         ClientMessage::SnapshotRequest { partition: PARTITION, symbol: Some(SYMBOL) },
-        ClientMessage::Subscribe { partition: PARTITION, from_number: 1, count: 0 },
+        ClientMessage::Subscribe {
+            partition: PARTITION,
+            from_number: 1,
+            count: 0,
+            generation_id: Default::default(),
+        },
     ]
 }
 
@@ -177,7 +186,7 @@ pub fn list_feed_responses() -> Vec<ServerMessage> {
             quantity: Quantity(1),
         },
         ServerMessage::SnapshotComplete { partition, next_number: 1 },
-        ServerMessage::Subscribed { partition, next_number: 1 },
+        ServerMessage::Subscribed { partition, next_number: 1, generation_id: Default::default() },
         ServerMessage::ChannelHeartbeat { partition, next_number: 1, is_current: true },
     ];
     messages.extend((1..).zip(create_book().1).map(|(number, (_, event))| {

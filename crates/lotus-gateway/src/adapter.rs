@@ -36,6 +36,8 @@ pub(super) struct Adapter {
     throttle_delay: Option<std::time::Duration>,
     /// Expires at the front end's next deadline.
     pub idle_timer: Option<lotus_access::IdleTimer>,
+    /// The generations of the stored positions, until each partition has attached.
+    pub generation_ids: std::collections::BTreeMap<PartitionId, lotus_types::GenerationId>,
 }
 
 impl Adapter {

@@ -32,7 +32,7 @@ struct Registration {
     attach: Attach,
     version: LoginVersion,
     /// The report numbers that the member has claimed, in order of partition.
-    claims: Box<[(PartitionId, u64)]>,
+    claims: Box<[lotus_protocol::PartitionPosition]>,
     /// The close to announce at the first attach, if the connection ended before it.
     unannounced_close: Option<Lease>,
 }
@@ -43,9 +43,11 @@ impl Registration {
         (self.attach.session, self.attach.policy == DisconnectPolicy::Auxiliary)
     }
 
-    fn create_attach(&self, partition: PartitionId) -> Attach {
-        let index = self.claims.binary_search_by_key(&partition, |&(partition, _)| partition);
-        Attach { last_report_number: index.map_or(0, |index| self.claims[index].1), ..self.attach }
+    fn create_attach(&self, gateway: &Gateway, partition: PartitionId) -> Attach {
+        let index = self.claims.binary_search_by_key(&partition, |claim| claim.partition);
+        let last_report_number =
+            index.map_or(0, |index| gateway.convert_claim(&self.claims[index]));
+        Attach { last_report_number, ..self.attach }
     }
 }
 
@@ -85,7 +87,7 @@ impl Attacher {
         &mut self,
         attach: Attach,
         version: LoginVersion,
-        claims: Box<[(PartitionId, u64)]>,
+        claims: Box<[lotus_protocol::PartitionPosition]>,
         context: &Context<Self>,
     ) -> u64 {
         let serial = self.gateway.next_attach_serial.get();
@@ -191,7 +193,7 @@ impl Attacher {
         let (mut attaches, mut versions) = (Vec::new(), Vec::new());
         for (serial, registration) in self.iterate_batch(serials.clone()) {
             serials.end = serial + 1;
-            attaches.push(registration.create_attach(partition));
+            attaches.push(registration.create_attach(&self.gateway, partition));
             versions.push(registration.version);
         }
         let length = Some(attaches.len()).filter(|&length| length > 0)?;

@@ -310,7 +310,7 @@ impl Member {
 
     /// Tells the client that its reports have reached `fork`, or that its last ones are lost.
     pub fn handle_fork(&mut self, partition: PartitionId, fork: Fork) -> Result<(), Logout> {
-        let (Fork { last_number, generation }, is_native) = (fork, self.adapter.is_none());
+        let (Fork { last_number, generation, .. }, is_native) = (fork, self.adapter.is_none());
         let &mut Attachment { ref mut cursor, is_announced, .. } = self.get_attachment(partition);
         if (last_number..generation).contains(&cursor.observed_number) {
             cursor.observed_number = generation;

@@ -8,7 +8,7 @@
 //! open gets its claim when it does.
 
 use crate::Gateway;
-use crate::attachment::explain_refusal;
+use crate::generations::explain_claim_refusal;
 use crate::route::{Route, Stream};
 use crate::session::Session;
 use lotus_access::Logout;
@@ -53,7 +53,8 @@ impl ClaimCheck {
             let route = gateway.routes[usize::from(position.partition.0)].get();
             let is_open = route.get_stream() == Some(stream);
             if is_open {
-                let claim = ReportClaim { session, token, number: position.last_report_number };
+                let claim =
+                    ReportClaim { session, token, number: gateway.convert_claim(&position) };
                 gateway.send_upstream(position.partition, stream, &Upstream::CheckClaim(claim));
             }
             !is_open
@@ -105,7 +106,7 @@ impl Gateway {
                 Some(_) => _ = check.unanswered.remove(&partition),
             }
             let result = (result.unwrap_or(Ok(())))
-                .map_err(|error| explain_refusal(error, partition, claim.number))
+                .map_err(|error| explain_claim_refusal(error, partition, claim.number))
                 .and_then(|()| session.poll_claims(context));
             if let Err(reason) = session.finish_activation(result, context) {
                 context.get_address().exit(reason);

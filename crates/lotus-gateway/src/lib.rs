@@ -21,6 +21,7 @@ mod directory;
 mod drop_queue;
 mod fix;
 mod forwarder;
+mod generations;
 mod inspection;
 mod member;
 mod metrics;
@@ -88,6 +89,8 @@ pub struct Gateway {
     metrics: metrics::GatewayMetrics,
     /// The position at which each route last opened.
     fence_positions: Box<[Cell<lotus_frames::StreamPosition>]>,
+    /// Each partition's generations at that fence.
+    generations: Box<[RefCell<lotus_types::GenerationList>]>,
     /// Indexed by partition.
     routes: Box<[Cell<Route>]>,
     /// The current connection of each session that is logged in.
@@ -142,6 +145,7 @@ impl Gateway {
             mover: system.create_address("mover", ProcessOptions::default()),
             requested_moves: RefCell::default(),
             system: system.clone(),
+            generations: (0..partition_count).map(|_| RefCell::default()).collect(),
             fence_positions: (0..partition_count).map(|_| Cell::default()).collect(),
             routes: (0..partition_count).map(|_| Cell::default()).collect(),
             metrics: metrics::GatewayMetrics::new(system.get_metrics()),

@@ -160,9 +160,11 @@ impl Member {
         let Self { session, firm, login, policy, .. } = *self;
         let attach = Attach { session, firm, login, policy, last_report_number: 0 };
         // The positions of a FIX session come from the venue, and are no claims of the member.
-        let numbers = self.attachments.iter().map(|attachment| attachment.cursor.delivered);
-        let claims = ((0..).map(PartitionId).zip(numbers))
-            .filter(|&(_, number)| number > 0 && self.adapter.is_none())
+        // The last position of a partition counts.
+        let claims =
+            std::collections::BTreeMap::from_iter(positions.iter().map(|it| (it.partition, *it)));
+        let claims = (claims.into_values())
+            .filter(|position| position.last_report_number > 0 && self.adapter.is_none())
             .collect();
         self.serial = (self.gateway.attacher)
             .call(|attacher, context| {

@@ -136,7 +136,13 @@ impl Router {
             Downstream::Superseded { session, winner } => {
                 self.gateway.call_member(session, |member| member.check_superseded(winner));
             }
-            Downstream::Opened { position, is_complete } => {
+            Downstream::Opened { position, is_complete, generations } => {
+                self.gateway
+                    .fix_context
+                    .borrow_mut()
+                    .generations
+                    .insert(partition, generations.clone());
+                self.gateway.generations[usize::from(partition.0)].replace(generations);
                 self.gateway.fence_positions[usize::from(partition.0)].set(position);
                 cell.set(Route {
                     state: RouteState::Open(stream),
@@ -160,8 +166,10 @@ impl Router {
             .call(|attacher, context| attacher.handle_reply(partition, reply, context));
         for (session, token) in connections.unwrap_or_default() {
             let outcome = reply.get_outcome(token);
-            self.gateway
-                .call_member(session, |member| member.handle_attach(partition, token, outcome));
+            self.gateway.call_member(session, |member| {
+                member.leave_lost_generation(partition);
+                member.handle_attach(partition, token, outcome)
+            });
         }
     }
 

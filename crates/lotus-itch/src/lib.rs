@@ -13,7 +13,10 @@ mod tests;
 
 pub use field::append_block;
 pub use message::{Body, Message, SnapshotEnd};
-pub use session::{ADDRESSES_TEXT, Content, EXPIRED_TEXT, HISTORY_CHANGED_TEXT, SessionName};
+pub use session::{
+    ADDRESSES_TEXT, Content, EXPIRED_TEXT, HISTORY_CHANGED_TEXT, SessionName, parse_day,
+    select_first_day,
+};
 
 /// Why bytes cannot be decoded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -2,8 +2,28 @@
 
 use crate::DecodeError;
 use crate::field::{Field, parse_digits};
-use lotus_types::PartitionId;
+use lotus_types::{GenerationId, PartitionId};
 use std::fmt;
+
+/// `A0000` in base 36. Days from this one on are written in that base, and so start with a letter.
+const MIN_BASE_36_DAY: u32 = 10 * 36_u32.pow(4);
+
+/// Returns the day of the first session of the generation `id`, from `A0000` to `YZZZZ`, unless the
+/// generation has no id.
+pub fn select_first_day(id: GenerationId) -> Option<u32> {
+    (id != GenerationId::NONE).then(|| MIN_BASE_36_DAY + (id.0 % (25 * 36_u64.pow(4))) as u32)
+}
+
+/// Parses the day of a session name: up to five digits, or five characters in base 36.
+pub fn parse_day(text: &[u8]) -> Option<u32> {
+    match text {
+        [first, _, _, _, _] if first.is_ascii_alphabetic() => {
+            u32::from_str_radix(str::from_utf8(text).ok()?, 36).ok()
+        }
+        _ if text.len() <= 5 => Some(parse_digits(text)? as u32),
+        _ => None,
+    }
+}
 
 /// What the messages of a session are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -11,7 +31,7 @@ use std::fmt;
 pub enum Content {
     /// ITCH 5.0. Each trading day is one session.
     Itch = b'I',
-    /// Frames of the native feed. Its only session has `day` 1 and never ends.
+    /// Frames of the native feed. Its session has `day` 1 until a recovery, and never ends.
     Native = b'F',
     /// A GLIMPSE snapshot of the ITCH session with the same partition and day.
     Glimpse = b'G',
@@ -24,7 +44,8 @@ pub struct SessionName {
     pub content: Content,
     /// The channel.
     pub partition: PartitionId,
-    /// Counts the channel's sessions from 1. In a login, 0 or no digits mean the current one.
+    /// Counts the channel's sessions from 1, or from [`select_first_day`] after a recovery.
+    /// In a login, 0 or no digits mean the current one.
     pub day: u32,
 }
 
@@ -43,16 +64,20 @@ impl SessionName {
         let (partition, day) =
             digits.split_at_checked(4).filter(|(_, day)| matches!(day.len(), 0 | 5))?;
         let partition = PartitionId(parse_digits(partition)? as u16);
-        Some(Self { content, partition, day: parse_digits(day)? as u32 })
+        Some(Self { content, partition, day: parse_day(day)? })
     }
 
     /// Returns the name as it appears on the wire.
     pub fn to_bytes(self) -> [u8; 10] {
         let mut bytes = [self.content as u8; 10];
-        let mut value = u64::from(self.partition.0) * 100_000 + u64::from(self.day % 100_000);
-        for byte in bytes[1..].iter_mut().rev() {
-            *byte = b'0' + (value % 10) as u8;
-            value /= 10;
+        let day_radix = if self.day < MIN_BASE_36_DAY { 10 } else { 36 };
+        for (range, mut value, radix) in
+            [(1..5, self.partition.0.into(), 10), (5..10, self.day, day_radix)]
+        {
+            for byte in bytes[range].iter_mut().rev() {
+                *byte = b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"[(value % radix) as usize];
+                value /= radix;
+            }
         }
         bytes
     }

@@ -49,6 +49,11 @@ fn encodes_each_message_with_its_specified_length() {
 fn parses_session_names_with_and_without_a_day() {
     assert_eq!(SESSION.to_string(), "I001200003");
     assert_eq!(SessionName::parse(b"I001200003"), Some(SESSION));
+    for (id, expected) in [(1, "I0012A0001"), (41_990_399, "I0012YZZZZ")] {
+        let day = crate::select_first_day(lotus_types::GenerationId(id)).unwrap();
+        assert_eq!(SessionName { day, ..SESSION }.to_string(), expected);
+        assert_eq!(SessionName::parse(expected.to_lowercase().as_bytes()).unwrap().day, day);
+    }
     assert_eq!(SessionName::parse(b"  i0012   "), Some(SessionName { day: 0, ..SESSION }));
     for text in ["", "I12", "I00123", "X0012", "I+012"] {
         assert_eq!(SessionName::parse(text.as_bytes()), None, "{text:?}");

@@ -63,7 +63,7 @@ pub enum Command {
     Format1ClusterId([u8; 16]),
     /// `SetRules(2)`, as formats 2 and 3 log it.
     StartFormat2,
-    /// Follows a restore or a forced recovery.
+    /// [`Command::StartGenerationWithId`] of formats 2 and 3.
     StartGeneration(GenerationStart),
     /// Attaches logins of the gateway.
     Attach(GatewayId, AttachBatch),
@@ -81,6 +81,8 @@ pub enum Command {
     SetRules(u16),
     /// Raises the [retention boundary](crate::Ledger::retention_boundary) to this index.
     Expire(u64),
+    /// Follows a restore or a forced recovery.
+    StartGenerationWithId(GenerationStart, lotus_types::GenerationId),
 }
 
 /// Lists an instrument if a locate code is left, or changes its tick and lot size.

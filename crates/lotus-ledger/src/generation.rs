@@ -3,7 +3,8 @@
 //! A restore or a forced recovery continues from a prefix of a history whose end is lost. The new
 //! generation numbers its output from the Unix time in microseconds, which is above every number of
 //! the lost part, and records where each stream had arrived. So a position belongs to the surviving
-//! history if and only if it is not between the two numbers of a [`Fork`].
+//! history if and only if it is not between the two numbers of a [`Fork`]. If the clocks have gone
+//! back, only the random [`GenerationId`] shows that.
 //!
 //! A forced recovery also commits the survivor's uncommitted entries, where the lost history may have
 //! had others. The new numbers start before them, so a replay must know of a generation in advance.
@@ -12,7 +13,11 @@
 use super::{
     ApplyError, Books, CommandPosition, InstrumentIndex, Ledger, MarketCommand, OutputSink, Step,
 };
-use lotus_types::{BookControl, FirmId, Fork, SessionId, TradingPhase};
+use crate::encoding::append_encoded;
+use crate::versioned::AddedIn;
+use lotus_types::{
+    BookControl, FirmId, Fork, GenerationId, GenerationList, SessionId, TradingPhase,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -29,6 +34,9 @@ pub struct GenerationStart {
     pub wall_time_us: u64,
     /// The first entry with the generation's numbers, if that precedes this command's entry.
     pub first_index: Option<u64>,
+    /// The encoding of this type predates it, so commands, snapshots and amendments store it beside that.
+    #[serde(skip)]
+    pub id: GenerationId,
 }
 
 /// The forced entries whose member requests have no effect.
@@ -53,6 +61,27 @@ pub struct Amendments {
 }
 
 impl Amendments {
+    /// Returns the contents of an archived day's file. The ids follow only if there are any.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        append_encoded(&mut bytes, self);
+        if self.generation_starts.iter().any(|start| start.id != GenerationId::NONE) {
+            self.generation_starts.iter().for_each(|start| append_encoded(&mut bytes, &start.id));
+        }
+        bytes
+    }
+
+    /// Decodes the result of [`encode`](Self::encode).
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        let (mut amendments, mut ids) = postcard::take_from_bytes::<Self>(bytes)?;
+        if !ids.is_empty() {
+            for start in &mut amendments.generation_starts {
+                (start.id, ids) = postcard::take_from_bytes(ids)?;
+            }
+        }
+        Ok(amendments)
+    }
+
     /// Returns the amendments that start at one of `indexes`, if there are any.
     pub fn select_indexes(&self, indexes: &RangeInclusive<u64>) -> Option<Self> {
         let Self { mut skips, mut generation_starts, mut discarded_requests } = self.clone();
@@ -97,6 +126,8 @@ struct Generation {
     last_feed_number: u64,
     last_report_numbers: BTreeMap<SessionId, u64>,
     last_copy_numbers: BTreeMap<FirmId, u64>,
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    id: GenerationId,
 }
 
 /// Every generation after the first, which has the number 0.
@@ -127,6 +158,11 @@ impl Generations {
         self.generations.last().map_or(0, |generation| generation.number)
     }
 
+    /// Returns the numbers and ids of the generations.
+    pub fn create_list(&self) -> GenerationList {
+        GenerationList(self.generations.iter().map(|it| (it.number, it.id)).collect())
+    }
+
     /// Returns the fork that ends the generation of `number`, unless that is the current one.
     #[inline]
     pub fn find_fork(&self, stream: NumberedStream, number: u64) -> Option<Fork> {
@@ -138,7 +174,11 @@ impl Generations {
             NumberedStream::DropCopy(firm) => next.last_copy_numbers.get(&firm).copied(),
         };
         let initial_number = self.generations[..index].last().map_or(0, |previous| previous.number);
-        Some(Fork { last_number: last_number.unwrap_or(initial_number), generation: next.number })
+        Some(Fork {
+            last_number: last_number.unwrap_or(initial_number),
+            generation: next.number,
+            generation_id: next.id,
+        })
     }
 
     /// Returns `command`, unless it is the schedule's attempt to open a market that is held closed.
@@ -156,7 +196,11 @@ impl Generations {
 impl Ledger {
     /// Returns what a replay of the applied entries needs in advance.
     pub fn get_amendments(&self) -> Amendments {
-        let starts = self.generations.generations.iter().map(|generation| generation.start);
+        let starts = self
+            .generations
+            .generations
+            .iter()
+            .map(|generation| GenerationStart { id: generation.id, ..generation.start });
         Amendments {
             skips: self.get_skipped().to_vec(),
             generation_starts: starts.collect(),
@@ -273,13 +317,14 @@ impl Ledger {
             last_feed_number: std::mem::replace(&mut self.feed_number, number),
             last_report_numbers,
             last_copy_numbers,
+            id: start.id,
         });
         step.sink.handle_generation(number);
         for instrument in 0..self.instruments.len() as InstrumentIndex {
             self.apply_control(instrument, BookControl::StartGeneration(number), step)?;
         }
         let timestamp = step.timestamp;
-        let mut restatement = self.itch.start_generation(number, timestamp);
+        let mut restatement = self.itch.start_generation(number, start.id, timestamp);
         while let Some(instrument) = restatement.find_instrument(self.instruments.len()) {
             step.read_book(instrument, |book| {
                 restatement.apply_step(&mut self.itch, book, timestamp)

@@ -252,6 +252,9 @@ impl Ledger {
             }
             Command::Market(command) => self.apply_market_command(command, step)?,
             Command::StartGeneration(start) => self.start_generation(start, step)?,
+            Command::StartGenerationWithId(start, id) => {
+                self.start_generation(GenerationStart { id, ..start }, step)?
+            }
             Command::List(listing) => self.apply_listing(listing, step)?,
             Command::Poison(index) => {
                 if !self.skip_if_declared(index, step)? {

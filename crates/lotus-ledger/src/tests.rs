@@ -12,6 +12,7 @@ use super::*;
 use crate::encoding::append_encoded;
 use lotus_itch::Body;
 use lotus_types::GatewayId;
+use lotus_types::GenerationId;
 use lotus_types::*;
 
 const ORDER_COUNT: u64 = 37_000;
@@ -196,7 +197,12 @@ fn accepts_the_skips_that_a_discard_makes_unreachable() {
     let mut replay = create_empty_book();
     apply_commands(&mut replay, [Command::SetRules(crate::RULES_VERSION)]);
     let index = replay.ledger.applied_index + 1;
-    let start = GenerationStart { fork_count: 1, wall_time_us: 1000, first_index: Some(index) };
+    let start = GenerationStart {
+        fork_count: 1,
+        wall_time_us: 1000,
+        first_index: Some(index),
+        id: Default::default(),
+    };
     // A discarded request, and a step that a later command took only because of discarded orders.
     let skips =
         [CommandPosition { index, offset: 0 }, CommandPosition { index: index + 1, offset: 5 }];
@@ -380,31 +386,50 @@ fn applies_a_changed_initial_price_until_the_first_trade_and_an_operators_price_
     }
 }
 
-/// Restores the same backup each time, with clocks that show `wall_time_us`.
-fn restore_backup(wall_time_us: u64) -> Replay {
+/// Restores the same backup each time, with the same clock reading.
+fn restore_backup(id: GenerationId) -> Replay {
     let mut replay = create_empty_book();
-    let wall_time_us = replay.ledger.select_generation_time(wall_time_us, 0);
-    let start = GenerationStart { fork_count: 1, wall_time_us, first_index: None };
-    apply_commands(&mut replay, [Command::StartGeneration(start)]);
-    replay
+    let start =
+        GenerationStart { fork_count: 1, wall_time_us: 3_600_000_000, first_index: None, id };
+    apply_commands(&mut replay, [Command::StartGenerationWithId(start, id)]);
+    Replay::decode_snapshot(&replay.encode_snapshot(), 2).unwrap()
 }
 
 #[test]
-#[should_panic(expected = "the lost history has used the report number")]
-fn known_issue_generation_after_clock_goes_back() {
-    let [lost_number, number] = [(); 2].map(|()| {
-        let mut replay = restore_backup(3_600_000_000);
-        apply_commands(&mut replay, [create_order(1, Side::Buy, 1, 1)]).reports[0].number
+fn refuses_a_lost_position_whose_number_recurs_after_the_clock_goes_back() {
+    let ids @ [lost_id, id] = [11, 22].map(GenerationId);
+    let [(lost_number, _), (number, ledger)] = ids.map(|id| {
+        let mut replay = restore_backup(id);
+        let output = apply_commands(&mut replay, [create_order(1, Side::Buy, 1, 1)]);
+        (output.reports[0].number, replay.ledger)
     });
+    let Command::Request(RequestCommand { session, .. }) = create_order(1, Side::Buy, 1, 1) else {
+        unreachable!("an order is a request");
+    };
+    let list = ledger.generations.create_list();
+    let is_valid =
+        |id| ledger.check_report_number(session, list.convert_position(number, id)).is_ok();
 
-    assert_ne!(number, lost_number, "the lost history has used the report number");
+    assert_eq!(number, lost_number);
+    assert_eq!([lost_id, id, GenerationId::NONE].map(is_valid), [false, true, true]);
 }
 
 #[test]
-#[should_panic(expected = "the lost history has used the session name")]
-fn known_issue_itch_session_name_recurs() {
-    let [lost_day, day] = [3600, 3600 + 40_000]
-        .map(|seconds| restore_backup(seconds * 1_000_000).ledger.itch.sessions.get_day());
+fn names_the_itch_sessions_of_two_restores_apart_at_the_same_clock_reading() {
+    let [lost, sessions] =
+        [1100, 2200].map(|id| restore_backup(GenerationId(id)).ledger.itch.sessions);
 
-    assert_ne!(day, lost_day, "the lost history has used the session name");
+    assert_ne!(sessions.get_day(), lost.get_day());
+    assert!(sessions.is_truncated(lost.get_day()));
+}
+
+#[test]
+fn stores_generation_ids_with_the_amendments_and_keeps_the_encoding_without_them() {
+    for id in [GenerationId::NONE, GenerationId(7)] {
+        let amendments = restore_backup(id).ledger.get_amendments();
+        let bytes = amendments.encode();
+
+        assert_eq!(Amendments::decode(&bytes).unwrap().generation_starts[0].id, id);
+        assert_eq!(bytes == postcard::to_stdvec(&amendments).unwrap(), id == GenerationId::NONE);
+    }
 }

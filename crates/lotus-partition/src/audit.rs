@@ -422,7 +422,7 @@ fn find_amendments(replicas: &[ReplicaLog]) -> Result<Amendments, HistoryError> 
     for replica in replicas {
         if let Some(bytes) = replica.state_file.read_amendments()? {
             let error = ApplyError::Malformed(replica.last_position.index);
-            amendments.merge_with(postcard::from_bytes(&bytes).or(Err(error))?);
+            amendments.merge_with(Amendments::decode(&bytes).or(Err(error))?);
         }
     }
     Ok(amendments)

@@ -67,8 +67,8 @@ pub(super) struct Streams {
     streams: Vec<Stream>,
     /// The gateways that have requested a stream, in order. `streams` has gaps between the shards.
     gateways: Vec<GatewayId>,
-    /// The generation in which this replica serves.
-    pub generation: u64,
+    /// This replica serves in the last of these.
+    pub generations: lotus_types::GenerationList,
     /// Describes a gateway's position that is beyond the log, until the applier takes it.
     pub loss_evidence: Option<String>,
     /// The first reports that each session misses because of a backlog, until the applier takes
@@ -93,7 +93,7 @@ impl Streams {
             output: FrameBuffers::new(peers, FrameHeader::Downstream),
             streams: Vec::new(),
             gateways: Vec::new(),
-            generation: 0,
+            generations: Default::default(),
             loss_evidence: None,
             unsent_reports: Vec::new(),
         }
@@ -130,7 +130,7 @@ impl Streams {
                 &mut stream.state
             {
                 let GatewayState { epoch, stream_number } = ledger.get_gateway_state(gateway);
-                let generation = self.generation;
+                let generation = self.generations.get_last_number();
                 let next =
                     StreamPosition { generation, epoch: epoch.wrapping_add(1), stream_number };
                 let is_gateway_ahead = received.is_some_and(|received| received.is_beyond(next));
@@ -195,7 +195,8 @@ impl Streams {
             _ => return self.close(gateway),
         };
         let GatewayState { epoch, stream_number } = state;
-        let position = StreamPosition { generation: self.generation, epoch, stream_number };
+        let position =
+            StreamPosition { generation: self.generations.get_last_number(), epoch, stream_number };
         if let Some(received) = received.filter(|received| received.is_beyond(position)) {
             self.loss_evidence = Some(format!(
                 "gateway {gateway} has received {received:?}, but the log ends before {position:?}"
@@ -223,7 +224,8 @@ impl Streams {
             is_complete
         };
         let is_complete = received.generation == position.generation && resend_missed_reports();
-        self.send(gateway, &Downstream::Opened { position, is_complete });
+        let generations = self.generations.clone();
+        self.send(gateway, &Downstream::Opened { position, is_complete, generations });
     }
 
     #[inline(always)]

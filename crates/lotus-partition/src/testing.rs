@@ -117,7 +117,12 @@ impl TestLog {
     /// Appends a generation that renumbers the entries from `first_index`.
     pub fn append_generation(&mut self, first_index: u64) {
         let first_index = Some(first_index);
-        let start = GenerationStart { fork_count: 1, wall_time_us: 1000, first_index };
+        let start = GenerationStart {
+            fork_count: 1,
+            wall_time_us: 1000,
+            first_index,
+            id: Default::default(),
+        };
         self.append_commands([Command::StartGeneration(start)]);
         self.amendments.generation_starts.push(start);
     }

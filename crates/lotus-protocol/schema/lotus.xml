@@ -2,7 +2,7 @@
 <!--
   The native order and market-data protocol of Lotus Exchange; docs/members/protocol.md specifies its
   behaviour. On the wire, a little-endian uint16 precedes each message header. It holds the length
-  of the frame, its own two bytes included, and is at most 16384.
+  of the frame, its own two bytes included, and is at most 32768.
   Clients send template ids below 100, and the venue sends the others.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="lotus" id="19544" version="3"
@@ -152,10 +152,11 @@
     <field name="is_auxiliary" id="240" type="Boolean" offset="47" sinceVersion="2"/>
     <field name="disconnect_grace_period_ms" id="241" type="uint32" offset="48" sinceVersion="2"/>
     <field name="next_request_id" id="301" type="OptionalRequestId" offset="52" sinceVersion="3"/>
-    <group name="partitions" id="5" dimensionType="groupSizeEncoding" blockLength="11">
+    <group name="partitions" id="5" dimensionType="groupSizeEncoding" blockLength="19">
       <field name="partition" id="6" type="uint16" offset="0"/>
       <field name="last_report_number" id="7" type="uint64" offset="2"/>
       <field name="is_urgent" id="8" type="Boolean" offset="10"/>
+      <field name="generation_id" id="222" type="uint64" offset="11" sinceVersion="3"/>
     </group>
   </sbe:message>
 
@@ -242,10 +243,11 @@
     <field name="secret" id="3" type="Secret" offset="6"/>
   </sbe:message>
 
-  <sbe:message name="Subscribe" id="22" blockLength="18" description="Starts or replaces the stream of a channel">
+  <sbe:message name="Subscribe" id="22" blockLength="26" description="Starts or replaces the stream of a channel">
     <field name="from_number" id="20" type="uint64" offset="0"/>
     <field name="count" id="21" type="uint64" offset="8"/>
     <field name="partition" id="6" type="uint16" offset="16"/>
+    <field name="generation_id" id="222" type="uint64" offset="18" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="SnapshotRequest" id="23" blockLength="10" description="Asks for the resting orders of a channel">
@@ -305,10 +307,11 @@
     <field name="partition" id="6" type="uint16" offset="8"/>
   </sbe:message>
 
-  <sbe:message name="GenerationStarted" id="109" blockLength="18" sinceVersion="2" description="The stream continues at generation + 1, after a restore or a forced recovery">
+  <sbe:message name="GenerationStarted" id="109" blockLength="26" sinceVersion="2" description="The stream continues at generation + 1, after a restore or a forced recovery">
     <field name="generation" id="220" type="uint64" offset="0"/>
     <field name="last_number" id="221" type="uint64" offset="8"/>
     <field name="partition" id="6" type="uint16" offset="16"/>
+    <field name="generation_id" id="222" type="uint64" offset="18" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="GatewayList" id="110" blockLength="0" sinceVersion="2" description="Order addresses of the gateways that are neither draining nor removed">
@@ -447,9 +450,10 @@
     </group>
   </sbe:message>
 
-  <sbe:message name="Subscribed" id="123" blockLength="10" description="A stream starts">
+  <sbe:message name="Subscribed" id="123" blockLength="18" description="A stream starts">
     <field name="next_number" id="46" type="uint64" offset="0"/>
     <field name="partition" id="6" type="uint16" offset="8"/>
+    <field name="generation_id" id="222" type="uint64" offset="10" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="SubscribeRejected" id="124" blockLength="3" description="A stream or snapshot cannot be served">

@@ -2,9 +2,10 @@
 
 use crate::{LogoutReason, SubscribeRejectReason};
 use lotus_types::{
-    Account, Auction, AveragePrice, CancelReason, CancelScope, ClientOrderId, FirmId, Liquidity,
-    OrderId, PartitionId, Price, Quantity, RefuseReason, RejectReason, RequestId, Secret,
-    SelfTradePrevention, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
+    Account, Auction, AveragePrice, CancelReason, CancelScope, ClientOrderId, FirmId, GenerationId,
+    Liquidity, OrderId, PartitionId, Price, Quantity, RefuseReason, RejectReason, RequestId,
+    Secret, SelfTradePrevention, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp,
+    TradingPhase,
 };
 use std::net::Ipv6Addr;
 
@@ -97,6 +98,7 @@ define_newtypes! {
     SessionId(u32) as "uint32" [4];
     FirmId(u32) as "uint32" [4];
     OrderId(u64) as "uint64" [8];
+    GenerationId(u64) as "uint64" [8];
     RequestId(u64) as "uint64" [8];
     Sequence(u64) as "uint64" [8];
     Quantity(u64) as "uint64" [8];

@@ -14,10 +14,10 @@ use crate::{
 };
 use lotus_types::{
     Account, Action, Auction, AveragePrice, BrokenExecution, CancelReason, CancelScope,
-    ClientOrderId, FeedEvent, FeedMessage, FirmId, Fork, Instrument, Liquidity, OrderId,
-    OrderNames, OrderOptions, PartitionId, Price, ProtectionAction, Quantity, RefuseReason,
-    RejectReason, Report, ReportKind, Request, RequestId, Secret, SelfTradePrevention, Sequence,
-    SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
+    ClientOrderId, FeedEvent, FeedMessage, FirmId, Fork, GenerationId, Instrument, Liquidity,
+    OrderId, OrderNames, OrderOptions, PartitionId, Price, ProtectionAction, Quantity,
+    RefuseReason, RejectReason, Report, ReportKind, Request, RequestId, Secret,
+    SelfTradePrevention, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -232,8 +232,9 @@ define_codec! { ClientMessage:
     21 FeedLogin { protocol_version: u16, session: SessionId, secret: Secret }
     = [Self::FeedLogin { protocol_version, session, secret }]
 
-    22 Subscribe { from_number: u64, count: u64, partition: PartitionId }
-    = [Self::Subscribe { partition, from_number, count }]
+    22 Subscribe { from_number: u64, count: u64, partition: PartitionId,
+        generation_id: GenerationId = GenerationId::NONE }
+    = [Self::Subscribe { partition, from_number, count, generation_id }]
 
     23 SnapshotRequest { symbol: Option<Symbol>, partition: PartitionId }
     = [Self::SnapshotRequest { partition, symbol }]
@@ -272,8 +273,9 @@ define_codec! { ServerMessage:
     108 ReportsExpired { last_report_number: u64, partition: PartitionId }
     = [Self::ReportsExpired { partition, last_report_number }]
 
-    109 GenerationStarted { generation: u64, last_number: u64, partition: PartitionId }
-    = [Self::GenerationStarted { partition, fork: Fork { last_number, generation } }]
+    109 GenerationStarted { generation: u64, last_number: u64, partition: PartitionId,
+        generation_id: GenerationId = GenerationId::NONE }
+    = [Self::GenerationStarted { partition, fork: Fork { last_number, generation, generation_id } }]
 
     110 GatewayList {} + { addresses: Vec<SocketAddr> } = [Self::GatewayList { addresses }]
 
@@ -364,8 +366,9 @@ define_codec! { ServerMessage:
     122 ChannelInfo { partition: PartitionId } + { addresses: Vec<SocketAddr> }
     = [Self::ChannelInfo { partition, addresses }]
 
-    123 Subscribed { next_number: u64, partition: PartitionId }
-    = [Self::Subscribed { partition, next_number }]
+    123 Subscribed { next_number: u64, partition: PartitionId,
+        generation_id: GenerationId = GenerationId::NONE }
+    = [Self::Subscribed { partition, next_number, generation_id }]
 
     124 SubscribeRejected { partition: PartitionId, reason: SubscribeRejectReason }
     = [Self::SubscribeRejected { partition, reason }]

@@ -44,7 +44,7 @@ pub const SCHEMA_ID: u16 = 0x4c58;
 
 /// Length of the largest frame in bytes, header included. A longer frame is refused from its first
 /// two bytes, so an input buffer of this size always makes progress.
-pub const MAX_MESSAGE_LENGTH: usize = 16_384;
+pub const MAX_MESSAGE_LENGTH: usize = 32_768;
 
 /// Longest `text` of a logout in bytes. Encoding truncates a longer one.
 pub const MAX_TEXT_LENGTH: usize = 512;

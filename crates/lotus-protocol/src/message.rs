@@ -1,9 +1,9 @@
 //! The messages of the order port and the feed port.
 
 use lotus_types::{
-    FeedMessage, FirmId, Fork, Instrument, PartitionId, Price, Quantity, RefuseReason,
-    RejectReason, Report, Request, RequestId, Secret, Sequence, SessionId, Side, Symbol,
-    TradingPhase,
+    FeedMessage, FirmId, Fork, GenerationId, Instrument, PartitionId, Price, Quantity,
+    RefuseReason, RejectReason, Report, Request, RequestId, Secret, Sequence, SessionId, Side,
+    Symbol, TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -79,6 +79,8 @@ pub enum ClientMessage {
         from_number: u64,
         /// Number of messages, or 0 for no end.
         count: u64,
+        /// The generation of the message before `from_number`, if the client knows it.
+        generation_id: GenerationId,
     },
     /// Asks for the resting orders of a channel.
     SnapshotRequest {
@@ -98,6 +100,8 @@ pub struct PartitionPosition {
     pub last_report_number: u64,
     /// Whether the session has unanswered requests there, so the gateway should attach at once.
     pub is_urgent: bool,
+    /// The generation of `last_report_number`, if the client knows it.
+    pub generation_id: GenerationId,
 }
 
 /// A message from the venue.
@@ -211,6 +215,8 @@ pub enum ServerMessage {
         partition: PartitionId,
         /// Number of the channel's next message on this connection.
         next_number: u64,
+        /// The generation of the message before `next_number`.
+        generation_id: GenerationId,
     },
     /// A snapshot request cannot be served, or a subscription cannot and the earlier one has ended.
     SubscribeRejected {

@@ -7,7 +7,7 @@ use crate::{
     field::Field,
     frame::{Reader, Writer},
 };
-use lotus_types::PartitionId;
+use lotus_types::{GenerationId, PartitionId};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 /// A variable-length part of a message.
@@ -48,7 +48,7 @@ impl Tail for String {
 
 /// Defines repeating groups by their fields and the conversions to and from a tuple of them.
 macro_rules! define_groups {
-    ($($entry:ty { $($field:ident: $type:ty),* } $split:expr, $join:expr;)*) => {$(
+    ($($entry:ty { $($field:ident: $type:ty $(= $default:expr)?),* } $split:expr, $join:expr;)*) => {$(
         impl Tail for Vec<$entry> {
             #[cfg(test)]
             const ENTRY_FIELDS: &[FieldLayout] =
@@ -66,8 +66,14 @@ macro_rules! define_groups {
             }
 
             fn read(reader: &mut Reader, field: &'static str) -> Result<Self, ProtocolError> {
-                read_group(reader, field, 0 $(+ <$type>::LENGTH)*, |entry| {
-                    Ok($join($(entry.read::<$type>(stringify!($field))?),*))
+                // An entry may end before the fields that have a default.
+                $(let $field: Option<$type> = None $(.or(Some($default)))?;)*
+                let min_length = 0 $(+ $field.map_or(<$type>::LENGTH, |_| 0))*;
+                read_group(reader, field, min_length, |entry| {
+                    Ok($join($(match $field.filter(|_| entry.bytes.len() < <$type>::LENGTH) {
+                        Some(default) => default,
+                        None => entry.read::<$type>(stringify!($field))?,
+                    }),*))
                 })
             }
         }
@@ -75,10 +81,13 @@ macro_rules! define_groups {
 }
 
 define_groups! {
-    PartitionPosition { partition: PartitionId, last_report_number: u64, is_urgent: bool }
-        |entry| (entry.partition, entry.last_report_number, entry.is_urgent),
-        |partition, last_report_number, is_urgent| {
-            PartitionPosition { partition, last_report_number, is_urgent }
+    PartitionPosition {
+        partition: PartitionId, last_report_number: u64, is_urgent: bool,
+        generation_id: GenerationId = GenerationId::NONE
+    }
+        |entry| (entry.partition, entry.last_report_number, entry.is_urgent, entry.generation_id),
+        |partition, last_report_number, is_urgent, generation_id| {
+            PartitionPosition { partition, last_report_number, is_urgent, generation_id }
         };
     SocketAddr { ip_address: Ipv6Addr, port: u16 }
         |address| match address.ip() {

@@ -46,7 +46,12 @@ fn generate_values() -> impl Strategy<Value = Values> {
 /// Generates one message of every template.
 fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
     let position = any::<(u16, u64, bool)>().prop_map(|(index, last_report_number, is_urgent)| {
-        PartitionPosition { partition: PartitionId(index), last_report_number, is_urgent }
+        PartitionPosition {
+            partition: PartitionId(index),
+            last_report_number,
+            is_urgent,
+            generation_id: Default::default(),
+        }
     });
     let inputs = (generate_values(), any::<[u8; 32]>().prop_map(Secret), vec(position, 0..5));
     inputs.prop_map(|(values, secret, partitions)| {
@@ -94,7 +99,12 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
                 side: is_set.then_some(side),
             })),
             ClientMessage::FeedLogin { protocol_version, session, secret },
-            ClientMessage::Subscribe { partition, from_number: numbers[0], count: numbers[1] },
+            ClientMessage::Subscribe {
+                partition,
+                from_number: numbers[0],
+                count: numbers[1],
+                generation_id: Default::default(),
+            },
             ClientMessage::SnapshotRequest { partition, symbol: is_set.then_some(symbol) },
             ClientMessage::DropCopyLogin { protocol_version, session, secret },
         ]
@@ -237,7 +247,11 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
             ReportsExpired { partition, last_report_number: numbers[1] },
             GenerationStarted {
                 partition,
-                fork: Fork { last_number: numbers[1], generation: numbers[2] },
+                fork: Fork {
+                    last_number: numbers[1],
+                    generation: numbers[2],
+                    generation_id: Default::default(),
+                },
             },
             Pending { request_id },
             Invalid { request_id, reason: RejectReason::UnknownSymbol },
@@ -255,7 +269,7 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
             GatewayList { addresses: Vec::clone(&addresses) },
             MoveRequest,
             ChannelInfo { partition, addresses },
-            Subscribed { partition, next_number },
+            Subscribed { partition, next_number, generation_id: Default::default() },
             SubscribeRejected { partition, reason: SubscribeRejectReason::NotHosted },
             ChannelHeartbeat { partition, next_number, is_current: is_set },
             SnapshotInstrument {
@@ -395,6 +409,7 @@ fn create_login(partition_count: u16) -> ClientMessage {
         partition: PartitionId(index),
         last_report_number: 5,
         is_urgent: true,
+        generation_id: Default::default(),
     });
     ClientMessage::Login {
         protocol_version: PROTOCOL_VERSION,
@@ -411,9 +426,9 @@ fn create_login(partition_count: u16) -> ClientMessage {
 
 #[test]
 fn refuses_an_oversized_frame_from_its_first_two_bytes() {
-    assert_eq!(ClientMessage::decode(&16_384_u16.to_le_bytes()), Ok(None));
-    let error = ClientMessage::decode(&16_385_u16.to_le_bytes()).unwrap_err();
-    assert_eq!(error.to_string(), "frame_length 16385 is outside 10..=16384");
+    assert_eq!(ClientMessage::decode(&32_768_u16.to_le_bytes()), Ok(None));
+    let error = ClientMessage::decode(&32_769_u16.to_le_bytes()).unwrap_err();
+    assert_eq!(error.to_string(), "frame_length 32769 is outside 10..=32768");
     assert_eq!(ClientMessage::decode(&[0, 0]), Err(ProtocolError::FrameLength(0)));
 }
 
@@ -428,8 +443,8 @@ fn names_the_field_and_value_in_errors() {
         (&order, 58, 0x0103, "NewOrder: side has the undefined value 3"),
         (&order, 58, 0x0001, "NewOrder: time_in_force has the undefined value 0"),
         (&login, 0, 70, "Login: the frame ends before partitions"),
-        (&login, 70, 10, "Login: group block_length 10 is outside 11..=22"),
-        (&login, 72, 65_535, "Login: num_in_group 65535 is outside 0..=2"),
+        (&login, 70, 10, "Login: group block_length 10 is outside 11..=38"),
+        (&login, 72, 65_535, "Login: num_in_group 65535 is outside 0..=3"),
     ] {
         let mut bytes = message.encode_frame();
         write_u16(&mut bytes, offset, value);
@@ -441,18 +456,21 @@ fn names_the_field_and_value_in_errors() {
 fn skips_group_fields_of_later_versions() {
     let mut bytes = create_login(2).encode_frame();
     bytes.push(0xff);
-    bytes.insert(74 + 11, 0xff);
-    write_u16(&mut bytes, 0, 98);
-    write_u16(&mut bytes, 70, 12);
-    assert_eq!(ClientMessage::decode(&bytes), Ok(Some((create_login(2), 98))));
+    bytes.insert(74 + 19, 0xff);
+    write_u16(&mut bytes, 0, 114);
+    write_u16(&mut bytes, 70, 20);
+    assert_eq!(ClientMessage::decode(&bytes), Ok(Some((create_login(2), 114))));
 }
 
 #[test]
 fn decodes_a_login_without_the_fields_of_later_versions() {
     let mut bytes = create_login(2).encode_frame();
-    bytes.drain(57..70);
+    for range in [104..112, 85..93, 57..70] {
+        bytes.drain(range);
+    }
     write_u16(&mut bytes, 0, 83);
     write_u16(&mut bytes, 2, 47);
+    write_u16(&mut bytes, 57, 11);
     assert_eq!(ClientMessage::decode(&bytes), Ok(Some((create_login(2), 83))));
 }
 

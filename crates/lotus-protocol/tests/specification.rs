@@ -34,7 +34,12 @@ fn encodes_the_worked_example() {
         is_auxiliary: false,
         disconnect_grace_period_ms: 0,
         next_request_id: None,
-        partitions: vec![PartitionPosition { partition, last_report_number: 3, is_urgent: false }],
+        partitions: vec![PartitionPosition {
+            partition,
+            last_report_number: 3,
+            is_urgent: false,
+            generation_id: Default::default(),
+        }],
     }
     .encode(&mut frames[0]);
     ServerMessage::LoginAccepted {

@@ -30,7 +30,7 @@ pub use cache::prefetch;
 pub use disconnect::{DisconnectPolicy, DisconnectTimeouts, GRACE_PERIOD_RANGE};
 pub use encoding::append_encoded;
 pub use feed::{FeedEvent, FeedMessage};
-pub use fork::Fork;
+pub use fork::{Fork, GenerationId, GenerationList};
 pub use gateway::GatewayId;
 pub use label::{
     Account, ClientOrderId, FinalStatus, FinishedOrder, LabeledReport, MAX_CLIENT_ORDER_ID_LENGTH,

@@ -48,6 +48,8 @@ class Channel:
     backoff: Backoff
     address: str | None = None
     """The replica in use, or `None` between two."""
+    generation_id: int = 0
+    """The generation of the message before `next_number`, if it is known."""
     expiries: set[tuple[str, int]] = field(default_factory=set)
     """The replicas that no longer retain the next message, each with its number."""
     expiry_deadline: float = 0
@@ -92,7 +94,12 @@ class ChannelSubscriber(Client[Event]):
         """Handles the resolution of `_start_number` to `channel.next_number`."""
 
     def _create_request(self, channel: Channel) -> Message:
-        return Subscribe(partition=channel.partition, from_number=channel.next_number, count=0)
+        return Subscribe(
+            partition=channel.partition,
+            from_number=channel.next_number,
+            count=0,
+            generation_id=channel.generation_id,
+        )
 
     def _is_logged_in(self) -> bool:
         return bool(self._channels)
@@ -234,6 +241,7 @@ class ChannelSubscriber(Client[Event]):
             case GenerationStarted():
                 if self._advance_channel(address, message.partition, message.last_number + 1):
                     self._channels[message.partition].next_number = message.generation + 1
+                    self._channels[message.partition].generation_id = message.generation_id
                     self._handle_generation(message)
             case SubscribeRejected() | ChannelHeartbeat(is_current=False):
                 if getattr(message, "reason", None) is SubscribeRejectReason.NOT_HOSTED:
@@ -244,6 +252,8 @@ class ChannelSubscriber(Client[Event]):
                 self._replicas[message.partition] = list(map(format_address, message.addresses))
             case Subscribed():
                 channel = self._find_channel(address, message.partition)
+                if channel and channel.next_number in (self._start_number, message.next_number):
+                    channel.generation_id = message.generation_id
                 if channel is not None and channel.next_number == self._start_number:
                     channel.next_number = message.next_number
                     self._handle_start(channel)

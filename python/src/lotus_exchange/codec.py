@@ -13,7 +13,7 @@ Message = ClientMessage | ServerMessage
 _LENGTH = struct.Struct("<H")
 _HEADER = struct.Struct("<5H")
 _GROUP_HEADER = struct.Struct("<2H")
-_MAX_FRAME_LENGTH = 16384
+_MAX_FRAME_LENGTH = 32768
 _LAYOUTS = {message_class.TEMPLATE_ID: Layout(message_class) for message_class in get_args(Message)}
 
 

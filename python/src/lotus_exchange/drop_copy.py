@@ -23,12 +23,15 @@ class DropCopyReport:
     """FIX's `ClOrdID`, if the report has one."""
     account: str = ""
     """FIX's `Account`, if the report has one."""
+    generation_id: int = 0
+    """The generation of `number`."""
 
 
 class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
     """Follows the firm's reports on the feed ports, without gaps. Open it with `async with`.
 
-    `last_numbers` is the result of `get_last_numbers` in an earlier process. A partition that it
+    `last_numbers` and `generation_ids` are the results of `get_last_numbers` and
+    `get_generation_ids` in an earlier process. A partition that `last_numbers`
     lacks is replayed from the start of the current trading day. If retention has removed that
     start, `ExpiredError` is raised; with `is_live`, it starts with the reports after the opening
     instead, which then waits for every partition.
@@ -39,11 +42,13 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
         options: ConnectionOptions,
         last_numbers: Mapping[int, int] | None = None,
         *,
+        generation_ids: Mapping[int, int] | None = None,
         is_live: bool = False,
     ) -> None:
         super().__init__(options, DropCopyLogin)
         # JSON turns the keys into strings.
         self._last_numbers = {int(key): number for key, number in dict(last_numbers or {}).items()}
+        self._generation_ids = {int(key): value for key, value in (generation_ids or {}).items()}
         self._start_number = UNKNOWN_NUMBER if is_live else DAY_START_NUMBER
 
     def get_last_numbers(self) -> dict[int, int]:
@@ -54,6 +59,16 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
         """
         return dict(self._last_numbers)
 
+    def get_generation_ids(self) -> dict[int, int]:
+        """Returns the generations of `get_last_numbers`. Save both at the same time."""
+        return dict(self._generation_ids)
+
+    def _create_request(self, channel: Channel) -> Message:
+        if channel.next_number - 1 == self._last_numbers.get(channel.partition):
+            saved_id = self._generation_ids.get(channel.partition, 0)
+            channel.generation_id = channel.generation_id or saved_id
+        return super()._create_request(channel)
+
     def _list_first_numbers(self, partition_count: int) -> dict[int, int]:
         return {
             index: self._last_numbers.get(index, self._start_number - 1) + 1
@@ -62,6 +77,7 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
 
     def _handle_start(self, channel: Channel) -> None:
         self._last_numbers[channel.partition] = channel.next_number - 1
+        self._generation_ids[channel.partition] = channel.generation_id
         self._state_changed.set()
 
     def _is_ready(self) -> bool:
@@ -71,6 +87,7 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
 
     def _record_delivery(self, event: DropCopyReport) -> None:
         self._last_numbers[event.partition] = event.number
+        self._generation_ids[event.partition] = event.generation_id
 
     async def _handle_payload(self, address: str, connection: Connection, message: Message) -> None:
         report = await connection.receive_message()
@@ -79,5 +96,12 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
         partition = get_partition(report.symbol, len(self._replicas))
         if self._advance_channel(address, partition, message.number):
             names = message.client_order_id, message.account
-            copy = DropCopyReport(partition, message.number, message.session, report, *names)
+            copy = DropCopyReport(
+                partition,
+                message.number,
+                message.session,
+                report,
+                *names,
+                self._channels[partition].generation_id,
+            )
             self._queue_event(copy)

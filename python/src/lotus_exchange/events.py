@@ -39,6 +39,8 @@ class SessionPosition:
     """For information. Each login is issued new ids."""
     last_report_numbers: Sequence[int] = ()
     """Indexed by partition."""
+    generation_ids: Sequence[int] = ()
+    """The generations of those reports, likewise. Omitted ones are not checked."""
 
 
 Outcome = Report | Refused | Invalid | Voided

@@ -61,6 +61,7 @@ class FailoverSession(Client[SessionEvent]):
         super().__init__(options)
         self._ledger = Ledger(position or SessionPosition())
         self._delivered_numbers = dict(enumerate(self._ledger.last_report_numbers))
+        self._delivered_generation_ids = dict(self._ledger.generation_ids)
         self._cancel_on_disconnect = cancel_on_disconnect
         self._grace_period_ms = round((disconnect_grace_period or 0) * 1000)
         self._is_auxiliary = is_auxiliary
@@ -82,7 +83,11 @@ class FailoverSession(Client[SessionEvent]):
         """Returns the position after the events received so far. Save it after handling them."""
         partitions = range(len(self._ledger.last_report_numbers))
         numbers = [self._delivered_numbers.get(partition, 0) for partition in partitions]
-        return SessionPosition(self._ledger.login_epoch, self._ledger.last_request_id, numbers)
+        ids = self._delivered_generation_ids
+        generation_ids = [ids.get(partition, 0) for partition in partitions] if ids else ()
+        return SessionPosition(
+            self._ledger.login_epoch, self._ledger.last_request_id, numbers, generation_ids
+        )
 
     async def close(self) -> None:
         """Logs out. Requests without an outcome raise `InDoubtError`."""
@@ -166,6 +171,7 @@ class FailoverSession(Client[SessionEvent]):
             self._delivered_numbers[event.partition] = event.last_report_number
         elif isinstance(event, GenerationStarted):
             self._delivered_numbers[event.partition] = event.generation
+            self._delivered_generation_ids[event.partition] = event.generation_id
 
     def _stop(self, cause: Exception) -> None:
         super()._stop(cause)

@@ -45,6 +45,7 @@ class Ledger:
         self.login_epoch = position.login_epoch
         self.last_request_id = position.last_request_id
         self.last_report_numbers = list(position.last_report_numbers)
+        self.generation_ids = dict(enumerate(position.generation_ids))
         self.has_attached = False
         self._replayed_partitions: set[int] = set()
         self._requests: dict[int, _Request] = {}
@@ -66,7 +67,10 @@ class Ledger:
             urgent_partitions.add(request.partition)
         return tuple(
             LoginEntry(
-                partition=index, last_report_number=number, is_urgent=index in urgent_partitions
+                partition=index,
+                last_report_number=number,
+                is_urgent=index in urgent_partitions,
+                generation_id=self.generation_ids.get(index, 0),
             )
             for index, number in enumerate(self.last_report_numbers)
         )
@@ -176,6 +180,7 @@ class Ledger:
         if partition >= len(numbers) or numbers[partition] != message.last_number:
             raise ProtocolError(f"unexpected {message}")
         numbers[partition] = message.generation
+        self.generation_ids[partition] = message.generation_id
         self._partial_listings.pop(partition, None)
 
     def _complete_replay(self, message: ReplayComplete) -> None:

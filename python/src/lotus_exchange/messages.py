@@ -159,6 +159,7 @@ class LoginEntry:
     partition: Uint16
     last_report_number: Uint64
     is_urgent: bool
+    generation_id: Uint64 = 0
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -319,6 +320,7 @@ class Subscribe:
     from_number: Uint64
     count: Uint64
     partition: Uint16
+    generation_id: Uint64 = 0
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -426,6 +428,7 @@ class GenerationStarted:
     generation: Uint64
     last_number: Uint64
     partition: Uint16
+    generation_id: Uint64 = 0
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -630,6 +633,7 @@ class Subscribed:
     TEMPLATE_ID: ClassVar[int] = 123
     next_number: Uint64
     partition: Uint16
+    generation_id: Uint64 = 0
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

@@ -108,9 +108,12 @@ impl Reader {
         connection.awaited_partitions.extend(&partitions);
         partitions.into_iter().try_for_each(|partition| {
             connection.send_message(match self.plan.behavior {
-                ReaderBehavior::RetransmissionLoop => {
-                    ClientMessage::Subscribe { partition, from_number: 0, count: 1 }
-                }
+                ReaderBehavior::RetransmissionLoop => ClientMessage::Subscribe {
+                    partition,
+                    from_number: 0,
+                    count: 1,
+                    generation_id: Default::default(),
+                },
                 _ => ClientMessage::SnapshotRequest { partition, symbol: None },
             })
         })
@@ -137,10 +140,11 @@ impl Reader {
                         partition,
                         from_number: 0,
                         count: 0,
+                        generation_id: Default::default(),
                     })?;
                 }
             }
-            ServerMessage::Subscribed { partition, next_number } => {
+            ServerMessage::Subscribed { partition, next_number, .. } => {
                 connection.next_numbers.insert(partition, next_number);
                 if connection.awaited_partitions.remove(&partition) && next_number > 1 {
                     let count = RETRANSMISSION_COUNT.min(next_number - 1);
@@ -148,6 +152,7 @@ impl Reader {
                         partition,
                         from_number: next_number - count,
                         count,
+                        generation_id: Default::default(),
                     })?;
                     summary.add_count("reader_retransmissions", 1);
                 }

@@ -32,8 +32,13 @@ impl StalledSubscriber {
         ClientMessage::FeedLogin { protocol_version: PROTOCOL_VERSION, session, secret }
             .encode(&mut login_bytes);
         for partition in (0..environment.partition_count).map(PartitionId) {
-            ClientMessage::Subscribe { partition, from_number: 0, count: 0 }
-                .encode(&mut login_bytes);
+            ClientMessage::Subscribe {
+                partition,
+                from_number: 0,
+                count: 0,
+                generation_id: Default::default(),
+            }
+            .encode(&mut login_bytes);
         }
         let streams = environment.feed_addresses.iter().map(|&address| (address, None)).collect();
         let tls = TlsClient::load(&environment.tls)?;

@@ -32,6 +32,11 @@ impl Subscriber {
         self.partition_count
     }
 
+    /// Returns the state machine, which knows each channel's position and generation.
+    pub fn get_state(&self) -> &SubscriberState {
+        self.driver.poller.get(0)
+    }
+
     /// Starts a channel's stream, replacing its earlier subscription and that one's queued events.
     pub fn subscribe(
         &mut self,

@@ -49,6 +49,12 @@ impl Ledger {
                 partition: PartitionId(index),
                 last_report_number,
                 is_urgent: false,
+                generation_id: self
+                    .position
+                    .generation_ids
+                    .get(usize::from(index))
+                    .copied()
+                    .unwrap_or_default(),
             })
             .collect();
         for entry in self.outstanding.iterate() {
@@ -156,6 +162,9 @@ impl Ledger {
                     && fork.generation > fork.last_number =>
             {
                 self.position.last_report_numbers[usize::from(partition.0)] = fork.generation;
+                let ids = &mut self.position.generation_ids;
+                ids.resize(self.is_replayed.len(), Default::default());
+                ids[usize::from(partition.0)] = fork.generation_id;
                 Ok(SessionEvent::GenerationStarted { partition, fork })
             }
             _ => return Err(DisconnectReason::UnexpectedMessage(message.get_name())),

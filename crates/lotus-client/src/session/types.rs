@@ -89,6 +89,9 @@ pub struct SessionPosition {
     pub last_request_id: RequestId,
     /// Number of the last report passed on, indexed by partition.
     pub last_report_numbers: Vec<u64>,
+    /// The generations of those reports, likewise. Omitted ones are not checked.
+    #[serde(default)]
+    pub generation_ids: Vec<lotus_types::GenerationId>,
 }
 
 /// A request that was queued for sending. Exactly one outcome event follows.

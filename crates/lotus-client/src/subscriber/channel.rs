@@ -8,7 +8,7 @@ use super::link::CopyHeader;
 use super::{FeedAnomaly, Snapshot, Start, SubscriberEvent, Subscription};
 use crate::{InstrumentSnapshot, RestingOrder};
 use lotus_protocol::{ClientMessage, DAY_START_NUMBER, ServerMessage};
-use lotus_types::{DropCopy, PartitionId};
+use lotus_types::{DropCopy, GenerationId, GenerationList, PartitionId};
 use std::net::SocketAddr;
 
 /// What the subscriber must do after a channel handled a message.
@@ -45,6 +45,8 @@ pub(super) struct Channel {
     /// What remains to be delivered. Its start is `Start::Number` once the stream has begun.
     pub subscription: Option<Subscription>,
     pub assignment: Option<Assignment>,
+    /// Those of the subscription, each from the number at which it became known.
+    pub generations: GenerationList,
 }
 
 impl Channel {
@@ -55,6 +57,7 @@ impl Channel {
             failed_link_indexes: Vec::new(),
             subscription: None,
             assignment: None,
+            generations: GenerationList::default(),
         }
     }
 
@@ -78,21 +81,27 @@ impl Channel {
     pub fn create_request(&self) -> Option<ClientMessage> {
         let Subscription { start, count } = self.subscription?;
         let (partition, count) = (self.partition, count.unwrap_or(0));
-        Some(match start {
-            Start::Live => ClientMessage::Subscribe { partition, from_number: 0, count },
-            Start::TradingDay => {
-                ClientMessage::Subscribe { partition, from_number: DAY_START_NUMBER, count }
+        let from_number = match start {
+            Start::Live => 0,
+            Start::TradingDay => DAY_START_NUMBER,
+            Start::Number(number) => number,
+            Start::After(..) => unreachable!("`subscribe` converts it to a number"),
+            Start::Snapshot(symbol) => {
+                return Some(ClientMessage::SnapshotRequest { partition, symbol });
             }
-            Start::Number(from_number) => {
-                ClientMessage::Subscribe { partition, from_number, count }
-            }
-            Start::Snapshot(symbol) => ClientMessage::SnapshotRequest { partition, symbol },
-        })
+        };
+        let generation_id = self.generations.find_id(u64::MAX);
+        Some(ClientMessage::Subscribe { partition, from_number, count, generation_id })
     }
 
     /// Returns the request that ends the stream at a replica: it is replaced by the shortest one.
     pub fn create_stop_request(&self) -> ClientMessage {
-        ClientMessage::Subscribe { partition: self.partition, from_number: 0, count: 1 }
+        ClientMessage::Subscribe {
+            partition: self.partition,
+            from_number: 0,
+            count: 1,
+            generation_id: GenerationId::NONE,
+        }
     }
 
     /// Counts a tick and returns how many have passed without the awaited `Subscribed`. A snapshot
@@ -153,7 +162,10 @@ impl Channel {
             return Reaction::None;
         };
         let (actual_number, item) = match *message {
-            ServerMessage::Subscribed { next_number, .. } => {
+            ServerMessage::Subscribed { next_number, generation_id, .. } => {
+                if self.generations.find_id(u64::MAX) != generation_id {
+                    self.generations.0.push((next_number.saturating_sub(1), generation_id));
+                }
                 assignment.is_streaming = true;
                 if matches!(subscription.start, Start::Live | Start::TradingDay) {
                     subscription.start = Start::Number(next_number);
@@ -177,6 +189,7 @@ impl Channel {
                     return Reaction::Disconnect;
                 }
                 subscription.start = Start::Number(fork.generation.saturating_add(1));
+                self.generations.0.push((fork.generation, fork.generation_id));
                 events.push(SubscriberEvent::GenerationStarted { partition, fork });
                 return Reaction::None;
             }

@@ -76,6 +76,7 @@ impl SubscriberState {
     /// subscription whose position is known.
     pub fn get_next_number(&self, partition: PartitionId) -> Option<u64> {
         match self.channels.get(usize::from(partition.0))?.subscription?.start {
+            Start::After(number, _) => Some(number + 1),
             Start::Number(number) => Some(number),
             Start::Live | Start::TradingDay | Start::Snapshot(_) => None,
         }
@@ -93,7 +94,11 @@ impl SubscriberState {
         partition: PartitionId,
         subscription: impl Into<Subscription>,
     ) -> Result<(), SubscribeError> {
-        let subscription = subscription.into();
+        let (mut subscription, mut generations) = (subscription.into(), Vec::new());
+        if let Start::After(number, id) = subscription.start {
+            subscription.start = Start::Number(number.saturating_add(1));
+            generations.push((number, id));
+        }
         let partition_count = (self.next_tick_time.and(self.get_partition_count()))
             .ok_or(SubscribeError::NotReady)?;
         let index = usize::from(partition.0);
@@ -110,8 +115,20 @@ impl SubscriberState {
         }
         self.release_channel(index);
         self.channels[index].subscription = Some(subscription);
+        self.channels[index].generations.0 = generations;
         self.assign_channel(now, index);
         Ok(())
+    }
+
+    /// Returns the generation of the message `number` of the channel's latest subscription. Save both,
+    /// and continue with [`Start::After`].
+    pub fn find_generation_id(
+        &self,
+        partition: PartitionId,
+        number: u64,
+    ) -> lotus_types::GenerationId {
+        let channel = self.channels.get(usize::from(partition.0));
+        channel.map(|channel| channel.generations.find_id(number)).unwrap_or_default()
     }
 
     /// Ends the subscription of `partition` if its snapshot is incomplete. A connection that has the

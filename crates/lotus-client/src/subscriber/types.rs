@@ -49,6 +49,9 @@ pub enum Start {
     TradingDay,
     /// At this message number, from 1.
     Number(u64),
+    /// After the message with this number, which an earlier process has received. The id is the
+    /// result of [`find_generation_id`](crate::SubscriberState::find_generation_id) there.
+    After(u64, lotus_types::GenerationId),
     /// After a snapshot of one instrument, or of all the channel's. The messages that follow cover
     /// the whole channel in either case.
     Snapshot(Option<Symbol>),

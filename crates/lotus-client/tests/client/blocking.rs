@@ -47,10 +47,14 @@ fn create_replies(request: &ClientMessage) -> Vec<ServerMessage> {
         let (symbol, sequence, event) = (get_symbol(0), Sequence(number), FeedEvent::Unchanged);
         ServerMessage::Feed(FeedMessage { number, timestamp: WALL_TIME, symbol, sequence, event })
     });
-    [ServerMessage::Subscribed { partition: CHANNEL, next_number }]
-        .into_iter()
-        .chain(messages)
-        .collect()
+    [ServerMessage::Subscribed {
+        partition: CHANNEL,
+        next_number,
+        generation_id: Default::default(),
+    }]
+    .into_iter()
+    .chain(messages)
+    .collect()
 }
 
 /// Subscribes to messages 11 and 12, and returns the numbers that precede the next `Completed`.

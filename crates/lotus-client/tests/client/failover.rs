@@ -141,7 +141,10 @@ fn stops_when_a_live_session_is_superseded_or_the_credentials_are_wrong() {
 
 #[test]
 fn stops_when_it_is_superseded_during_its_first_replay() {
-    let (partition, fork) = (PartitionId(0), Fork { last_number: 0, generation: 1 << 50 });
+    let (partition, fork) = (
+        PartitionId(0),
+        Fork { last_number: 0, generation: 1 << 50, generation_id: Default::default() },
+    );
     for message in [
         ServerMessage::Report(create_report(0, 1, RequestId(1))),
         ServerMessage::ReportsExpired { partition, last_report_number: 5 },

@@ -97,7 +97,12 @@ fn surfaces_duplicate_and_skipped_reports_without_passing_them_on() {
     let ClientMessage::Login { partitions, .. } = harness.wait_for_login() else { panic!() };
     assert_eq!(
         partitions,
-        [PartitionPosition { partition, last_report_number: 1, is_urgent: true }]
+        [PartitionPosition {
+            partition,
+            last_report_number: 1,
+            is_urgent: true,
+            generation_id: Default::default()
+        }]
     );
 }
 
@@ -220,7 +225,12 @@ fn continues_from_a_saved_position() {
     };
     assert!(login_epoch > position.login_epoch);
     let partition = PartitionId(1);
-    let expected = PartitionPosition { partition, last_report_number: 1, is_urgent: false };
+    let expected = PartitionPosition {
+        partition,
+        last_report_number: 1,
+        is_urgent: false,
+        generation_id: Default::default(),
+    };
     assert_eq!(partitions, [expected]);
 }
 

@@ -16,7 +16,12 @@ fn create_message(number: u64) -> ServerMessage {
 }
 
 fn create_subscribe(from_number: u64, count: u64) -> ClientMessage {
-    ClientMessage::Subscribe { partition: CHANNEL, from_number, count }
+    ClientMessage::Subscribe {
+        partition: CHANNEL,
+        from_number,
+        count,
+        generation_id: Default::default(),
+    }
 }
 
 impl Harness<SubscriberState> {
@@ -63,7 +68,14 @@ impl Harness<SubscriberState> {
 
     fn deliver_stream(&mut self, node: u16, numbers: std::ops::Range<u64>) {
         let next_number = numbers.start;
-        self.deliver(node, ServerMessage::Subscribed { partition: CHANNEL, next_number });
+        self.deliver(
+            node,
+            ServerMessage::Subscribed {
+                partition: CHANNEL,
+                next_number,
+                generation_id: Default::default(),
+            },
+        );
         numbers.for_each(|number| self.deliver(node, create_message(number)));
     }
 

@@ -33,9 +33,12 @@ use crate::{
 use application::Application;
 use checkpoint::{Checkpoint, RESERVED_NUMBER_COUNT};
 use in_doubt::InDoubt;
-use lotus_types::{Action, OrderId, PartitionId, Request, RequestId, RequestLabel, Symbol};
+use lotus_types::{
+    Action, GenerationId, GenerationList, OrderId, PartitionId, Request, RequestId, RequestLabel,
+    Symbol,
+};
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use store::{MessageStore, StoredMessage};
 
 /// A `TestRequest` with this id is answered once the member has every report from before its logon.
@@ -52,6 +55,8 @@ pub struct AcceptorContext {
     pub effects: VecDeque<Effect>,
     /// Whether the caller's time slice has ended. [`Acceptor::poll`] then postpones resends.
     pub should_yield: bool,
+    /// Each partition's generations. The caller updates them before it passes on their reports.
+    pub generations: BTreeMap<PartitionId, GenerationList>,
     store: MessageStore,
     next_confirmation_time: u64,
 }
@@ -138,6 +143,11 @@ impl Acceptor {
     /// Returns the number of the last report that the member has, indexed by partition.
     pub fn get_report_numbers(&self) -> &[u64] {
         &self.application.report_numbers
+    }
+
+    /// Returns the latest generation that the session has entered, for each partition that has one.
+    pub fn get_generation_ids(&self) -> &BTreeMap<PartitionId, GenerationId> {
+        &self.application.checkpoint.generation_ids
     }
 
     /// Returns whether the `Logon` has been answered.

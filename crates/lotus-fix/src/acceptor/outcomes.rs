@@ -12,8 +12,8 @@ use crate::message_type::{
 };
 use crate::{ReportId, Writer, tag};
 use lotus_types::{
-    Fork, LabeledReport, PartitionId, RefuseReason, RejectReason, ReportKind, ReportLabels,
-    RequestKind, RequestLabel, Timestamp,
+    Fork, GenerationId, LabeledReport, PartitionId, RefuseReason, RejectReason, ReportKind,
+    ReportLabels, RequestKind, RequestLabel, Timestamp,
 };
 use std::ops::RangeInclusive;
 
@@ -22,7 +22,16 @@ impl Acceptor {
     pub fn handle_report(&mut self, context: &mut AcceptorContext, report: &LabeledReport) {
         let rejection = convert_to_rejection(report);
         let report = rejection.as_ref().unwrap_or(report);
-        self.application.send_report(&mut context.create_sender(&mut self.link), report);
+        let partition = report.report.symbol.get_partition(self.get_report_numbers().len() as u16);
+        let trade_number = match report.report.kind {
+            ReportKind::TradeBroken(execution) => execution.execution_number,
+            _ => 0,
+        };
+        let generations = context.generations.get(&partition);
+        let generation_ids = [report.report.number, trade_number]
+            .map(|number| generations.map_or(GenerationId::NONE, |list| list.find_id(number)));
+        let sender = &mut context.create_sender(&mut self.link);
+        self.application.send_report(sender, partition, generation_ids, report);
     }
 
     /// Tells the member that the replay omits the reports up to `last_report_number`. A resent
@@ -38,7 +47,7 @@ impl Acceptor {
         let text = format_args!(
             "the reports of partition {partition} up to number {last_report_number} are no longer retained"
         );
-        self.announce_gap(context, "Reports expired", text);
+        self.announce_gap(context, "Reports expired", text, GenerationId::NONE);
     }
 
     /// Tells the member that a restore or a forced recovery may have discarded reports that it has.
@@ -47,15 +56,16 @@ impl Acceptor {
         &mut self,
         context: &mut AcceptorContext,
         partition: PartitionId,
-        Fork { last_number, generation }: Fork,
+        Fork { last_number, generation, generation_id }: Fork,
     ) {
+        self.application.enter_generation(partition, generation, generation_id);
         let numbers = last_number + 1..=generation;
         self.application.skip_reports(partition, numbers, context.output.wall_time);
         let text = format_args!(
             "partition {partition} was restored or recovered; its reports numbered above \
              {last_number} and up to {generation} are void"
         );
-        self.announce_gap(context, crate::HISTORY_CHANGED_HEADLINE, text);
+        self.announce_gap(context, crate::HISTORY_CHANGED_HEADLINE, text, generation_id);
     }
 
     fn announce_gap(
@@ -63,11 +73,18 @@ impl Acceptor {
         context: &mut AcceptorContext,
         headline: &str,
         text: std::fmt::Arguments,
+        generation_id: GenerationId,
     ) {
         let sender = &mut context.create_sender(&mut self.link);
         self.application.send_response(sender, (NEWS, Delivery::default()), |writer| {
             writer.put_text(tag::HEADLINE, headline);
             writer.put_value(tag::NO_LINES_OF_TEXT, 1u32).put_explanation(text);
+            if generation_id != GenerationId::NONE {
+                let data = generation_id.to_string();
+                writer
+                    .put_value(tag::RAW_DATA_LENGTH, data.len() as u32)
+                    .put_text(tag::RAW_DATA, &data);
+            }
         });
     }
 
@@ -109,6 +126,24 @@ impl Acceptor {
 }
 
 impl Application {
+    /// Records the generation `id`, which starts after the report number `generation`. A lost
+    /// generation can have had higher numbers, which the stored positions must not keep.
+    fn enter_generation(&mut self, partition: PartitionId, generation: u64, id: GenerationId) {
+        let (checkpoint, index) = (&mut self.checkpoint, usize::from(partition.0));
+        checkpoint.generation_ids.insert(partition, id);
+        let highest_number = &mut self.partitions[index].highest_number;
+        if self.report_numbers[index] < generation {
+            return;
+        }
+        let confirmed_number = &mut checkpoint.confirmed.report_numbers[index];
+        for number in
+            [confirmed_number, &mut checkpoint.start_report_numbers[index], highest_number]
+        {
+            *number = (*number).min(generation - 1);
+        }
+        self.confirmation.restart();
+    }
+
     /// Continues after the reports `numbers`, which no longer exist.
     fn skip_reports(
         &mut self,
@@ -138,10 +173,11 @@ impl Application {
     fn send_report(
         &mut self,
         sender: &mut Sender,
+        partition: PartitionId,
+        [generation_id, trade_generation_id]: [GenerationId; 2],
         LabeledReport { report, labels }: &LabeledReport,
     ) {
         let (symbol, number) = (report.symbol, report.number);
-        let partition = symbol.get_partition(self.partitions.len() as u16);
         let progress = &mut self.partitions[usize::from(partition.0)];
         let is_rewound = number <= progress.highest_number;
         let is_resend = is_rewound || !progress.is_replayed;
@@ -165,9 +201,9 @@ impl Application {
         }
         let id = match labels.is_format_1 {
             true => ResponseId::Format1Report(report_id),
-            false => ResponseId::Report(report_id, self.logon.session),
+            false => ResponseId::Report(report_id, self.logon.session, generation_id),
         };
-        let response = Response { id, symbol, time: report.timestamp, labels };
+        let response = Response { id, trade_generation_id, symbol, time: report.timestamp, labels };
         let delivery = Delivery { is_report: true, is_resend };
         let is_unlisted =
             matches!(report.kind, ReportKind::Rejected { reason: RejectReason::UnknownSymbol, .. });

@@ -7,11 +7,12 @@ use crate::{
     FieldError, FieldProblem, FormatValue, ReportId, ValueBuffer, Writer, message_type, tag,
 };
 use lotus_types::{
-    AveragePrice, BrokenExecution, CancelReason, FinalStatus, FinishedOrder, Liquidity, OrderId,
-    OrderOptions, Quantity, RejectReason, ReportKind, ReportLabels, RequestKind, RequestLabel,
-    Sequence, SessionId, Side, Symbol, TargetState, Timestamp,
+    AveragePrice, BrokenExecution, CancelReason, FinalStatus, FinishedOrder, GenerationId,
+    Liquidity, OrderId, OrderOptions, Quantity, RejectReason, ReportKind, ReportLabels,
+    RequestKind, RequestLabel, Sequence, SessionId, Side, Symbol, TargetState, Timestamp,
 };
 use std::fmt::Display;
+use std::io::Write;
 
 /// `OrderID` where there is no order.
 pub(super) const NO_ORDER_ID: &str = "NONE";
@@ -21,7 +22,7 @@ pub(super) const REJECTED: &str = "8";
 /// `ExecID`, and `SecondaryOrderID` in a status report or a message without that field.
 #[derive(Clone, Copy)]
 pub(super) enum ResponseId {
-    Report(ReportId, SessionId),
+    Report(ReportId, SessionId, GenerationId),
     /// A report that the member may have got from format 1, and must recognize if it is repeated.
     Format1Report(ReportId),
     /// A time in microseconds or a hash, and the number of the request, for a response that is no single report.
@@ -33,7 +34,12 @@ pub(super) enum ResponseId {
 impl FormatValue for ResponseId {
     fn format_value(&self, buffer: &mut ValueBuffer) {
         match *self {
-            Self::Report(id, session) => (id, session.0).format_value(buffer),
+            Self::Report(id, session, generation_id) => {
+                (id, session.0).format_value(buffer);
+                if generation_id != GenerationId::NONE {
+                    write!(buffer, "-{generation_id}").expect("an ExecID has at most 54 bytes");
+                }
+            }
             Self::Format1Report(id) => id.format_value(buffer),
             Self::Restatement(epoch, number, session) => {
                 buffer.extend(*b"RS");
@@ -50,6 +56,8 @@ impl FormatValue for ResponseId {
 /// What the responses about one order have in common.
 pub(super) struct Response<'a> {
     pub id: ResponseId,
+    /// The generation of the trade that the report breaks, if it breaks one.
+    pub trade_generation_id: GenerationId,
     pub symbol: Symbol,
     pub time: Timestamp,
     pub labels: &'a ReportLabels,
@@ -113,11 +121,11 @@ impl Response<'_> {
                 ("F", Some(sequence))
             }
             ReportKind::TradeBroken(execution) => {
-                if let ResponseId::Report(id, session) = self.id {
+                if let ResponseId::Report(id, session, _) = self.id {
                     let id = ReportId { number: execution.execution_number, ..id };
                     let execution_id = match self.labels.is_format_1_trade {
                         true => ResponseId::Format1Report(id),
-                        false => ResponseId::Report(id, session),
+                        false => ResponseId::Report(id, session, self.trade_generation_id),
                     };
                     writer.put_value(tag::EXEC_REF_ID, execution_id);
                 }

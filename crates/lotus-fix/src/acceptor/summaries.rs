@@ -187,8 +187,13 @@ impl Application {
             return self.refuse_request(sender, request, refusal, is_resend);
         }
         let id = ResponseId::Request(time.0 / 1000, request.message_number, self.logon.session);
-        let response =
-            Response { id, symbol: Symbol([0; 8]), time, labels: &ReportLabels::default() };
+        let response = Response {
+            id,
+            symbol: Symbol([0; 8]),
+            time,
+            labels: &ReportLabels::default(),
+            trade_generation_id: Default::default(),
+        };
         if request.kind.is_mass_status() {
             return self.send_after_reports(sender, (EXECUTION_REPORT, is_resend), |writer| {
                 response.write_mass_status_end(writer, request, listed_count);

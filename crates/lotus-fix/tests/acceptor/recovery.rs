@@ -613,3 +613,37 @@ fn refuses_a_lost_replace_onto_an_earlier_id_but_no_copy_of_an_executed_replace(
 
     gateway.expect_messages(&["379=b|380=0", "379=a|380=4"]);
 }
+
+#[test]
+fn continues_in_a_generation_whose_numbers_are_below_those_of_the_lost_one() {
+    use lotus_types::{Fork, GenerationId, GenerationList};
+    let (mut gateway, partition) = (Gateway::start(), PartitionId(0));
+    gateway.send("35=0|34=2");
+    for (number, generation, generation_id) in
+        [(3, 2000, GenerationId(10)), (6, 1000, GenerationId(11))]
+    {
+        gateway.log_on(&format!("34={number}"));
+        gateway.resend(&format!("35=4|34={}|123=Y|36={number}", if number == 3 { 1 } else { 5 }));
+        gateway.take_messages();
+        gateway.run(|acceptor, context| {
+            context
+                .generations
+                .insert(partition, GenerationList(vec![(generation, generation_id)]));
+            acceptor.handle_fork(
+                context,
+                partition,
+                Fork { last_number: 0, generation, generation_id },
+            );
+            Ok(())
+        });
+        gateway.expect_messages(&[&format!("35=B|96={generation_id}")]);
+        gateway.complete_replay(generation);
+        gateway.enter_order(number + 1, "a", generation + 1);
+        gateway.confirm_position(number + 2);
+    }
+
+    gateway.log_on("34=9");
+
+    assert_eq!(gateway.get_report_number(), 1001);
+    assert_eq!(gateway.acceptor.unwrap().get_generation_ids()[&partition], GenerationId(11));
+}

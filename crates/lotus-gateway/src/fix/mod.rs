@@ -204,9 +204,11 @@ fn start_member_if_due(acceptor: &Acceptor, member: &mut Member) -> Result<(), L
         partition,
         last_report_number,
         is_urgent: false,
+        generation_id: lotus_types::GenerationId::NONE,
     };
     let numbers = (0..).map(PartitionId).zip(acceptor.get_report_numbers());
     member.login.epoch = epoch;
+    member.adapter.get_or_insert_default().generation_ids = acceptor.get_generation_ids().clone();
     member.register_connection()?;
     member.start(&Vec::from_iter(numbers.map(create_position)));
     Ok(())

@@ -44,10 +44,11 @@ impl ItchState {
     pub(crate) fn start_generation(
         &mut self,
         generation: u64,
+        id: lotus_types::GenerationId,
         timestamp: Timestamp,
     ) -> Restatement {
         (self.is_system_open, self.is_market_open) = (false, false);
-        self.sessions.start_generation(generation);
+        self.sessions.start_generation(generation, id);
         self.open_session(timestamp)
     }
 

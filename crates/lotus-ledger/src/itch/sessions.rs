@@ -1,13 +1,14 @@
-//! The transport sessions of an ITCH channel, and the five digits that name each.
+//! The transport sessions of an ITCH channel, and the number that names each.
 //!
 //! The first generation counts its days from 1. The lost history may have used any following number,
-//! so a later generation counts from a number that its start time selects.
+//! so a later generation counts from a number that its id selects.
 
+use lotus_itch::select_first_day;
+use lotus_types::GenerationId;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use std::time::Duration;
 
-/// The first numbers of later generations. They advance twice a second and repeat after 11 hours.
+/// The first numbers of generations without an id. They advance twice a second and repeat after 11 hours.
 const FIRST_NUMBERS: Range<u32> = 10_000..90_000;
 /// The interval at which the first number advances.
 const NUMBER_INTERVAL_US: u64 = 500_000;
@@ -26,16 +27,6 @@ pub struct ItchSessions {
 }
 
 impl ItchSessions {
-    /// Returns how long after `wall_time_us` `generation` must stay unpublished, so that no generation
-    /// that replaces it selects its first number or that number's successor.
-    pub fn compute_publication_delay(generation: u64, wall_time_us: u64) -> Duration {
-        // The maximum also bounds the delay if the wall clock has gone back.
-        let max_delay_us = if generation == 0 { 0 } else { 2 * NUMBER_INTERVAL_US };
-        let end_time_us =
-            (generation - generation % NUMBER_INTERVAL_US).saturating_add(max_delay_us);
-        Duration::from_micros(end_time_us.saturating_sub(wall_time_us).min(max_delay_us))
-    }
-
     /// Returns the number of the current session.
     pub fn get_day(&self) -> u32 {
         let (index, day) = self.generation_starts.last().copied().unwrap_or((0, 1));
@@ -76,9 +67,9 @@ impl ItchSessions {
     }
 
     /// Makes the session after the current one the first of `generation`.
-    pub(super) fn start_generation(&mut self, generation: u64) {
+    pub(super) fn start_generation(&mut self, generation: u64, id: GenerationId) {
         let offset = generation / NUMBER_INTERVAL_US % FIRST_NUMBERS.len() as u64;
-        let mut day = FIRST_NUMBERS.start + offset as u32;
+        let mut day = select_first_day(id).unwrap_or(FIRST_NUMBERS.start + offset as u32);
         // A receiver takes the successor of a session's number for its continuation.
         while self.find_index(day).or(self.find_index(day - 1)).is_some() {
             day += 1;
@@ -92,30 +83,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn delays_publication_until_a_replacement_gets_a_nonadjacent_number() {
-        let get_first_number = |generation| {
-            let mut sessions = ItchSessions::default();
-            sessions.start_generation(generation);
-            sessions.generation_starts[0].1
-        };
-        let compute_delay_us = |generation, wall_time_us| {
-            ItchSessions::compute_publication_delay(generation, wall_time_us).as_micros() as u64
-        };
-        for generation in [7_000_000, 7_000_001, 7_999_999] {
-            let publication_time_us = generation + compute_delay_us(generation, generation);
-            assert_eq!(get_first_number(publication_time_us), get_first_number(generation) + 2);
-            assert_eq!(compute_delay_us(generation, publication_time_us), 0);
-            assert_eq!(compute_delay_us(generation, 0), 1_000_000);
-        }
-        assert_eq!(compute_delay_us(0, 0), 0);
-    }
-
-    #[test]
     fn names_each_generation_apart_and_marks_the_sessions_that_a_fork_truncated() {
         let mut sessions = ItchSessions { ends: vec![10], ..ItchSessions::default() };
         assert!(!sessions.is_truncated(9));
         for end in [20, 30] {
-            sessions.start_generation(80_007 * NUMBER_INTERVAL_US);
+            sessions.start_generation(80_007 * NUMBER_INTERVAL_US, GenerationId::NONE);
             sessions.ends.push(end);
         }
         sessions.ends.push(40);

@@ -338,7 +338,12 @@ fn ignores_a_resent_order_after_a_cancel_with_the_highest_request_id() {
 
 /// Returns the first sequence of an instrument that is listed in generation 5000.
 fn list_after_restore(venue: &mut Venue) -> u64 {
-    let start = GenerationStart { fork_count: 1, wall_time_us: 5000, first_index: None };
+    let start = GenerationStart {
+        fork_count: 1,
+        wall_time_us: 5000,
+        first_index: None,
+        id: Default::default(),
+    };
     let halt = Command::Market(MarketCommand::Halt(1));
     venue.apply_commands([Command::StartGeneration(start), create_listing(1, 1), halt]);
     let symbol = "S1".parse().unwrap();
@@ -439,7 +444,12 @@ fn request_status(venue: &mut Venue, name: &str) -> ReportLabels {
 #[test]
 fn knows_that_a_session_without_reports_in_any_generation_has_had_no_order() {
     let actual = run_in_both_formats(|venue| {
-        let start = GenerationStart { fork_count: 1, wall_time_us: 5000, first_index: None };
+        let start = GenerationStart {
+            fork_count: 1,
+            wall_time_us: 5000,
+            first_index: None,
+            id: Default::default(),
+        };
         venue.apply_commands([Command::StartGeneration(start)]);
         request_status(venue, "A").target
     });

@@ -168,8 +168,10 @@ impl Applier {
         let wall_time_us =
             self.get_ledger()?.select_generation_time(timestamp.0 / 1000, min_time_us);
         append_encoded(&mut entry, &EntryHeader::Commands { timestamp });
-        Command::StartGeneration(GenerationStart { fork_count, wall_time_us, first_index })
-            .append_to(&mut entry);
+        // The leader draws it, because one restored directory can be started more than once.
+        let id = lotus_types::GenerationId(self.partition.system.generate_random().max(1));
+        let start = GenerationStart { fork_count, wall_time_us, first_index, id };
+        Command::StartGenerationWithId(start, id).append_to(&mut entry);
         if let Some(indexes) = entries.uncommitted_indexes.clone() {
             tracing::warn!(?indexes, "discarding the requests in these entries");
             Command::DiscardRequests(indexes).append_to(&mut entry);

@@ -17,9 +17,7 @@ use crate::history::{
 };
 use crate::status::PartitionPhase;
 use lotus_book::{BookHead, BookRef};
-use lotus_ledger::{
-    ApplyError, Command, CommandPosition, InstrumentIndex, ItchSessions, Ledger, RULES_VERSION,
-};
+use lotus_ledger::{ApplyError, Command, CommandPosition, InstrumentIndex, Ledger, RULES_VERSION};
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
 use lotus_types::{NodeId, Symbol};
 use std::rc::Rc;
@@ -41,8 +39,8 @@ enum Phase {
     /// The rebuild found a gap in the history, and is repeated at this time.
     AwaitingHistory(Time),
     AwaitingSkip(SkipWait),
-    /// These books have yet to reach their owners, which starts at this time.
-    Installing(Box<Rebuilt>, std::vec::IntoIter<BookHead>, Time),
+    /// These books have yet to reach their owners.
+    Installing(Box<Rebuilt>, std::vec::IntoIter<BookHead>),
     Running(Box<PartitionState>),
 }
 
@@ -260,7 +258,7 @@ impl Applier {
                     sequencer.append_command(&Command::SetRules(RULES_VERSION));
                 }
             });
-            self.streams.generation = ledger.generations.get_current_number();
+            self.streams.generations = ledger.generations.create_list();
             self.serving_term = term;
             // No order is sequenced before the rules and a phase that is overdue.
             self.market = MarketController::new(
@@ -293,7 +291,7 @@ impl Applier {
     fn discard_state(&mut self) {
         let discarded: Box<dyn Send> = match std::mem::replace(&mut self.phase, Phase::Stopped) {
             Phase::Running(state) => Box::new((state.ledger, state.pool, state.reports)),
-            Phase::Installing(rebuilt, books, _) => Box::new((rebuilt, books)),
+            Phase::Installing(rebuilt, books) => Box::new((rebuilt, books)),
             _ => return,
         };
         let Partition { system, id, applier, .. } = &*self.partition;
@@ -355,13 +353,7 @@ impl Applier {
             Ok(mut rebuilt) => {
                 partition.last_failure.set(None);
                 let books = std::mem::take(&mut rebuilt.replay.books.heads);
-                // Only a rebuild starts a generation, so no replica publishes one before this delay.
-                let delay = ItchSessions::compute_publication_delay(
-                    rebuilt.replay.ledger.generations.get_current_number(),
-                    partition.get_wall_time().0 / 1000,
-                );
-                let start_time = partition.system.get_time() + delay;
-                self.phase = Phase::Installing(Box::new(rebuilt), books.into_iter(), start_time);
+                self.phase = Phase::Installing(Box::new(rebuilt), books.into_iter());
             }
             Err(HistoryError::Apply(ApplyError::BookFailed(position))) => {
                 if partition.last_failure.replace(Some(position)) == Some(position) {
@@ -386,18 +378,17 @@ impl Applier {
     #[cold]
     fn install_books(&mut self, context: &mut Context<Self>) {
         let phase = std::mem::replace(&mut self.phase, Phase::Stopped);
-        let Phase::Installing(rebuilt, mut books, start_time) = phase else {
+        let Phase::Installing(rebuilt, mut books) = phase else {
             return self.phase = phase;
         };
-        let is_due = self.partition.system.get_time() >= start_time;
-        while is_due && !self.partition.system.should_yield() {
+        while !self.partition.system.should_yield() {
             let Some(book) = books.next() else {
                 return self.phase = Phase::Running(Box::new(PartitionState::new(*rebuilt)));
             };
             self.partition.install_book(book);
         }
-        self.phase = Phase::Installing(rebuilt, books, start_time);
-        context.set_timer(context.get_time().max(start_time));
+        self.phase = Phase::Installing(rebuilt, books);
+        context.set_timer(context.get_time());
     }
 
     fn apply_committed(&mut self, context: &mut Context<Self>) -> Outcome {

@@ -2,7 +2,6 @@
 
 use super::{History, HistoryError};
 use crate::journal_copy::{INCOMPLETE_PREFIX, UNREPLAYABLE_PREFIX};
-use lotus_journal::format::encode_value;
 use lotus_journal::{Archive, ArchiveCopy, CopyCheck, CopyState};
 use lotus_types::PartitionId;
 use std::ops::RangeInclusive;
@@ -116,8 +115,7 @@ impl DayCopy<'_> {
         let Some(amendments) = self.history.amendments.select_indexes(&self.indexes) else {
             return Ok(());
         };
-        let mut bytes = Vec::new();
-        encode_value(&amendments, &mut bytes);
+        let bytes = amendments.encode();
         self.history.log.archive.write_copy_amendments(path, &bytes)
     }
 

@@ -38,6 +38,8 @@ pub struct TradeSide {
     pub session: SessionId,
     /// The `Executed` or `TradeBroken` report that the session received.
     pub execution: LabeledReport,
+    /// The generation of the trade.
+    pub generation_id: lotus_types::GenerationId,
 }
 
 /// The answer to a [`TradeQuery`]. Every replica gives the same sequence of trades.
@@ -182,7 +184,7 @@ fn collect_trades(
         for (day_number, session, execution) in collector.executions.drain(..) {
             let firm = sessions.get_firm(session);
             if day_number == query.day_number && query.firm.is_none_or(|only| only == firm) {
-                sides.push(TradeSide { firm, session, execution });
+                sides.push((firm, session, execution));
             }
         }
         collector.day_number <= query.day_number
@@ -193,5 +195,13 @@ fn collect_trades(
         (replay.ledger.applied_index, collector.day_number > query.day_number);
     let next_index = (!has_day_ended && index < log.get_last_index())
         .then(|| replay.ledger.sessions.get_report_count());
+    let generations = replay.ledger.generations.create_list();
+    let sides = Vec::from_iter(sides.into_iter().map(|(firm, session, execution)| {
+        let generation_id = generations.find_id(match execution.report.kind {
+            ReportKind::TradeBroken(broken) => broken.execution_number,
+            _ => execution.report.number,
+        });
+        TradeSide { firm, session, execution, generation_id }
+    }));
     Ok(TradePage { sides, next_index, has_day_ended })
 }

@@ -218,7 +218,11 @@ fn get_generation_start(entry: &Entry) -> Option<(GenerationStart, Option<Discar
     let (_, mut commands) = decode_sequence::<EntryHeader, Command>(&entry.data).ok()?;
     let (mut first_command, mut discarded_requests) = (None, None);
     commands.visit_next(|command| first_command = Some(command)).ok()?;
-    let Command::StartGeneration(start) = first_command? else { return None };
+    let start = match first_command? {
+        Command::StartGeneration(start) => start,
+        Command::StartGenerationWithId(start, id) => GenerationStart { id, ..start },
+        _ => return None,
+    };
     let visit = |command| {
         if let Command::DiscardRequests(indexes) = command {
             discarded_requests =

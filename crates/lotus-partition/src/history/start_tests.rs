@@ -131,7 +131,12 @@ fn replaces_a_snapshot_of_a_discarded_history_that_the_log_has_passed() {
         let create_entry = |index| lotus_journal::Entry { index, term, ..Default::default() };
         log.archive.append(&[create_entry(3)]).unwrap();
         log.archive.write_snapshot(3, &log.apply_entries(&mut ()).encode_snapshot()).unwrap();
-        let start = GenerationStart { fork_count: 1, wall_time_us: 1000, first_index: None };
+        let start = GenerationStart {
+            fork_count: 1,
+            wall_time_us: 1000,
+            first_index: None,
+            id: Default::default(),
+        };
         log.append_commands([Command::StartGeneration(start)]);
         log.append_actions(2, [create_order(1, Side::Buy, 1)]);
         log.archive.append(&[create_entry(6)]).unwrap();

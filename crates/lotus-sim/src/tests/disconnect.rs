@@ -248,7 +248,12 @@ fn encode_refused_login(kind: u64, now: u64) -> (Service, Vec<u8>) {
     }
     let (login_epoch, last_report_number) =
         if kind == 1 { (1, 0) } else { (output.wall_time.0 / 1000, 99) };
-    let position = PartitionPosition { partition: PARTITION, last_report_number, is_urgent: true };
+    let position = PartitionPosition {
+        partition: PARTITION,
+        last_report_number,
+        is_urgent: true,
+        generation_id: Default::default(),
+    };
     let login = ClientMessage::Login {
         protocol_version: lotus_protocol::PROTOCOL_VERSION,
         session: SESSION,

@@ -84,7 +84,12 @@ fn receive_input(simulation: &mut Simulation, readers: &mut [Reader], duration: 
 }
 
 fn create_subscription(from_number: u64) -> ClientMessage {
-    ClientMessage::Subscribe { partition: PARTITION, from_number, count: 0 }
+    ClientMessage::Subscribe {
+        partition: PARTITION,
+        from_number,
+        count: 0,
+        generation_id: Default::default(),
+    }
 }
 
 fn send_orders(simulation: &mut Simulation) -> Verdict {

@@ -632,40 +632,6 @@ fn force_from_partial_range(cut_delay: u64, is_survivor_restarted: bool) -> bool
 }
 
 #[test]
-fn publishes_no_generation_while_a_restore_could_repeat_its_itch_session_name() {
-    for seed in 0..4 {
-        let violations = run_script(
-            seed,
-            |_| {},
-            |simulation, roles| {
-                simulation.run_for(2 * SECOND)?;
-                let kill = create_kill(&[roles.third]);
-                simulation.start_fault(&kill);
-                start_recovery(simulation, [roles.leader, roles.successor], &kill)?;
-
-                let mut feed_number = 0;
-                simulation.wait_until(5 * SECOND, |simulation| {
-                    let get_number = |&node: &usize| {
-                        Some(simulation.nodes[node].get_status()?.partitions.first()?.feed_number)
-                    };
-                    feed_number = REPLICAS.iter().filter_map(get_number).max().unwrap_or(0);
-                    let has_generation = feed_number >= crate::clock::WALL_TIME_ORIGIN / 1000;
-                    has_generation
-                        .then_some(())
-                        .ok_or("no replica has started a generation".to_owned())
-                })?;
-
-                let interval_count =
-                    (crate::clock::WALL_TIME_ORIGIN + simulation.now) / (SECOND / 2);
-                assert_eq!(interval_count, feed_number / 500_000 + 2, "seed {seed}");
-                Ok(())
-            },
-        );
-        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
-    }
-}
-
-#[test]
 fn keeps_a_recovered_market_closed_against_the_schedule_until_an_operator_sets_a_phase() {
     let set_calendar = |plan: &mut Plan| {
         let list_transitions = |second| (second * SECOND..).step_by(100_000_000).zip(OVERNIGHT);

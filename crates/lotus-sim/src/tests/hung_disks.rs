@@ -46,6 +46,7 @@ fn completes_a_replay_during_which_the_disk_of_the_leader_hangs() {
             partition: PARTITION,
             last_report_number: 1,
             is_urgent: true,
+            generation_id: Default::default(),
         }];
         let mut connection = Connection::log_in_with_positions(simulation, GATEWAY, 1, positions);
         let is_end = |message: &_| matches!(message, ServerMessage::ReplayComplete { .. });
@@ -77,7 +78,12 @@ fn replay_reports(
     let last_report_number =
         simulation.members[0].reports.last().unwrap().number.saturating_sub(report_count);
     let term = get_status(simulation, leader).term;
-    let position = PartitionPosition { partition: PARTITION, last_report_number, is_urgent: true };
+    let position = PartitionPosition {
+        partition: PARTITION,
+        last_report_number,
+        is_urgent: true,
+        generation_id: Default::default(),
+    };
     let mut connection = Connection::log_in_with_positions(simulation, GATEWAY, 1, vec![position]);
 
     let mut messages = Vec::new();

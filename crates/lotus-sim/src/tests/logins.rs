@@ -47,7 +47,13 @@ impl Connection {
             secret: SECRET,
         }
         .encode(&mut bytes);
-        ClientMessage::Subscribe { partition, from_number: 0, count: 0 }.encode(&mut bytes);
+        ClientMessage::Subscribe {
+            partition,
+            from_number: 0,
+            count: 0,
+            generation_id: Default::default(),
+        }
+        .encode(&mut bytes);
         assert_eq!(simulation.network.send(endpoint, &bytes, simulation.now), bytes.len());
         Self { endpoint, input: Vec::new() }
     }
@@ -630,6 +636,7 @@ fn keeps_the_live_connection_when_a_login_claims_an_unknown_report() {
                 partition: PartitionId(partition),
                 last_report_number: 1,
                 is_urgent: true,
+                generation_id: Default::default(),
             });
             let mut refused =
                 Connection::log_in_with_positions(simulation, gateway, id, positions.into());
@@ -664,7 +671,12 @@ fn accepts_a_login_within_three_heartbeat_intervals_although_the_leader_of_a_cla
         let pause = Fault::Pause { nodes: vec![find_leader(simulation, TARGET)] };
         simulation.start_fault(&pause);
         let (partition, last_report_number) = (PartitionId(TARGET), 1);
-        let position = PartitionPosition { partition, last_report_number, is_urgent: false };
+        let position = PartitionPosition {
+            partition,
+            last_report_number,
+            is_urgent: false,
+            generation_id: Default::default(),
+        };
 
         let mut connection =
             Connection::log_in_with_positions(simulation, GATEWAYS[1], 2, vec![position]);
@@ -694,6 +706,7 @@ fn refuse_claim_slowly(gateway: HostIndex) {
             partition: PartitionId(TARGET),
             last_report_number: 1,
             is_urgent: true,
+            generation_id: Default::default(),
         };
         let mut refused = Connection::log_in_with_positions(simulation, gateway, 2, vec![position]);
 

@@ -140,8 +140,12 @@ fn logs_out_a_superseded_connection_whose_notice_was_lost_in_a_failover() {
 
             // Another program logs in as the same session at the other gateway.
             let mut login = Vec::new();
-            let position =
-                PartitionPosition { partition: PARTITION, last_report_number: 0, is_urgent: true };
+            let position = PartitionPosition {
+                partition: PARTITION,
+                last_report_number: 0,
+                is_urgent: true,
+                generation_id: Default::default(),
+            };
             ClientMessage::Login {
                 protocol_version: PROTOCOL_VERSION,
                 session: simulation.members[member_index].get_session(),

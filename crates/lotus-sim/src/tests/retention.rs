@@ -241,8 +241,12 @@ fn run_after_first_day(is_expired: bool, script: impl Fn(&mut Simulation, Roles)
 fn request_replay(simulation: &mut Simulation) -> Connection {
     simulation.access_member(0, |member, context| member.disconnect(context));
     simulation.access_member(0, |member, context| member.pause_until(u64::MAX, context));
-    let position =
-        PartitionPosition { partition: PARTITION, last_report_number: 1, is_urgent: true };
+    let position = PartitionPosition {
+        partition: PARTITION,
+        last_report_number: 1,
+        is_urgent: true,
+        generation_id: Default::default(),
+    };
     Connection::log_in_with_positions(simulation, GATEWAY, 1, vec![position])
 }
 

@@ -3,8 +3,8 @@
 use crate::common::run_lotus;
 use crate::quickfix::QuickFix;
 use crate::venue::*;
-use lotus_client::{Client, SessionPosition};
-use lotus_types::{PartitionId, ReportKind, Side};
+use lotus_client::{Client, SessionPosition, Start, SubscriberEvent};
+use lotus_types::{GenerationId, PartitionId, ReportKind, Side};
 use serde_json::Value;
 use std::path::Path;
 
@@ -57,6 +57,31 @@ fn receive_fill(client: &mut Client, expected_quantity: u64) -> (u64, u64) {
     (report.number, sequence.0)
 }
 
+/// With clocks that went back, a lost generation can have had the numbers of `position`.
+fn check_generation_ids(venue: &Venue, position: &SessionPosition) {
+    let (partition, mut lost_position) = (get_partition(), position.clone());
+    let index = usize::from(partition.0);
+    let id = std::mem::replace(&mut lost_position.generation_ids[index], GenerationId(1));
+    let error = connect_at(venue, 1, Some(lost_position)).map(drop).unwrap_err();
+    assert!(error.contains("generation_id"), "{error}");
+
+    let mut subscriber = venue.connect_subscriber();
+    let number = subscriber.fetch_snapshot(SYMBOL, TIMEOUT).unwrap().next_number - 2;
+    subscriber.subscribe(partition, Start::After(number, id)).unwrap();
+    while !matches!(subscriber.receive(TIMEOUT).unwrap().unwrap(), SubscriberEvent::Message { .. })
+    {
+    }
+    assert_eq!(subscriber.get_state().find_generation_id(partition, number + 1), id);
+    subscriber.subscribe(partition, Start::After(number, GenerationId(1))).unwrap();
+    let mut results = std::iter::from_fn(|| subscriber.receive(TIMEOUT).transpose());
+    let error = results.find_map(Result::err).unwrap().to_string();
+    assert!(error.contains("the venue has lost"), "{error}");
+
+    let path = venue.directory.path().join("trades.csv");
+    venue.run_operator_command(&format!("admin trade-file {}", path.display()), 0);
+    assert!(std::fs::read_to_string(path).unwrap().contains(&format!(",AAPL@{id}#")));
+}
+
 #[test]
 fn refuses_every_position_of_a_lost_history_and_repeats_no_number() {
     let (mut venue, backup) = (Venue::start(), tempfile::tempdir().unwrap());
@@ -86,6 +111,7 @@ fn refuses_every_position_of_a_lost_history_and_repeats_no_number() {
 
         let error = connect_at(&venue, 1, Some(lost_position)).map(drop).unwrap_err();
         assert!(error.contains("reports after 1 are lost"), "{error}");
+        check_generation_ids(&venue, &position);
         for (command, expected) in [
             (format!("feed --from {}", lost_feed_number + 1), "the venue has lost"),
             (format!("drop-copy --session 1 --from {}", lost_fill.0 + 1), "the venue has lost"),
@@ -142,6 +168,7 @@ fn tells_a_fix_member_of_a_restore_and_declares_no_acknowledged_order_void() {
 
     let fill = fill.unwrap();
     assert_eq!(fill[&14], "2");
+    assert_eq!([&lost_fill, &fill].map(|report| report[&17].split('-').count()), [3, 4]);
     let new_order = fix.exchange_messages(&format!("{order}|11=new"), "150=0");
     assert_ne!(new_order[&37], lost_order[&37]);
     for tag in [17, 527] {

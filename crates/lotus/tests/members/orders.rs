@@ -196,7 +196,7 @@ fn explains_malformed_and_oversized_messages_and_affects_no_other_session() {
     let node = &venue.cluster.get_config().nodes[0];
     let (order_port, feed_port) = (node.order_address, node.feed_address);
     for (address, prefix, bytes, expected) in [
-        (order_port, vec![], &b"GET / HTTP/1.1\r\n\r\n"[..], "frame_length 17735"),
+        (order_port, vec![], &b"GET / HTTP/1.1\r\n\r\n"[..], "schema_id 21576"),
         (order_port, vec![], &order, "expected Login"),
         (order_port, encode_login(3, 1), &[0xff, 0xff], "frame_length 65535"),
         (order_port, encode_login(3, 2), &undefined_side, "side has the undefined value 9"),

@@ -26,6 +26,7 @@ fn write_copy(directory: &Path, owner: u8, indexes: RangeInclusive<u64>, fork_in
             fork_count: 1,
             wall_time_us: 1000 * index,
             first_index: None,
+            id: Default::default(),
         }),
         _ if index.is_multiple_of(10) => {
             Command::Market(MarketCommand::CutJournal(index as u32 / 10 - 1))

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use lotus_admin::{Directory, visit_trades, wait_for_any_market_status};
 use lotus_config::{WriteMode, escape_cell, publish_file};
 use lotus_partition::{TradeQuery, TradeSide};
-use lotus_types::{FirmId, PartitionId, ReportKind};
+use lotus_types::{FirmId, GenerationId, PartitionId, ReportKind, Sequence, Symbol};
 use serde::Serialize;
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -58,7 +58,11 @@ pub fn run(Arguments { path, firm, day_number, target }: Arguments) -> Result<()
         has_day_ended &= visit_trades(&config, partition, query, target.timeout, |side| {
             let report = side.execution.report;
             if let ReportKind::TradeBroken(execution) = report.kind {
-                broken_ids.insert(format!("{}#{}", report.symbol, execution.trade_sequence));
+                broken_ids.insert(format_trade_id(
+                    report.symbol,
+                    side.generation_id,
+                    execution.trade_sequence,
+                ));
                 row_count -= 1;
                 return Ok(());
             }
@@ -99,13 +103,20 @@ fn remove_trades(
     Ok(table.into_inner().map_err(|error| error.into_error())?)
 }
 
+fn format_trade_id(symbol: Symbol, generation_id: GenerationId, sequence: Sequence) -> String {
+    match generation_id {
+        GenerationId::NONE => format!("{symbol}#{sequence}"),
+        _ => format!("{symbol}@{generation_id}#{sequence}"),
+    }
+}
+
 /// A spreadsheet rounds numbers to 15 digits, so ids have a `#` that makes them text.
 fn format_row(
     day_number: u32,
     side: &TradeSide,
     directory: &Directory,
 ) -> Result<impl Serialize + use<>> {
-    let TradeSide { firm, session, ref execution } = *side;
+    let TradeSide { firm, session, ref execution, generation_id } = *side;
     let (report, symbol) = (execution.report, execution.report.symbol);
     let ReportKind::Executed { sequence, order_id, side, price, quantity, liquidity, .. } =
         report.kind
@@ -116,7 +127,7 @@ fn format_row(
     let label = execution.labels.as_ref().and_then(|labels| labels.order);
     Ok((
         (day_number, humantime::format_rfc3339_nanos(time).to_string()),
-        (format!("{symbol}#{sequence}"), symbol.to_string()),
+        (format_trade_id(symbol, generation_id, sequence), symbol.to_string()),
         (format_side(side), quantity, price.format_decimal()),
         format!("{liquidity:?}").to_lowercase(),
         (firm, directory.find_firm(firm).ok().map(|record| escape_cell(&record.name)), session),

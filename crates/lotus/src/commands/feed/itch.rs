@@ -40,8 +40,8 @@ pub struct ItchArguments {
     /// Start each channel with a GLIMPSE snapshot
     #[arg(long, requires = "is_itch", conflicts_with_all = ["from_number", "today"])]
     snapshot: bool,
-    /// The ITCH session that --from counts in, 1 being the first [default: the current one]
-    #[arg(long, requires_all = ["is_itch", "from_number"], value_parser = clap::value_parser!(u32).range(1..100_000))]
+    /// The ITCH session that --from counts in: its day, or the end of its name [default: the current one]
+    #[arg(long, requires_all = ["is_itch", "from_number"], value_parser = parse_day)]
     day: Option<u32>,
     /// Write a new standard ITCH file instead of text, and exit when its day has ended
     #[arg(long, value_name = "FILE", requires = "is_itch", conflicts_with = "json")]
@@ -55,6 +55,11 @@ pub struct ItchArguments {
     /// Print the session's SoupBinTCP addresses, username and password, and exit
     #[arg(long)]
     print_login: bool,
+}
+
+fn parse_day(text: &str) -> Result<u32, &'static str> {
+    lotus_itch::parse_day(text.as_bytes())
+        .ok_or("expected a day number, or the last five characters of a session name")
 }
 
 impl ItchArguments {

@@ -24,7 +24,12 @@ fn open_streams(venue: &Venue) -> [TcpStream; 3] {
     let node = &venue.cluster.get_config().nodes[0];
     let lotus_client::Credentials { session, secret } = venue.get_credentials(1);
     let partition = SYMBOL.get_partition(PARTITION_COUNT);
-    let subscribe = || ClientMessage::Subscribe { partition, from_number: 1, count: 0 };
+    let subscribe = || ClientMessage::Subscribe {
+        partition,
+        from_number: 1,
+        count: 0,
+        generation_id: Default::default(),
+    };
     let login = ClientMessage::Login {
         protocol_version,
         session,
