@@ -126,6 +126,7 @@ mod tests {
                 "day_number": 1, "is_ending_day": false, "has_day_opened": false,
                 "listed_instrument_count": 0, "pending_instrument_count": 0,
                 "unhalted_instrument_count": 0, "cut_count": 0, "interruptions": [],
+                "is_venue_halted": false,
             });
             let markets = vec![serde_json::from_value(market).unwrap()];
             (node, NodeSample { markets, ..create_sample(1, 0, 0) })
