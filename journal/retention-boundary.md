@@ -35,4 +35,5 @@ discarded days removed them without a copy. That needs a replacement without an 
 
 ## Check
 
-60,000 group seeds pass, of which three eighths remove entries without a boundary.
+60,000 group seeds pass, of which three eighths remove entries without a boundary. 30% of the cluster seeds retain 0 or 1 days. Their first 5,200 runs showed two gaps of the simulator:
+its subscriber took a correct `Expired` for a violation, and the faults of the data disk also hit the archive directory, which stands for other storage.

@@ -74,6 +74,25 @@ impl Simulation {
         Ok(records)
     }
 
+    /// Checks that each feed message that a subscriber was refused as expired is in a removed day.
+    pub fn check_expired_numbers(&self, partition: PartitionId) -> Result<(), Box<dyn Error>> {
+        let numbers = self.subscribers.iter().flat_map(|subscriber| &subscriber.expired_numbers);
+        let Some(&(_, number)) = numbers.filter(|(id, _)| *id == partition).max() else {
+            return Ok(());
+        };
+        let records =
+            self.read_removed_days(partition, 0..self.open_journals()?.get_start_index(partition))?;
+        let is_removed = records.iter().any(
+            |record| matches!(record, JournalRecord::Feed(message) if message.number >= number),
+        );
+        is_removed.then_some(()).ok_or(
+            format!(
+                "message {number} of channel {partition} is retained, but was declared expired"
+            )
+            .into(),
+        )
+    }
+
     pub fn open_journals(&self) -> lotus_journal::Result<ClusterJournals> {
         let nodes = (0..self.nodes.len()).filter(|&node| !self.nodes[node].is_absent);
         let stores = nodes.map(|node| Ok((node as u16, self.read_store(node)?)));

@@ -77,6 +77,10 @@ fn simulate_overlapping_faults(seed: u64) -> SeedResult {
             plan.enable_heavy_member(random.choose(&HeavyCommand::ALL), &mut random);
         }
         plan.reuses_order_ids = random.draw_chance(40) && plan.fix_garble_percent.is_none();
+        if plan.has_market_features && random.draw_chance(60) {
+            (plan.has_archive_directory, plan.retention.retained_day_count) =
+                (true, Some(random.choose(&[0, 0, 1])));
+        }
     };
     run_simulation(seed, adjust_plan, run_schedule)
 }

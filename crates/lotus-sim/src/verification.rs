@@ -241,6 +241,8 @@ impl Simulation {
                     "partition {partition} started a generation without an operator"
                 ));
             }
+            violations
+                .extend(self.check_expired_numbers(partition).err().map(|error| error.to_string()));
             let recording = self.recording.get_partition(partition);
             let mut checker = PartitionChecker::new(partition, recording, options);
             journal.iter().for_each(|record| checker.check_record(record));

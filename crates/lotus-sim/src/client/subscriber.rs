@@ -12,6 +12,9 @@ use lotus_types::{PartitionId, Symbol};
 pub(crate) struct Subscriber {
     driver: Driver<SubscriberState>,
     pub drop_copy: Option<DropCopyClient>,
+    options: SubscriberOptions,
+    /// Each message of which the venue has said that it has expired.
+    pub expired_numbers: Vec<(PartitionId, u64)>,
     random: Random,
     symbols: Vec<Symbol>,
     /// The recorded stream of each partition and how it started.
@@ -26,9 +29,18 @@ impl Subscriber {
         symbols: Vec<Symbol>,
         random: Random,
     ) -> Self {
-        let driver = Driver::new(host, SubscriberState::new(options, 0));
+        let driver = Driver::new(host, SubscriberState::new(options.clone(), 0));
         let last_stream_id = SubscriberId(host as u32 * 1_000_000);
-        Self { driver, random, symbols, streams: Vec::new(), drop_copy: None, last_stream_id }
+        Self {
+            driver,
+            options,
+            expired_numbers: Vec::new(),
+            random,
+            symbols,
+            streams: Vec::new(),
+            drop_copy: None,
+            last_stream_id,
+        }
     }
 
     pub fn get_next_number(&self, partition: PartitionId) -> Option<u64> {
@@ -114,6 +126,12 @@ impl Subscriber {
             }
             // The checker compares the jump in the numbers with the journal.
             SubscriberEvent::GenerationStarted { .. } => {}
+            SubscriberEvent::Stopped(lotus_client::DisconnectReason::Expired(partition)) => {
+                let number = self.get_next_number(partition).expect("the stream has a position");
+                self.expired_numbers.push((partition, number));
+                self.driver.flush(context.network, context.now);
+                self.driver.machine = SubscriberState::new(self.options.clone(), context.now);
+            }
             SubscriberEvent::Disconnected { ref reason, .. }
                 if !super::is_protocol_violation(reason) => {}
             _ => context.violations.push(format!("subscriber: {event:?}")),

@@ -90,7 +90,7 @@ impl Disk {
             Damage::Rollback => self.replace_files(self.backup.0.copy_disk(), self.backup.1),
             Damage::Corrupt => {
                 let mut files = self.files.list_files();
-                files.retain(|(_, length)| *length > 0);
+                files.retain(|(path, length)| *length > 0 && !path.starts_with(ARCHIVE_DIRECTORY));
                 if files.is_empty() {
                     return;
                 }

@@ -403,6 +403,8 @@ impl SimulatedNode {
     /// Makes the disk fail after `operation_count` operations or, with `None`, not fail.
     pub fn set_disk_failure(&mut self, operation_count: Option<u64>) {
         self.is_disk_failing = operation_count.is_some();
+        // A failure of the archive directory does not stop a node.
+        self.disk.files.set_failing_directory(crate::plan::DATA_DIRECTORY.as_ref());
         self.disk.files.fail_after(operation_count.unwrap_or(u64::MAX));
     }
 

@@ -9,6 +9,8 @@ use crate::{File, OpenMode};
 
 pub(super) struct MemoryFile {
     pub file_system: MemoryFileSystem,
+    /// The name under which it was opened.
+    pub path: std::path::PathBuf,
     pub inode: u64,
     pub incarnation: u64,
     pub mode: OpenMode,
@@ -36,7 +38,7 @@ impl MemoryFile {
             return Err(ErrorKind::PermissionDenied.into());
         }
         let mut disk = self.lock_disk()?;
-        disk.count_operation()?;
+        disk.count_operation(&self.path)?;
         disk.reserve_length(self.inode, length)?;
         change(disk.get_inode(self.inode));
         Ok(())

@@ -70,14 +70,18 @@ struct Disk {
     power_loss_count: u64,
     capacity: Option<u64>,
     operations_until_failure: Option<u64>,
+    failing_directory: PathBuf,
     has_failed: bool,
     write_back_error: Option<ErrorKind>,
     read_bytes: u64,
 }
 
 impl Disk {
-    /// Counts one operation that changes the disk.
-    fn count_operation(&mut self) -> io::Result<()> {
+    /// Counts one operation that changes `path`.
+    fn count_operation(&mut self, path: &Path) -> io::Result<()> {
+        if !path.starts_with(&self.failing_directory) {
+            return Ok(());
+        }
         match &mut self.operations_until_failure {
             Some(0) => {
                 self.has_failed = true;
@@ -115,7 +119,7 @@ impl Disk {
         if let Some(parent) = to.and_then(Path::parent) {
             self.require_directory(parent)?;
         }
-        self.count_operation()?;
+        self.count_operation(from.or(to).expect("a change has a name"))?;
         let change = NameChange { node, removed: from.map(Into::into), added: to.map(Into::into) };
         change.apply(&mut self.names);
         self.unsynced_changes.push(change);
@@ -124,7 +128,7 @@ impl Disk {
 
     /// Unlike the other changes of names, this is durable at once.
     fn rename_directory(&mut self, from: &Path, to: &Path) -> io::Result<()> {
-        self.count_operation()?;
+        self.count_operation(to)?;
         let move_path = |path: &PathBuf| match path.strip_prefix(from) {
             Ok(rest) => to.components().chain(rest.components()).collect(),
             Err(_) => path.clone(),
@@ -144,7 +148,7 @@ impl Disk {
         if self.names.keys().any(|child| child.parent() == Some(path)) {
             return Err(ErrorKind::DirectoryNotEmpty.into());
         }
-        self.count_operation()?;
+        self.count_operation(path)?;
         for names in [&mut self.names, &mut self.durable_names] {
             names.retain(|name, _| !name.starts_with(path));
         }
@@ -238,6 +242,11 @@ impl MemoryFileSystem {
         self.lock_disk().operations_until_failure = Some(operation_count);
     }
 
+    /// Makes [`fail_after`](Self::fail_after) ignore the operations outside `directory`.
+    pub fn set_failing_directory(&self, directory: &Path) {
+        self.lock_disk().failing_directory = directory.into();
+    }
+
     /// Returns whether an operation has failed because of [`fail_after`](Self::fail_after).
     pub fn has_failed(&self) -> bool {
         self.lock_disk().has_failed
@@ -311,7 +320,7 @@ impl FileSystem for MemoryFileSystem {
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
         let disk = &mut *self.lock_disk();
         disk.require_directory(path)?;
-        disk.count_operation()?;
+        disk.count_operation(path)?;
         for change in disk.unsynced_changes.extract_if(.., |change| change.affects_directory(path))
         {
             change.apply(&mut disk.durable_names);
@@ -340,12 +349,18 @@ impl FileSystem for MemoryFileSystem {
         }
         let inode = disk.find_file(path)?;
         if mode == OpenMode::Create {
-            disk.count_operation()?;
+            disk.count_operation(path)?;
             disk.get_inode(inode).set_length(0);
         }
         disk.get_inode(inode).handle_count += 1;
         let incarnation = disk.incarnation;
-        Ok(Arc::new(MemoryFile { file_system: self.clone(), inode, incarnation, mode }))
+        Ok(Arc::new(MemoryFile {
+            file_system: self.clone(),
+            path: path.into(),
+            inode,
+            incarnation,
+            mode,
+        }))
     }
 
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
