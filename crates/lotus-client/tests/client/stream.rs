@@ -61,16 +61,16 @@ fn requests_only_what_both_lines_lost_and_changes_node_after_a_timeout() {
 }
 
 #[test]
-fn waits_for_a_silent_or_rejecting_node_before_it_reports_an_expiry() {
-    let expected_times = 4 * SECOND..10 * SECOND;
+fn reports_an_expiry_only_once_a_node_states_it() {
     for is_silent in [false, true] {
         let credentials = Credentials { session: SessionId(0), secret: Secret([1; 32]) };
         let options = SoupOptions::new(vec![get_address(1), get_address(2)], credentials).unwrap();
         let position = StreamPosition { session: get_session(Content::Itch, 1), sequence: 1 };
         let mut receiver = SoupReceiver::new(options, position);
         let (mut now, mut events) = (0, Vec::new());
+        let (mut failed_port, mut expiry_count) = (None, 0);
 
-        while events.is_empty() && now < expected_times.end {
+        while events.is_empty() && now < 30 * SECOND {
             now = receiver.get_next_deadline().unwrap();
             receiver.handle_timer(now, &mut events);
             let (mut connection, mut response) = (None, Vec::new());
@@ -79,19 +79,21 @@ fn waits_for_a_silent_or_rejecting_node_before_it_reports_an_expiry() {
                     connection = Some((id, address.port()));
                 }
             });
-            let Some((id, port)) = connection.filter(|&(_, port)| port == 1 || !is_silent) else {
+            let Some((id, port)) = connection else { continue };
+            let packet = if port != *failed_port.get_or_insert(port) {
+                expiry_count += 1;
+                ServerPacket::Debug(lotus_itch::EXPIRED_TEXT.as_bytes())
+            } else if is_silent {
                 continue;
-            };
-            let packet = match port {
-                1 => ServerPacket::Debug(lotus_itch::EXPIRED_TEXT.as_bytes()),
-                _ => ServerPacket::LoginRejected(RejectReason::SessionUnavailable),
+            } else {
+                ServerPacket::LoginRejected(RejectReason::SessionUnavailable)
             };
             packet.encode(&mut response);
             receiver.handle_input(now, id, &response, &mut events);
         }
 
         assert!(matches!(events[..], [StreamEvent::Expired(_)]), "{events:?}");
-        assert!(expected_times.contains(&now), "it stopped at {now} ns");
+        assert_eq!(expiry_count, 1, "it stopped at {now} ns");
     }
 }
 

@@ -161,26 +161,21 @@ fn leaves_replicas_that_are_stale_rejecting_or_unresponsive() {
 }
 
 #[test]
-fn stops_only_if_the_next_message_has_expired_at_every_replica_that_answers() {
-    let reason = SubscribeRejectReason::Expired;
-    let expired = ServerMessage::SubscribeRejected { partition: CHANNEL, reason };
-    for (is_third_replica_down, duration_ms, is_stop_expected) in
-        [(false, 100, true), (true, 3500, false), (true, 4500, true)]
-    {
+fn stops_only_if_a_replica_reports_an_expiry() {
+    let reject = |reason| ServerMessage::SubscribeRejected { partition: CHANNEL, reason };
+    for reason in [SubscribeRejectReason::Unavailable, SubscribeRejectReason::Expired] {
         let mut harness = Harness::start_subscription(Start::Number(1), None);
         harness.serve_node(1);
-        harness.deliver(1, expired.clone());
+        harness.deliver(1, reject(SubscribeRejectReason::Unavailable));
         assert_eq!(harness.serve_node(2), [create_subscribe(1, 0)]);
         harness.deliver_stream(2, 1..3);
-        harness.deliver(2, expired.clone());
+        harness.deliver(2, reject(reason));
+        let is_expired = reason == SubscribeRejectReason::Expired;
 
-        for _ in 0..duration_ms / 10 {
+        for _ in 0..if is_expired { 0 } else { 450 } {
             for node in REPLICAS {
                 if harness.serve_node(node).contains(&create_subscribe(3, 0)) {
-                    match node == 3 && is_third_replica_down {
-                        true => harness.close_from(get_address(3)),
-                        false => harness.deliver(node, expired.clone()),
-                    }
+                    harness.deliver(node, reject(reason));
                 }
             }
             harness.advance_time(10 * MILLISECOND);
@@ -188,14 +183,14 @@ fn stops_only_if_the_next_message_has_expired_at_every_replica_that_answers() {
 
         assert_eq!(harness.list_numbers(), [1, 2]);
         let stop = SubscriberEvent::Stopped(DisconnectReason::Expired(CHANNEL));
-        assert_eq!(harness.events.last() == Some(&stop), is_stop_expected, "{duration_ms} ms");
+        assert_eq!(harness.events.contains(&stop), is_expired, "{reason:?}");
     }
 }
 
 #[test]
 fn searches_the_replicas_again_for_a_repeated_subscription() {
     let subscription = Subscription { start: Start::Number(1), count: Some(2) };
-    let reason = SubscribeRejectReason::Expired;
+    let reason = SubscribeRejectReason::Unavailable;
     let mut harness = Harness::start_subscription(subscription.start, subscription.count);
     for _ in 0..2 {
         harness.serve_node(1);
