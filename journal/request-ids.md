@@ -8,8 +8,8 @@ only its own highest id. Four bugs had no fix under that rule: [a clock step](bu
 
 ## Decision
 
-A login gets a random first id, and the gateway compares an id only with the connection's previous one. The ledger compares none: the login token
-already voids the requests of earlier connections. FIX connections keep the ids that the gateway derives from their messages.
+A login gets a random first id, and the gateway compares an id only with the connection's previous one. The login token
+voids the requests of earlier connections. FIX connections keep the ids that the gateway derives from their messages.
 
 The leader's queue took the highest id of a *session* as its latest order, so a cancel could have waited behind an earlier login's order and
 overtaken its own. Its keys now have the login token.
@@ -35,7 +35,22 @@ The Rust library returns an id from `send`, also for a request that it holds dur
 a request. But a program that stores that value and then crashes looks for it in the next replay, finds the report under another id, and
 concludes that the order had no effect. A drop copy would not match either, and an event that announces the real id would break every exhaustive
 `match` on `SessionEvent`. So `Login.next_request_id` lets a running process continue the ids that it was issued. The library needs no
-translation, and its ids stay consecutive. The cost is that a client which states an id that it has already sent is believed. Values below 2^53
-are refused, which catches a constant 1 and a clock.
+translation, and its ids stay consecutive. Values below 2^53 are refused, which catches a constant 1 and a clock.
 
 The Python library returns only outcomes, so it assigns an id when it sends, and asks for new ids at every login. So does the fault check.
+
+## A stated id that was used
+
+At first a login's `next_request_id` was believed, and [a request could execute twice](bugs/stated_request_id_executes_twice.md). A resent
+request goes to the partition of its original, so each ledger can decide alone.
+
+| The ledger keeps | Result |
+|---|---|
+| The session's highest id | Half of all random first ids are below it |
+| The highest id since the last issued one | Misses a client that returns after another has used the session |
+| The last few ranges, and refuses a stated id in none of them | Bounded, but a partition that missed the first attach refuses a correct client. The attach needs the id, and the libraries a way to change ids |
+| Ids that start with the time | A clock again, and too few random bits |
+| **The highest id in each block of 2^28, while its reports are retained** | Exact, with no change of the protocol. It takes about 60 bytes for each login that trades in the partition |
+
+A first id falls into a given old block with a chance of 2^−34, and some requests are then `Invalid`. Smaller blocks would let a client that skips
+ids create one for each request. The order path compares with the session's record only. The first request of a connection, and one that a cancel has overtaken, take a lookup.

@@ -214,6 +214,7 @@ impl Ledger {
             }
             sink.handle_protection(timestamp, ProtectionEvent::Attached { session, firm, policy });
             self.record_attach(session, firm);
+            self.close_request_ids(session);
             self.sessions.replace_connection(gateway, attach);
         }
         self.sessions.describe_connection(session)

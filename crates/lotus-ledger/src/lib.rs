@@ -37,6 +37,7 @@ mod snapshot;
 mod tests;
 mod trading_day;
 mod uncross;
+mod used_request_ids;
 mod versioned;
 
 pub use attach::{Attach, AttachBatch, AttachError, AttachReply, Attached, ReportClaim};
@@ -70,7 +71,7 @@ use lotus_types::{
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use sessions::SessionTable;
+use sessions::{Sender, SessionTable};
 use versioned::AddedIn;
 
 /// One for the change of the book, and one for the reports and the feed message.
@@ -133,6 +134,8 @@ pub struct Ledger {
     operator_priced_instruments: std::collections::BTreeSet<InstrumentIndex>,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     restriction_state: Box<restrictions::RestrictionState>,
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    used_request_ids: used_request_ids::UsedRequestIds,
     #[serde(skip)]
     continuation: Option<Box<Continuation>>,
     #[serde(skip)]
@@ -345,9 +348,14 @@ impl Ledger {
                 return Ok(());
             }
         }
-        let Some((firm, open_order_count)) = self.sessions.admit_request(command) else {
+        let Some(Sender { firm, open_order_count, is_id_new }) =
+            self.sessions.admit_request(command)
+        else {
             return Ok(());
         };
+        if !is_id_new && !self.claim_request_id(command, step.sink) {
+            return Ok(());
+        }
         let resolved_command = &mut None;
         if let (Some(order_id), Action::Cancel { side, .. }) = (target_id, command.action)
             && order_id != command.action.get_order_id()
@@ -388,7 +396,7 @@ impl Ledger {
             // The leader had not applied the listing yet.
             return self.refuse_request(command, step.sink);
         }
-        let Some((firm, _)) = self.sessions.admit_request(command) else { return };
+        let Some(Sender { firm, .. }) = self.sessions.admit_request(command) else { return };
         let reason = RejectReason::UnknownSymbol;
         step.sink.handle_request(&AppliedRequest {
             timestamp: step.timestamp,

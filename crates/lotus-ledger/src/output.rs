@@ -27,6 +27,8 @@ pub trait OutputSink {
     fn handle_throttle(&mut self, _gateway: GatewayId, _: &RequestCommand, _debt: Duration) {}
     /// A cancel has had no effect, because its order cannot be determined. Its session has a record.
     fn handle_overload(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
+    /// A member request had no effect, because an earlier connection has used its id.
+    fn handle_used_request_id(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
     /// The venue applied a control to a book.
     fn handle_control(&mut self, _timestamp: Timestamp, _symbol: Symbol, _control: BookControl) {}
     /// The market phase changed.

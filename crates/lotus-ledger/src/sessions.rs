@@ -111,6 +111,14 @@ impl SessionKey for SessionRecord {
     }
 }
 
+/// The session of an admitted request.
+pub(crate) struct Sender {
+    pub firm: FirmId,
+    pub open_order_count: u32,
+    /// If false, [`Ledger::claim_request_id`](crate::Ledger::claim_request_id) must decide.
+    pub is_id_new: bool,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct SessionTable {
     pub(crate) records: SessionMap<SessionRecord>,
@@ -291,15 +299,14 @@ impl SessionTable {
     }
 
     #[cold]
-    fn admit_first_request(&mut self, command: &RequestCommand) -> Option<(FirmId, u32)> {
+    fn admit_first_request(&mut self, command: &RequestCommand) -> Option<Sender> {
         self.activate_session(command.session, command.login_token)?;
         self.admit_request(command)
     }
 
-    /// Returns the sender's firm and its number of live orders, if the command's connection and
-    /// gateway epoch are both current.
+    /// Returns the sender, if the command's connection and gateway epoch are both current.
     #[inline(always)]
-    pub fn admit_request(&mut self, command: &RequestCommand) -> Option<(FirmId, u32)> {
+    pub(crate) fn admit_request(&mut self, command: &RequestCommand) -> Option<Sender> {
         let Some(record) = self.records.get_mut(command.session) else {
             return self.admit_first_request(command);
         };
@@ -312,14 +319,17 @@ impl SessionTable {
         if !is_current {
             return None;
         }
-        if self.labels.rules_version < 4 {
+        let mut is_id_new = true;
+        if self.labels.rules_version >= 4 {
+            is_id_new = record.try_advance_request_id(command.request_id);
+        } else {
             let position = self.initial_positions.get(command.session);
             record.admit_request_id(command.request_id, position, self.labels.rules_version)?;
         }
         if let Some(label) = &command.label {
             self.labels.start_request(command, label);
         }
-        Some((record.firm, record.open_order_count))
+        Some(Sender { firm: record.firm, open_order_count: record.open_order_count, is_id_new })
     }
 
     /// Numbers a report for a session that has a record, and passes it to `sink`.

@@ -6,6 +6,7 @@ mod format_3;
 mod look_ahead;
 mod preparations;
 mod sweep_positions;
+mod used_request_ids;
 mod venue;
 
 use super::*;

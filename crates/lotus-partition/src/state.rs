@@ -187,6 +187,12 @@ impl OutputSink for LiveSink<'_> {
         self.streams.send(gateway, &create_decline(command, reason));
     }
 
+    fn handle_used_request_id(&mut self, gateway: GatewayId, command: &RequestCommand) {
+        self.meter.add_charge(command.session);
+        let reason = DeclineReason::Invalid(lotus_types::RejectReason::DuplicateRequestId);
+        self.streams.send(gateway, &create_decline(command, reason));
+    }
+
     fn handle_attach(&mut self, gateway: GatewayId, reply: AttachReply) {
         self.streams.send(gateway, &Downstream::Attached(reply));
     }

@@ -63,6 +63,37 @@ fn declines_an_id_of_an_earlier_login_in_every_partition_before_and_after_its_at
 }
 
 #[test]
+fn declines_a_used_id_that_a_login_states_as_its_next() {
+    for delay in [0, 2 * ROUND_TRIP] {
+        run_login_scenario(|simulation| {
+            let mut used_ids = Vec::new();
+            for serial in 1..=2 {
+                let (connection, id) = log_in_with_new_ids(simulation, serial)?;
+                connection.send_order(simulation, TARGET, id);
+                simulation.run_for(ROUND_TRIP)?;
+                used_ids.push(id);
+            }
+
+            for (id, serial) in used_ids.into_iter().zip(3..) {
+                let next_id = Some(BASE_REQUEST_ID + id);
+                let mut next = Connection::log_in_at_id(simulation, GATEWAYS[0], serial, next_id);
+                let mut messages = next.receive_messages(simulation, delay)?;
+                (id..id + 2).for_each(|id| next.send_order(simulation, TARGET, id));
+                messages.extend(next.receive_messages(simulation, 3 * ROUND_TRIP)?);
+
+                let mut actual = describe_messages(&messages);
+                actual.retain(|text| [id, id + 1].iter().any(|id| text.ends_with(&id.to_string())));
+                actual.sort();
+                let expected =
+                    [format!("Invalid {id}"), format!("Report {id}"), format!("Report {}", id + 1)];
+                check_messages(&actual, &expected.each_ref().map(String::as_str))?;
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn enters_orders_with_lower_ids_after_a_login_has_used_the_highest() {
     run_login_scenario(|simulation| {
         let highest_id = FIRST_REQUEST_ID_RANGE.end - 1;
