@@ -5,4 +5,4 @@
 - **Cause.** The leader subtracts its estimate of the commit latency from each deadline, and only a commit updated
   that estimate.
 - **Fix.** The estimate is discarded after 100 ms without a proposal.
-- **Test.** `discards_the_latency_estimate_of_an_idle_partition` in crates/lotus-partition/src/admission.rs.
+- **Test.** `discards_the_latency_estimate_of_an_idle_partition` in crates/lotus-partition/src/leader/admission.rs.

@@ -5,7 +5,7 @@
 //! arrive as [`BookCommand`]s, ahead of the mailbox, each with a loan of the partition's pool.
 
 use super::Partition;
-use super::admission::Submission;
+use super::leader::admission::Submission;
 use lotus_book::{Book, BookCommand, BookHead, BookRef, BookReply, Event, OrderPool};
 use lotus_ledger::{Books, InstrumentIndex};
 use lotus_options::CANCEL_CAPACITY_FACTOR;

@@ -7,7 +7,7 @@
 //! ├─ replica       the replicated log
 //! └─ state         one_for_all: everything that is a function of the log
 //!    ├─ sequencer      admits requests and proposes batches (leader only)
-//!    ├─ applier        applies committed entries and delivers reports
+//!    ├─ applier        applies committed entries, and holds the `Leader` while the replica serves
 //!    ├─ retention      archives and removes closed days
 //!    └─ expiry         logs the retention boundary
 //! ```
@@ -19,34 +19,29 @@
 //!
 //! [`History`] recomputes past states and output from the log, and [`audit`] does so offline.
 
-mod admission;
 mod allowances;
 mod applier;
 pub mod audit;
-mod barriers;
 mod history;
 mod hosted;
 mod inspection;
 mod instrument;
 pub mod journal_copy;
+mod leader;
 mod market;
 mod market_control;
 mod publication;
 mod replays;
 mod retention;
-mod sequencer;
 mod skip;
 mod snapshots;
 mod state;
 mod status;
-mod streams;
-mod symbol_cache;
 #[cfg(test)]
 mod testing;
 mod trace;
 
 pub use applier::Applier;
-pub use applier::intake::LoginCheck;
 pub use applier::unconfirmed::{UnconfirmedChoice, UnconfirmedRequest, UnconfirmedRequests};
 pub use history::{
     ArchivedReplay, BreakSearch, OpenOrder, OrderQuery, TraceQuery, TraceSearch, TradeState,
@@ -54,6 +49,7 @@ pub use history::{
 pub use history::{History, HistoryError, TradePage, TradeQuery, TradeSide};
 pub use hosted::{PartitionHost, Partitions};
 pub use inspection::Depth;
+pub use leader::intake::LoginCheck;
 pub use market_control::{Interruption, MarketError, MarketRequest, MarketStatus};
 pub use publication::{
     CopySearch, FeedItem, FeedQueue, FeedSignal, Interests, Numbering, SearchResult,
@@ -62,6 +58,7 @@ pub use status::{PartitionPhase, PartitionStatus, RetentionStatus};
 pub use trace::{OrderState, OrderTrace, TraceFilter};
 
 use instrument::Owners;
+use leader::sequencer::Sequencer;
 use lotus_ledger::{Command, CommandPosition, ItchChannel, Ledger};
 use lotus_options::{RulesParser, VenueOptions};
 use lotus_replication::{Group, Replicas};
@@ -72,7 +69,6 @@ use lotus_runtime::{
 use lotus_transport::{GroupId, Peers};
 use lotus_types::PartitionId;
 use retention::{Retention, RetentionCoordinator};
-use sequencer::Sequencer;
 use std::cell::Cell;
 use std::rc::Rc;
 

@@ -99,12 +99,12 @@ impl Partition {
     }
 
     pub(super) fn get_wait_cause(&self) -> Option<WaitCause> {
-        self.applier.borrow_state()?.market.wait.map(|(cause, _)| cause)
+        self.applier.borrow_state()?.leader.as_ref()?.market.wait.map(|(cause, _)| cause)
     }
 
     /// Returns `None` unless this replica serves.
     pub fn get_market_status(&self) -> Option<MarketStatus> {
-        let request_index = self.applier.borrow_state()?.market.request_index;
+        let request_index = self.applier.borrow_state()?.leader.as_ref()?.market.request_index;
         let wait_cause = self.get_wait_cause();
         self.read_serving_ledger(|ledger| create_status(ledger, self, request_index, wait_cause))
     }

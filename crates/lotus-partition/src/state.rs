@@ -3,9 +3,9 @@
 use super::Partition;
 use super::allowances::Meter;
 use super::instrument::OwnedBooks;
+use super::leader::streams::Streams;
 use super::publication::Publisher;
 use super::snapshots::Snapshotter;
-use super::streams::Streams;
 use crate::history::{History, LogView, Rebuilt, Ring};
 use lotus_book::OrderPool;
 use lotus_frames::{DeclineReason, Downstream};
@@ -96,7 +96,7 @@ impl PartitionState {
     pub fn apply_slice(
         &mut self,
         partition: &Rc<Partition>,
-        streams: &mut Streams,
+        streams: Option<&mut Streams>,
     ) -> Result<Progress, ApplyError> {
         lotus_types::prefetch(self);
         let Partition { group, system, .. } = &**partition;
@@ -122,8 +122,10 @@ impl PartitionState {
             SliceEnd::BetweenCommands => Progress::Behind,
             SliceEnd::InsideCommand => Progress::InsideCommand,
         };
-        let trade_count = sink.trade_count;
-        streams.flush();
+        let LiveSink { trade_count, streams, .. } = sink;
+        if let Some(streams) = streams {
+            streams.flush();
+        }
         self.publisher.publish(partition, ledger, reports, &messages);
         if trade_count > 0 && group.get_serving_term().is_some() {
             (0..trade_count).for_each(|_| partition.trade_count.increment());
@@ -142,11 +144,20 @@ impl PartitionState {
 }
 
 struct LiveSink<'a> {
-    streams: &'a mut Streams,
+    /// `None` on a standby.
+    streams: Option<&'a mut Streams>,
     reports: &'a mut Ring<RoutedReport>,
     feed_messages: &'a mut Vec<FeedMessage>,
     meter: &'a mut Meter,
     trade_count: usize,
+}
+
+impl LiveSink<'_> {
+    fn send_item(&mut self, gateway: GatewayId, item: &Downstream) {
+        if let Some(streams) = &mut self.streams {
+            streams.send(gateway, item);
+        }
+    }
 }
 
 impl OutputSink for LiveSink<'_> {
@@ -168,7 +179,9 @@ impl OutputSink for LiveSink<'_> {
         self.meter.handle_report(routed.session, &routed.report.kind);
         let routed = self.reports.push(routed.position, routed);
         complete(routed);
-        self.streams.send_report(routed);
+        if let Some(streams) = &mut self.streams {
+            streams.send_report(routed);
+        }
     }
 
     #[inline(always)]
@@ -178,23 +191,23 @@ impl OutputSink for LiveSink<'_> {
     }
 
     fn handle_throttle(&mut self, gateway: GatewayId, command: &RequestCommand, debt: Duration) {
-        self.streams.send(gateway, &create_decline(command, DeclineReason::Throttled(debt)));
+        self.send_item(gateway, &create_decline(command, DeclineReason::Throttled(debt)));
     }
 
     fn handle_overload(&mut self, gateway: GatewayId, command: &RequestCommand) {
         self.meter.add_charge(command.session);
         let reason = DeclineReason::Refused(lotus_types::RefuseReason::Overloaded);
-        self.streams.send(gateway, &create_decline(command, reason));
+        self.send_item(gateway, &create_decline(command, reason));
     }
 
     fn handle_used_request_id(&mut self, gateway: GatewayId, command: &RequestCommand) {
         self.meter.add_charge(command.session);
         let reason = DeclineReason::Invalid(lotus_types::RejectReason::DuplicateRequestId);
-        self.streams.send(gateway, &create_decline(command, reason));
+        self.send_item(gateway, &create_decline(command, reason));
     }
 
     fn handle_attach(&mut self, gateway: GatewayId, reply: AttachReply) {
-        self.streams.send(gateway, &Downstream::Attached(reply));
+        self.send_item(gateway, &Downstream::Attached(reply));
     }
 
     fn handle_claim(
@@ -203,19 +216,21 @@ impl OutputSink for LiveSink<'_> {
         claim: ReportClaim,
         result: Result<(), AttachError>,
     ) {
-        self.streams.send(gateway, &Downstream::ClaimChecked(claim, Some(result)));
+        self.send_item(gateway, &Downstream::ClaimChecked(claim, Some(result)));
     }
 
     fn handle_supersede(&mut self, gateway: GatewayId, session: SessionId, winner: Login) {
-        self.streams.send(gateway, &Downstream::Superseded { session, winner });
+        self.send_item(gateway, &Downstream::Superseded { session, winner });
     }
 
     fn handle_checkpoint(&mut self, gateway: GatewayId, reply: CheckpointReply) {
-        self.streams.send(gateway, &Downstream::Checkpoint(reply));
+        self.send_item(gateway, &Downstream::Checkpoint(reply));
     }
 
     fn handle_fence(&mut self, gateway: GatewayId, nonce: u64, state: GatewayState) {
-        self.streams.handle_fence(gateway, nonce, state, self.reports);
+        if let Some(streams) = &mut self.streams {
+            streams.handle_fence(gateway, nonce, state, self.reports);
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 use super::filter::INITIAL_CREDIT_COUNT;
 use super::meter::Charge;
 use super::*;
-use crate::admission::find_live_id;
+use crate::leader::admission::find_live_id;
 use crate::testing::{TestLog, create_iceberg, create_request};
 use lotus_ledger::{OutputSink, RoutedReport};
 use lotus_types::{Action, AppliedRequest, CancelScope, ProtectionAction, SessionId, Side};

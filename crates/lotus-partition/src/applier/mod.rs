@@ -1,25 +1,24 @@
 //! The process that follows a partition's committed log and, on the leader, serves the gateways.
 
 mod generation;
-pub(crate) mod intake;
 mod lag;
 pub(crate) mod unconfirmed;
 
 use super::Partition;
-use super::market::MarketController;
-use super::replays::{ReplayQuery, Replays};
-use super::sequencer::Sequencer;
+use super::leader::Leader;
+use super::leader::intake::{Intake, LoginCheck};
+use super::leader::streams::StreamRequests;
+use super::replays::Replays;
 use super::skip::{SkipVotes, SkipWait};
 use super::state::{PartitionState, Progress};
-use super::streams::Streams;
 use crate::history::{
     History, HistoryError, LogView, RETRY_DELAY, Rebuilt, continue_rebuild, rebuild_partition,
 };
 use crate::status::PartitionPhase;
 use lotus_book::{BookHead, BookRef};
-use lotus_ledger::{ApplyError, Command, CommandPosition, InstrumentIndex, Ledger, RULES_VERSION};
+use lotus_ledger::{ApplyError, Command, CommandPosition, InstrumentIndex, Ledger};
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
-use lotus_types::{NodeId, Symbol};
+use lotus_types::{GatewayId, NodeId, Symbol};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -53,14 +52,14 @@ pub struct Applier {
     lag: lag::ApplyLag,
     /// The consecutive slices that have ended inside a command.
     slice_count: u64,
-    /// The term in which this replica serves the gateways.
-    serving_term: Option<u64>,
+    /// Exists while this replica serves the gateways, which it does only in [`Phase::Running`].
+    pub(super) leader: Option<Box<Leader>>,
+    /// Empty while there is a leader.
+    stream_requests: StreamRequests,
     /// The last proposal of a generation, with its term.
     generation_proposal: Option<(u64, generation::Proposal)>,
-    streams: Streams,
     replays: Replays,
     skip_votes: SkipVotes,
-    pub(super) market: MarketController,
 }
 
 impl Partition {
@@ -83,12 +82,11 @@ impl Applier {
             has_caught_up: false,
             lag: lag::ApplyLag::default(),
             slice_count: 0,
-            serving_term: None,
+            leader: None,
+            stream_requests: StreamRequests::default(),
             generation_proposal: None,
-            streams: Streams::new(partition.id, partition.peers.clone()),
             replays: Replays::default(),
             skip_votes: SkipVotes::default(),
-            market: MarketController::default(),
             partition,
         }
     }
@@ -115,7 +113,9 @@ impl Applier {
             Phase::Running(state) if state.ledger.get_settings().is_none() => {
                 PartitionPhase::Rebuilding
             }
-            Phase::Running(_) if self.is_trading() => PartitionPhase::Trading,
+            Phase::Running(_) if self.leader.as_ref().is_some_and(|leader| leader.is_trading()) => {
+                PartitionPhase::Trading
+            }
             Phase::Running(_) if self.has_caught_up && !self.is_generation_due() => {
                 PartitionPhase::Standby
             }
@@ -151,9 +151,9 @@ impl Applier {
         &self,
         decide: impl FnOnce(u64, &Ledger) -> I,
     ) {
-        if let (Some(term), Some(state)) = (self.serving_term, self.get_state()) {
-            for command in decide(term, &state.ledger) {
-                self.propose_command(&command);
+        if let (Some(leader), Some(state)) = (&self.leader, self.get_state()) {
+            for command in decide(leader.term, &state.ledger) {
+                leader.propose_command(&command);
             }
         }
     }
@@ -161,13 +161,31 @@ impl Applier {
     /// Fault injection: sequences a command that panics on every replica, if this one serves.
     pub fn poison_instrument(&mut self, symbol: Symbol) -> bool {
         let instrument = self.get_state().and_then(|state| state.ledger.find_instrument(symbol));
-        let command = instrument.filter(|_| self.serving_term.is_some()).map(Command::Poison);
-        command.map(|command| self.propose_command(&command)).is_some()
+        let target = self.leader.as_ref().zip(instrument);
+        target.map(|(leader, index)| leader.propose_command(&Command::Poison(index))).is_some()
+    }
+
+    /// Handles a frame of the stream that `gateway` names with `nonce`.
+    pub fn handle_frame(
+        &mut self,
+        gateway: GatewayId,
+        nonce: u64,
+        items: &[u8],
+        logins: &dyn LoginCheck,
+    ) -> postcard::Result<()> {
+        let (Some(leader), Phase::Running(state)) = (&mut self.leader, &self.phase) else {
+            return self.stream_requests.handle_frame((gateway, nonce), items, &self.partition);
+        };
+        Intake { leader, state, replays: &mut self.replays, logins }
+            .handle_frame(gateway, nonce, items)
     }
 
     /// Closes the stream from `node`, whose link went up or down, and discards its skip vote.
     pub fn handle_link_change(&mut self, node: NodeId) {
-        self.streams.handle_link_change(node);
+        match &mut self.leader {
+            Some(leader) => leader.streams.handle_link_change(node),
+            None => self.stream_requests.handle_link_change(node),
+        }
         self.skip_votes.discard_vote(node);
     }
 
@@ -184,50 +202,16 @@ impl Applier {
         self.partition.applier.wake();
     }
 
-    fn queue_replay(&mut self, query: ReplayQuery) {
-        let Phase::Running(state) = &self.phase else { return };
-        match query.find_loss(&state.ledger) {
-            Some(evidence) => self.partition.group.report_loss(&evidence),
-            None => self.replays.insert_query(query, &state.ledger),
-        }
-        self.partition.applier.wake();
-    }
-
-    /// If the sequencer is down, this process is about to be restarted with it.
-    #[inline]
-    fn call_sequencer<R>(&self, function: impl FnOnce(&mut Sequencer) -> R) -> Option<R> {
-        self.partition.sequencer.call(|sequencer, _| function(sequencer)).ok()
-    }
-
-    fn propose_command(&self, command: &Command) {
-        self.call_sequencer(|sequencer| sequencer.append_command(command));
-    }
-
     pub(super) fn request_market_poll(&mut self) {
-        if self.serving_term.is_some() {
-            self.market.request_poll();
+        if let Some(leader) = &mut self.leader {
+            leader.market.request_poll();
             self.partition.applier.wake();
         }
     }
 
-    /// A new partition accepts no gateway until its log has the instruments and the settings.
-    fn is_trading(&self) -> bool {
-        self.serving_term.is_some() && self.market.has_rules()
-    }
-
-    fn propose_fences(&mut self) {
-        if let (true, Phase::Running(state)) = (self.is_trading(), &self.phase) {
-            let sequencer = &self.partition.sequencer;
-            self.streams.propose_fences(&state.ledger, |fence| {
-                let _ = sequencer.call(|sequencer, _| sequencer.append_command(&fence));
-            });
-        }
-    }
-
     fn stop_serving(&mut self) {
-        if self.serving_term.take().is_some() {
-            self.call_sequencer(|sequencer| sequencer.set_term(None));
-            self.streams.close_all();
+        if let Some(leader) = self.leader.take() {
+            self.stream_requests = leader.stop();
         }
     }
 
@@ -235,51 +219,33 @@ impl Applier {
     fn update_serving(&mut self, progress: Progress, context: &mut Context<Self>) -> Outcome {
         let (term, now) = (self.partition.group.get_serving_term(), context.get_time());
         let applied_index = self.get_state().map_or(0, |state| state.ledger.applied_index);
-        if self.serving_term.is_some() {
-            let sequencer_term = self.call_sequencer(|sequencer| {
-                sequencer.handle_commit(applied_index, now);
-                sequencer.get_term()
-            });
-            if term != self.serving_term || sequencer_term != Some(term) {
-                self.stop_serving();
-            }
+        if self.leader.as_ref().is_some_and(|leader| !leader.handle_progress(applied_index, now)) {
+            self.stop_serving();
         }
-        if let (None, Some(term), Progress::CaughtUp) = (self.serving_term, term, progress)
-            && self.is_generation_due()
-        {
+        let (None, Some(term), Progress::CaughtUp) = (&self.leader, term, progress) else {
+            return Ok(());
+        };
+        if self.is_generation_due() {
             return self.propose_generation(term, context);
         }
-        if let (None, Some(_), Progress::CaughtUp) = (self.serving_term, term, progress)
-            && let Some(PartitionState { ledger, .. }) = self.get_state()
-        {
-            self.call_sequencer(|sequencer| {
-                sequencer.set_term(term);
-                if ledger.get_rules_version() < RULES_VERSION {
-                    sequencer.append_command(&Command::SetRules(RULES_VERSION));
-                }
-            });
-            self.streams.generations = ledger.generations.create_list();
-            self.serving_term = term;
+        if let Phase::Running(state) = &self.phase {
+            let (partition, requests) =
+                (self.partition.clone(), std::mem::take(&mut self.stream_requests));
+            self.leader = Some(Box::new(Leader::start(partition, term, &state.ledger, requests)));
             // No order is sequenced before the rules and a phase that is overdue.
-            self.market = MarketController::new(
-                term.unwrap_or_default(),
-                self.partition.group.get_last_index(),
-            );
-            self.poll_market(now);
+            self.poll_leader(now);
         }
         Ok(())
     }
 
     #[inline]
-    fn poll_market(&mut self, now: Time) -> Option<Time> {
-        let (Phase::Running(state), Some(_)) = (&self.phase, self.serving_term) else {
+    fn poll_leader(&mut self, now: Time) -> Option<Time> {
+        let (Phase::Running(state), Some(leader)) = (&self.phase, &mut self.leader) else {
             return None;
         };
-        let had_rules = self.market.has_rules();
-        let deadline = self.market.poll(state, &self.partition, now);
-        if !had_rules {
-            self.propose_fences();
-        } else if !self.market.has_rules() {
+        let was_trading = leader.is_trading();
+        let deadline = leader.poll(state, now);
+        if was_trading && !leader.is_trading() {
             // The term has outlasted an outage, as when all replicas were paused.
             self.stop_serving();
             self.partition.applier.wake();
@@ -397,12 +363,15 @@ impl Applier {
         }
         let Phase::Running(state) = &mut self.phase else { return Ok(()) };
         let partition = &self.partition;
-        let result = state.apply_slice(partition, &mut self.streams);
-        for (session, report) in self.streams.unsent_reports.drain(..) {
-            self.replays.keep_report(session, report, partition);
-        }
-        if let Some(evidence) = self.streams.loss_evidence.take() {
-            partition.group.report_loss(&evidence);
+        let mut streams = self.leader.as_mut().map(|leader| &mut leader.streams);
+        let result = state.apply_slice(partition, streams.as_deref_mut());
+        if let Some(streams) = &mut streams {
+            for (session, report) in streams.unsent_reports.drain(..) {
+                self.replays.keep_report(session, report, partition);
+            }
+            if let Some(evidence) = streams.loss_evidence.take() {
+                partition.group.report_loss(&evidence);
+            }
         }
         match result {
             Ok(Progress::Trimmed) | Err(ApplyError::SkipMissed(_) | ApplyError::WouldBlock(_)) => {
@@ -411,13 +380,13 @@ impl Applier {
             Ok(progress) => {
                 state.snapshotter.poll(&state.ledger, partition)?;
                 if self.replays.is_active()
-                    && let Some(time) = self.replays.poll(state, partition, &mut self.streams)?
+                    && let Some(time) = self.replays.poll(state, partition, streams)?
                 {
                     context.set_timer(time);
                 }
                 // A serving leader stays eligible during a long command, as no standby is faster.
                 let applied_index = state.ledger.applied_index;
-                let is_behind = progress != Progress::CaughtUp && self.serving_term.is_none();
+                let is_behind = progress != Progress::CaughtUp && self.leader.is_none();
                 let due_index =
                     if is_behind { partition.group.get_commit_index() } else { applied_index };
                 if self.has_caught_up
@@ -440,7 +409,7 @@ impl Applier {
                     partition.group.set_eligible(true);
                 }
                 self.update_serving(progress, context)?;
-                if let Some(deadline) = self.poll_market(context.get_time()) {
+                if let Some(deadline) = self.poll_leader(context.get_time()) {
                     context.set_timer(deadline);
                 }
             }
@@ -489,7 +458,11 @@ impl Process for Applier {
     }
 
     fn terminate(&mut self, _: &ExitReason, _: &mut Context<Self>) {
-        self.streams.abort_all();
+        if let Some(leader) = &mut self.leader {
+            leader.streams.discard_output();
+        }
+        self.stop_serving();
+        std::mem::take(&mut self.stream_requests).close_all(&self.partition);
         self.discard_state();
     }
 }

@@ -17,7 +17,10 @@ impl Partition {
         observed_ids: &CommandIds,
     ) -> Result<bool, MarketError> {
         let (request_index, readiness) = (self.applier.borrow_state())
-            .map(|applier| (applier.market.request_index, applier.market.get_readiness()))
+            .and_then(|applier| {
+                let market = &applier.leader.as_ref()?.market;
+                Some((market.request_index, market.get_readiness()))
+            })
             .unwrap_or_default();
         let can_wait =
             request.get_subject().is_some() || matches!(request, MarketRequest::EndDay { .. });
@@ -60,7 +63,11 @@ impl Partition {
         if has_commands {
             let _ = self.sequencer.call(|sequencer, _| sequencer.flush_batch());
             let request_index = self.group.get_last_index();
-            let _ = self.applier.call(|applier, _| applier.market.request_index = request_index);
+            let _ = self.applier.call(|applier, _| {
+                if let Some(leader) = &mut applier.leader {
+                    leader.market.request_index = request_index;
+                }
+            });
         }
         result
     }

@@ -6,7 +6,7 @@
 
 use super::{OpenQuery, QUERY_REDUCTIONS, ReplayQuery, Replays, get_query_keys};
 use crate::Partition;
-use crate::streams::Streams;
+use crate::leader::streams::Streams;
 use lotus_frames::{Downstream, FrameHeader, PeerReplay, PeerReplayBody, send_frame};
 use lotus_ledger::Ledger;
 use lotus_ledger::encoding::Item;
@@ -67,7 +67,7 @@ impl Replays {
         &mut self,
         ledger: &Ledger,
         partition: &Partition,
-        streams: &Streams,
+        streams: Option<&Streams>,
         now: Time,
     ) -> Option<Time> {
         let Partition { group, peers, system, .. } = partition;
@@ -76,10 +76,7 @@ impl Replays {
             charge_reductions(QUERY_REDUCTIONS);
             if let Some(OpenQuery { query, hedge_time, .. }) = self.queries.get_mut(&key)
                 && *hedge_time == Some(time)
-                && query
-                    .nonce
-                    .and_then(|nonce| streams.get_gateway_epoch(query.gateway, nonce))
-                    .is_some()
+                && query.has_open_stream(streams)
             {
                 for node in group.get_voters() {
                     if node != peers.get_local_node() && !peers.is_suspected(node) {

@@ -10,8 +10,8 @@ mod ring_search;
 mod scan_jobs;
 
 use super::Partition;
+use super::leader::streams::Streams;
 use super::state::PartitionState;
-use super::streams::Streams;
 use crate::history::{FoundReports, ReplayRequest};
 use buffers::Buffers;
 use fair_queue::FairQueue;
@@ -44,6 +44,12 @@ pub struct ReplayQuery {
 }
 
 impl ReplayQuery {
+    fn has_open_stream(&self, streams: Option<&Streams>) -> bool {
+        (self.nonce.zip(streams)).is_some_and(|(nonce, streams)| {
+            streams.get_gateway_epoch(self.gateway, nonce).is_some()
+        })
+    }
+
     /// Describes the loss that this query proves by starting beyond the log. A gateway asks only
     /// from positions that the venue has produced, never from a member's unchecked claim.
     pub(crate) fn find_loss(&self, ledger: &Ledger) -> Option<String> {
@@ -166,7 +172,7 @@ impl Replays {
         &mut self,
         state: &PartitionState,
         partition: &Partition,
-        streams: &mut Streams,
+        mut streams: Option<&mut Streams>,
     ) -> Result<Option<Time>, ExitReason> {
         let (system, mut deadlines) = (&partition.system, [None; 4]);
         let now = system.get_time();
@@ -174,12 +180,15 @@ impl Replays {
             while self.take_result(lane_index, &state.ledger, partition, now)?
                 && !system.should_yield()
             {}
-            while self.answer_query(lane_index, state, partition, streams, now)
+            while self.answer_query(lane_index, state, partition, streams.as_deref_mut(), now)
                 && !system.should_yield()
             {}
         }
-        streams.flush();
-        let hedge_time = self.hedge_overdue_queries(&state.ledger, partition, streams, now);
+        if let Some(streams) = &mut streams {
+            streams.flush();
+        }
+        let hedge_time =
+            self.hedge_overdue_queries(&state.ledger, partition, streams.as_deref(), now);
         if !self.buffers.discarded.is_empty() {
             drop_in_background(partition, std::mem::take(&mut self.buffers.discarded));
         }
@@ -242,7 +251,7 @@ impl Replays {
         lane_index: usize,
         state: &PartitionState,
         partition: &Partition,
-        streams: &mut Streams,
+        streams: Option<&mut Streams>,
         now: Time,
     ) -> bool {
         let lane = &mut self.lanes[lane_index];
@@ -251,10 +260,7 @@ impl Replays {
         charge_reductions(QUERY_REDUCTIONS);
         let OpenQuery { query, mut hedge_time, .. } =
             self.queries.remove(&key).expect("a queued query is open");
-        if query
-            .nonce
-            .is_some_and(|nonce| streams.get_gateway_epoch(query.gateway, nonce).is_none())
-        {
+        if query.nonce.is_some() && !query.has_open_stream(streams.as_deref()) {
             return true;
         }
         let mut report_count = 0;
@@ -264,8 +270,8 @@ impl Replays {
                     report_count = reports.len();
                     charge_reductions(report_count);
                 }
-                match query.nonce {
-                    Some(_) => streams.send(query.gateway, &answer),
+                match query.nonce.and(streams) {
+                    Some(streams) => streams.send(query.gateway, &answer),
                     None => query.answer_leader(answer, &state.ledger, partition),
                 }
             }

@@ -22,6 +22,7 @@ use lotus_ledger::{Command, GatewayState, Ledger, RoutedReport};
 use lotus_transport::Peers;
 use lotus_types::{GatewayId, LabeledReport, NodeId, PartitionId, SessionId, charge_reductions};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 
 /// A gateway that has missed more reports attaches its sessions again, whose replays are paced.
 const MAX_RESENT_COUNT: usize = 4096;
@@ -59,7 +60,7 @@ struct Stream {
     unsent_counts: Option<FxHashMap<SessionId, usize>>,
 }
 
-pub(super) struct Streams {
+pub(crate) struct Streams {
     partition: PartitionId,
     peers: Peers,
     output: FrameBuffers,
@@ -68,7 +69,7 @@ pub(super) struct Streams {
     /// The gateways that have requested a stream, in order. `streams` has gaps between the shards.
     gateways: Vec<GatewayId>,
     /// This replica serves in the last of these.
-    pub generations: lotus_types::GenerationList,
+    generations: lotus_types::GenerationList,
     /// Describes a gateway's position that is beyond the log, until the applier takes it.
     pub loss_evidence: Option<String>,
     /// The first reports that each session misses because of a backlog, until the applier takes
@@ -76,27 +77,63 @@ pub(super) struct Streams {
     pub unsent_reports: Vec<(SessionId, LabeledReport)>,
 }
 
+/// The streams that gateways have requested while the replica does not serve: each one's nonce, and
+/// what its gateway has received.
+#[derive(Default)]
+pub(crate) struct StreamRequests(BTreeMap<GatewayId, (u64, Option<StreamPosition>)>);
+
+impl StreamRequests {
+    pub fn insert(&mut self, gateway: GatewayId, nonce: u64, received: Option<StreamPosition>) {
+        self.0.insert(gateway, (nonce, received));
+    }
+
+    /// Forgets a stream on which requests were dropped, so that it never opens.
+    pub fn remove(&mut self, gateway: GatewayId, nonce: u64) {
+        self.0.retain(|&other, &mut (other_nonce, _)| (other, other_nonce) != (gateway, nonce));
+    }
+
+    /// Forgets the streams of every gateway of `node`.
+    pub fn handle_link_change(&mut self, node: NodeId) {
+        self.0.retain(|gateway, _| gateway.get_node() != node);
+    }
+
+    /// Tells the gateways that no fence will answer them.
+    pub fn close_all(self, partition: &Partition) {
+        for (gateway, (nonce, _)) in self.0 {
+            partition.send_unbuffered((gateway, nonce), &Downstream::Closed);
+        }
+    }
+}
+
 impl Partition {
     /// Sends `item` in its own frame, whatever the state of the stream that `gateway` names `nonce`.
     #[inline(never)]
-    pub(super) fn send_unbuffered(&self, (gateway, nonce): (GatewayId, u64), item: &Downstream) {
+    pub(crate) fn send_unbuffered(&self, (gateway, nonce): (GatewayId, u64), item: &Downstream) {
         let id = StreamId { partition: self.id, shard: gateway.get_shard(), nonce };
         send_downstream(&self.peers, gateway.get_node(), id, item);
     }
 }
 
 impl Streams {
-    pub fn new(partition: PartitionId, peers: Peers) -> Self {
-        Self {
-            partition,
-            peers: peers.clone(),
-            output: FrameBuffers::new(peers, FrameHeader::Downstream),
+    pub fn new(
+        partition: &Partition,
+        generations: lotus_types::GenerationList,
+        requests: StreamRequests,
+    ) -> Self {
+        let mut streams = Self {
+            partition: partition.id,
+            peers: partition.peers.clone(),
+            output: FrameBuffers::new(partition.peers.clone(), FrameHeader::Downstream),
             streams: Vec::new(),
             gateways: Vec::new(),
-            generations: Default::default(),
+            generations,
             loss_evidence: None,
             unsent_reports: Vec::new(),
+        };
+        for (gateway, (nonce, received)) in requests.0 {
+            streams.handle_request(gateway, nonce, received);
         }
+        streams
     }
 
     /// Replaces the gateway's stream with one that waits for its fence.
@@ -184,8 +221,7 @@ impl Streams {
     ) {
         let Some(stream) = self.streams.get_mut(gateway.get_index()) else { return };
         let (received, has_void_requests) = match stream.state {
-            // A fence from before this replica stopped serving opens nothing, because commands
-            // would be dropped with no later `Closed`. It is proposed again when serving resumes.
+            // A fence that an earlier leader has proposed opens nothing.
             StreamState::Requested { received, expected_epoch: Some(epoch), has_requests }
                 if stream.nonce == nonce =>
             {
@@ -306,8 +342,8 @@ impl Streams {
         }
     }
 
-    /// Closes the open streams. An unused requested stream stays, in case this replica serves again.
-    pub fn close_all(&mut self) {
+    /// Closes the open streams. An unused requested stream stays.
+    fn close_all(&mut self) {
         for gateway in self.gateways.clone() {
             self.close(gateway);
             let Stream { state, unsent_counts, .. } = &mut self.streams[gateway.get_index()];
@@ -318,16 +354,21 @@ impl Streams {
         }
     }
 
-    /// Ends every stream, including the requested ones, because this process is exiting.
-    pub fn abort_all(&mut self) {
-        // A panic may have left a partial item.
+    /// Drops the buffered output, in which a panic may have left a partial item.
+    pub fn discard_output(&mut self) {
         self.output.clear();
-        for gateway in self.gateways.clone() {
-            let stream = &mut self.streams[gateway.get_index()];
-            if !matches!(stream.state, StreamState::Closed) {
-                stream.state = StreamState::Open { gateway_epoch: 0 };
-                self.close(gateway);
+    }
+
+    /// Closes the open streams, and returns the unused requested ones.
+    pub fn into_requests(mut self) -> StreamRequests {
+        self.close_all();
+        let mut requests = StreamRequests::default();
+        for &gateway in &self.gateways {
+            let Stream { nonce, state, .. } = self.streams[gateway.get_index()];
+            if let StreamState::Requested { received, .. } = state {
+                requests.insert(gateway, nonce, received);
             }
         }
+        requests
     }
 }

@@ -4,13 +4,13 @@
 //! closes the owners' order lanes, and orders wait where cancels overtake them and deadlines expire.
 //! While nothing has to wait, a request goes straight into the batch (`journal/request-path.md`).
 
-use super::Partition;
 use super::admission::{CommitWindow, QueuedOrders, Submission, find_live_id};
-use super::allowances::Allowances;
 use super::barriers::Barriers;
-use super::instrument::InstrumentOwner;
-use super::state::create_decline;
 use super::symbol_cache::SymbolCache;
+use crate::Partition;
+use crate::allowances::Allowances;
+use crate::instrument::InstrumentOwner;
+use crate::state::create_decline;
 use lotus_frames::DeclineReason;
 use lotus_ledger::encoding::Item;
 use lotus_ledger::packing::RequestRecord;
@@ -34,7 +34,7 @@ const DIRECT_CAPACITY_DIVISOR: usize = 8;
 /// gets this fraction. So one firm's flood does not get another's cancels refused.
 const RESERVE_SHARE_DIVISOR: u32 = 16;
 
-pub(super) struct Sequencer {
+pub(crate) struct Sequencer {
     partition: Rc<Partition>,
     /// The term in which commands are proposed. While `None` they are dropped, which the next
     /// fence of each gateway resolves.
@@ -58,7 +58,7 @@ pub(super) struct Sequencer {
     /// The latest expiry of a barrier.
     barrier_end: Time,
     pub allowances: Allowances,
-    pub symbols: SymbolCache,
+    pub(super) symbols: SymbolCache,
     /// The owners whose order lane is closed, and their serial numbers.
     blocked_owners: Vec<Address<InstrumentOwner>>,
     blocked_serials: FxHashSet<u64>,

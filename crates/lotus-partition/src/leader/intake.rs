@@ -1,9 +1,12 @@
 //! The leader's handling of what gateways send.
 
-use super::Applier;
-use crate::admission::Submission;
-use crate::replays::ReplayQuery;
-use crate::sequencer::Sequencer;
+use super::Leader;
+use super::admission::Submission;
+use super::sequencer::Sequencer;
+use super::streams::StreamRequests;
+use crate::Partition;
+use crate::replays::{ReplayQuery, Replays};
+use crate::state::PartitionState;
 use lotus_frames::{DeclineReason, Downstream, RequestEnvelope, Upstream};
 use lotus_ledger::encoding::Item;
 use lotus_ledger::packing::RequestRecord;
@@ -24,7 +27,15 @@ pub trait LoginCheck {
     fn admit_login(&self, attach: &Attach, version: LoginVersion, ledger: &Ledger) -> bool;
 }
 
-impl Applier {
+/// What a frame is handled with.
+pub(crate) struct Intake<'a> {
+    pub leader: &'a mut Leader,
+    pub state: &'a PartitionState,
+    pub replays: &'a mut Replays,
+    pub logins: &'a dyn LoginCheck,
+}
+
+impl Intake<'_> {
     /// Handles a frame of the stream that `gateway` names with `nonce`.
     #[inline(never)]
     pub fn handle_frame(
@@ -32,19 +43,18 @@ impl Applier {
         gateway: GatewayId,
         nonce: u64,
         mut items: &[u8],
-        logins: &dyn LoginCheck,
     ) -> postcard::Result<()> {
         while !items.is_empty() {
             if !RequestEnvelope::is_first(items) {
                 charge_reductions(1);
-                self.handle_upstream(gateway, nonce, Upstream::take_from(&mut items)?, logins);
-            } else if let Some(gateway_epoch) = self.streams.admit_requests(gateway, nonce) {
-                let result = self.call_sequencer(|sequencer| {
+                self.handle_upstream(gateway, nonce, Upstream::take_from(&mut items)?);
+            } else if let Some(gateway_epoch) = self.leader.streams.admit_requests(gateway, nonce) {
+                let result = self.leader.call_sequencer(|sequencer| {
                     self.submit_requests(sequencer, items, (gateway, nonce), gateway_epoch)
                 });
                 items = result.unwrap_or(Ok(&[]))?;
             } else {
-                self.partition.send_unbuffered((gateway, nonce), &Downstream::Closed);
+                self.leader.partition.send_unbuffered((gateway, nonce), &Downstream::Closed);
                 break;
             }
         }
@@ -61,8 +71,8 @@ impl Applier {
         origin: (GatewayId, u64),
         gateway_epoch: u32,
     ) -> postcard::Result<&'a [u8]> {
-        let (now, peers) = (self.partition.system.get_time(), &self.partition.peers);
-        let ledger = self.get_ledger().filter(|ledger| !ledger.has_debts());
+        let (now, peers) = (self.leader.partition.system.get_time(), &self.leader.partition.peers);
+        let ledger = Some(&self.state.ledger).filter(|ledger| !ledger.has_debts());
         // `safe_deadline` is the earliest that has been converted, and leaves time for a commit.
         let (mut free_count, mut safe_deadline) = (0, u64::MAX);
         while RequestEnvelope::is_first(items) {
@@ -100,56 +110,49 @@ impl Applier {
     }
 
     #[inline(never)]
-    fn handle_upstream(
-        &mut self,
-        gateway: GatewayId,
-        nonce: u64,
-        item: Upstream,
-        logins: &dyn LoginCheck,
-    ) {
-        match (item, self.streams.get_gateway_epoch(gateway, nonce)) {
+    fn handle_upstream(&mut self, gateway: GatewayId, nonce: u64, item: Upstream) {
+        let ledger = &self.state.ledger;
+        match (item, self.leader.streams.get_gateway_epoch(gateway, nonce)) {
             (Upstream::Fence { received }, _) => {
-                self.streams.handle_request(gateway, nonce, received);
-                self.propose_fences();
+                self.leader.streams.handle_request(gateway, nonce, received);
+                self.leader.propose_fences(ledger);
             }
             (Upstream::Undelivered(session, report), epoch)
-                if epoch.is_some() || self.streams.is_closed_by_backlog(gateway, nonce) =>
+                if epoch.is_some() || self.leader.streams.is_closed_by_backlog(gateway, nonce) =>
             {
-                self.replays.keep_report(session, *report, &self.partition);
+                self.replays.keep_report(session, *report, &self.leader.partition);
             }
             (_, None) | (Upstream::Undelivered(..), _) => {
-                self.partition.send_unbuffered((gateway, nonce), &Downstream::Closed)
+                self.leader.partition.send_unbuffered((gateway, nonce), &Downstream::Closed)
             }
             (Upstream::Attach(batch, versions), Some(_)) => {
-                self.submit_attaches(gateway, batch, &versions, logins)
+                self.submit_attaches(gateway, batch, &versions)
             }
             (Upstream::CheckClaim(claim), Some(_)) => {
-                let is_valid = self.get_state().is_some_and(|state| {
-                    state.ledger.check_report_number(claim.session, claim.number).is_ok()
-                });
+                let is_valid = ledger.check_report_number(claim.session, claim.number).is_ok();
                 let answer = Downstream::ClaimChecked(claim, is_valid.then_some(Ok(())));
-                self.partition.send_unbuffered((gateway, nonce), &answer);
+                self.leader.partition.send_unbuffered((gateway, nonce), &answer);
                 if !is_valid {
                     let command = Command::CheckClaim(gateway, claim);
-                    self.propose_command(&command);
+                    self.leader.propose_command(&command);
                 }
             }
             (Upstream::Checkpoint(request, version), Some(_)) => {
                 // A read takes the register from the session's previous connection.
-                let is_current = |ledger| logins.is_login_current(request.session, version, ledger);
                 if request.revision > 0
-                    || self.get_state().is_none_or(|state| is_current(&state.ledger))
+                    || self.logins.is_login_current(request.session, version, ledger)
                 {
-                    self.propose_command(&Command::Checkpoint(gateway, request));
+                    self.leader.propose_command(&Command::Checkpoint(gateway, request));
                 }
             }
             (Upstream::Replay { session, after_number }, Some(_)) => {
-                self.queue_replay(ReplayQuery {
-                    gateway,
-                    nonce: Some(nonce),
-                    session,
-                    after_number,
-                });
+                let query = ReplayQuery { gateway, nonce: Some(nonce), session, after_number };
+                let partition = &self.leader.partition;
+                match query.find_loss(ledger) {
+                    Some(evidence) => partition.group.report_loss(&evidence),
+                    None => self.replays.insert_query(query, ledger),
+                }
+                partition.applier.wake();
             }
         }
     }
@@ -160,25 +163,24 @@ impl Applier {
         gateway: GatewayId,
         mut batch: AttachBatch,
         versions: &[LoginVersion],
-        logins: &dyn LoginCheck,
     ) {
         charge_reductions(2 * batch.attaches.len());
         let mut versions = versions.iter().copied();
         batch.attaches.retain(|attach @ &Attach { session, firm, login, .. }| {
             let version = versions.next().unwrap_or_default();
-            let error = match self.get_state() {
-                Some(state) if !logins.admit_login(attach, version, &state.ledger) => {
-                    AttachError::Revoked
-                }
+            let error = if !self.logins.admit_login(attach, version, &self.state.ledger) {
+                AttachError::Revoked
+            } else if self.state.ledger.has_other_firm(session, firm) {
                 // It would replay the other firm's reports and take over its orders.
-                Some(state) if state.ledger.has_other_firm(session, firm) => AttachError::OtherFirm,
-                _ => return true,
+                AttachError::OtherFirm
+            } else {
+                return true;
             };
             let refusal = Downstream::AttachRefused { session, token: login.token, error };
-            self.streams.send(gateway, &refusal);
+            self.leader.streams.send(gateway, &refusal);
             false
         });
-        self.propose_command(&Command::Attach(gateway, batch));
+        self.leader.propose_command(&Command::Attach(gateway, batch));
     }
 
     /// Decodes a request, and makes every admission decision for it.
@@ -192,10 +194,9 @@ impl Applier {
     ) {
         let command = record.decode();
         let RequestCommand { session, login_token, request_id, action, .. } = command;
-        let instrument = self
-            .get_state()
-            .filter(|_| !symbol.excludes_action(&action))
-            .and_then(|state| state.ledger.find_request_instrument(symbol, &action));
+        let PartitionState { ledger, pool, .. } = self.state;
+        let instrument = (ledger.find_request_instrument(symbol, &action))
+            .filter(|_| !symbol.excludes_action(&action));
         let instrument = instrument.or_else(|| {
             use ProtectionAction::{KillSwitch, KillSwitchStatus, MassCancel, MassStatus};
             let accepts_wildcard = matches!(
@@ -205,26 +206,24 @@ impl Applier {
                 )
             );
             let id = symbol.get_wildcard_partition()?;
-            (accepts_wildcard && id == self.partition.id).then(|| create_wildcard_index(id))
+            (accepts_wildcard && id == self.leader.partition.id).then(|| create_wildcard_index(id))
         });
         let decline_request = |reason| {
             let declined = Downstream::Declined { session, login_token, request_id, reason };
-            self.partition.send_unbuffered(origin, &declined)
+            self.leader.partition.send_unbuffered(origin, &declined)
         };
         // A FIX request can be resent, and must then get the same outcome.
-        let is_journaled = || {
-            command.label.is_some()
-                && self.get_ledger().is_some_and(|ledger| ledger.get_rules_version() >= 3)
-        };
-        if instrument.is_none() && !is_journaled() {
+        let is_journaled = command.label.is_some() && ledger.get_rules_version() >= 3;
+        if instrument.is_none() && !is_journaled {
             return decline_request(DeclineReason::Invalid(RejectReason::UnknownSymbol));
         }
-        if let Some(ledger) = self.get_ledger().filter(|ledger| ledger.has_debts())
-            && let Some(debt) = ledger.find_debt(firm, &action, self.partition.get_wall_time())
+        if ledger.has_debts()
+            && let Some(debt) =
+                ledger.find_debt(firm, &action, self.leader.partition.get_wall_time())
         {
             return decline_request(DeclineReason::Throttled(debt));
         }
-        let now = self.partition.system.get_time();
+        let now = self.leader.partition.system.get_time();
         let submission = Submission {
             command: RequestCommand {
                 gateway_epoch,
@@ -233,7 +232,7 @@ impl Applier {
             },
             firm,
             origin,
-            deadline: self.partition.peers.convert_time(origin.0.get_node(), Time(deadline)),
+            deadline: self.leader.partition.peers.convert_time(origin.0.get_node(), Time(deadline)),
             enqueue_time: now,
             live_target: None,
         };
@@ -241,7 +240,32 @@ impl Applier {
             return sequencer.sequence_unlisted(submission, symbol, now);
         };
         sequencer.admit_request(submission, now, |order_id| {
-            self.read_book(instrument, |book| book.contains_order(session, order_id)) == Some(true)
+            let owners = &self.leader.partition.owners;
+            owners.read_book(pool, instrument, |book| book.contains_order(session, order_id))
+                == Some(true)
         });
+    }
+}
+
+impl StreamRequests {
+    /// Handles a frame while the replica does not serve. Only a fence is kept.
+    pub fn handle_frame(
+        &mut self,
+        (gateway, nonce): (GatewayId, u64),
+        mut items: &[u8],
+        partition: &Partition,
+    ) -> postcard::Result<()> {
+        while !items.is_empty() {
+            charge_reductions(1);
+            if RequestEnvelope::is_first(items) {
+                self.remove(gateway, nonce);
+                items = &[];
+            } else if let Upstream::Fence { received } = Upstream::take_from(&mut items)? {
+                self.insert(gateway, nonce, received);
+                continue;
+            }
+            partition.send_unbuffered((gateway, nonce), &Downstream::Closed);
+        }
+        Ok(())
     }
 }

@@ -1,0 +1,107 @@
+//! What a replica does only while it serves the gateways.
+//!
+//! A [`Leader`] is created when its replica has applied everything committed in a term that it leads,
+//! and is dropped with the first doubt about that term. It takes the gateways' frames (`intake`),
+//! admits their requests through the sequencer, and sends the reports (`streams`). It changes the
+//! state only through the log.
+
+pub(crate) mod admission;
+mod barriers;
+pub(crate) mod intake;
+pub(crate) mod sequencer;
+pub(crate) mod streams;
+mod symbol_cache;
+
+use crate::Partition;
+use crate::market::MarketController;
+use crate::state::PartitionState;
+use lotus_ledger::{Command, Ledger, RULES_VERSION};
+use lotus_runtime::Time;
+use sequencer::Sequencer;
+use std::rc::Rc;
+use streams::{StreamRequests, Streams};
+
+pub(crate) struct Leader {
+    partition: Rc<Partition>,
+    pub term: u64,
+    pub streams: Streams,
+    pub market: MarketController,
+}
+
+impl Leader {
+    /// Starts to serve in `term`. The streams of `requests` get their fences once it trades.
+    pub fn start(
+        partition: Rc<Partition>,
+        term: u64,
+        ledger: &Ledger,
+        requests: StreamRequests,
+    ) -> Self {
+        let leader = Self {
+            term,
+            streams: Streams::new(&partition, ledger.generations.create_list(), requests),
+            market: MarketController::new(term, partition.group.get_last_index()),
+            partition,
+        };
+        leader.call_sequencer(|sequencer| {
+            sequencer.set_term(Some(term));
+            if ledger.get_rules_version() < RULES_VERSION {
+                sequencer.append_command(&Command::SetRules(RULES_VERSION));
+            }
+        });
+        leader
+    }
+
+    /// Drops the commands that are not proposed yet, and closes the streams. Returns the requested
+    /// ones that are unused, in case this replica serves again.
+    pub fn stop(self) -> StreamRequests {
+        self.call_sequencer(|sequencer| sequencer.set_term(None));
+        self.streams.into_requests()
+    }
+
+    /// A new partition accepts no gateway until its log has the instruments and the settings.
+    pub fn is_trading(&self) -> bool {
+        self.market.has_rules()
+    }
+
+    /// Frees the commit window up to `applied_index`. Returns whether the replica and the sequencer
+    /// still serve in this term.
+    #[inline]
+    pub fn handle_progress(&self, applied_index: u64, now: Time) -> bool {
+        let sequencer_term = self.call_sequencer(|sequencer| {
+            sequencer.handle_commit(applied_index, now);
+            sequencer.get_term()
+        });
+        let term = Some(self.term);
+        sequencer_term == Some(term) && self.partition.group.get_serving_term() == term
+    }
+
+    /// Proposes the commands that are due. Returns when to call it again.
+    #[inline]
+    pub fn poll(&mut self, state: &PartitionState, now: Time) -> Option<Time> {
+        let was_trading = self.is_trading();
+        let deadline = self.market.poll(state, &self.partition, now);
+        if !was_trading {
+            self.propose_fences(&state.ledger);
+        }
+        deadline
+    }
+
+    pub fn propose_command(&self, command: &Command) {
+        self.call_sequencer(|sequencer| sequencer.append_command(command));
+    }
+
+    fn propose_fences(&mut self, ledger: &Ledger) {
+        if self.is_trading() {
+            let sequencer = &self.partition.sequencer;
+            self.streams.propose_fences(ledger, |fence| {
+                let _ = sequencer.call(|sequencer, _| sequencer.append_command(&fence));
+            });
+        }
+    }
+
+    /// If the sequencer is down, the applier is about to be restarted with it.
+    #[inline]
+    fn call_sequencer<R>(&self, function: impl FnOnce(&mut Sequencer) -> R) -> Option<R> {
+        self.partition.sequencer.call(|sequencer, _| function(sequencer)).ok()
+    }
+}
