@@ -145,9 +145,9 @@ fn independent_clients_build_the_exact_book_through_a_failover_and_packet_loss()
         );
     }
     venue.run_command("admin end-day", 0);
-    let day = python.run_command(json!(["build_stream_books", "mold", "OSQMEC"]));
-    assert_eq!(day, python.run_command(json!(["build_stream_books", "soup", "OSQMEC"])));
-    assert_eq!([&day["system_events"], &day["trading_states"]], ["OSQMEC", "TTQQTTHH"]);
+    let day = python.run_command(json!(["build_stream_books", "mold", "OSQMQMEC"]));
+    assert_eq!(day, python.run_command(json!(["build_stream_books", "soup", "OSQMQMEC"])));
+    assert_eq!([&day["system_events"], &day["trading_states"]], ["OSQMQMEC", "TTQQTTHH"]);
     assert_eq!(day["trades"][0], "Q 20 1000000");
     assert_eq!(
         day["imbalances"].as_array().unwrap().iter().rfind(|row| *row != "O 0 O 0 0").unwrap(),
