@@ -216,6 +216,28 @@ fn fetches_again_the_days_that_a_replica_has_removed_without_a_boundary() {
     assert_eq!(violations, Vec::<String>::new());
 }
 
+#[test]
+fn keeps_its_part_of_a_day_that_the_others_removed_without_a_boundary_while_it_was_down() {
+    let violations = find_violations(0, set_retention, |simulation, roles| {
+        send_traffic(simulation, 500)?;
+        simulation.run_for(SECOND)?;
+        let absence = create_kill(&[roles.third]);
+        simulation.start_fault(&absence);
+        trade_day(simulation, 1)?;
+        send_traffic(simulation, 500)?;
+        wait_for_days(simulation, &[roles.leader, roles.successor], 1)?;
+        remove_day_locally(simulation, &[roles.leader, roles.successor]);
+        simulation.end_fault(&absence);
+        simulation.run_for(5 * SECOND)?;
+
+        assert_eq!(get_status(simulation, roles.third).history.first_index, 1);
+        // The boundary after day 1 ends the gap in its history.
+        trade_day(simulation, 2)?;
+        wait_for_removal(simulation, &REPLICAS)
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
 /// Runs `script` after the first day has closed, and has expired if `is_expired`.
 fn run_after_first_day(is_expired: bool, script: impl Fn(&mut Simulation, Roles) -> Verdict) {
     let adjust_plan = |plan: &mut Plan| {
