@@ -26,8 +26,8 @@ gossiped. So each element also has the time that selects its terms, at least 16 
 Closing the links was not enough either: commands ask every admin port and use the highest version, so a backup would have taken the excluded
 node's logins. A node that is isolated and has met a conflicting list refuses those two queries.
 
-A node that was not reachable for the command stores an adopted list in the background, before the control records but not before log entries. A crash
-within that write, followed by a second recovery from older disks with an earlier clock, can stop a partition; it cannot undo a record.
+A node that was not reachable for the command adopts the list from a peer. It first did so in the background, which
+[could stop a partition](bugs/recovery_term_precedes_its_id.md).
 
 ## Positions
 
@@ -40,8 +40,8 @@ within that write, followed by a second recovery from older disks with an earlie
 The logged attach cannot gain a field. So the gateway learns the ids with each fence, and turns a position with a wrong id into a number that no
 stream has. The log still makes the refusal, and a gateway that follows a deposed leader cannot refuse a valid position.
 
-A FIX checkpoint keeps only the latest id of each partition, because it is journaled at every confirmation. If that id is lost, the session continues before
-the newest generation. Two recoveries between its logons, of which the first also repeats the very numbers, would hide that first one's reports.
+A position without an id was first [checked by its number](bugs/position_without_id_resumes_elsewhere.md), and a FIX checkpoint first kept
+[only the latest id](bugs/second_recovery_hides_fix_reports.md). Both were wrong.
 
 Base 36 gives 42 million first names instead of 80,000. They start with a letter, so decimal names keep their meaning. The delay of up to 1 s, which kept the names of
 consecutive restores apart, is deleted.

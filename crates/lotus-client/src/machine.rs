@@ -118,7 +118,7 @@ pub enum DisconnectReason {
     Expired(lotus_types::PartitionId),
     /// A subscriber has messages that a restore or a forced recovery has discarded.
     #[error(
-        "the position in partition {0} is in a history that the venue has lost; discard it and start again"
+        "the position in partition {0} is in a history that the venue has lost, or lacks its generation id; discard it and start again"
     )]
     HistoryLost(lotus_types::PartitionId),
 }

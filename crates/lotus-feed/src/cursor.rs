@@ -10,7 +10,7 @@ use crate::message_log::MessageLog;
 use crate::receiver::{Lease, Topic};
 use lotus_itch::{Content, SessionName, select_first_day};
 use lotus_runtime::Waker;
-use lotus_types::{FirmId, Fork, GenerationId};
+use lotus_types::{FirmId, Fork, GenerationId, GenerationList};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -135,9 +135,10 @@ impl Cursor {
     pub fn find_session(&self, day: u32) -> Option<Session> {
         let live = self.stream.get_live()?;
         let (content, day, positions, is_truncated) = if self.encoding == Encoding::Native {
-            let current_day = select_first_day(self.find_generation_id(u64::MAX)).unwrap_or(1);
+            let current_day =
+                select_first_day(self.list_generations().find_id(u64::MAX)).unwrap_or(1);
             let day = if day == 0 { current_day } else { day };
-            self.has_native_session(day).then_some((
+            self.find_native_generation(day).is_some().then_some((
                 Content::Native,
                 day,
                 1..u64::MAX,
@@ -156,18 +157,17 @@ impl Cursor {
         })
     }
 
-    /// Returns the id of the generation of the native message `number`.
-    pub fn find_generation_id(&self, number: u64) -> GenerationId {
+    /// Returns the generations of the native stream.
+    pub fn list_generations(&self) -> GenerationList {
         let live = self.stream.get_live();
-        let fork =
-            live.as_ref().and_then(|it| it.forks.iter().rfind(|fork| fork.generation <= number));
-        fork.map_or(GenerationId::NONE, |fork| fork.generation_id)
+        let forks = live.iter().flat_map(|live| live.forks.iter());
+        GenerationList(forks.map(|fork| (fork.generation, fork.generation_id)).collect())
     }
 
-    /// Returns whether `day` names the native session in the first generation or a surviving one.
-    fn has_native_session(&self, day: u32) -> bool {
-        let has_name = |fork: &Fork| select_first_day(fork.generation_id) == Some(day);
-        day <= 1 || self.stream.get_live().is_none_or(|live| live.forks.iter().any(has_name))
+    /// Returns the id of the generation that `day` names in the native stream, unless it is lost.
+    fn find_native_generation(&self, day: u32) -> Option<GenerationId> {
+        let ids = self.list_generations().0.into_iter().map(|(_, id)| id);
+        ids.chain([GenerationId::NONE]).find(|&id| select_first_day(id).unwrap_or(1) == day)
     }
 
     /// Returns the fork that ends the generation of the message before `position`. ITCH has none,
@@ -179,7 +179,10 @@ impl Cursor {
     /// Returns whether a fork has discarded the message `sequence`, from 1, of the session of `day`.
     pub fn is_discarded(&self, day: u32, sequence: u64) -> bool {
         if self.encoding != Encoding::Itch {
-            return !self.has_native_session(day)
+            let covers_position =
+                |id| self.list_generations().covers_position(sequence.saturating_sub(1), id);
+            let needs_check = day > 0 && self.stream.get_live().is_some();
+            return needs_check && !self.find_native_generation(day).is_some_and(covers_position)
                 || self.find_fork(sequence).is_some_and(|fork| sequence > fork.last_number);
         }
         self.stream.get_live().iter().flat_map(|live| &live.sessions).any(|sessions| {

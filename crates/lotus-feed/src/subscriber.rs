@@ -203,8 +203,9 @@ impl Subscriber {
             _ => from_number,
         };
         let end_number = if count == 0 { u64::MAX } else { next_number.saturating_add(count) };
-        let generation_id = cursor.find_generation_id(next_number - 1);
-        if next_number == from_number && claimed_id.contradicts(generation_id) {
+        let generations = cursor.list_generations();
+        let generation_id = generations.find_id(next_number - 1);
+        if next_number == from_number && !generations.covers_position(next_number - 1, claimed_id) {
             // A replica that is behind may not know the generation yet.
             return self.reject_request(
                 partition,

@@ -185,7 +185,11 @@ pub fn list_feed_responses() -> Vec<ServerMessage> {
             price: Price(1),
             quantity: Quantity(1),
         },
-        ServerMessage::SnapshotComplete { partition, next_number: 1 },
+        ServerMessage::SnapshotComplete {
+            partition,
+            next_number: 1,
+            generation_id: Default::default(),
+        },
         ServerMessage::Subscribed { partition, next_number: 1, generation_id: Default::default() },
         ServerMessage::ChannelHeartbeat { partition, next_number: 1, is_current: true },
     ];

@@ -23,6 +23,8 @@ pub(super) enum MemberEvent {
     /// Holds the number of the last report that is no longer retained.
     ReportsExpired(PartitionId, u64),
     Forked(PartitionId, Fork),
+    /// The stored position is in a lost generation, so the reports continue after this number.
+    GenerationLost(PartitionId, u64),
     Checkpoint(PartitionId, CheckpointReply),
 }
 
@@ -36,11 +38,15 @@ pub(super) struct Adapter {
     throttle_delay: Option<std::time::Duration>,
     /// Expires at the front end's next deadline.
     pub idle_timer: Option<lotus_access::IdleTimer>,
-    /// The generations of the stored positions, until each partition has attached.
-    pub generation_ids: std::collections::BTreeMap<PartitionId, lotus_types::GenerationId>,
+    /// The last forks before the stored positions, until each partition has attached.
+    pub forks: BTreeMap<PartitionId, Vec<Fork>>,
 }
 
 impl Adapter {
+    pub fn push_event(&mut self, event: MemberEvent) {
+        self.events.push_back(event);
+    }
+
     pub fn into_labels(self) -> impl ExactSizeIterator {
         self.labels.into_values()
     }

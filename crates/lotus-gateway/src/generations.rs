@@ -1,6 +1,7 @@
 //! Checks the generation ids of positions against those that came with the partition's last fence.
 
 use crate::Gateway;
+use crate::adapter::MemberEvent;
 use crate::attachment::explain_refusal;
 use crate::member::Member;
 use lotus_access::Logout;
@@ -34,19 +35,17 @@ impl Gateway {
 }
 
 impl Member {
-    /// Moves the stored position of a FIX session before the latest generation if its own generation
-    /// is lost, because its number may recur or be beyond the log. It must precede the first attach's reply.
+    /// Moves the stored position of a FIX session out of a lost generation, whose numbers may recur
+    /// or be beyond the log. It must precede the first attach's reply.
     pub(crate) fn leave_lost_generation(&mut self, partition: PartitionId) {
-        let id =
-            self.adapter.as_mut().and_then(|adapter| adapter.generation_ids.remove(&partition));
-        let Some(id) = id else { return };
+        let Some(adapter) = &mut self.adapter else { return };
+        let Some(forks) = adapter.forks.remove(&partition) else { return };
         let generations = self.gateway.generations[usize::from(partition.0)].borrow();
-        if let Some(lost_number) = generations.get_last_number().checked_sub(1)
-            && generations.0.iter().all(|&(_, other)| id.contradicts(other))
-        {
+        if let Some(common_number) = generations.find_common_number(&forks) {
             let cursor = &mut self.attachments[usize::from(partition.0)].cursor;
-            cursor.delivered = cursor.delivered.min(lost_number);
+            cursor.delivered = cursor.delivered.min(common_number);
             cursor.known = cursor.delivered;
+            adapter.push_event(MemberEvent::GenerationLost(partition, common_number));
         }
     }
 }

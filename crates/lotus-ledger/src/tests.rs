@@ -412,7 +412,7 @@ fn refuses_a_lost_position_whose_number_recurs_after_the_clock_goes_back() {
         |id| ledger.check_report_number(session, list.convert_position(number, id)).is_ok();
 
     assert_eq!(number, lost_number);
-    assert_eq!([lost_id, id, GenerationId::NONE].map(is_valid), [false, true, true]);
+    assert_eq!([lost_id, id, GenerationId::NONE].map(is_valid), [false, true, false]);
 }
 
 #[test]

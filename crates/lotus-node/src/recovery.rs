@@ -19,6 +19,7 @@ impl Node {
     /// it becomes the only voter. Returns false, and changes nothing, unless that replica is waiting
     /// and `recovery` is the node's latest.
     pub fn force_group(&self, group: GroupId, recovery: Recovery, is_majority_lost: bool) -> bool {
+        self.peers.announce_recoveries();
         self.peers.get_recoveries().get_last() == Some(recovery)
             && self.get_replicas().get_group(group).is_some_and(|group| match is_majority_lost {
                 true => group.force_sole_voter(recovery.time_ns),

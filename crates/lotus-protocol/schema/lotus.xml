@@ -483,9 +483,10 @@
     <field name="side" id="15" type="Side" offset="32"/>
   </sbe:message>
 
-  <sbe:message name="SnapshotComplete" id="128" blockLength="10" description="Ends a snapshot">
+  <sbe:message name="SnapshotComplete" id="128" blockLength="18" description="Ends a snapshot">
     <field name="next_number" id="46" type="uint64" offset="0"/>
     <field name="partition" id="6" type="uint16" offset="8"/>
+    <field name="generation_id" id="222" type="uint64" offset="10" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="KillSwitchState" id="130" blockLength="42" sinceVersion="3" description="The firm's kill switches after a KillSwitch or KillSwitchStatusRequest">

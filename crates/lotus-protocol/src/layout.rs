@@ -387,8 +387,9 @@ define_codec! { ServerMessage:
         symbol: Symbol, reference: Sequence, price: Price, quantity: Quantity, side: Side,
     } = [Self::SnapshotOrder { symbol, reference, side, price, quantity }]
 
-    128 SnapshotComplete { next_number: u64, partition: PartitionId }
-    = [Self::SnapshotComplete { partition, next_number }]
+    128 SnapshotComplete { next_number: u64, partition: PartitionId,
+        generation_id: GenerationId = GenerationId::NONE }
+    = [Self::SnapshotComplete { partition, next_number, generation_id }]
 
     130 KillSwitchState {
         number: u64, timestamp: Timestamp, symbol: Symbol, request_id: RequestId,

@@ -264,6 +264,8 @@ pub enum ServerMessage {
         partition: PartitionId,
         /// Number of the channel's first message that the snapshot does not include.
         next_number: u64,
+        /// The snapshot's generation, which a `Subscribe` from `next_number` must state.
+        generation_id: GenerationId,
     },
     /// State of a subscribed channel that is idle.
     ChannelHeartbeat {

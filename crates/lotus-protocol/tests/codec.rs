@@ -278,7 +278,7 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
                 phase: TradingPhase::PreOpen,
             },
             SnapshotOrder { symbol, reference: Sequence(numbers[0]), side, price, quantity },
-            SnapshotComplete { partition, next_number },
+            SnapshotComplete { partition, next_number, generation_id: GenerationId(9) },
         ];
         messages.extend(list_reports_and_feed(&values));
         messages

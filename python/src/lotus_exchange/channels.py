@@ -49,7 +49,7 @@ class Channel:
     address: str | None = None
     """The replica in use, or `None` between two."""
     generation_id: int = 0
-    """The generation of the message before `next_number`, if it is known."""
+    """The generation of the message before `next_number`."""
     expiries: set[tuple[str, int]] = field(default_factory=set)
     """The replicas that no longer retain the next message, each with its number."""
     expiry_deadline: float = 0
@@ -236,7 +236,8 @@ class ChannelSubscriber(Client[Event]):
                     self._handle_expiry(channel, address)
             case SubscribeRejected(reason=SubscribeRejectReason.HISTORY_LOST):
                 raise HistoryLostError(
-                    f"the position in channel {message.partition} is in a lost history"
+                    f"the position in channel {message.partition} is in a lost history,"
+                    " or lacks its generation id"
                 )
             case GenerationStarted():
                 if self._advance_channel(address, message.partition, message.last_number + 1):

@@ -103,7 +103,7 @@ class FeedSubscriber(ChannelSubscriber[Snapshot | FeedMessage]):
             raise LotusError(f"the symbols {sorted(unlisted_symbols)} are not listed")
         for snapshot in snapshots:
             self._queue_if_subscribed(snapshot)
-        channel.next_number = message.next_number
+        channel.next_number, channel.generation_id = message.next_number, message.generation_id
         connection.send_message(self._create_request(channel))
 
     def _queue_if_subscribed(self, event: Snapshot | FeedMessage) -> None:

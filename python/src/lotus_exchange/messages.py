@@ -686,6 +686,7 @@ class SnapshotComplete:
     TEMPLATE_ID: ClassVar[int] = 128
     next_number: Uint64
     partition: Uint16
+    generation_id: Uint64 = 0
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

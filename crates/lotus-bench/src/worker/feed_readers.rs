@@ -144,7 +144,7 @@ impl Reader {
                     })?;
                 }
             }
-            ServerMessage::Subscribed { partition, next_number, .. } => {
+            ServerMessage::Subscribed { partition, next_number, generation_id } => {
                 connection.next_numbers.insert(partition, next_number);
                 if connection.awaited_partitions.remove(&partition) && next_number > 1 {
                     let count = RETRANSMISSION_COUNT.min(next_number - 1);
@@ -152,7 +152,7 @@ impl Reader {
                         partition,
                         from_number: next_number - count,
                         count,
-                        generation_id: Default::default(),
+                        generation_id,
                     })?;
                     summary.add_count("reader_retransmissions", 1);
                 }

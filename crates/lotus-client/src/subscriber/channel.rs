@@ -45,6 +45,8 @@ pub(super) struct Channel {
     /// What remains to be delivered. Its start is `Start::Number` once the stream has begun.
     pub subscription: Option<Subscription>,
     pub assignment: Option<Assignment>,
+    /// The newest entry of `generations` in the subscriptions that led to the current `Start::Number`.
+    inherited_generation: Option<(u64, GenerationId)>,
     /// Those of the subscription, each from the number at which it became known.
     pub generations: GenerationList,
 }
@@ -58,7 +60,27 @@ impl Channel {
             subscription: None,
             assignment: None,
             generations: GenerationList::default(),
+            inherited_generation: None,
         }
+    }
+
+    /// Replaces the subscription. A number without an id refers to the history that this channel has
+    /// already received, such as a snapshot.
+    pub fn replace_subscription(&mut self, mut subscription: Subscription) {
+        self.inherited_generation = self
+            .find_newest_generation()
+            .filter(|_| matches!(subscription.start, Start::Number(_)));
+        self.generations.0.clear();
+        if let Start::After(number, id) = subscription.start {
+            subscription.start = Start::Number(number.saturating_add(1));
+            self.generations.0.push((number, id));
+        }
+        self.subscription = Some(subscription);
+    }
+
+    fn find_newest_generation(&self) -> Option<(u64, GenerationId)> {
+        let generations = [self.inherited_generation, self.generations.0.last().copied()];
+        generations.into_iter().flatten().max_by_key(|&(number, _)| number)
     }
 
     pub fn assign(&mut self, link_index: usize) {
@@ -90,7 +112,7 @@ impl Channel {
                 return Some(ClientMessage::SnapshotRequest { partition, symbol });
             }
         };
-        let generation_id = self.generations.find_id(u64::MAX);
+        let generation_id = self.find_newest_generation().map_or(GenerationId::NONE, |(_, id)| id);
         Some(ClientMessage::Subscribe { partition, from_number, count, generation_id })
     }
 
@@ -244,7 +266,8 @@ impl Channel {
                     _ => return Reaction::Disconnect,
                 }
             }
-            ServerMessage::SnapshotComplete { partition, next_number } => {
+            ServerMessage::SnapshotComplete { partition, next_number, generation_id } => {
+                self.generations.0.push((next_number.saturating_sub(1), generation_id));
                 let instruments = std::mem::take(&mut assignment.instruments);
                 let snapshot = Snapshot { partition, next_number, instruments };
                 events.push(SubscriberEvent::Snapshot(snapshot));

@@ -94,17 +94,15 @@ impl SubscriberState {
         partition: PartitionId,
         subscription: impl Into<Subscription>,
     ) -> Result<(), SubscribeError> {
-        let (mut subscription, mut generations) = (subscription.into(), Vec::new());
-        if let Start::After(number, id) = subscription.start {
-            subscription.start = Start::Number(number.saturating_add(1));
-            generations.push((number, id));
-        }
+        let subscription = subscription.into();
         let partition_count = (self.next_tick_time.and(self.get_partition_count()))
             .ok_or(SubscribeError::NotReady)?;
         let index = usize::from(partition.0);
         let channel = (self.channels.get(index))
             .ok_or(SubscribeError::UnknownPartition { partition, partition_count })?;
-        if matches!(subscription.start, Start::Number(0 | DAY_START_NUMBER)) {
+        if matches!(subscription.start, Start::Number(0 | DAY_START_NUMBER))
+            || matches!(subscription.start, Start::After(number, _) if number >= DAY_START_NUMBER - 1)
+        {
             return Err(SubscribeError::ZeroNumber);
         }
         if self.options.is_drop_copy && matches!(subscription.start, Start::Snapshot(_)) {
@@ -114,8 +112,7 @@ impl SubscriberState {
             return Err(SubscribeError::SnapshotInProgress(partition));
         }
         self.release_channel(index);
-        self.channels[index].subscription = Some(subscription);
-        self.channels[index].generations.0 = generations;
+        self.channels[index].replace_subscription(subscription);
         self.assign_channel(now, index);
         Ok(())
     }

@@ -47,7 +47,8 @@ pub enum Start {
     Live,
     /// At the first message of the current trading day, which is always retained.
     TradingDay,
-    /// At this message number, from 1.
+    /// At this message number, from 1, of the history that this subscriber has received. A number
+    /// from another process needs [`After`](Self::After) once the venue has been restored or recovered.
     Number(u64),
     /// After the message with this number, which an earlier process has received. The id is the
     /// result of [`find_generation_id`](crate::SubscriberState::find_generation_id) there.

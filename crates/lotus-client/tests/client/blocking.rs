@@ -38,6 +38,7 @@ fn connect_subscriber(
 fn create_replies(request: &ClientMessage) -> Vec<ServerMessage> {
     let &ClientMessage::Subscribe { from_number, .. } = request else {
         return vec![ServerMessage::SnapshotComplete {
+            generation_id: Default::default(),
             partition: CHANNEL,
             next_number: NEXT_NUMBER,
         }];
@@ -97,7 +98,11 @@ fn fetches_a_snapshot_after_a_timeout_without_taking_the_late_reply() {
     thread_local!(static LATE_REPLY: std::cell::Cell<Option<ServerMessage>> = None.into());
     let mut subscriber = connect_subscriber(|request| match *request {
         ClientMessage::SnapshotRequest { partition, symbol } if symbol == Some(get_symbol(0)) => {
-            LATE_REPLY.set(Some(ServerMessage::SnapshotComplete { partition, next_number: 1 }));
+            LATE_REPLY.set(Some(ServerMessage::SnapshotComplete {
+                partition,
+                next_number: 1,
+                generation_id: Default::default(),
+            }));
             Some(Vec::new())
         }
         _ => Some(LATE_REPLY.take().into_iter().chain(create_replies(request)).collect()),

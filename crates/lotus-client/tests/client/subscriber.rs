@@ -258,7 +258,14 @@ fn discards_a_partial_snapshot_and_continues_live_after_a_complete_one() {
     assert_eq!(result, Err(SubscribeError::SnapshotInProgress(partition)));
     harness.take_events();
 
-    harness.deliver(2, ServerMessage::SnapshotComplete { partition, next_number: 5 });
+    harness.deliver(
+        2,
+        ServerMessage::SnapshotComplete {
+            partition,
+            next_number: 5,
+            generation_id: Default::default(),
+        },
+    );
 
     let orders = vec![RestingOrder { reference, side, price, quantity }];
     let instruments = vec![InstrumentSnapshot { instrument, last_sequence, phase, orders }];

@@ -83,7 +83,9 @@ impl Snapshot {
             self.books.insert(instrument.symbol, first_index..self.chunks.len());
         }
         let next_number = state.ledger.feed_number + 1;
-        ServerMessage::SnapshotComplete { partition, next_number }.encode(&mut self.buffer);
+        let generation_id = state.ledger.generations.create_list().find_id(u64::MAX);
+        ServerMessage::SnapshotComplete { partition, next_number, generation_id }
+            .encode(&mut self.buffer);
     }
 
     fn append_glimpse(&mut self, state: &mut Replay, channel: ItchChannel, day: u32) -> Option<()> {

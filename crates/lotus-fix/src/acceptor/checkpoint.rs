@@ -6,7 +6,7 @@ use super::request_bounds::{
 };
 use super::{Logon, legacy_checkpoint};
 use crate::{Disconnect, MILLISECOND, SECOND};
-use lotus_types::{GenerationId, PartitionId};
+use lotus_types::{Fork, PartitionId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -65,8 +65,9 @@ pub(super) struct Checkpoint {
     /// Covers every request with a report within the confirmed `report_numbers`, and every dropped copy.
     pub omitted_requests: RequestBounds,
     pub skipped_reports: SkippedReports,
-    /// The latest generation that the session has entered. The report numbers are in its history.
-    pub generation_ids: BTreeMap<PartitionId, GenerationId>,
+    /// The last two forks with a generation id that the session has passed, oldest first. If the
+    /// latest generation is lost, they say where its history leaves the surviving one.
+    pub forks: BTreeMap<PartitionId, Vec<Fork>>,
 }
 
 impl Checkpoint {
@@ -101,7 +102,7 @@ impl Checkpoint {
             highest_login_epoch: checkpoint.highest_login_epoch,
             omitted_requests: RequestBounds { number: 0, sending_time },
             skipped_reports: checkpoint.skipped_reports,
-            generation_ids: checkpoint.generation_ids,
+            forks: checkpoint.forks,
             ..Self::new(today, checkpoint.confirmed.report_numbers)
         };
         restarted.skipped_reports.drop_ranges_before(restart_time);
@@ -131,7 +132,7 @@ impl Checkpoint {
             highest_logon_number: 0,
             omitted_requests: RequestBounds::default(),
             skipped_reports: SkippedReports::default(),
-            generation_ids: BTreeMap::new(),
+            forks: BTreeMap::new(),
             start_day,
             start_report_numbers: report_numbers.clone(),
             confirmed: Position { inbound_number: 1, outbound_number: 1, report_numbers },

@@ -34,8 +34,7 @@ use application::Application;
 use checkpoint::{Checkpoint, RESERVED_NUMBER_COUNT};
 use in_doubt::InDoubt;
 use lotus_types::{
-    Action, GenerationId, GenerationList, OrderId, PartitionId, Request, RequestId, RequestLabel,
-    Symbol,
+    Action, Fork, GenerationList, OrderId, PartitionId, Request, RequestId, RequestLabel, Symbol,
 };
 
 use std::collections::{BTreeMap, VecDeque};
@@ -145,9 +144,9 @@ impl Acceptor {
         &self.application.report_numbers
     }
 
-    /// Returns the latest generation that the session has entered, for each partition that has one.
-    pub fn get_generation_ids(&self) -> &BTreeMap<PartitionId, GenerationId> {
-        &self.application.checkpoint.generation_ids
+    /// Returns the last forks that the session has passed, for each partition that has any.
+    pub fn get_forks(&self) -> &BTreeMap<PartitionId, Vec<Fork>> {
+        &self.application.checkpoint.forks
     }
 
     /// Returns whether the `Logon` has been answered.

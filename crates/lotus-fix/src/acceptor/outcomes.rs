@@ -56,9 +56,10 @@ impl Acceptor {
         &mut self,
         context: &mut AcceptorContext,
         partition: PartitionId,
-        Fork { last_number, generation, generation_id }: Fork,
+        fork: Fork,
     ) {
-        self.application.enter_generation(partition, generation, generation_id);
+        let Fork { last_number, generation, generation_id } = fork;
+        self.application.record_fork(partition, fork);
         let numbers = last_number + 1..=generation;
         self.application.skip_reports(partition, numbers, context.output.wall_time);
         let text = format_args!(
@@ -66,6 +67,24 @@ impl Acceptor {
              {last_number} and up to {generation} are void"
         );
         self.announce_gap(context, crate::HISTORY_CHANGED_HEADLINE, text, generation_id);
+    }
+
+    /// Continues after the report `common_number`, because the generations that follow it in the
+    /// stored position are lost. Their numbers can be above the surviving ones.
+    pub fn handle_lost_generation(&mut self, partition: PartitionId, common_number: u64) {
+        let Application { checkpoint, partitions, report_numbers, confirmation, .. } =
+            &mut self.application;
+        let index = usize::from(partition.0);
+        checkpoint.forks.entry(partition).or_default().retain(|it| it.generation <= common_number);
+        for number in [
+            &mut checkpoint.confirmed.report_numbers[index],
+            &mut checkpoint.start_report_numbers[index],
+            &mut partitions[index].highest_number,
+            &mut report_numbers[index],
+        ] {
+            *number = common_number.min(*number);
+        }
+        confirmation.restart();
     }
 
     fn announce_gap(
@@ -126,22 +145,15 @@ impl Acceptor {
 }
 
 impl Application {
-    /// Records the generation `id`, which starts after the report number `generation`. A lost
-    /// generation can have had higher numbers, which the stored positions must not keep.
-    fn enter_generation(&mut self, partition: PartitionId, generation: u64, id: GenerationId) {
-        let (checkpoint, index) = (&mut self.checkpoint, usize::from(partition.0));
-        checkpoint.generation_ids.insert(partition, id);
-        let highest_number = &mut self.partitions[index].highest_number;
-        if self.report_numbers[index] < generation {
+    /// Stores `fork` in the checkpoint, unless a rewind repeats it.
+    fn record_fork(&mut self, partition: PartitionId, fork: Fork) {
+        if fork.generation_id == GenerationId::NONE {
             return;
         }
-        let confirmed_number = &mut checkpoint.confirmed.report_numbers[index];
-        for number in
-            [confirmed_number, &mut checkpoint.start_report_numbers[index], highest_number]
-        {
-            *number = (*number).min(generation - 1);
+        let forks = self.checkpoint.forks.entry(partition).or_default();
+        if forks.last().is_none_or(|last| last.generation < fork.generation) {
+            *forks = forks.pop().into_iter().chain([fork]).collect();
         }
-        self.confirmation.restart();
     }
 
     /// Continues after the reports `numbers`, which no longer exist.

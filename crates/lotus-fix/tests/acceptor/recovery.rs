@@ -626,9 +626,12 @@ fn continues_in_a_generation_whose_numbers_are_below_those_of_the_lost_one() {
         gateway.resend(&format!("35=4|34={}|123=Y|36={number}", if number == 3 { 1 } else { 5 }));
         gateway.take_messages();
         gateway.run(|acceptor, context| {
-            context
-                .generations
-                .insert(partition, GenerationList(vec![(generation, generation_id)]));
+            let generations = GenerationList(vec![(generation, generation_id)]);
+            let forks = acceptor.get_forks().get(&partition).cloned().unwrap_or_default();
+            if let Some(common_number) = generations.find_common_number(&forks) {
+                acceptor.handle_lost_generation(partition, common_number);
+            }
+            context.generations.insert(partition, generations);
             acceptor.handle_fork(
                 context,
                 partition,
@@ -645,5 +648,6 @@ fn continues_in_a_generation_whose_numbers_are_below_those_of_the_lost_one() {
     gateway.log_on("34=9");
 
     assert_eq!(gateway.get_report_number(), 1001);
-    assert_eq!(gateway.acceptor.unwrap().get_generation_ids()[&partition], GenerationId(11));
+    let expected = Fork { last_number: 0, generation: 1000, generation_id: GenerationId(11) };
+    assert_eq!(gateway.acceptor.unwrap().get_forks()[&partition], [expected]);
 }

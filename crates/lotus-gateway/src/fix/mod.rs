@@ -184,6 +184,9 @@ fn handle_event(
             acceptor.handle_replay_complete(shared, partition, last_report_number);
         }
         MemberEvent::Forked(partition, fork) => acceptor.handle_fork(shared, partition, fork),
+        MemberEvent::GenerationLost(partition, common_number) => {
+            acceptor.handle_lost_generation(partition, common_number);
+        }
         MemberEvent::ReportsExpired(partition, last_report_number) => {
             acceptor.handle_expiry(shared, partition, last_report_number);
         }
@@ -208,7 +211,7 @@ fn start_member_if_due(acceptor: &Acceptor, member: &mut Member) -> Result<(), L
     };
     let numbers = (0..).map(PartitionId).zip(acceptor.get_report_numbers());
     member.login.epoch = epoch;
-    member.adapter.get_or_insert_default().generation_ids = acceptor.get_generation_ids().clone();
+    member.adapter.get_or_insert_default().forks = acceptor.get_forks().clone();
     member.register_connection()?;
     member.start(&Vec::from_iter(numbers.map(create_position)));
     Ok(())

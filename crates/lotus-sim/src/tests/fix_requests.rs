@@ -17,7 +17,7 @@ use lotus_types::{SessionId, Side, Symbol, Timestamp};
 
 const TERMS: &str = "54=2|40=2|44=0.005";
 
-struct FixConnection {
+pub(super) struct FixConnection {
     session: SessionId,
     endpoint: EndpointId,
     input: String,
@@ -32,10 +32,14 @@ impl FixConnection {
     }
 
     fn connect(simulation: &mut Simulation, clock_offset: u64) -> Self {
+        Self { clock_offset, ..Self::connect_to(simulation, GATEWAYS[0]) }
+    }
+
+    pub fn connect_to(simulation: &mut Simulation, gateway: usize) -> Self {
         let (host, address) =
-            (simulation.plan.get_member_host(0), get_address(GATEWAYS[0], Service::Fix));
+            (simulation.plan.get_member_host(0), get_address(gateway, Service::Fix));
         let endpoint = simulation.network.connect(host, address, simulation.now);
-        Self { session: SessionId(0), endpoint, input: String::new(), clock_offset }
+        Self { session: SessionId(0), endpoint, input: String::new(), clock_offset: 0 }
     }
 
     fn log_on_with_offset(simulation: &mut Simulation, number: u32, clock_offset: u64) -> Self {
@@ -49,7 +53,7 @@ impl FixConnection {
         connection
     }
 
-    fn send_message(
+    pub fn send_message(
         &self,
         simulation: &mut Simulation,
         message_type: &str,
@@ -90,8 +94,18 @@ impl FixConnection {
         );
     }
 
+    /// Waits for a `TestRequest`, and returns its id.
+    pub fn receive_test_request(
+        &mut self,
+        simulation: &mut Simulation,
+    ) -> Result<String, Vec<String>> {
+        self.expect_message(simulation, "35=1")?;
+        let (_, rest) = self.input.rsplit_once("|112=").expect("a TestRequest has an id");
+        Ok(rest.chars().take_while(|&character| character != '|').collect())
+    }
+
     /// Waits for a message that has all of `fields`.
-    fn expect_message(&mut self, simulation: &mut Simulation, fields: &str) -> Verdict {
+    pub fn expect_message(&mut self, simulation: &mut Simulation, fields: &str) -> Verdict {
         simulation.poll_until(
             10 * ROUND_TRIP,
             MILLISECOND,

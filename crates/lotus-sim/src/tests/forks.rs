@@ -1,9 +1,10 @@
 //! Nodes that return with a history that a forced recovery has discarded.
 
-use super::generations::add_other_partitions;
+use super::fix_requests::FixConnection;
+use super::generations::{add_other_partitions, set_phase};
 use super::logins::Connection;
 use super::scenarios::*;
-use crate::fault::Fault;
+use crate::fault::{Fault, list_two_way_links};
 use crate::node::Damage;
 use crate::plan::{Plan, SECRET};
 use crate::random::SECOND;
@@ -11,9 +12,11 @@ use crate::reference::EDITED_SETTINGS;
 use crate::simulation::Simulation;
 use lotus_access::{RecordKey, ReferenceChange, ReferenceRecord, SecretHashes};
 use lotus_placement::Control;
+use lotus_runtime::JobQueue;
 use lotus_transport::{CONTROL_GROUP, GroupId};
 use lotus_types::{
     FirmId, Instrument, JournalRecord, PartitionId, ProtectionEvent, SessionId, Side, Symbol,
+    TradingPhase,
 };
 
 /// Runs for `duration`, and ignores the clients that report a lost history.
@@ -124,6 +127,102 @@ fn exceeds_the_numbers_of_a_lost_generation_that_a_gateway_knows_after_the_clock
         Ok(())
     };
     assert_eq!(run_script(0, |_| {}, script), Vec::<String>::new());
+}
+
+#[test]
+fn stores_no_term_of_a_recovery_before_its_id() {
+    const LATE_NODE: usize = 2;
+    let script = |simulation: &mut Simulation, _| {
+        simulation.start_fault(&create_kill(&[LATE_NODE]));
+        run_fault(simulation, &create_kill(&[1]), SECOND)?;
+        assert!(simulation.force_group(0, GroupId(PARTITION.0), true));
+        run_without_clients(simulation, 3 * SECOND);
+        let old_term = get_stored_term(simulation, LATE_NODE);
+        let cut = Fault::Cut { links: list_two_way_links(&[LATE_NODE], &[0, 1, GATEWAY]) };
+        simulation.start_fault(&cut);
+        simulation.end_fault(&create_kill(&[LATE_NODE]));
+        run_without_clients(simulation, SECOND);
+        simulation.nodes[LATE_NODE].occupy_job_queue(JobQueue::Write, simulation.now, 4 * SECOND);
+
+        simulation.end_fault(&cut);
+        run_without_clients(simulation, 3 * SECOND);
+
+        assert_eq!(get_stored_term(simulation, LATE_NODE), old_term);
+        assert_eq!(get_status(simulation, LATE_NODE).term, old_term);
+        run_without_clients(simulation, 5 * SECOND);
+        assert_eq!(get_stored_term(simulation, LATE_NODE), get_status(simulation, 0).term);
+        Ok(())
+    };
+    assert_eq!(run_script(0, |_| {}, script), Vec::<String>::new());
+}
+
+fn get_stored_term(simulation: &mut Simulation, node: usize) -> u64 {
+    let store = simulation.read_store(node).expect("the disk is intact");
+    store.get_group(lotus_journal::GroupId(PARTITION.0)).hard_state.term
+}
+
+#[test]
+fn sends_a_fix_member_the_reports_between_two_recoveries_that_follow_its_lost_generation() {
+    let adjust_plan = |plan: &mut Plan| {
+        add_other_partitions(plan);
+        super::logins::list_tradable_probes(plan);
+        plan.network.split_percent = 0;
+    };
+    let violations = run_script(0, adjust_plan, |simulation, _| {
+        let (all_nodes, symbol) = (Vec::from_iter(0..10), simulation.plan.probe_symbols[0]);
+        let recover_partition = |simulation: &mut Simulation| {
+            force_groups(simulation, &REPLICAS);
+            let _client_events = set_phase(simulation, TradingPhase::Continuous);
+        };
+        let log_on = |simulation: &mut Simulation| {
+            let connection = FixConnection::connect_to(simulation, 9);
+            let fields = format!("98=0|108=30|141=Y|554={}", SECRET.expose_hex());
+            connection.send_message(simulation, "A", 1, &fields);
+            run_without_clients(simulation, SECOND / 2);
+            connection
+        };
+        let pause_member = |simulation: &mut Simulation, index| {
+            simulation.access_member(index, |member, context| {
+                member.disconnect(context);
+                member.pause_until(u64::MAX, context);
+            })
+        };
+        pause_member(simulation, 0);
+        simulation.run_for(SECOND)?;
+        simulation.nodes[0].back_up_disk();
+        set_clock_offsets(simulation, 3600);
+        recover_partition(simulation);
+        let mut connection = log_on(simulation);
+        connection.expect_message(simulation, "35=B")?;
+        run_without_clients(simulation, 2 * SECOND);
+        let test_request_id = connection.receive_test_request(simulation)?;
+        connection.send_message(simulation, "0", 2, &format!("112={test_request_id}"));
+        run_without_clients(simulation, SECOND);
+        // Only the session's checkpoint, in another partition, remembers that generation.
+        simulation.start_fault(&create_kill(&all_nodes));
+        simulation.nodes[0].damage_disk(Damage::Rollback);
+        for node in 3..10 {
+            for name in ["committed-positions", lotus_journal::RECOVERIES_FILE_NAME] {
+                let path = std::path::Path::new(crate::plan::DATA_DIRECTORY).join(name);
+                simulation.nodes[node].corrupt_byte(&path, 20);
+            }
+        }
+        (1..3).for_each(|node| simulation.nodes[node].damage_disk(Damage::Wipe));
+        set_clock_offsets(simulation, 0);
+        simulation.end_fault(&create_kill(&all_nodes));
+        recover_partition(simulation);
+        let epoch = (crate::clock::WALL_TIME_ORIGIN + simulation.now) / 1000;
+        let native = Connection::log_in_as(simulation, SessionId(0), 9, epoch, Vec::new());
+        run_without_clients(simulation, SECOND / 4);
+        native.send_requests(simulation, 1, [(symbol, create_order(77, Side::Buy, 10))]);
+        run_without_clients(simulation, SECOND);
+        recover_partition(simulation);
+
+        let mut connection = log_on(simulation);
+
+        connection.expect_message(simulation, "35=8|150=0|38=10")
+    });
+    assert_eq!(violations, Vec::<String>::new());
 }
 
 #[test]

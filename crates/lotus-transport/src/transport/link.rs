@@ -39,6 +39,8 @@ pub(crate) enum LinkError {
     Handshake(#[from] HandshakeError),
     #[error(transparent)]
     Recovery(#[from] crate::RecoveryConflict),
+    #[error("this node has yet to store the peer's latest restore or forced recovery")]
+    RecoveryNotStored,
 }
 
 impl From<WireError> for LinkError {
@@ -277,7 +279,7 @@ impl Peers {
                 FrameKind::Heartbeat if !is_bulk => {
                     self.handle_heartbeat(node, Heartbeat::decode(frame.payload)?);
                 }
-                FrameKind::Recoveries if !is_bulk => self.handle_recoveries(node, frame.payload)?,
+                FrameKind::Recoveries => self.handle_recoveries(node, frame.payload)?,
                 FrameKind::Padding if is_bulk => {}
                 kind => return Err(WireError::UnexpectedKind(kind).into()),
             }

@@ -1,8 +1,10 @@
 //! The restores and forced recoveries that a node's data has passed through
 //! (`journal/recovery-identity.md`).
 //!
-//! Invariant: two nodes exchange data only while one's list is a prefix of the other's. Each end sends
-//! its list before anything else on a connection and again whenever it grows, and adopts a longer one.
+//! Invariant: a node receives data only from a peer whose announced list it has stored, so no crash
+//! leaves it with a recovery's terms but without its id. Each end sends its list before anything else on a
+//! connection, and on its links before it uses a longer one. An end that lacks a part of that list closes
+//! the connection, and stores the list unless it conflicts.
 //! Terms and record versions are ordered along one list. Between two lists only clocks order them.
 
 use super::link::LinkError;
@@ -77,6 +79,8 @@ pub(crate) struct Recoveries {
     conflicting_nodes: NodeSet,
     file: Option<StateFile>,
     stored_count: usize,
+    /// The length of the list that every link has carried.
+    announced_count: usize,
     /// Returns the number of recoveries that it has stored.
     write_job: Option<Job<lotus_journal::Result<usize>>>,
     retry_time: Time,
@@ -107,16 +111,29 @@ impl Peers {
     }
 
     /// Adopts `list` if it extends the local one. Returns whether the node has stored all of it.
+    ///
+    /// It announces nothing, so that an operator's command can reach all nodes without closing links.
     pub fn merge_recoveries(&self, list: RecoveryList) -> Result<bool, RecoveryConflict> {
         let (own_list, count) = (self.get_recoveries(), list.0.len());
         if own_list.conflicts_with(&list) {
             return Err(RecoveryConflict);
         } else if own_list.0.len() < count {
             self.state.recoveries.borrow_mut().list = list;
-            self.iterate_remote_nodes().for_each(|node| self.send_recoveries(node));
         }
         self.store_recoveries();
-        Ok(self.state.recoveries.borrow().stored_count >= count)
+        let state = self.state.recoveries.borrow();
+        Ok(state.file.is_none() || state.stored_count >= count)
+    }
+
+    /// Sends the list on every link, if it has grown. This must precede any use of its last recovery.
+    pub fn announce_recoveries(&self) {
+        let has_grown = {
+            let state = &mut *self.state.recoveries.borrow_mut();
+            std::mem::replace(&mut state.announced_count, state.list.0.len()) < state.list.0.len()
+        };
+        if has_grown {
+            self.iterate_remote_nodes().for_each(|node| self.send_recoveries(node));
+        }
     }
 
     /// Returns the peers with a conflicting list, if the local node is isolated. Its data is then
@@ -126,8 +143,7 @@ impl Peers {
         nodes.iter().filter(|_| self.is_isolated()).collect()
     }
 
-    /// Starts or completes a write of the list. It shares a queue with the control records, so it
-    /// precedes those of the new recovery. A failed write stops the node, unless the disk is full.
+    /// Starts or completes a write of the list. A failed write stops the node, unless the disk is full.
     pub(crate) fn store_recoveries(&self) {
         let (system, state) = (&self.state.system, &mut *self.state.recoveries.borrow_mut());
         if let Some(result) = state.write_job.as_ref().and_then(Job::try_take) {
@@ -167,16 +183,22 @@ impl Peers {
         let Some(socket) = self.read_link(node, |link| link.socket.clone()) else { return };
         // A failure ends the link.
         let _ = self.write_socket(node, &socket, |output| self.encode_recoveries(output));
+        // Bulk data could overtake the frame on the other connection.
+        let _ = self.write_bulk(node, |output| self.encode_recoveries(output));
         let nodes = &mut self.state.recoveries.borrow_mut().conflicting_nodes;
         *nodes = *nodes - node.into();
     }
 
     pub(super) fn handle_recoveries(&self, from: NodeId, payload: &[u8]) -> Result<(), LinkError> {
         let list = wire::decode_value(FrameKind::Recoveries, payload)?;
-        self.merge_recoveries(list).map(drop).map_err(|conflict| {
+        let is_stored = self.merge_recoveries(list).inspect_err(|_| {
             let nodes = &mut self.state.recoveries.borrow_mut().conflicting_nodes;
             *nodes = *nodes | from.into();
-            conflict.into()
-        })
+        })?;
+        if !is_stored {
+            return Err(LinkError::RecoveryNotStored);
+        }
+        self.announce_recoveries();
+        Ok(())
     }
 }

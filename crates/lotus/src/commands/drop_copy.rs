@@ -1,10 +1,10 @@
 //! `lotus drop-copy`.
 
 use crate::arguments::{ConnectionArguments, StreamArguments};
-use crate::output::{describe_named_report, format_json};
+use crate::output::{add_generation_id, describe_named_report, format_json};
 use lotus_client::{Subscriber, SubscriberEvent, SubscriberOptions};
 use lotus_config::ClusterConfig;
-use lotus_types::{DropCopy, PartitionId};
+use lotus_types::{DropCopy, GenerationId, PartitionId};
 use std::io::Write;
 
 /// Print the reports of every session of the login's firm, one per line, until interrupted
@@ -32,17 +32,22 @@ pub fn run(Arguments { channel, stream, connection }: Arguments) -> anyhow::Resu
         subscriber,
         channels.map(PartitionId),
         connection.timeout,
-        |output, event| {
+        |output, event, generation_id| {
             let SubscriberEvent::DropCopy { partition, copy } = event else { return None };
             Some(
-                format_copy(partition, &copy, stream.json)
+                format_copy(partition, &copy, generation_id, stream.json)
                     .and_then(|line| writeln!(output, "{line}")),
             )
         },
     )
 }
 
-fn format_copy(partition: PartitionId, copy: &DropCopy, is_json: bool) -> std::io::Result<String> {
+fn format_copy(
+    partition: PartitionId,
+    copy: &DropCopy,
+    generation_id: GenerationId,
+    is_json: bool,
+) -> std::io::Result<String> {
     let DropCopy { number, session, report, ref names } = *copy;
     let (text, mut value) =
         describe_named_report(&report, names.as_deref().copied().unwrap_or_default());
@@ -51,6 +56,7 @@ fn format_copy(partition: PartitionId, copy: &DropCopy, is_json: bool) -> std::i
     }
     value["channel"] = partition.0.into();
     value["number"] = number.into();
+    add_generation_id(&mut value, generation_id);
     value["session"] = session.0.into();
     format_json(value)
 }

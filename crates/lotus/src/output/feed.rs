@@ -1,7 +1,7 @@
 //! How `lotus feed` prints native messages.
 
 use super::{format_json, format_side};
-use lotus_types::{FeedEvent, FeedMessage, PartitionId, Price};
+use lotus_types::{FeedEvent, FeedMessage, GenerationId, PartitionId, Price};
 use serde_json::{Value, json};
 use std::io::{self, Write};
 
@@ -9,6 +9,7 @@ pub fn write_feed_message(
     output: &mut impl Write,
     partition: PartitionId,
     message: &FeedMessage,
+    generation_id: GenerationId,
     is_json: bool,
 ) -> io::Result<()> {
     let FeedMessage { number, timestamp, symbol, sequence, event } = *message;
@@ -19,10 +20,18 @@ pub fn write_feed_message(
     let mut value = convert_event(event);
     value["channel"] = partition.0.into();
     value["number"] = number.into();
+    add_generation_id(&mut value, generation_id);
     value["timestamp_ns"] = timestamp.0.to_string().into();
     value["symbol"] = symbol.to_string().into();
     value["sequence"] = sequence.0.into();
     writeln!(output, "{}", format_json(value)?)
+}
+
+/// Adds the value for `--generation` to a message, unless it needs none.
+pub fn add_generation_id(message: &mut serde_json::Value, id: GenerationId) {
+    if id != GenerationId::NONE {
+        message["generation_id"] = id.to_string().into();
+    }
 }
 
 fn format_event(event: FeedEvent) -> String {

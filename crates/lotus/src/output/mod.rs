@@ -5,7 +5,7 @@ mod json;
 mod orders;
 mod report;
 
-pub use feed::write_feed_message;
+pub use feed::{add_generation_id, write_feed_message};
 pub use json::format_json;
 pub use orders::{create_order_view, create_trace_view, describe_named_report, print_trace};
 pub use report::{describe_failure, describe_rejection, describe_report};

@@ -65,13 +65,33 @@ fn check_generation_ids(venue: &Venue, position: &SessionPosition) {
     let error = connect_at(venue, 1, Some(lost_position)).map(drop).unwrap_err();
     assert!(error.contains("generation_id"), "{error}");
 
+    let position_without_ids = SessionPosition { generation_ids: Vec::new(), ..position.clone() };
+    let error = connect_at(venue, 1, Some(position_without_ids)).map(drop).unwrap_err();
+    assert!(error.contains("generation_id"), "{error}");
+
     let mut subscriber = venue.connect_subscriber();
     let number = subscriber.fetch_snapshot(SYMBOL, TIMEOUT).unwrap().next_number - 2;
-    subscriber.subscribe(partition, Start::After(number, id)).unwrap();
-    while !matches!(subscriber.receive(TIMEOUT).unwrap().unwrap(), SubscriberEvent::Message { .. })
-    {
+    // The snapshot has told this subscriber the id.
+    for start in [Start::Number(number + 1), Start::After(number, id)] {
+        subscriber.subscribe(partition, start).unwrap();
+        while !matches!(
+            subscriber.receive(TIMEOUT).unwrap().unwrap(),
+            SubscriberEvent::Message { .. }
+        ) {}
+        assert_eq!(subscriber.get_state().find_generation_id(partition, number + 1), id);
     }
-    assert_eq!(subscriber.get_state().find_generation_id(partition, number + 1), id);
+    let copy_number = position.last_report_numbers[index];
+    for (command, expected) in [
+        (format!("feed --from {}", number + 1), "lacks its generation id"),
+        (format!("drop-copy --session 1 --from {copy_number}"), "lacks its generation id"),
+        (format!("feed --transport soup --from {}", number + 1), "history changed"),
+    ] {
+        let command = format!("{command} --channel {partition} --count 1 --json");
+        let text = venue.run_operator_command(&command, 1);
+        assert!(text.contains(expected), "{command}: {text}");
+        let text = venue.run_command(&format!("{command} --generation {id}"), 0);
+        assert!(command.contains("soup") || text.contains(&id.to_string()), "{command}: {text}");
+    }
     subscriber.subscribe(partition, Start::After(number, GenerationId(1))).unwrap();
     let mut results = std::iter::from_fn(|| subscriber.receive(TIMEOUT).transpose());
     let error = results.find_map(Result::err).unwrap().to_string();

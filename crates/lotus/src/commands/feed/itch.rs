@@ -204,10 +204,14 @@ fn get_start(arguments: &Arguments, partition: PartitionId) -> StreamPosition {
         None if itch.snapshot || !symbols.is_empty() => (Content::Glimpse, 1),
         _ => (Content::Itch, from_number.unwrap_or(0)),
     };
-    StreamPosition {
-        session: SessionName { content, partition, day: itch.day.unwrap_or(0) },
-        sequence,
-    }
+    let day = match content {
+        // The name states the generation of the number.
+        Content::Native if sequence > 1 => {
+            arguments.stream.generation_id.and_then(lotus_itch::select_first_day).unwrap_or(1)
+        }
+        _ => itch.day.unwrap_or(0),
+    };
+    StreamPosition { session: SessionName { content, partition, day }, sequence }
 }
 
 struct MessageWriter<'a> {
@@ -227,6 +231,9 @@ impl<'a> MessageWriter<'a> {
             && arguments.stream.from_number > Some(1)
         {
             return Err(UsageError("with --itch and a SYMBOL, --from must be 1".to_owned()).into());
+        }
+        if arguments.stream.generation_id.is_some() && arguments.itch.is_itch {
+            return Err(UsageError("with --itch, use --day for --generation".to_owned()).into());
         }
         if arguments.stream.today && !arguments.itch.is_itch {
             return Err(UsageError("on this transport, --today needs --itch".to_owned()).into());
@@ -295,6 +302,8 @@ impl<'a> MessageWriter<'a> {
                         &mut self.output,
                         position.session.partition,
                         &message,
+                        // These transports carry only the session's name.
+                        lotus_types::GenerationId::NONE,
                         self.arguments.stream.json,
                     )?;
                 }

@@ -35,13 +35,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let symbols: BTreeSet<_> = arguments.symbols.iter().copied().collect();
     let channels = select_channels(&mut subscriber, &arguments)?;
     let timeout = arguments.connection.timeout;
-    arguments.stream.print_events(subscriber, channels, timeout, |output, event| match event {
-        SubscriberEvent::Message { partition, message }
-            if symbols.is_empty() || symbols.contains(&message.symbol) =>
-        {
-            Some(write_feed_message(output, partition, &message, arguments.stream.json))
+    arguments.stream.print_events(subscriber, channels, timeout, |output, event, generation_id| {
+        match event {
+            SubscriberEvent::Message { partition, message }
+                if symbols.is_empty() || symbols.contains(&message.symbol) =>
+            {
+                Some(write_feed_message(
+                    output,
+                    partition,
+                    &message,
+                    generation_id,
+                    arguments.stream.json,
+                ))
+            }
+            _ => None,
         }
-        _ => None,
     })
 }
 
