@@ -3,13 +3,14 @@
 use super::administration::restart_nodes;
 use crate::administration::{AdminAction, add_spare_node};
 use crate::experience::{SteadyFlow, run_impairments};
-use crate::fault::Fault;
+use crate::fault::{Fault, list_two_way_links};
 use crate::node::Damage;
 use crate::plan::Plan;
 use crate::random::{MILLISECOND, SECOND};
 use crate::runner::run_simulation;
 use crate::simulation::{Simulation, Verdict};
 use lotus_node::Node;
+use lotus_types::PartitionId;
 use std::time::Duration;
 
 fn run_flow(
@@ -152,4 +153,31 @@ fn misses_under_one_percent_of_every_second_with_a_random_stall() {
             Ok(())
         },
     );
+}
+
+/// With one leader for everything, the link between the two other nodes carries no order.
+#[test]
+fn moves_sessions_from_a_flapping_or_stuttering_node_that_has_one_busy_link() {
+    for is_cut in [true, false] {
+        let adjust_plan = |plan: &mut Plan| {
+            plan.set_size(3, 1, 1);
+        };
+        run_flow(3, adjust_plan, |simulation, flow| {
+            let nodes = vec![(simulation.find_leader(PartitionId(0)).unwrap() + 1) % 3];
+            let fault = match is_cut {
+                true => Fault::Cut { links: list_two_way_links(&nodes, &[0, 1, 2]) },
+                false => Fault::Pause { nodes },
+            };
+            let mut run_periods = |period_count| {
+                for _ in 0..period_count {
+                    flow.run_with_fault(simulation, &fault, 45 * MILLISECOND)?;
+                    flow.run_for(simulation, 20 * MILLISECOND)?;
+                }
+                flow.take_miss_count(simulation)
+            };
+            assert!(run_periods(5)? > 0);
+            assert_eq!(run_periods(8)?, 0, "is_cut={is_cut}");
+            Ok(())
+        });
+    }
 }

@@ -5,7 +5,8 @@
 //! no node (`journal/eager-failover.md`).
 //!
 //! A node that is late again and again is *erratic*. It cannot tell that from a stall of the whole
-//! host, so its peers tell it, and it then counts as [degraded](super::speed).
+//! host, so its peers tell it, and it then counts as [degraded](super::speed). That takes two
+//! witnesses, so one that has a busy link asks the others to probe theirs.
 
 use crate::wire::Probe;
 use crate::{NodeId, NodeSet, Peers};
@@ -31,6 +32,8 @@ pub(crate) struct Silence {
     check_count: u32,
     stall_count: u32,
     stall_end: Time,
+    /// Until then the link is checked even if it is not busy.
+    watch_end: Time,
     /// The peer's judgement.
     pub is_local_node_erratic: bool,
 }
@@ -54,6 +57,21 @@ impl Silence {
 }
 
 impl Peers {
+    /// Checks the link to `node`, whose repeated stalls another node has reported. If the link was
+    /// not checked during those, one more stall confirms them.
+    pub(super) fn watch_stalling_peer(&self, node: NodeId) {
+        let now = self.get_time();
+        if self.iterate_remote_nodes().any(|other| other == node)
+            && let Some(link) = &mut self.get_peer(node).borrow_mut().link
+        {
+            let silence = &mut link.silence;
+            if !link.activity.is_busy() && now >= silence.watch_end {
+                (silence.stall_count, silence.stall_end) = (ERRATIC_STALL_COUNT - 1, now);
+            }
+            silence.watch_end = now + MAX_STALL_INTERVAL;
+        }
+    }
+
     /// Returns whether `node` has stopped answering on a busy link. A change wakes the subscribers
     /// of [`subscribe_leaders`](Self::subscribe_leaders).
     pub fn is_late(&self, node: NodeId) -> bool {
@@ -83,7 +101,7 @@ impl Peers {
         for node in monitored_peers.iter().filter(|&node| !self.is_suspected(node)) {
             let mut peer = self.get_peer(node).borrow_mut();
             let Some(link) = &mut peer.link else { continue };
-            if !link.activity.is_busy() {
+            if !link.activity.is_busy() && now >= link.silence.watch_end {
                 link.silence.check_count = 0;
                 continue;
             }
@@ -97,7 +115,16 @@ impl Peers {
             {
                 late_peers = late_peers | node.into();
             }
+            let Silence { stall_count, stall_end, .. } = link.silence;
+            let is_stalling = stall_end == now
+                && stall_count >= ERRATIC_STALL_COUNT - 1
+                && link.activity.is_busy();
             drop(peer);
+            if is_stalling {
+                for witness in self.iterate_remote_nodes().filter(|&other| other != node) {
+                    self.send_heartbeat_with_probe(witness, Some(Probe::Stalling(node)));
+                }
+            }
             if check_count == PROBE_CHECK_COUNT {
                 self.send_heartbeat_with_probe(node, Some(Probe::Overdue(NodeSet::default())));
             }

@@ -58,6 +58,9 @@ impl Peers {
 
     pub(super) fn handle_probe(&self, sender: NodeId, probe: Probe) {
         self.send_heartbeat(sender);
+        if let Probe::Stalling(node) = probe {
+            return self.watch_stalling_peer(node);
+        }
         for node in self.iterate_remote_nodes() {
             let next_probe = match probe {
                 Probe::Overdue(nodes) if nodes.contains(node) => Probe::ReportedBy(sender),

@@ -152,6 +152,8 @@ pub enum Probe {
     Overdue(NodeSet),
     /// This node misses a frame from the receiver.
     ReportedBy(NodeId),
+    /// The sender has seen this node stall repeatedly on a busy link.
+    Stalling(NodeId),
 }
 
 /// A node's periodic statement to one peer.
