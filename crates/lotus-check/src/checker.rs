@@ -76,8 +76,13 @@ impl PartitionChecker {
                 .entry(session)
                 .or_insert_with(|| SessionHistory::new(session))
                 .load_event(event, &mut violations),
-            Event::Offline(session, interval) => {
-                model.protection.offline_intervals.entry(session).or_default().push(interval);
+            Event::Offline(session, node, interval) => {
+                model
+                    .protection
+                    .offline_intervals
+                    .entry((session, node))
+                    .or_default()
+                    .push(interval);
             }
             Event::DropCopy(firm, copy) => drop_copies.load_copy(firm, copy),
             Event::Subscriber(subscriber, event) => {

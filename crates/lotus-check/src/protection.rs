@@ -5,9 +5,9 @@ use crate::reference_book::{ReferenceBook, ReferenceOrder};
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
     Action, AppliedRequest, BookControl, CancelReason, CancelScope, DisconnectPolicy, FirmId,
-    OperatorAction, OrderId, Price, ProtectionAction, ProtectionEvent, RejectReason, Report,
-    ReportKind, RequestId, RiskLimits, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp,
-    TradingPhase,
+    NodeId, OperatorAction, OrderId, Price, ProtectionAction, ProtectionEvent, RejectReason,
+    Report, ReportKind, RequestId, RiskLimits, Sequence, SessionId, Side, Symbol, TimeInForce,
+    Timestamp, TradingPhase,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::time::Duration;
@@ -18,6 +18,8 @@ struct SessionModel {
     /// Of its last login that was not auxiliary.
     policy: DisconnectPolicy,
     attach_time: Timestamp,
+    /// The gateway of that attach.
+    node: Option<NodeId>,
     /// An upper bound on its live orders, which saves counting them in the books.
     accepted_count: u64,
 }
@@ -40,7 +42,7 @@ pub(crate) struct ProtectionModel {
     /// For each session whose last logins were auxiliary, the orders that those entered.
     auxiliary_orders: FxHashMap<SessionId, FxHashSet<(Symbol, OrderId)>>,
     /// When each recorded session had no open socket.
-    pub offline_intervals: FxHashMap<SessionId, Vec<std::ops::Range<Timestamp>>>,
+    pub offline_intervals: FxHashMap<(SessionId, NodeId), Vec<std::ops::Range<Timestamp>>>,
     /// The sessions of an incomplete batch of `SessionEnded` events.
     ended_sessions: FxHashSet<SessionId>,
 }
@@ -270,14 +272,14 @@ impl JournalModel {
         self.check_output_complete(violations);
         let model = &mut self.protection;
         match event {
-            ProtectionEvent::Attached { session, firm, policy } => {
+            ProtectionEvent::Attached { session, firm, policy, node } => {
                 let state = model.sessions.entry(session).or_default();
                 state.firm = firm;
                 if policy == DisconnectPolicy::Auxiliary {
                     model.auxiliary_orders.entry(session).or_default();
                 } else {
                     model.auxiliary_orders.remove(&session);
-                    (state.policy, state.attach_time) = (policy, timestamp);
+                    (state.policy, state.attach_time, state.node) = (policy, timestamp, Some(node));
                 }
             }
             ProtectionEvent::DefaultLimits(limits) => model.default_limits = limits,
@@ -316,11 +318,14 @@ impl JournalModel {
                 OperatorAction::SetReferencePrice { .. } | OperatorAction::CancelListedOrder { .. },
             ) => {}
             ProtectionEvent::SessionEnded { session, is_revoked, is_last } => {
-                let SessionModel { policy, attach_time, .. } =
+                let SessionModel { policy, attach_time, node, .. } =
                     model.sessions.get(&session).copied().unwrap_or_default();
                 // The grace period starts when the connection ends. That is after its attach, unless
-                // the attach was logged while the session had no socket.
-                let mut intervals = model.offline_intervals.get(&session).into_iter().flatten();
+                // the attach was logged while the session had no login, and no socket to that gateway.
+                let mut intervals = node
+                    .and_then(|node| model.offline_intervals.get(&(session, node)))
+                    .into_iter()
+                    .flatten();
                 let interval = intervals.find(|interval| interval.contains(&attach_time));
                 let start_time = interval.map_or(attach_time, |interval| interval.start);
                 let elapsed = Duration::from_nanos(timestamp.0.saturating_sub(start_time.0));

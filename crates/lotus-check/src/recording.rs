@@ -4,8 +4,8 @@
 //! Recordings of different clients can therefore be concatenated in any order.
 
 use lotus_types::{
-    DropCopy, FeedMessage, FirmId, PartitionId, Price, Quantity, Report, Request, RequestId,
-    Sequence, SessionId, Side, Symbol, Timestamp, TradingPhase,
+    DropCopy, FeedMessage, FirmId, NodeId, PartitionId, Price, Quantity, Report, Request,
+    RequestId, Sequence, SessionId, Side, Symbol, Timestamp, TradingPhase,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -106,7 +106,7 @@ pub(crate) enum Event {
     Session(SessionId, SessionEvent),
     Subscriber(SubscriberId, SubscriberEvent),
     DropCopy(FirmId, DropCopy),
-    Offline(SessionId, Range<Timestamp>),
+    Offline(SessionId, NodeId, Range<Timestamp>),
 }
 
 /// The events of any number of clients in one partition, about 90 bytes per answered request.
@@ -180,10 +180,16 @@ impl Recording {
         &mut self.partitions[usize::from(partition.0)]
     }
 
-    /// Records in every partition that `session` had no open socket during `interval`.
-    pub fn record_offline_interval(&mut self, session: SessionId, interval: Range<Timestamp>) {
+    /// Records in every partition that `session` was not logged in during `interval`, and had no
+    /// socket to the gateway of `node`.
+    pub fn record_offline_interval(
+        &mut self,
+        session: SessionId,
+        node: NodeId,
+        interval: Range<Timestamp>,
+    ) {
         for partition in &mut self.partitions {
-            encode_value(&Event::Offline(session, interval.clone()), &mut partition.bytes);
+            encode_value(&Event::Offline(session, node, interval.clone()), &mut partition.bytes);
         }
     }
 

@@ -212,7 +212,9 @@ impl Ledger {
             if let Some((displaced, _)) = holder.filter(|&(other, _)| other != gateway) {
                 sink.handle_supersede(displaced, session, login);
             }
-            sink.handle_protection(timestamp, ProtectionEvent::Attached { session, firm, policy });
+            let event =
+                ProtectionEvent::Attached { session, firm, policy, node: gateway.get_node() };
+            sink.handle_protection(timestamp, event);
             self.record_attach(session, firm);
             self.close_request_ids(session);
             self.sessions.replace_connection(gateway, attach);

@@ -32,7 +32,7 @@ pub(crate) fn get_address(host: HostIndex, service: Service) -> SocketAddr {
     (Ipv4Addr::new(127, 0, 1, host as u8), service as u16).into()
 }
 
-fn get_host(address: SocketAddr) -> HostIndex {
+pub(crate) fn get_host(address: SocketAddr) -> HostIndex {
     let SocketAddr::V4(address) = address else { panic!("{address} is not a virtual address") };
     address.ip().octets()[3].into()
 }

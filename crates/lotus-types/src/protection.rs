@@ -166,6 +166,8 @@ pub enum ProtectionEvent {
         firm: FirmId,
         /// What its login asked for.
         policy: crate::DisconnectPolicy,
+        /// The node of the connection's gateway.
+        node: crate::NodeId,
     },
     /// The limits of firms that have none of their own changed.
     DefaultLimits(RiskLimits),

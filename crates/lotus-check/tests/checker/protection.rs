@@ -13,7 +13,10 @@ fn create_history(policy: DisconnectPolicy) -> History {
     let mut history = History::new();
     for (session, order_id) in [(MAKER, 1), (MAKER, 2), (TAKER, 1)] {
         let firm = FirmId(session.0);
-        add_event(&mut history, ProtectionEvent::Attached { session, firm, policy });
+        add_event(
+            &mut history,
+            ProtectionEvent::Attached { session, firm, policy, node: lotus_types::NodeId(0) },
+        );
         history.submit_request(session, create_order(order_id, Side::Buy, 10_000, 10));
     }
     history
@@ -104,17 +107,23 @@ fn counts_a_grace_period_from_the_close_only_for_an_attach_that_is_logged_while_
     let (session, firm, policy) = (SessionId(9), FirmId(9), create_policy(1));
     history.journal.extend(
         [
-            (2000, ProtectionEvent::Attached { session, firm, policy }),
+            (
+                2000,
+                ProtectionEvent::Attached { session, firm, policy, node: lotus_types::NodeId(0) },
+            ),
             (2050, ProtectionEvent::SessionEnded { session, is_revoked: false, is_last: true }),
         ]
         .map(|(ms, event)| JournalRecord::Protection(convert_time(ms), event)),
     );
-    for (close_ms, reconnect_ms, expected_count) in
-        [(1000, 3000, 0), (1500, 3000, 1), (500, 1900, 1)]
+    for (node, close_ms, reconnect_ms, expected_count) in
+        [(0, 1000, 3000, 0), (1, 1000, 3000, 1), (0, 1500, 3000, 1), (0, 500, 1900, 1)]
     {
         let mut recording = lotus_check::Recording::new(1);
-        recording
-            .record_offline_interval(session, convert_time(close_ms)..convert_time(reconnect_ms));
+        recording.record_offline_interval(
+            session,
+            lotus_types::NodeId(node),
+            convert_time(close_ms)..convert_time(reconnect_ms),
+        );
         let options = lotus_check::CheckOptions { has_unrecorded_history: true, ..history.options };
         let partition = PartitionId(0);
         let mut checker = lotus_check::PartitionChecker::new(
@@ -135,7 +144,15 @@ fn detects_a_cancel_on_disconnect_that_an_auxiliary_login_has_changed() {
     let cancel_orders = |order_ids: &[u64]| {
         let mut history = create_history(create_policy(0));
         let (firm, policy) = (FirmId(TAKER.0), DisconnectPolicy::Auxiliary);
-        add_event(&mut history, ProtectionEvent::Attached { session: TAKER, firm, policy });
+        add_event(
+            &mut history,
+            ProtectionEvent::Attached {
+                session: TAKER,
+                firm,
+                policy,
+                node: lotus_types::NodeId(0),
+            },
+        );
         history.submit_request(TAKER, create_order(2, Side::Buy, 10_000, 10));
         end_session(history, order_ids)
     };

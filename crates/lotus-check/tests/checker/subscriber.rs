@@ -71,6 +71,7 @@ fn accepts_an_empty_instrument_only_if_it_is_listed_before_the_next_feed_message
         let mut history = create_history_with_snapshot(|snapshot| snapshot.instruments.push(empty));
         // The checker compares the snapshot at this record, which has no feed message.
         let event = ProtectionEvent::Attached {
+            node: lotus_types::NodeId(0),
             session: SessionId(3),
             firm: FirmId(3),
             policy: Default::default(),

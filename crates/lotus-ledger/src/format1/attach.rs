@@ -34,7 +34,8 @@ impl SessionTable {
             true => DisconnectPolicy::CancelOrders(DisconnectTimeouts::default()),
             false => DisconnectPolicy::KeepOrders,
         };
-        sink.handle_protection(timestamp, ProtectionEvent::Attached { session, firm, policy });
+        let event = ProtectionEvent::Attached { session, firm, policy, node: gateway.get_node() };
+        sink.handle_protection(timestamp, event);
         let attach = Attach { session, firm, login, policy, last_report_number: 0 };
         if let Some(record) = self.move_record(gateway, &attach) {
             record.accepts_token = record.highest_request_id == RequestId(0);

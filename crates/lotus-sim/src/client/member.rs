@@ -8,7 +8,8 @@ use crate::random::{MILLISECOND, Random};
 use lotus_check::{SentRequest, SessionEvent as Recorded};
 use lotus_client::{GatewayDirectory, OrderSession, SessionEvent};
 use lotus_types::{
-    Action, PartitionId, Report, ReportKind, Request, RequestId, SessionId, Symbol, Timestamp,
+    Action, NodeId, PartitionId, Report, ReportKind, Request, RequestId, SessionId, Symbol,
+    Timestamp,
 };
 use std::collections::BTreeMap;
 
@@ -127,6 +128,22 @@ impl Member {
         self.driver.garbler.as_mut().expect("the member uses FIX").scripted_fields.extend(fields);
     }
 
+    /// Continues the native session in a new process that knows only the gateway at `address`.
+    #[cfg(test)]
+    pub fn restart_at_gateway(
+        &mut self,
+        address: std::net::SocketAddr,
+        context: &mut ClientContext<'_>,
+    ) {
+        let credentials =
+            lotus_client::Credentials { session: self.session, secret: crate::plan::SECRET };
+        let options = lotus_client::SessionOptions::new([address], credentials);
+        let position = self.driver.machine.get_position().cloned();
+        let wall_time = Timestamp(WALL_TIME_ORIGIN + context.now);
+        let state = lotus_client::SessionState::new(options, position, context.now, wall_time);
+        self.replace_session(OrderSession::Native(state), context);
+    }
+
     pub fn get_last_request_id(&self) -> RequestId {
         self.driver.machine.get_position().expect("the member is native").last_request_id
     }
@@ -227,13 +244,21 @@ impl Member {
         if let Some(garbler) = &mut self.driver.garbler {
             garbler.is_enabled = self.driver.machine.is_logged_in();
         }
+        self.record_offline_intervals(context);
         self.driver.flush(context.network, now);
-        if let Some(interval) =
-            self.driver.offline_interval.take().filter(|interval| interval.start > 0)
-        {
+        self.record_offline_intervals(context);
+    }
+
+    fn record_offline_intervals(&mut self, context: &mut ClientContext<'_>) {
+        let is_logged_in = self.driver.machine.is_logged_in();
+        for (host, interval) in self.driver.take_offline_intervals(is_logged_in, context.now) {
             let [start, end] =
                 [interval.start, interval.end].map(|time| Timestamp(WALL_TIME_ORIGIN + time));
-            context.recording.record_offline_interval(self.session, start..end);
+            context.recording.record_offline_interval(
+                self.session,
+                NodeId(host as u16),
+                start..end,
+            );
         }
     }
 

@@ -15,7 +15,7 @@ pub(crate) use subscriber::Subscriber;
 pub(crate) use workload::Workload;
 
 use crate::fix::Garbler;
-use crate::network::{EndpointId, HostIndex, Network, Segment};
+use crate::network::{EndpointId, HostIndex, Network, Segment, get_host};
 use lotus_check::Recording;
 use lotus_client::{Command, ConnectionId, DisconnectReason, StateMachine};
 use lotus_protocol::LogoutReason;
@@ -32,6 +32,7 @@ pub(crate) struct ClientContext<'a> {
 
 struct Connection {
     endpoint: EndpointId,
+    remote_host: HostIndex,
     input: Vec<u8>,
     output: Vec<u8>,
 }
@@ -42,10 +43,10 @@ struct Driver<M> {
     machine: M,
     garbler: Option<Garbler>,
     connections: BTreeMap<ConnectionId, Connection>,
-    /// When a connection was last closed, or its close arrived.
-    close_time: u64,
-    /// The latest interval without a connection that has ended.
-    offline_interval: Option<Range<u64>>,
+    /// When the last close arrived, since [`take_offline_intervals`](Self::take_offline_intervals).
+    close_time: Option<u64>,
+    /// Each host that has had a connection, and since when the client is offline there.
+    offline_times: BTreeMap<HostIndex, Option<u64>>,
 }
 
 impl<M: StateMachine> Driver<M> {
@@ -55,9 +56,27 @@ impl<M: StateMachine> Driver<M> {
             machine,
             garbler: None,
             connections: BTreeMap::new(),
-            close_time: 0,
-            offline_interval: None,
+            close_time: None,
+            offline_times: BTreeMap::new(),
         }
+    }
+
+    /// Returns the intervals that end at `now`, in which the client was not logged in anywhere and
+    /// had no connection to the given host.
+    fn take_offline_intervals(
+        &mut self,
+        is_logged_in: bool,
+        now: u64,
+    ) -> Vec<(HostIndex, Range<u64>)> {
+        let (start_time, mut intervals) = (self.close_time.take().unwrap_or(now), Vec::new());
+        for (&host, time) in &mut self.offline_times {
+            if is_logged_in || self.connections.values().any(|other| other.remote_host == host) {
+                intervals.extend(time.take().map(|time| (host, time..now)));
+            } else {
+                time.get_or_insert(start_time);
+            }
+        }
+        intervals
     }
 
     /// Delivers the input that has arrived, fires the timer and returns the machine's events.
@@ -79,7 +98,7 @@ impl<M: StateMachine> Driver<M> {
                     Segment::Closed => {
                         self.machine.handle_close(now, id, &mut events);
                         network.close(*endpoint, now);
-                        self.close_time = self.close_time.max(arrival_time);
+                        self.close_time = self.close_time.max(Some(arrival_time));
                         return false;
                     }
                 }
@@ -92,14 +111,16 @@ impl<M: StateMachine> Driver<M> {
 
     /// Executes the machine's commands and schedules the next wakeup.
     fn flush(&mut self, network: &mut Network, now: u64) {
-        let Self { host, machine, garbler, connections, close_time, offline_interval } = self;
+        let Self { host, machine, garbler, connections, offline_times, .. } = self;
         machine.drain_commands(|command| match command {
             Command::Connect(id, address) => {
-                if connections.is_empty() {
-                    *offline_interval = Some(*close_time..now);
-                }
+                let remote_host = get_host(address);
+                offline_times.entry(remote_host).or_default();
                 let endpoint = network.connect(*host, address, now);
-                connections.insert(id, Connection { endpoint, input: vec![], output: vec![] });
+                connections.insert(
+                    id,
+                    Connection { endpoint, remote_host, input: vec![], output: vec![] },
+                );
             }
             Command::Send(id, bytes) => {
                 connections.entry(id).and_modify(|connection| connection.output.extend(bytes));
@@ -108,7 +129,6 @@ impl<M: StateMachine> Driver<M> {
                 if let Some(Connection { endpoint, output, .. }) = connections.remove(&id) {
                     network.send(endpoint, &output, now);
                     network.close(endpoint, now);
-                    *close_time = now;
                 }
             }
         });

@@ -474,3 +474,42 @@ fn counts_the_grace_period_from_a_close_that_precedes_its_logged_attach() {
         assert_eq!(crate::runner::simulate_cluster(seed, false).violations, [""; 0], "seed {seed}");
     }
 }
+
+/// The partition logs an attach after its connection has ended, while the client waits for the
+/// answer to its next login at a paused gateway.
+#[test]
+fn counts_the_grace_period_from_the_close_while_a_later_login_is_unanswered() {
+    let adjust_plan = |plan: &mut Plan| {
+        plan.nodes.push(plan.nodes[GATEWAY]);
+        (plan.member_count, plan.fix_garble_percent) = (2, None);
+        plan.protection.cancel_on_disconnect = true;
+        plan.protection.disconnect_grace_period = Duration::from_secs(2);
+    };
+    let log_in = |simulation: &mut Simulation, gateway| {
+        let address = get_address(gateway, Service::Order);
+        simulation.access_member(0, |member, context| member.restart_at_gateway(address, context));
+    };
+    let violations = run_script(0, adjust_plan, |simulation, _| {
+        log_in(simulation, GATEWAY);
+        simulation.run_for(2 * SECOND)?;
+        submit_action(simulation, create_order(1, Side::Buy, 10))?;
+        let cut = Fault::Cut { links: list_two_way_links(&[GATEWAY], &REPLICAS) };
+        let pause = Fault::Pause { nodes: vec![GATEWAY + 1] };
+        simulation.start_fault(&cut);
+        simulation.start_fault(&pause);
+        log_in(simulation, GATEWAY);
+        simulation.run_for(5 * MILLISECOND)?;
+        let close_time = simulation.now;
+        log_in(simulation, GATEWAY + 1);
+        simulation.run_for(MILLISECOND)?;
+        // The client would otherwise return to the first gateway.
+        simulation.start_fault(&Fault::PauseMember { member: 0, duration: 3 * SECOND });
+        simulation.run_for(400 * MILLISECOND)?;
+        simulation.end_fault(&cut);
+        assert_canceled(simulation, &[1], close_time, 2000..2200)?;
+        simulation.end_fault(&pause);
+        log_in(simulation, GATEWAY);
+        simulation.check_history()
+    });
+    assert_eq!(violations, [""; 0]);
+}
