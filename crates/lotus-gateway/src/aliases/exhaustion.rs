@@ -36,6 +36,7 @@ impl Aliases {
     }
 
     /// Learns which ids are not live from `outcome`, the report that answers `request`.
+    /// [`Self::handle_report`] may already have applied later reports.
     #[inline(never)]
     pub fn record_absent_ids(&mut self, request: &Request, outcome: &ReportKind) {
         let is_unknown =
@@ -49,7 +50,9 @@ impl Aliases {
                 self.unmarked_keys.extend(link.map(|(key, _)| key));
             }
             (Action::Replace { order_id, .. }, Some(key)) if is_unknown => {
-                if let Some(link) = self.links.get_mut(key) {
+                if let Some(link) = self.links.get_mut(key)
+                    && !link.data.is_previous_recreated
+                {
                     link.data.is_previous_absent |=
                         link.get_previous().is_none_or(|previous| previous == (order_id, key.2));
                 }

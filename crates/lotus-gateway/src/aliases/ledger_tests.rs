@@ -14,6 +14,8 @@ const STEP_COUNT: usize = 300;
 #[derive(Default)]
 struct Reports {
     unobserved: VecDeque<Report>,
+    /// The observed reports that wait for the client to read.
+    undelivered: Vec<Report>,
     overload_count: usize,
 }
 
@@ -35,8 +37,9 @@ struct Connection {
     observed_number: u64,
     login_token: u64,
     last_request_id: u64,
-    /// The journaled requests whose reports the gateway lacks.
+    /// The journaled requests whose reports the client lacks.
     in_flight: BTreeMap<RequestId, Request>,
+    is_output_full: bool,
     capacity: usize,
 }
 
@@ -50,6 +53,7 @@ impl Connection {
             login_token: 0,
             last_request_id: 0,
             in_flight: BTreeMap::new(),
+            is_output_full: false,
             capacity,
         };
         let (symbol, gateway) = ("S0".parse().unwrap(), GatewayId(0));
@@ -100,10 +104,19 @@ impl Connection {
     }
 
     fn observe_reports(&mut self, count: usize) {
-        for report in self.reports.unobserved.drain(..count.min(self.reports.unobserved.len())) {
+        self.deliver_reports();
+        for _ in 0..count {
+            let Some(report) = self.reports.unobserved.pop_front() else { break };
             let oldest_id = *self.in_flight.keys().next().unwrap_or(&RequestId(u64::MAX));
             self.aliases.handle_report(&report, oldest_id, |_| true);
             self.observed_number = report.number;
+            self.reports.undelivered.push(report);
+            self.deliver_reports();
+        }
+    }
+
+    fn deliver_reports(&mut self) {
+        for report in self.reports.undelivered.extract_if(.., |_| !self.is_output_full) {
             if let Some(request) =
                 report.kind.get_request_id().and_then(|id| self.in_flight.remove(&id))
             {
@@ -271,6 +284,7 @@ fn check_random_cancels(seed: u64, capacity: usize, has_history: bool, counts: &
     }
     let mut may_lack_history = !has_history;
     for step in 0..STEP_COUNT {
+        connection.is_output_full = seed % 2 == 1 && step % 32 < 24;
         let [mut id, mut new_id] = [(); 2].map(|()| random.random_range(1..=id_count));
         let (price, mut choice) = (random.random_range(0..6), random.random_range(0..103));
         if has_long_chains && random.random_bool(0.6) {
@@ -434,6 +448,20 @@ fn cancels_the_order_whose_old_replace_was_retried() {
     let mut connection = Connection::with_orders(&[1]);
     connection.refuse_replaces(&[(1, 2), (2, 3), (3, 4)], 10_000);
     connection.apply_action(SESSION, create_replace(1, 2, 1));
+
+    assert_eq!(find_canceled_id(&connection.cancel_order(3)), Some(2));
+}
+
+#[test]
+fn cancels_the_order_of_a_retried_replace_although_its_client_has_read_the_reports_late() {
+    let mut connection = Connection::with_orders(&[1]);
+    connection.refuse_replace(1, 2);
+    connection.apply_action(SESSION, create_replace(2, 3, 1));
+    connection.apply_action(SESSION, create_replace(1, 2, 1));
+    for is_output_full in [true, false] {
+        connection.is_output_full = is_output_full;
+        connection.observe_reports(usize::MAX);
+    }
 
     assert_eq!(find_canceled_id(&connection.cancel_order(3)), Some(2));
 }

@@ -23,6 +23,9 @@ struct AliasState {
     first_cancel_id: Option<RequestId>,
     /// Whether a rejection has shown that no order has the replaced id.
     is_previous_absent: bool,
+    /// Whether a later request has given an order the replaced id. The link's own rejection precedes
+    /// that report, but is recorded after it if the client reads late.
+    is_previous_recreated: bool,
     /// Whether the link leads to no live order. It never will again.
     is_exhausted: bool,
     /// Whether the chain ends here because this replace may have been a duplicate.
@@ -36,7 +39,7 @@ impl LinkData for AliasState {
     }
 
     fn handle_retry(&mut self) {
-        self.is_previous_absent = false;
+        (self.is_previous_absent, self.is_previous_recreated) = (false, true);
     }
 }
 

@@ -254,7 +254,10 @@ impl LabelTable {
                 if let Some(previous) = previous {
                     (terms, account) = (previous.terms, previous.account);
                     if self.rules_version >= 3 && name.is_none() {
-                        name = new_order_id.0.to_string().parse().ok();
+                        name = match new_order_id == order_id {
+                            true => Some(previous.client_order_id),
+                            false => new_order_id.0.to_string().parse().ok(),
+                        };
                     }
                 }
                 let entry_sequence = previous.map_or(sequence, |order| order.entry_sequence);

@@ -13,7 +13,7 @@ use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_access::ReferenceChange;
 use lotus_fix::{CompId, Link, Output, VENUE_COMP_ID};
-use lotus_types::{SessionId, Side, Symbol, Timestamp};
+use lotus_types::{Action, OrderId, Price, Quantity, SessionId, Side, Symbol, Timestamp};
 
 const TERMS: &str = "54=2|40=2|44=0.005";
 
@@ -29,6 +29,14 @@ impl FixConnection {
     /// Sends a `Logon` of session 0 as the message `number`.
     fn log_on(simulation: &mut Simulation, number: u32) -> Self {
         Self::log_on_with_offset(simulation, number, 0)
+    }
+
+    /// Restarts the numbers, so that the unconfirmed reports are sent again.
+    fn log_on_with_reset(simulation: &mut Simulation) -> Self {
+        let connection = Self::connect(simulation, 0);
+        let fields = format!("98=0|108=30|141=Y|554={}", SECRET.expose_hex());
+        connection.send_message(simulation, "A", 1, &fields);
+        connection
     }
 
     fn connect(simulation: &mut Simulation, clock_offset: u64) -> Self {
@@ -181,27 +189,42 @@ fn executes_a_cancel_that_fills_a_gap_after_an_idle_period() {
 }
 
 #[test]
-fn keeps_the_label_of_an_order_that_is_held_during_a_replay_with_higher_request_ids() {
+fn keeps_the_label_of_a_held_order_whose_request_id_another_partition_replays() {
     run_scenario(|simulation| {
-        let epoch = (WALL_TIME_ORIGIN + simulation.now) / 1000;
-        let mut native =
-            Connection::log_in_as(simulation, SessionId(0), GATEWAYS[0], epoch, Vec::new());
-        // The last id of partition 0 follows that of `TARGET`, whose replay takes longer.
-        for offset in 0..=1300 {
-            let partition = if (300..1300).contains(&offset) { TARGET } else { 0 };
-            native.send_order(simulation, partition, 1 + offset);
-            native.receive_messages(simulation, MILLISECOND)?;
-        }
-        native.close(simulation);
+        let send_native_orders = |simulation: &mut Simulation, partition, order_count| {
+            let epoch = (WALL_TIME_ORIGIN + simulation.now) / 1000;
+            let mut native =
+                Connection::log_in_as(simulation, SessionId(0), GATEWAYS[0], epoch, Vec::new());
+            for id in 1..=order_count {
+                native.send_order(simulation, partition, id);
+                native.receive_messages(simulation, MILLISECOND)?;
+            }
+            native.close(simulation);
+            simulation.run_for(ROUND_TRIP)
+        };
+        // Two connections' orders have this `SendingTime`, and so the same request id.
+        let sending_time = simulation.now + 30 * SECOND;
+        send_native_orders(simulation, 0, 300)?;
+        let mut first = FixConnection::log_on(simulation, 1);
+        first.expect_message(simulation, "150=0|11=300")?;
+        first.clock_offset = sending_time - simulation.now;
+        let fields = format!("55={}|{TERMS}|11=old|38=1", simulation.plan.probe_symbols[0]);
+        first.send_message(simulation, "D", 2, &fields);
+        first.expect_message(simulation, "150=0|11=old")?;
+        simulation.network.close(first.endpoint, simulation.now);
         simulation.run_for(ROUND_TRIP)?;
+        // The replay of `TARGET` takes longer than that of partition 0.
+        send_native_orders(simulation, TARGET, 1000)?;
         let links = list_links(&GATEWAYS, &Vec::from_iter(0..GATEWAYS[0]));
         simulation.start_fault(&Fault::Delay { links, delay: 5 * MILLISECOND });
 
-        let mut connection = FixConnection::log_on(simulation, 1);
-        connection.expect_message(simulation, &format!("17={TARGET}-1-0"))?;
-        connection.send_request(simulation, "D", 2, "11=new|38=1");
+        let mut second = FixConnection::log_on_with_reset(simulation);
+        second.expect_message(simulation, &format!("17={TARGET}-1-0"))?;
+        second.clock_offset = sending_time - simulation.now;
+        second.send_request(simulation, "D", 2, "11=new|38=1");
 
-        connection.expect_message(simulation, "150=0|11=new")
+        second.expect_message(simulation, "150=0|11=old")?;
+        second.expect_message(simulation, "150=0|11=new")
     });
 }
 
@@ -357,6 +380,26 @@ fn describes_no_other_order_when_it_rejects_a_request_for_a_forgotten_duplicated
             connection.expect_message(simulation, "35=j|380=1")
         });
     }
+}
+
+#[test]
+fn keeps_the_client_order_id_through_a_native_replace_that_keeps_the_order_id() {
+    run_scenario(|simulation| {
+        let mut first = FixConnection::log_on(simulation, 1);
+        first.send_request(simulation, "D", 2, "11=a|38=9");
+        first.expect_message(simulation, "150=0|11=a")?;
+        let epoch = (WALL_TIME_ORIGIN + simulation.now) / 1000;
+        let native =
+            Connection::log_in_as(simulation, SessionId(0), GATEWAYS[1], epoch, Vec::new());
+        simulation.run_for(2 * ROUND_TRIP)?;
+        let order_id = OrderId::from_client_order_id("a");
+        let replace = Action::create_replace(order_id, Side::Sell, Price(50), Quantity(8));
+
+        native.send_action(simulation, TARGET, 1, replace);
+        simulation.run_for(ROUND_TRIP)?;
+
+        FixConnection::log_on_with_reset(simulation).expect_message(simulation, "150=5|11=a|41=a")
+    });
 }
 
 #[test]
