@@ -189,6 +189,71 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     pub(crate) fn find_slot(&self, session: SessionId, order_id: OrderId) -> Option<u32> {
         self.store.find_slot(self.store.create_key(session, order_id))
     }
+
+    /// Applies the checks that precede `DuplicateOrderId` to `action`, if it replaces `order`.
+    pub fn check_replace(&self, order: &RestingOrder, action: &Action) -> Result<(), RejectReason> {
+        let Action::Replace { side, price, quantity, .. } = *action else { return Ok(()) };
+        self.check_phase(action)?;
+        self.validate_replace(order, None, (side, price, quantity)).map(drop)
+    }
+
+    /// Returns whether the replace only reduces `order`.
+    #[inline(always)]
+    fn validate_replace(
+        &self,
+        order: &RestingOrder,
+        new_key: Option<OrderKey>,
+        (side, price, total_quantity): (Side, Price, Quantity),
+    ) -> Result<bool, RejectReason> {
+        if order.side != side {
+            return Err(RejectReason::SideMismatch);
+        }
+        // The order's price and display quantity can predate a change of tick or lot size.
+        let is_reduction =
+            order.is_reduced_by(price, total_quantity) && !self.head.state.rules.is_format_1;
+        let keeps_price = is_reduction && price == order.price;
+        self.validate_order(new_key, Some(price).filter(|_| !keeps_price), total_quantity)?;
+        Ok(is_reduction)
+    }
+
+    /// Checks a new order or a replace outside continuous trading.
+    #[cold]
+    fn check_phase(&self, action: &Action) -> Result<(), RejectReason> {
+        match (*action, self.head.state.phase) {
+            (_, TradingPhase::Halted) => Err(RejectReason::Halted),
+            (_, TradingPhase::Closed) => Err(RejectReason::Closed),
+            (Action::New { price, time_in_force, .. }, _)
+                if price.is_none() || !time_in_force.can_rest() =>
+            {
+                Err(RejectReason::AuctionInProgress)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    #[inline(always)]
+    fn validate_order(
+        &self,
+        new_key: Option<OrderKey>,
+        limit: Option<Price>,
+        quantity: Quantity,
+    ) -> Result<(), RejectReason> {
+        let is_valid = |value: u64, maximum: u64, step: u64| {
+            (1..=maximum).contains(&value) && value.is_multiple_of(step)
+        };
+        let Instrument { tick_size, lot_size, .. } = self.head.state.instrument;
+        let (max_price, max_quantity) = self.head.state.rules.get_order_maximums();
+        if !is_valid(quantity.0, max_quantity.0, lot_size.0) {
+            return Err(RejectReason::InvalidQuantity);
+        }
+        if limit.is_some_and(|price| !is_valid(price.0, max_price.0, tick_size.0)) {
+            return Err(RejectReason::InvalidPrice);
+        }
+        if new_key.is_some_and(|key| self.store.find_slot(key).is_some()) {
+            return Err(RejectReason::DuplicateOrderId);
+        }
+        Ok(())
+    }
 }
 
 impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
@@ -313,45 +378,6 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         Ok(())
     }
 
-    /// Checks a new order or a replace outside continuous trading.
-    #[cold]
-    fn check_phase(&self, action: &Action) -> Result<(), RejectReason> {
-        match (*action, self.head.state.phase) {
-            (_, TradingPhase::Halted) => Err(RejectReason::Halted),
-            (_, TradingPhase::Closed) => Err(RejectReason::Closed),
-            (Action::New { price, time_in_force, .. }, _)
-                if price.is_none() || !time_in_force.can_rest() =>
-            {
-                Err(RejectReason::AuctionInProgress)
-            }
-            _ => Ok(()),
-        }
-    }
-
-    #[inline(always)]
-    fn validate_order(
-        &self,
-        new_key: Option<OrderKey>,
-        limit: Option<Price>,
-        quantity: Quantity,
-    ) -> Result<(), RejectReason> {
-        let is_valid = |value: u64, maximum: u64, step: u64| {
-            (1..=maximum).contains(&value) && value.is_multiple_of(step)
-        };
-        let Instrument { tick_size, lot_size, .. } = self.head.state.instrument;
-        let (max_price, max_quantity) = self.head.state.rules.get_order_maximums();
-        if !is_valid(quantity.0, max_quantity.0, lot_size.0) {
-            return Err(RejectReason::InvalidQuantity);
-        }
-        if limit.is_some_and(|price| !is_valid(price.0, max_price.0, tick_size.0)) {
-            return Err(RejectReason::InvalidPrice);
-        }
-        if new_key.is_some_and(|key| self.store.find_slot(key).is_some()) {
-            return Err(RejectReason::DuplicateOrderId);
-        }
-        Ok(())
-    }
-
     /// Checks a post-only or iceberg order.
     #[inline(never)]
     fn check_options(
@@ -456,17 +482,11 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         events: &mut Vec<Event>,
     ) -> Result<(), RejectReason> {
         let previous = self.store.get_order(slot);
-        if previous.side != side {
-            return Err(RejectReason::SideMismatch);
-        }
         let key = self.store.create_key(origin.session, order_id);
-        // The order's price and display quantity can predate a change of tick or lot size.
-        let is_reduction =
-            previous.is_reduced_by(price, total_quantity) && !self.head.state.rules.is_format_1;
-        let keeps_price = is_reduction && price == previous.price;
         let keeps_id = order_id == previous.order_id && self.store.pool.rules_version >= 4;
         let new_key = Some(key).filter(|_| !keeps_id);
-        self.validate_order(new_key, Some(price).filter(|_| !keeps_price), total_quantity)?;
+        let is_reduction =
+            self.validate_replace(&previous, new_key, (side, price, total_quantity))?;
         if previous.options.display_quantity != 0 && !is_reduction {
             self.check_options(previous.options, total_quantity, true)?;
         }

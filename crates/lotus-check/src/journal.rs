@@ -124,14 +124,9 @@ impl JournalModel {
         } else if let Some(terms) = applied.restated_terms
             && let Some(book) = self.books.get(&request.symbol)
             && let Some(order) = book.get_order(session, request.action.get_order_id())
-            && let changes_terms = terms.changes_order(order.time_in_force, order.options)
-            && (changes_terms || book.rules_version >= 4 && !request.action.changes_order_id())
+            && terms.changes_order(order.time_in_force, order.options)
         {
-            Err(if changes_terms {
-                RejectReason::InvalidOptions
-            } else {
-                RejectReason::DuplicateOrderId
-            })
+            Err(RejectReason::InvalidOptions)
         } else {
             let Some(book) = self.books.get_mut(&request.symbol) else {
                 return add_violation!(violations, "the symbol is not listed: {applied:?}");
@@ -139,13 +134,14 @@ impl JournalModel {
             if self.day.is_trading_late(request.symbol, book) {
                 add_violation!(violations, "continuous trading has ended: {applied:?}");
             }
-            book.apply(Origin { session, firm, timestamp }, request.request_id, &request.action)
-                .map(|events| {
-                    events
-                        .iter()
-                        .for_each(|event| self.output.add_event(timestamp, request.symbol, event));
-                    events[0].sequence
-                })
+            let (origin, is_fix) =
+                (Origin { session, firm, timestamp }, applied.restated_terms.is_some());
+            book.apply_request(origin, request.request_id, &request.action, is_fix).map(|events| {
+                events
+                    .iter()
+                    .for_each(|event| self.output.add_event(timestamp, request.symbol, event));
+                events[0].sequence
+            })
         };
         if let Err(reason) = expected {
             let (request_id, order_id) = (request.request_id, request.action.get_order_id());

@@ -462,7 +462,9 @@ impl Ledger {
                 result = Err(RejectReason::InvalidOptions);
             } else if !action.changes_order_id() && self.rules_version >= 4 {
                 // FIX identifies a replace by its new `ClOrdID`.
-                result = Err(RejectReason::DuplicateOrderId);
+                let checked =
+                    step.read_book(instrument, |book| book.check_replace(&order, action))?;
+                result = checked.and(Err(RejectReason::DuplicateOrderId));
             }
         }
         self.events.clear();

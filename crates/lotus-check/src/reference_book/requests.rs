@@ -19,6 +19,17 @@ impl ReferenceBook {
         request_id: RequestId,
         action: &Action,
     ) -> Result<&[ReferenceEvent], RejectReason> {
+        self.apply_request(origin, request_id, action, false)
+    }
+
+    /// Like [`apply`](Self::apply). If `requires_new_id`, a replace cannot keep its order's id.
+    pub(crate) fn apply_request(
+        &mut self,
+        origin: Origin,
+        request_id: RequestId,
+        action: &Action,
+        requires_new_id: bool,
+    ) -> Result<&[ReferenceEvent], RejectReason> {
         self.events.clear();
         if !action.is_cancel() {
             require(self.phase != TradingPhase::Halted, RejectReason::Halted)?;
@@ -55,7 +66,16 @@ impl ReferenceBook {
             Action::Replace { order_id, new_order_id, side, price, quantity } => {
                 let old = find_order(order_id)?;
                 require(old.side == side, RejectReason::SideMismatch)?;
-                self.replace_order(origin, request_id, old, new_order_id, price, quantity)?;
+                let keeps_id =
+                    self.rules_version >= 4 && new_order_id == order_id && !requires_new_id;
+                self.replace_order(
+                    origin,
+                    request_id,
+                    old,
+                    (new_order_id, keeps_id),
+                    price,
+                    quantity,
+                )?;
             }
         }
         Ok(&self.events)
@@ -149,14 +169,13 @@ impl ReferenceBook {
         origin: Origin,
         request_id: RequestId,
         old: ReferenceOrder,
-        new_order_id: OrderId,
+        (new_order_id, keeps_id): (OrderId, bool),
         price: Price,
         total_quantity: Quantity,
     ) -> Result<(), RejectReason> {
         let mut new =
             ReferenceOrder { order_id: new_order_id, price, open_quantity: total_quantity, ..old };
         let reduced = Some(old).filter(|old| self.is_reduction(old, price, total_quantity));
-        let keeps_id = self.rules_version >= 4 && new_order_id == old.order_id;
         self.validate_order(&new, false, reduced, keeps_id)?;
         if total_quantity <= old.executed_quantity {
             self.delete_order(&old, Some(request_id), CancelReason::Requested);

@@ -409,7 +409,10 @@ fn rejects_a_replace_that_keeps_the_client_order_id() {
         connection.send_request(simulation, "D", 2, "11=a|38=9");
         connection.send_request(simulation, "G", 3, "11=a|41=a|38=8");
 
-        connection.expect_message(simulation, "35=9|11=a|39=0|102=6")
+        connection.expect_message(simulation, "35=9|11=a|39=0|102=6")?;
+        connection.send_request(simulation, "G", 4, "11=a|41=a|38=0");
+
+        connection.expect_message(simulation, "35=9|11=a|39=0|102=99")
     });
 }
 
