@@ -13,7 +13,7 @@ B-trees for it. Each replica also wrote 48 bytes of history for every report of 
 
 1. **A native replace may keep the id**, and does by default. It needs no link.
 2. **A link is removed only on proof**: its order has ended or changed its id, the replaced id was rejected as unknown and stands for nothing, or a cancel through it has a report.
-3. **A full table refuses.** It has 12,000 failed replaces. The next replace that changes an id is refused, as is every later one, and every later cancel that finds nothing. The session moves.
+3. **A full table refuses only what it cannot answer.** It has 12,000 failed replaces. A replace that finds it full gets no link, and every later cancel that finds nothing is refused.
 4. **The ledger keeps a session's reports only from its first change of an id.** The others cost one bit test.
 
 ## Options
@@ -25,6 +25,7 @@ B-trees for it. Each replica also wrote 48 bytes of history for every report of 
 | The ledger refuses whenever the session has a later report, and keeps no history | A session that always has a request in flight could never use an alias |
 | A second, smaller set of rules for new logs | Format 3 logs need the existing rules anyway, and those agree with a sequential model. `Links` stays the one copy, and the gateway's bookkeeping has left the ledger |
 | A table of 16,384 | One cancel took 32,770 reductions in the gateway. 12,000 is about the memory of the earlier table |
+| A full table refuses every replace that changes an id, and the session moves | Built, and removed. The libraries move without telling the program, and a new connection has no aliases, so a capacity turned a cancel's answer into `UnknownOrder`. The refusal was itself an unrecorded failure, so executing the replace loses nothing more |
 | Translate a script's ids in `lotus bench` | A script could then not test a change of id. It is sent as written |
 
 ## Instructions per request
@@ -57,7 +58,7 @@ Of the 340 that remain above 0.2.0, about 90 are a timer of the trading day, whi
 
 ## Costs
 
-- A refusal proves nothing, so a refused replace of an id that no order has stays until a cancel names it. A member that keeps pipelining changes of id into a throttle must log in again after 12,000.
-  Its aliases end there, as at any login.
+- A refusal proves nothing, so a refused replace of an id that no order has stays until a cancel names it. A member that keeps pipelining changes of id into a throttle fills its table.
+  Its cancels of orders that have ended then get `Overloaded` in place of `UnknownOrder`, until it chooses to log in again.
 - If a session's first change of an id in a partition is refused while reports are under way, the ledger lacks them, and refuses one cancel.
 - A cancel behind a run of 12,000 failures still walks all of them in one activation.

@@ -149,11 +149,10 @@ impl Member {
             RequestId(self.last_request_id.0.max(u32::MAX.into()).saturating_add(1));
         let request = Request { request_id: self.last_request_id, symbol, action };
         if action.changes_order_id() {
-            self.update_aliases(|aliases| {
-                aliases.record_replace(&request);
-                aliases.set_native_id(&request, native_id);
-                aliases.handle_outcome(&request);
-            });
+            let aliases = self.get_aliases();
+            aliases.record_replace(&request);
+            aliases.set_native_id(&request, native_id);
+            aliases.handle_outcome(&request);
         }
     }
 

@@ -80,8 +80,6 @@ pub struct Gateway {
     next_attach_serial: Cell<u64>,
     watchdog: Address<Watchdog>,
     mover: Address<moves::Mover>,
-    /// The sessions that need a new connection, each with the token of its present one.
-    requested_moves: RefCell<Vec<(SessionId, u64)>>,
     system: System,
     peers: Peers,
     options: VenueOptions,
@@ -143,7 +141,6 @@ impl Gateway {
             next_attach_serial: Cell::default(),
             watchdog: system.create_address("watchdog", ProcessOptions::default()),
             mover: system.create_address("mover", ProcessOptions::default()),
-            requested_moves: RefCell::default(),
             system: system.clone(),
             generations: (0..partition_count).map(|_| RefCell::default()).collect(),
             fence_positions: (0..partition_count).map(|_| Cell::default()).collect(),

@@ -186,18 +186,11 @@ impl Member {
         }
     }
 
-    /// Calls `record` with the aliases, and returns whether they have overflowed.
+    /// Returns the aliases, which the first call creates.
     #[inline(never)]
-    pub fn update_aliases(&mut self, record: impl FnOnce(&mut Aliases)) -> bool {
+    pub fn get_aliases(&mut self) -> &mut Aliases {
         let has_labels = self.adapter.is_some();
-        let aliases = self.aliases.get_or_insert_with(|| Box::new(Aliases::new(has_labels)));
-        let had_overflowed = aliases.has_overflowed();
-        record(aliases);
-        let has_overflowed = aliases.has_overflowed();
-        if has_overflowed && !had_overflowed {
-            self.request_move();
-        }
-        has_overflowed
+        self.aliases.get_or_insert_with(|| Box::new(Aliases::new(has_labels)))
     }
 
     /// Returns whether a report can change the aliases.

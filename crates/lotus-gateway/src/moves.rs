@@ -134,15 +134,6 @@ impl Process for Mover {
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         self.distribute_listing(context);
         let (peers, now) = (&self.gateway.peers, context.get_time());
-        for (session, token) in self.gateway.requested_moves.take() {
-            let start_move = |member: &mut Member| match member.login.token == token {
-                true => member.start_move(),
-                false => Ok(()),
-            };
-            if self.call_member(session, start_move) {
-                self.moving_sessions.push_back((session, now));
-            }
-        }
         if !peers.should_move_clients() {
             self.unstarted_sessions.clear();
         } else if self.unstarted_sessions.is_empty() && self.moving_sessions.is_empty() {
@@ -218,12 +209,6 @@ impl Member {
             self.listing_revision = Some(listing.revision);
             self.send(&listing.message);
         }
-    }
-
-    /// Ends this connection as a drain would, so that the client logs in again and loses no request.
-    pub fn request_move(&self) {
-        self.gateway.requested_moves.borrow_mut().push((self.session, self.login.token));
-        self.gateway.mover.wake();
     }
 
     fn start_move(&mut self) -> Result<(), Logout> {

@@ -64,10 +64,8 @@ impl Member {
             });
         }
         self.last_request_id = request_id;
-        if request.action.changes_order_id()
-            && self.update_aliases(|aliases| aliases.record_replace(request))
-        {
-            return self.decline(request, DeclineReason::Refused(RefuseReason::Overloaded));
+        if request.action.changes_order_id() {
+            self.get_aliases().record_replace(request);
         }
         let (options, now) = (&self.gateway.options, self.get_time());
         let order_deadline = arrival_time + options.order_deadline;

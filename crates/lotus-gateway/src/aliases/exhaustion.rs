@@ -26,6 +26,13 @@ impl Aliases {
             _ => return,
         };
         let get_key = |request_id| (report.symbol, order_id, request_id);
+        // A link to the id that is still valid follows the order that has lost it, and means another.
+        // The remainder of an immediate order ends after the outcome of its request.
+        let last_parent = self.links.find_link(get_key(oldest_request_id));
+        let mut parents = std::iter::successors(last_parent, |&(key, _)| self.links.find_link(key));
+        if parents.any(|(_, link)| link.state.is_valid() && !link.data.is_exhausted) {
+            return;
+        }
         let dependents =
             self.links.iterate_dependents(get_key(RequestId(0))..=get_key(oldest_request_id));
         // An earlier request without an outcome may yet give the id to the order that a replace means.

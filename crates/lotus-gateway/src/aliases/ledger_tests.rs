@@ -10,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 const SESSION: SessionId = SessionId(1);
 const TAKER: SessionId = SessionId(2);
 const STEP_COUNT: usize = 300;
+const MASS_CANCEL: Action =
+    Action::Protection(ProtectionAction::MassCancel { scope: CancelScope::Session, side: None });
 
 #[derive(Default)]
 struct Reports {
@@ -115,6 +117,18 @@ impl Connection {
         }
     }
 
+    /// A fill of `id` whose report is under way would be concurrent with a refused replace.
+    fn observe_maker_fills(&mut self, id: u64) {
+        let is_fill = |report: &Report| match report.kind {
+            ReportKind::Executed { order_id, liquidity, .. } => {
+                order_id.0 == id && liquidity != Liquidity::Taker
+            }
+            _ => false,
+        };
+        let fill_index = self.reports.unobserved.iter().rposition(is_fill);
+        self.observe_reports(fill_index.map_or(0, |index| index + 1));
+    }
+
     fn deliver_reports(&mut self) {
         for report in self.reports.undelivered.extract_if(.., |_| !self.is_output_full) {
             if let Some(request) =
@@ -166,9 +180,7 @@ impl Connection {
             chain_state: state.map(Box::new),
             label: None,
         });
-        if !(action.changes_order_id() && self.aliases.has_overflowed()) {
-            self.apply_command(command);
-        }
+        self.apply_command(command);
         let reports =
             Vec::from_iter(self.reports.unobserved.range(start..).map(|report| report.kind));
         if reports.is_empty() {
@@ -307,10 +319,7 @@ fn check_random_cancels(seed: u64, capacity: usize, has_history: bool, counts: &
                 reports
             }
             55..75 => {
-                // A fill whose report is under way is concurrent with a refused replace.
-                let is_fill = |report: &Report| matches!(report.kind, ReportKind::Executed { order_id, .. } if order_id.0 == new_id);
-                let fill_index = connection.reports.unobserved.iter().rposition(is_fill);
-                connection.observe_reports(fill_index.map_or(0, |index| index + 1));
+                connection.observe_maker_fills(new_id);
                 model.record_failed_replace(id, new_id);
                 connection.refuse_replace(id, new_id);
                 last_new_id = new_id;
@@ -335,11 +344,7 @@ fn check_random_cancels(seed: u64, capacity: usize, has_history: bool, counts: &
                 counts.refused += usize::from(reports.is_empty());
                 reports
             }
-            95..97 => {
-                let (scope, side) = (CancelScope::Session, None);
-                let action = Action::Protection(ProtectionAction::MassCancel { scope, side });
-                connection.apply_action(SESSION, action)
-            }
+            95..97 => connection.apply_action(SESSION, MASS_CANCEL),
             97 => {
                 connection.log_in_again();
                 model.aliases.clear();
@@ -379,6 +384,94 @@ fn cancels_the_order_of_the_sequential_model_or_refuses_once_when_the_history_st
     let mut counts = CancelCounts::default();
     (0..2000).for_each(|seed| check_random_cancels(seed, STEP_COUNT, false, &mut counts));
     assert!(counts.aliased > 500 && counts.refused > 20, "{counts:?}");
+}
+
+/// Runs a short history of a few ids, in which each kind of step has a random weight, and is often
+/// absent. After each step, a cancel of each alias must carry the id of its order.
+fn check_short_history(seed: u64) -> usize {
+    let mut random = rand_pcg::Pcg64::seed_from_u64(seed);
+    let (mut connection, mut model) = (Connection::new(CAPACITY), SequentialModel::default());
+    connection.start_history();
+    let weights =
+        [1, 0, 0, 0, 0, 1, 0, 0, 0, 0].map(|min| [min, min, 1, 4][random.random_range(0..4)]);
+    let kinds = rand::distr::weighted::WeightedIndex::new(weights).unwrap();
+    let (id_count, mut history, mut alias_count) = (random.random_range(3..6), Vec::new(), 0);
+    for _ in 0..40 {
+        let [id, new_id] = [(); 2].map(|()| random.random_range(1..=id_count));
+        let (kind, price) = (random.sample(&kinds), random.random_range(0..3));
+        history.push((kind, id, new_id, price));
+        let create_taker = |side| create_order(id, side, 1, TimeInForce::ImmediateOrCancel);
+        let reports = match kind {
+            0 => connection.apply_action(SESSION, create_quote(id, price.max(1))),
+            1 => connection.apply_action(SESSION, create_taker(Side::Buy)),
+            2 => connection.apply_action(TAKER, create_taker(Side::Sell)),
+            3 => connection.apply_action(TAKER, create_order(id, Side::Sell, 2, TimeInForce::Day)),
+            4 => connection.apply_action(SESSION, create_replace(id, new_id, price)),
+            5 => {
+                connection.observe_maker_fills(new_id);
+                connection.refuse_replace(id, new_id);
+                Vec::new()
+            }
+            6 => connection.cancel_order(id),
+            7 => connection.apply_action(SESSION, MASS_CANCEL),
+            8 => {
+                connection.observe_reports(1 << (2 * price));
+                Vec::new()
+            }
+            _ => {
+                connection.is_output_full = price == 0;
+                Vec::new()
+            }
+        };
+        match (kind, &reports[..]) {
+            (4 | 5, [] | [ReportKind::Rejected { .. }]) => model.record_failed_replace(id, new_id),
+            (6, _) => {
+                let actual = (reports.len(), find_canceled_id(&reports));
+                assert_eq!(actual, (1, model.find_order(id)), "seed {seed}: {history:?}");
+            }
+            _ => {}
+        }
+        model.aliases.retain(|_, ids| model.live_ids.contains(&ids[0]));
+        reports.into_iter().for_each(|kind| model.apply_report(kind));
+        for (&alias, ids) in model.aliases.iter().filter(|(alias, ids)| ids[0] != **alias) {
+            let action = Action::Cancel { order_id: OrderId(alias), side: Side::Buy };
+            let cancel = connection.create_request(action);
+            let (chain, _) = connection.aliases.find_chain(&cancel, false, 0);
+            assert!(chain.contains(&OrderId(ids[0])), "seed {seed}: {alias} after {history:?}");
+            alias_count += 1;
+        }
+    }
+    alias_count
+}
+
+#[test]
+fn keeps_every_alias_of_a_live_order_after_each_step_of_short_histories() {
+    let alias_count: usize = (0..20_000).map(check_short_history).sum();
+    assert!(alias_count > 40_000, "only {alias_count} aliases were checked");
+}
+
+#[test]
+fn cancels_the_order_of_refused_replaces_that_reuse_the_id_of_an_immediate_order() {
+    let mut connection = Connection::with_orders(&[1]);
+    connection.apply_action(SESSION, create_order(2, Side::Buy, 1, TimeInForce::ImmediateOrCancel));
+    connection.refuse_replaces(&[(1, 2), (2, 3)], 0);
+    connection.observe_reports(usize::MAX);
+
+    assert_eq!(find_canceled_id(&connection.cancel_order(3)), Some(1));
+}
+
+#[test]
+fn records_replaces_again_once_a_full_table_has_room() {
+    let mut connection = Connection::with_orders(&[1, 100]);
+    connection.refuse_replaces(&[], CAPACITY + 1);
+    connection.apply_action(SESSION, create_replace(100, 99, 1));
+    (0..CAPACITY / 4).for_each(|_| {
+        connection.apply_action(SESSION, create_replace(99, 99, 1));
+        connection.observe_reports(usize::MAX);
+    });
+    connection.refuse_replace(1, 2);
+
+    assert_eq!(find_canceled_id(&connection.cancel_order(2)), Some(1));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! Only a replace that changes its order's id has a link. A link is removed only once the reports
 //! prove that it leads to no live order, and is then called exhausted. A full table records no further
-//! replace, so every later one is refused, and so is every later cancel that finds no order.
+//! replace. Once that has happened, every later cancel that finds no order is refused.
 
 mod chain;
 mod exhaustion;
@@ -85,13 +85,12 @@ impl Aliases {
         self.links.get_count() > 0
     }
 
-    /// Returns whether it has failed to record a replace. It then records none for good.
-    pub fn has_overflowed(&self) -> bool {
+    /// Returns whether it has failed to record a replace.
+    fn has_overflowed(&self) -> bool {
         self.overflow_id.is_some()
     }
 
-    /// Records a replace that changes its order's id. Request ids must increase. If the table
-    /// [has overflowed](Self::has_overflowed) afterwards, the caller must refuse the replace.
+    /// Records a replace that changes its order's id. Request ids must increase.
     pub fn record_replace(&mut self, request: &Request) {
         self.insert_replace(request, NewIdState::Unused);
         self.unanswered_count += 1;
@@ -108,12 +107,11 @@ impl Aliases {
     fn insert_replace(&mut self, request: &Request, state: NewIdState) {
         let key = get_created_key(request).expect("a replace creates an id");
         let exempt_count = self.unanswered_count + self.exhausted_keys.len();
-        if self.links.get_count() >= self.capacity + exempt_count {
-            self.overflow_id.get_or_insert(request.request_id);
+        if self.links.get_count() < self.capacity + exempt_count {
+            return self.links.insert_link(key, Some(request.action.get_order_id()), state);
         }
-        if !self.has_overflowed() {
-            self.links.insert_link(key, Some(request.action.get_order_id()), state);
-        } else if self.links.find_link(key).is_some_and(|(_, link)| link.get_previous().is_some()) {
+        self.overflow_id.get_or_insert(request.request_id);
+        if self.links.find_link(key).is_some_and(|(_, link)| link.get_previous().is_some()) {
             // The id no longer stands for the order of that link. This at most doubles the table.
             self.links.insert_link(key, None, state);
         }

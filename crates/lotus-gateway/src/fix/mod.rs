@@ -86,15 +86,12 @@ impl FixState {
                     member.record_refusal(symbol, action, native_id)
                 }
                 Effect::RecordResend(request, native_id) => {
-                    member.update_aliases(|aliases| {
-                        aliases.record_resend(&request);
-                        aliases.set_native_id(&request, native_id);
-                    });
+                    let aliases = member.get_aliases();
+                    aliases.record_resend(&request);
+                    aliases.set_native_id(&request, native_id);
                 }
                 Effect::ResolveResend { request, has_succeeded, is_duplicate } => {
-                    member.update_aliases(|aliases| {
-                        aliases.resolve_resend(&request, has_succeeded, is_duplicate)
-                    });
+                    member.get_aliases().resolve_resend(&request, has_succeeded, is_duplicate)
                 }
                 Effect::Attach(partition) => member.require_attachment(partition),
                 Effect::Rewind(report_numbers) => member.rewind_reports(&report_numbers),

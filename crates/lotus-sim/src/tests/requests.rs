@@ -481,11 +481,13 @@ fn find_canceled_id(messages: &[ServerMessage]) -> Option<u64> {
 }
 
 #[test]
-fn moves_a_connection_with_too_many_failed_replaces_and_rejects_none_of_its_cancels() {
+fn keeps_a_connection_with_too_many_failed_replaces_and_rejects_none_of_its_cancels() {
     run_throttled(|simulation, mut connection| {
         let id_pairs = (0..12_000).map(|index| (1, 100 + index)).chain([(1, 2)]);
-        let messages = send_replaces(simulation, &mut connection, id_pairs)?;
-        assert!(messages.contains(&ServerMessage::MoveRequest), "{messages:?}");
+        let mut messages = send_replaces(simulation, &mut connection, id_pairs)?;
+        messages.extend(connection.receive_messages(simulation, SECOND)?);
+        // A new connection would have no aliases, and would reject both cancels.
+        assert!(!messages.contains(&ServerMessage::MoveRequest), "{messages:?}");
 
         connection.send_action(simulation, 0, 20_000, create_cancel(2));
         connection.send_action(simulation, 0, 20_001, create_cancel(100));
@@ -493,7 +495,6 @@ fn moves_a_connection_with_too_many_failed_replaces_and_rejects_none_of_its_canc
         let messages = connection.receive_messages(simulation, SECOND)?;
         assert_eq!(list_refusals(&messages), [(20_000, RefuseReason::Overloaded)]);
         assert_eq!(find_canceled_id(&messages), Some(1));
-        assert_eq!(describe_messages(&messages).last().unwrap(), "Move");
         Ok(())
     });
 }
