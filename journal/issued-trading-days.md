@@ -53,3 +53,5 @@ In one run of a test build on a busy host, a change with a recall took 0.3 s on 
   that an operator has opened early. It now keeps its phase, and still closes on time.
 - Counting every member's clock would stop a scheduled market of three nodes once three more had joined but not started. The control group
   records which joined nodes have started, and only those count.
+- A recall recorded the end of its most advanced partition for all, with one exception that compared the clock with the plan. A removal,
+  `--start now`, an extra day and a new plan lacked it: [a cut-off partition ended the others' day](bugs/cut_off_partition_ends_others_day.md).

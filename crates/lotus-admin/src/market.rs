@@ -192,10 +192,15 @@ pub fn execute_market_request(
 fn select_phase_day(statuses: &[MarketStatus], phase: TradingPhase) -> Result<Option<u32>> {
     let day_number =
         statuses.iter().map(|status| status.day_number + u32::from(status.is_ending_day)).max();
+    let is_ended_everywhere = |day_number| {
+        let has_ended =
+            |other: &&MarketStatus| other.day_number + u32::from(other.is_ending_day) > day_number;
+        statuses.iter().filter(has_ended).any(|other| !other.is_end_scheduled)
+    };
     let is_open_in_earlier_day = |status: &&MarketStatus| {
         Some(status.day_number) < day_number
             && status.phase != TradingPhase::Closed
-            && status.next_transition.is_some()
+            && (status.next_transition.is_some() || !is_ended_everywhere(status.day_number))
     };
     match statuses.iter().find(is_open_in_earlier_day) {
         Some(MarketStatus { partition, day_number, .. }) if phase != TradingPhase::Closed => bail!(
@@ -272,6 +277,7 @@ mod tests {
                 .then(|| lotus_days::ScheduledTransition { time: Default::default(), transition }),
             wait_cause: None,
             ended_day_number: day_number - 1,
+            is_end_scheduled: false,
             has_applied_request: false,
             has_pending_request: false,
             is_ending_day: false,
@@ -297,5 +303,12 @@ mod tests {
                 .map(|(day_number, phase)| create_status(day_number, phase, has_schedule));
             assert_eq!(select_phase_day(&statuses, phase).ok().flatten(), expected);
         }
+    }
+
+    #[test]
+    fn refuses_a_phase_that_would_end_an_undated_day_which_only_a_removed_schedule_has_ended() {
+        let early = MarketStatus { is_end_scheduled: true, ..create_status(2, Closed, false) };
+        let statuses = [create_status(1, Continuous, false), early];
+        assert!(select_phase_day(&statuses, Continuous).is_err());
     }
 }

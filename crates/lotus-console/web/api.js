@@ -31,7 +31,7 @@
  * @property {Partial<Record<string, [number, number]>>} stages_us The p50 and p99.
  *
  * @typedef {{node: number, time_ms: number, kind: string, summary: string, cause: string}} NodeEvent
- * @typedef {{phase: string, day_number: number, business_date: ?string, next_transition: ?{time: string, transition: "end_day" | {enter_phase: string}}, wait_cause: ?("not_issued" | "recalled" | "clocks_disagree"), listed_instrument_count: number, interruptions: {symbol: string, phase: string, is_halted_with_all: boolean}[]}} Market
+ * @typedef {{phase: string, day_number: number, business_date: ?string, next_transition: ?{time: string, transition: "end_day" | {enter_phase: string}}, wait_cause: ?("not_issued" | "recalled" | "clocks_disagree" | "reference_outdated"), listed_instrument_count: number, interruptions: {symbol: string, phase: string, is_halted_with_all: boolean}[]}} Market
  * @typedef {"kill" | "pause" | "cut"} Fault
  *
  * @typedef {object} Overview

@@ -41,6 +41,7 @@ const WAIT_CAUSES = {
   not_issued: "The trading day is not issued",
   recalled: "The trading days are being changed",
   clocks_disagree: "The nodes' clocks do not agree on the phase",
+  reference_outdated: "A partition is catching up with the reference data",
 };
 
 /** @param {import("./api.js").Market} market */

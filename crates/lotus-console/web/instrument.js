@@ -111,16 +111,18 @@ function createTradeTable({ trades }) {
 function renderInstrument(symbol, instrument) {
   const { is_delisted, last_price, order_count } = instrument;
   const phase = is_delisted ? "delisted" : instrument.phase;
+  const marketPhase =
+    marketsByPartition[Number(partitionsBySymbol.get(symbol))]?.phase ?? "unknown";
+  const shownPhase = marketPhase === "halted" && !is_delisted ? marketPhase : phase;
+  const tone = shownPhase === "continuous" ? "good" : "warning";
   renderChildren("quote", [
     createElement("b", symbol),
     createElement("b", last_price ?? "–", { title: "Last price" }),
-    createElement(`span.badge.${phase === "continuous" ? "good" : "warning"}`, formatName(phase)),
+    createElement(`span.badge.${tone}`, formatName(shownPhase)),
     createElement("span.muted.end", `Partition ${partitionsBySymbol.get(symbol) ?? "–"}`, {
       title: `${formatCount(order_count)} resting orders`,
     }),
   ]);
-  const marketPhase =
-    marketsByPartition[Number(partitionsBySymbol.get(symbol))]?.phase ?? "unknown";
   const effect =
     marketPhase === "continuous"
       ? "It reopens through an auction."

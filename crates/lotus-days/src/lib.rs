@@ -25,6 +25,6 @@ pub use jiff::civil::Date;
 pub use plan::{DayAction, DayPlan, DayRecord, ScheduledTransition};
 pub use progress::{ClosedDay, DayCommand, DayProgress, DayStep, MarketState, WaitCause};
 pub use register::{
-    AmbiguousStart, DayEnd, DayPosition, DayRegister, Recall, RecallPurpose, RegisterVersion,
+    DayEnd, DayPosition, DayRegister, Recall, RecallPurpose, RegisterVersion, ScheduleError,
     ScheduleStart,
 };

@@ -68,6 +68,9 @@ pub enum WaitCause {
     /// No majority of the members' clocks shows one stage.
     #[error("no majority of the nodes' clocks agrees on the phase")]
     ClocksDisagree,
+    /// Its leader may have missed a change of the settings, the days or a revocation.
+    #[error("the partition has yet to catch up with the reference data")]
+    ReferenceOutdated,
 }
 
 /// Who has set the market phase. The order is part of the journal format.
@@ -142,13 +145,20 @@ impl DayProgress {
         self.last_requested_end
     }
 
-    /// Returns the last end that the other partitions would not make by their schedule. That includes
-    /// a scheduled one which has preceded the removal of the schedule only here.
-    pub fn get_shared_end(&self) -> DayEnd {
-        match self.is_undated() && self.last_end.day_number > self.last_requested_end.day_number {
-            true => self.last_end,
-            false => self.last_requested_end,
-        }
+    /// Returns whether only this partition's hours have caused its last end. The others then need not
+    /// follow, because they may have later hours or no schedule.
+    pub fn is_end_scheduled(&self) -> bool {
+        let shared_number =
+            self.last_requested_end.day_number.max(self.register.last_end.day_number);
+        self.last_end.day_number > shared_number && self.last_end.uncross_deadline != Timestamp(0)
+    }
+
+    /// See [`DayPosition::planned_deadline`].
+    fn find_planned_deadline(&self, number: u32) -> Option<Timestamp> {
+        let plan = self.register.plan.as_ref()?;
+        let end_time = plan.find_end_time(number).unwrap_or(Timestamp(u64::MAX));
+        (plan.days.is_empty() || plan.find_day(number).is_some())
+            .then(|| DayEnd::from_schedule(number, end_time).uncross_deadline)
     }
 
     fn is_undated(&self) -> bool {
@@ -232,6 +242,9 @@ impl DayProgress {
             manual_phase: is_manual.then_some(state.phase),
             plan: self.register.plan.clone().filter(|_| recall.purpose == RecallPurpose::FirstDays),
             legacy_time: self.legacy_time,
+            is_end_scheduled: self.is_end_scheduled(),
+            planned_deadline: self.find_planned_deadline(day_number + 1),
+            is_later_day_bound: false,
         };
         Some((recall, position))
     }

@@ -86,6 +86,12 @@ pub struct DayPosition {
     pub plan: Option<DayPlan>,
     /// How far a log of formats 1 to 3 has followed its schedule, until it gets a plan.
     pub legacy_time: Option<Timestamp>,
+    /// Whether only the partition's own hours have caused `last_end`.
+    pub is_end_scheduled: bool,
+    /// The [`DayEnd::uncross_deadline`] that its plan gives the day, if that has the day.
+    pub planned_deadline: Option<Timestamp>,
+    /// In merged answers, whether a partition has bound a later day while the others continue this one.
+    pub is_later_day_bound: bool,
 }
 
 impl DayPosition {
@@ -97,13 +103,35 @@ impl DayPosition {
         matches!(self.manual_phase, Some(TradingPhase::Closed | TradingPhase::ClosingAuction))
     }
 
-    /// Returns the position of the venue, which is that of its most advanced partition.
+    /// Returns whether `other` has ended this day by hours that this partition's plan has replaced.
+    fn continues_day_of(&self, other: &Self) -> bool {
+        other.is_end_scheduled
+            && self.get_day_number() < other.get_day_number()
+            && self.planned_deadline > Some(other.last_end.uncross_deadline)
+    }
+
+    /// Returns the position of the venue. It is that of its most advanced partition, not counting
+    /// those that have missed later hours for a day which another one continues.
     pub fn merge_positions(positions: impl IntoIterator<Item = Self>) -> Self {
         let get_key = |it: &Self| {
             let flags = (it.is_bound, it.has_opened, it.is_manually_closed());
             (it.get_day_number(), flags, it.manual_phase.is_some(), it.legacy_time)
         };
-        positions.into_iter().max_by_key(get_key).unwrap_or_default()
+        let positions = Vec::from_iter(positions);
+        let (early_positions, others): (Vec<_>, Vec<_>) = (positions.iter())
+            .partition(|position| positions.iter().any(|other| other.continues_day_of(position)));
+        let mut venue = others.into_iter().cloned().max_by_key(get_key).unwrap_or_default();
+        let number = venue.get_day_number();
+        let leading = early_positions.into_iter().max_by_key(|position| get_key(position));
+        if let Some(leading) = leading.filter(|leading| leading.get_day_number() > number) {
+            venue.is_bound = true;
+            venue.is_later_day_bound = leading.is_bound || leading.get_day_number() > number + 1;
+            // A new plan cannot be refused, and only `leading` has the dates that it has bound.
+            if venue.is_later_day_bound && leading.plan.is_some() {
+                return leading.clone();
+            }
+        }
+        venue
     }
 }
 
@@ -118,17 +146,32 @@ pub enum ScheduleStart {
     NextDay,
 }
 
-/// A new schedule would open a market that an operator may have closed for the day.
+/// Why a new schedule cannot apply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "the market phase is {current_phase}, but the new schedule has {scheduled_phase} now; nothing \
-     was changed. Add `--start now` to `lotus admin set` to enter that phase, or \
-     `--start next-day` to omit {date}"
-)]
-pub struct AmbiguousStart {
-    current_phase: TradingPhase,
-    scheduled_phase: TradingPhase,
-    date: Date,
+pub enum ScheduleError {
+    /// It would open a market that an operator may have closed for the day.
+    #[error(
+        "the market phase is {current_phase}, but the new schedule has {scheduled_phase} now; \
+         nothing was changed. Add `--start now` to `lotus admin set` to enter that phase, or \
+         `--start next-day` to omit {date}"
+    )]
+    AmbiguousStart {
+        /// The phase that the operator has set.
+        current_phase: TradingPhase,
+        /// The phase of the new schedule at this time.
+        scheduled_phase: TradingPhase,
+        /// The business date of that phase.
+        date: Date,
+    },
+    /// It could change the date of a day that a partition has started too early.
+    #[error(
+        "a partition has missed the later hours of day {day_number} and started another day; \
+         nothing was changed. Repeat the command once day {day_number} has ended everywhere"
+    )]
+    DifferentDays {
+        /// The day that the other partitions continue.
+        day_number: u32,
+    },
 }
 
 fn get_lookback_time(now: Timestamp) -> Timestamp {
@@ -250,11 +293,10 @@ impl DayRegister {
         calendar: Option<&dyn TradingCalendar>,
         now: Timestamp,
         start: Option<ScheduleStart>,
-    ) -> Result<(), AmbiguousStart> {
-        let continued_position = (calendar.is_some() && start != Some(ScheduleStart::Now))
-            .then(|| self.find_continued_position(position, now))
-            .flatten();
-        let position = continued_position.as_ref().unwrap_or(position);
+    ) -> Result<(), ScheduleError> {
+        if position.is_later_day_bound && calendar.is_some() {
+            return Err(ScheduleError::DifferentDays { day_number: position.get_day_number() });
+        }
         let (number, old_plan) = (position.get_day_number(), self.plan.clone().unwrap_or_default());
         let had_started = old_plan.find_day(number).is_some_and(|day| day.hours.has_started(now));
         let plan = match calendar {
@@ -270,29 +312,14 @@ impl DayRegister {
             && let scheduled_phase = hours.find_stage(now).get_phase()
             && ![TradingPhase::Closed, current_phase].contains(&scheduled_phase)
         {
-            return Err(AmbiguousStart { current_phase, scheduled_phase, date: *date });
+            return Err(ScheduleError::AmbiguousStart {
+                current_phase,
+                scheduled_phase,
+                date: *date,
+            });
         }
         self.end_recall(position, plan);
         Ok(())
-    }
-
-    /// Returns the position within the day before `position`, if neither an operator nor its hours
-    /// have ended it. A partition has then missed longer hours, and the others may still trade.
-    fn find_continued_position(
-        &self,
-        position: &DayPosition,
-        now: Timestamp,
-    ) -> Option<DayPosition> {
-        let (plan, number) = (self.plan.as_ref()?, position.last_end.day_number);
-        let is_in_progress = plan.find_day(number)?.hours.has_started(now)
-            && !plan.has_ended(number, now)
-            && number > self.last_end.day_number;
-        (is_in_progress && !position.has_opened).then(|| DayPosition {
-            last_end: DayEnd { day_number: number - 1, ..DayEnd::default() },
-            has_opened: true,
-            is_bound: true,
-            ..DayPosition::default()
-        })
     }
 
     /// Makes day `number` an extra day of the current date, unless a partition has bound it. One that

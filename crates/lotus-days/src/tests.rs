@@ -115,7 +115,7 @@ impl Venue {
 
     fn settle_partition(&mut self) -> (u32, TradingPhase) {
         self.version += 1;
-        self.register.record_end(self.partition.progress.get_shared_end());
+        self.register.record_end(self.partition.progress.get_last_requested_end());
         self.partition.copy_register(self.version, &self.register);
         while self.partition.take_step(self.now) {}
         (self.partition.state.day_number, self.partition.state.phase)
@@ -139,7 +139,7 @@ impl Venue {
         &mut self,
         calendar: Option<Calendar>,
         start: Option<ScheduleStart>,
-    ) -> Result<(u32, TradingPhase), AmbiguousStart> {
+    ) -> Result<(u32, TradingPhase), ScheduleError> {
         if !calendar.is_some_and(|calendar| self.register.change_hours(&calendar, self.now, start))
         {
             let position = self.recall_days(RecallPurpose::Command(1));

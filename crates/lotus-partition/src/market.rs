@@ -38,6 +38,18 @@ const INSTRUMENTS_PER_REDUCTION: usize = 10;
 
 type OrderCounter = fn(BookRef) -> usize;
 
+/// The members' requests that a leader may sequence.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum AcceptedRequests {
+    /// The log lacks the settings or the reference data.
+    #[default]
+    None,
+    /// The market is open, but its hours may be over.
+    Cancels,
+    /// The rules and the phase that the settings define are proposed.
+    All,
+}
+
 #[derive(Default)]
 pub(super) struct MarketController {
     term: u64,
@@ -53,7 +65,7 @@ pub(super) struct MarketController {
     /// The instrument at which the current round of imbalance messages continues.
     imbalance_cursor: Option<InstrumentIndex>,
     has_logged_range: bool,
-    has_proposed_phase: bool,
+    accepted_requests: AcceptedRequests,
     /// Whether the ledger had the node's reference data at the last poll.
     has_reference_data: bool,
     /// Why and since when the partition has not followed its day.
@@ -104,9 +116,8 @@ impl Partition {
 
     /// Returns `None` unless this replica serves.
     pub fn get_market_status(&self) -> Option<MarketStatus> {
-        let request_index = self.applier.borrow_state()?.leader.as_ref()?.market.request_index;
-        let wait_cause = self.get_wait_cause();
-        self.read_serving_ledger(|ledger| create_status(ledger, self, request_index, wait_cause))
+        let applier = self.applier.borrow_state()?;
+        Some(create_status(applier.get_ledger()?, self, &applier.leader.as_ref()?.market))
     }
 }
 
@@ -120,10 +131,9 @@ impl MarketController {
         self.next_poll_time = Time::ZERO;
     }
 
-    /// Returns whether the log has settings, and the rules and phase that they define are proposed.
     #[inline]
-    pub fn has_rules(&self) -> bool {
-        self.has_proposed_phase
+    pub fn get_accepted_requests(&self) -> AcceptedRequests {
+        self.accepted_requests
     }
 
     fn follow_settings(
@@ -186,13 +196,13 @@ impl MarketController {
         self.has_reference_data = (partition.is_reference_current)(partition.id, self.term, ledger)
             && ledger.follows_issued_days();
         if !self.has_reference_data {
-            self.has_proposed_phase = false;
+            self.accepted_requests = AcceptedRequests::None;
             return now + EXPIRY_INTERVAL;
         }
         let step = partition.plan_day_step(ledger, &venue_rules);
         let must_not_trade = self.update_wait(step, ledger, partition, now);
         if must_not_trade && day.get_market_phase() != TradingPhase::Closed {
-            self.has_proposed_phase = false;
+            self.accepted_requests = AcceptedRequests::Cancels;
             return now + EXPIRY_INTERVAL;
         } else if let DayStep::Propose(command) = step {
             // A newer register may be in the log already, and can cancel or forbid the transition.
@@ -210,7 +220,7 @@ impl MarketController {
         if batch.is_empty() && !(must_not_trade && has_auction(day)) {
             batch = plan_steps(day, count_orders, log_time);
         }
-        self.has_proposed_phase = true;
+        self.accepted_requests = AcceptedRequests::All;
         if batch.is_empty() {
             batch = self.plan_imbalances(day, count_orders, now, options.imbalance_interval);
         }
@@ -359,8 +369,7 @@ fn fill_batch(
 fn create_status(
     ledger: &Ledger,
     partition: &Partition,
-    request_index: u64,
-    wait_cause: Option<WaitCause>,
+    market: &MarketController,
 ) -> MarketStatus {
     let (day, now) = (&ledger.trading_day, get_log_time(ledger, partition));
     let indexes = 0..day.instruments.len() as InstrumentIndex;
@@ -377,17 +386,24 @@ fn create_status(
             remaining_ms: state.auction_end.map(|end| end.0.saturating_sub(now.0) / 1_000_000),
             price_outside_collar: state.extension.map(|extension| extension.price),
         });
+    let is_stopped = market.accepted_requests != AcceptedRequests::All
+        && day.get_market_phase() != TradingPhase::Closed;
+    let wait_cause = match is_stopped && !market.has_reference_data {
+        true => Some(WaitCause::ReferenceOutdated),
+        false => market.wait.map(|(cause, _)| cause),
+    };
     MarketStatus {
         partition: partition.id,
         applied_index: ledger.applied_index,
-        phase: day.get_market_phase(),
+        phase: if is_stopped { TradingPhase::Halted } else { day.get_market_phase() },
         day_number: day.get_day_number(),
         business_date: ledger.days.find_day(day.get_day_number()).and_then(|record| record.date),
         next_transition: ledger.days.find_next_transition(day.get_state()),
         wait_cause: wait_cause.or(ledger.days.check_opening(day.get_state()).err()),
         ended_day_number: day.get_ended_day_number(),
+        is_end_scheduled: ledger.days.is_end_scheduled(),
         has_applied_request: false,
-        has_pending_request: ledger.applied_index < request_index,
+        has_pending_request: ledger.applied_index < market.request_index,
         is_ending_day: day.is_ending(),
         has_day_opened: day.is_ending() || !day.is_awaiting_open,
         listed_instrument_count: tradable.count(),

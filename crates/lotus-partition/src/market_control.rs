@@ -58,7 +58,7 @@ pub struct MarketStatus {
     pub partition: PartitionId,
     /// Log index of this state. Of several answers, the one with the highest is the newest.
     pub applied_index: u64,
-    /// The market phase.
+    /// The market phase. It is `Halted` while an open market takes no orders because of `wait_cause`.
     pub phase: TradingPhase,
     /// Number of the current trading day, starting at 1.
     pub day_number: u32,
@@ -71,6 +71,9 @@ pub struct MarketStatus {
     /// Number of the last day that has ended, or 0.
     #[serde(default)]
     pub ended_day_number: u32,
+    /// Whether only the partition's own hours have ended that day, so that others may continue it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_end_scheduled: bool,
     /// Whether the partition has applied the request with the `command_id` that this answers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_applied_request: bool,
@@ -171,7 +174,8 @@ impl MarketRequest {
     /// Returns whether a later request or transition has replaced this phase in a partition that
     /// has confirmed it.
     pub fn is_reversed(&self, status: &MarketStatus) -> bool {
-        matches!(*self, Self::SetPhase { phase } if status.phase != phase && !status.is_ending_day)
+        matches!(*self, Self::SetPhase { phase } if ![phase, TradingPhase::Halted].contains(&status.phase))
+            && !status.is_ending_day
     }
 
     /// Returns whether a partition that the request applies to shows its complete effect.

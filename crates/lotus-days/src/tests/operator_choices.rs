@@ -129,6 +129,98 @@ fn ends_no_day_at_a_recall_because_a_partition_has_missed_its_longer_hours() {
     assert_eq!([&mut venue, &mut isolated].map(|it| it.run_until(4, 1100)), [(2, Continuous); 2]);
 }
 
+/// Returns a venue that has changed to `calendar` at `change_hhmm`, and a partition that has
+/// missed that. Both have run until `hhmm` of `day`.
+fn miss_change(calendar: Calendar, change_hhmm: u64, (day, hhmm): (i8, u64)) -> [Venue; 2] {
+    let mut venue = Venue::create(Some(REGULAR), 2, change_hhmm);
+    let isolated = venue.clone();
+    venue.set_calendar(calendar);
+    [venue, isolated].map(|mut it| {
+        it.run_until(2, 1100);
+        it.run_until(day, hhmm);
+        it
+    })
+}
+
+fn recall_both(venues: &mut [Venue; 2], purpose: RecallPurpose) -> DayPosition {
+    venues[1].register = venues[0].register.clone();
+    venues[1].version = venues[0].version.max(venues[1].version);
+    DayPosition::merge_positions(venues.each_mut().map(|it| it.recall_days(purpose)))
+}
+
+/// Returns the first partition's day and phase, after the second has reported its end.
+fn settle_both([venue, isolated]: &mut [Venue; 2]) -> (u32, TradingPhase) {
+    isolated.register = venue.register.clone();
+    isolated.settle_partition();
+    isolated.settle_partition();
+    venue.register = isolated.register.clone();
+    venue.settle_partition()
+}
+
+#[test]
+fn ends_no_day_at_any_change_after_a_partition_has_ended_it_by_replaced_hours() {
+    let late_day = Calendar { open: 1900, close: 2200, ..REGULAR };
+    for (calendar, expected) in [(LATE_CLOSE, Continuous), (late_day, Closed)] {
+        let holiday = Calendar { holiday: 3, ..calendar };
+        for (new_calendar, start) in [
+            (Some(holiday), None),
+            (Some(holiday), Some(Now)),
+            (Some(holiday), Some(NextDay)),
+            (None, None),
+        ] {
+            let mut venues = miss_change(calendar, 800, (2, 1730));
+            assert_eq!(venues[1].partition.state.day_number, 2);
+            let position = recall_both(&mut venues, RecallPurpose::Command(1));
+
+            let (now, dyn_calendar) = (venues[0].now, new_calendar.as_ref().map(|it| it as _));
+            venues[0].register.change_schedule(&position, dyn_calendar, now, start).unwrap();
+
+            let actual = settle_both(&mut venues);
+            assert_eq!(actual, (1, expected), "{calendar:?}, {new_calendar:?}, {start:?}");
+        }
+    }
+}
+
+#[test]
+fn ends_no_day_at_an_extra_day_or_a_new_plan_after_a_partition_has_ended_it_by_replaced_hours() {
+    for purpose in [RecallPurpose::ExtraDay(2, DayAction::Open), RecallPurpose::FirstDays] {
+        let mut venues = miss_change(LATE_CLOSE, 800, (2, 1730));
+        venues[0].register.plan.take_if(|_| purpose == RecallPurpose::FirstDays);
+        let position = recall_both(&mut venues, purpose);
+
+        let Venue { register, now, .. } = &mut venues[0];
+        match purpose {
+            RecallPurpose::FirstDays => register.issue_first_days(&position, &LATE_CLOSE, *now),
+            _ => register.insert_extra_day((2, DayAction::Open), &position, &LATE_CLOSE, *now),
+        }
+
+        assert_eq!(settle_both(&mut venues), (1, Continuous), "{purpose:?}");
+    }
+}
+
+#[test]
+fn ends_no_day_because_a_partition_has_missed_the_removal_of_the_schedule() {
+    let mut venue = Venue::create(Some(REGULAR), 2, 1100);
+    let mut isolated = venue.clone();
+    venue.change_schedule(None, None).unwrap();
+    isolated.version = venue.version;
+    assert_eq!([&mut venue, &mut isolated].map(|it| it.run_until(2, 1800).0), [1, 2]);
+
+    assert_eq!(settle_both(&mut [venue, isolated]), (1, Continuous));
+}
+
+#[test]
+fn changes_no_date_while_a_partition_has_started_the_day_after_the_one_that_others_trade() {
+    let overnight = Calendar { open: 1200, close: 3350, ..REGULAR };
+    let mut venues = miss_change(overnight, 1100, (3, 930));
+    let position = recall_both(&mut venues, RecallPurpose::Command(1));
+
+    let (now, calendar) = (venues[0].now, Calendar { holiday: 3, ..overnight });
+    let actual = venues[0].register.change_schedule(&position, Some(&calendar), now, None);
+
+    assert_eq!(actual, Err(ScheduleError::DifferentDays { day_number: 1 }));
+}
+
 #[test]
 fn limits_the_uncross_after_an_operators_end_to_ten_minutes_and_the_scheduled_end() {
     let scheduled_deadline = DayEnd::from_schedule(1, create_time(2, 1700)).uncross_deadline;

@@ -45,7 +45,7 @@ impl DayIssuer {
         let (days, mut answers, mut has_new_end) = (&self.days, Vec::new(), false);
         for partition in self.partitions.list_partitions() {
             partition.read_serving_ledger(|ledger| {
-                has_new_end |= register.record_end(ledger.days.get_shared_end());
+                has_new_end |= register.record_end(ledger.days.get_last_requested_end());
                 if answers.len() < ANSWER_BATCH_LENGTH
                     && !days.has_newer_register(ledger)
                     && let Some((recall, position)) =

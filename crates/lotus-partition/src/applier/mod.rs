@@ -243,10 +243,10 @@ impl Applier {
         let (Phase::Running(state), Some(leader)) = (&self.phase, &mut self.leader) else {
             return None;
         };
-        let was_trading = leader.is_trading();
+        let previous_requests = leader.market.get_accepted_requests();
         let deadline = leader.poll(state, now);
-        if was_trading && !leader.is_trading() {
-            // The term has outlasted an outage, as when all replicas were paused.
+        if leader.market.get_accepted_requests() < previous_requests {
+            // The term has outlasted an outage or the clocks' agreement. This drops the queued orders.
             self.stop_serving();
             self.partition.applier.wake();
         }

@@ -15,7 +15,8 @@ use lotus_ledger::{
 };
 use lotus_runtime::Time;
 use lotus_types::{
-    Action, GatewayId, LoginVersion, ProtectionAction, RejectReason, SessionId, charge_reductions,
+    Action, GatewayId, LoginVersion, ProtectionAction, RefuseReason, RejectReason, SessionId,
+    charge_reductions,
 };
 
 /// Decides on the logins that a gateway, whose records may be older, has authenticated.
@@ -72,7 +73,8 @@ impl Intake<'_> {
         gateway_epoch: u32,
     ) -> postcard::Result<&'a [u8]> {
         let (now, peers) = (self.leader.partition.system.get_time(), &self.leader.partition.peers);
-        let ledger = Some(&self.state.ledger).filter(|ledger| !ledger.has_debts());
+        let ledger = Some(&self.state.ledger)
+            .filter(|ledger| !ledger.has_debts() && self.leader.is_trading());
         // `safe_deadline` is the earliest that has been converted, and leaves time for a commit.
         let (mut free_count, mut safe_deadline) = (0, u64::MAX);
         while RequestEnvelope::is_first(items) {
@@ -212,6 +214,9 @@ impl Intake<'_> {
             let declined = Downstream::Declined { session, login_token, request_id, reason };
             self.leader.partition.send_unbuffered(origin, &declined)
         };
+        if !self.leader.is_trading() && !action.is_cancel() {
+            return decline_request(DeclineReason::Refused(RefuseReason::Unavailable));
+        }
         // A FIX request can be resent, and must then get the same outcome.
         let is_journaled = command.label.is_some() && ledger.get_rules_version() >= 3;
         if instrument.is_none() && !is_journaled {

@@ -13,7 +13,7 @@ pub(crate) mod streams;
 mod symbol_cache;
 
 use crate::Partition;
-use crate::market::MarketController;
+use crate::market::{AcceptedRequests, MarketController};
 use crate::state::PartitionState;
 use lotus_ledger::{Command, Ledger, RULES_VERSION};
 use lotus_runtime::Time;
@@ -58,9 +58,14 @@ impl Leader {
         self.streams.into_requests()
     }
 
-    /// A new partition accepts no gateway until its log has the instruments and the settings.
+    #[inline]
     pub fn is_trading(&self) -> bool {
-        self.market.has_rules()
+        self.market.get_accepted_requests() == AcceptedRequests::All
+    }
+
+    /// A new partition accepts no gateway until its log has the instruments and the settings.
+    fn accepts_gateways(&self) -> bool {
+        self.market.get_accepted_requests() > AcceptedRequests::None
     }
 
     /// Frees the commit window up to `applied_index`. Returns whether the replica and the sequencer
@@ -78,9 +83,9 @@ impl Leader {
     /// Proposes the commands that are due. Returns when to call it again.
     #[inline]
     pub fn poll(&mut self, state: &PartitionState, now: Time) -> Option<Time> {
-        let was_trading = self.is_trading();
+        let had_gateways = self.accepts_gateways();
         let deadline = self.market.poll(state, &self.partition, now);
-        if !was_trading {
+        if !had_gateways {
             self.propose_fences(&state.ledger);
         }
         deadline
@@ -91,7 +96,7 @@ impl Leader {
     }
 
     fn propose_fences(&mut self, ledger: &Ledger) {
-        if self.is_trading() {
+        if self.accepts_gateways() {
             let sequencer = &self.partition.sequencer;
             self.streams.propose_fences(ledger, |fence| {
                 let _ = sequencer.call(|sequencer, _| sequencer.append_command(&fence));

@@ -454,6 +454,61 @@ fn neither_ends_the_day_nor_trades_until_most_clocks_agree_after_a_restart() {
 }
 
 #[test]
+fn reports_a_halt_and_its_cause_while_the_clocks_do_not_show_the_phase() {
+    restart_with_wrong_clocks([0, 0, 0], |simulation, kill| {
+        run_until(simulation, 22 * SECOND)?;
+
+        let status = simulation.get_market_status(PARTITION).unwrap();
+
+        let expected = (Halted, Some(lotus_days::WaitCause::ClocksDisagree));
+        assert_eq!((status.phase, status.wait_cause), expected);
+        simulation.end_fault(kill);
+        Ok(())
+    });
+}
+
+#[test]
+fn accepts_cancels_but_no_orders_while_the_clocks_do_not_show_the_phase() {
+    let schedule_days = |plan: &mut Plan| {
+        let transitions = [(12, Transition::EndDay), (13, Transition::EnterPhase(Continuous))];
+        plan.market.calendar =
+            Some(create_calendar(transitions.map(|(second, next)| (second * SECOND, next))));
+        plan.venue.order_deadline = Duration::from_millis(100);
+    };
+    run_cluster((6, 1), schedule_days, |simulation| {
+        simulation.set_trading(false);
+        (1..=2).try_for_each(|id| send_action(simulation, create_order(id, Side::Buy, 10)))?;
+        let nodes = list_voters(simulation, GroupId(0));
+        let kill = create_kill(&list_other_nodes(simulation, &nodes));
+        simulation.start_fault(&kill);
+        run_fault(simulation, &create_kill(&nodes), 100 * MILLISECOND)?;
+        run_until(simulation, 8 * SECOND)?;
+        assert!(simulation.find_leader(PARTITION).is_some());
+        assert!(!is_trading(simulation, PARTITION));
+
+        send_action(simulation, create_order(3, Side::Sell, 10))?;
+        send_action(simulation, Action::Cancel { order_id: OrderId(1), side: Side::Buy })?;
+        let mass_cancel = ProtectionAction::MassCancel { scope: CancelScope::Session, side: None };
+        send_action(simulation, Action::Protection(mass_cancel))?;
+
+        let actual = list_reports(simulation).split_off(2);
+        assert!(
+            matches!(
+                actual[..],
+                [
+                    ReportKind::Canceled { order_id: OrderId(1), .. },
+                    ReportKind::Canceled { order_id: OrderId(2), .. },
+                    _
+                ]
+            ),
+            "{actual:?}"
+        );
+        simulation.end_fault(&kill);
+        run_until(simulation, 16 * SECOND)
+    });
+}
+
+#[test]
 fn trades_in_an_operators_phase_without_a_majority_of_clocks() {
     restart_with_wrong_clocks([-86_400, -86_400, 0], |simulation, kill| {
         run_until(simulation, 8 * SECOND)?;
