@@ -30,3 +30,5 @@ const SECOND: u64 = 1000 * MILLISECOND;
 
 /// The headline of the `News` that announces a restore or a forced recovery.
 pub const HISTORY_CHANGED_HEADLINE: &str = "History changed";
+/// The `Headline` of the `News` that replaces reports which are no longer retained.
+pub const REPORTS_EXPIRED_HEADLINE: &str = "Reports expired";

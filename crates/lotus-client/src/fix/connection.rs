@@ -112,8 +112,17 @@ impl Connection {
                         return Ok(Some(create_logout(LogoutReason::InvalidReportNumber, text)));
                     }
                 }
+                NEWS if message.find_field(tag::HEADLINE)?
+                    == Some(lotus_fix::REPORTS_EXPIRED_HEADLINE) =>
+                {
+                    events.extend(ledger.skip_expired_reports(message.get_field(tag::TEXT)?));
+                }
                 BUSINESS_MESSAGE_REJECT => match message.get_field(tag::BUSINESS_REJECT_REASON)? {
-                    "0" => ledger.handle_dropped_copy(message, events)?,
+                    "0" => {
+                        if !ledger.handle_dropped_copy(message, events)? {
+                            return Ok(Some(read_logout(message)));
+                        }
+                    }
                     "1" => ledger.handle_report(message, events)?,
                     _ => ledger.handle_refusal(message, read_reason(message)?, events)?,
                 },

@@ -5,7 +5,7 @@ use super::messages::{
     read_text_value, write_request,
 };
 use crate::{SendError, SentRequest, SessionAnomaly, SessionEvent};
-use lotus_fix::{FieldError, FieldProblem, Link, Message, Output, ReportId, message_type, tag};
+use lotus_fix::{FieldError, Link, Message, Output, ReportId, message_type, tag};
 use lotus_types::{OrderId, PartitionId, RefuseReason, Report, Request, Timestamp};
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
@@ -25,6 +25,8 @@ struct Entry {
     number: u32,
     send_time: Timestamp,
     request: Request,
+    /// The last report of its partition when it was sent. Only a later one can be its outcome.
+    previous_report_number: u64,
     outcome: Option<Outcome>,
 }
 
@@ -38,6 +40,12 @@ pub(super) struct Ledger {
     /// The last report passed on, indexed by partition. Until the first outcome it is 0, and the
     /// reports are those of earlier clients.
     report_numbers: Vec<u64>,
+    /// The last report of each partition that the session has not received.
+    missed_numbers: Vec<u64>,
+}
+
+fn parse_numbers(text: &str) -> Vec<u64> {
+    text.split(' ').filter_map(|word| word.parse().ok()).collect()
 }
 
 impl Ledger {
@@ -47,18 +55,31 @@ impl Ledger {
             creators: HashMap::new(),
             outstanding_count: 0,
             report_numbers: vec![0; partition_count.into()],
+            missed_numbers: vec![0; partition_count.into()],
         }
     }
 
     /// Enters the generation that `text` announces. Returns false if a report passed on is void.
     pub fn follow_fork(&mut self, text: &str) -> bool {
-        let numbers = Vec::from_iter(text.split(' ').filter_map(|word| word.parse::<u64>().ok()));
-        let [partition, last_number, generation] = numbers[..] else { return false };
+        let [partition, last_number, generation] = parse_numbers(text)[..] else { return false };
         let Some(number) = self.report_numbers.get_mut(partition as usize) else { return false };
         if *number > 0 && *number == last_number {
             *number = generation;
+            self.missed_numbers[partition as usize] = generation;
         }
         *number <= last_number || *number >= generation
+    }
+
+    /// Continues after the expired reports that `text` announces, if the session lacks some.
+    pub fn skip_expired_reports(&mut self, text: &str) -> Option<SessionEvent> {
+        let [index, last_report_number] = parse_numbers(text)[..] else { return None };
+        let number = (self.report_numbers.get_mut(index as usize))
+            .filter(|number| (1..last_report_number).contains(number))?;
+        (*number, self.missed_numbers[index as usize]) = (last_report_number, last_report_number);
+        Some(SessionEvent::ReportsExpired {
+            partition: PartitionId(index as u16),
+            last_report_number,
+        })
     }
 
     pub fn get_partition_count(&self) -> u16 {
@@ -81,9 +102,16 @@ impl Ledger {
             write_request(writer.put_time(tag::TRANSACT_TIME, send_time), &request);
         });
         self.creators.extend(created_id.map(|order_id| (order_id, number)));
-        self.entries.push_back(Entry { number, send_time, request, outcome: None });
-        self.outstanding_count += 1;
         let partition = request.symbol.get_partition(self.get_partition_count());
+        let previous_report_number = self.report_numbers[usize::from(partition.0)];
+        self.entries.push_back(Entry {
+            number,
+            send_time,
+            request,
+            previous_report_number,
+            outcome: None,
+        });
+        self.outstanding_count += 1;
         Ok(SentRequest {
             request_id: request.request_id,
             partition,
@@ -149,25 +177,31 @@ impl Ledger {
         })
     }
 
-    /// Refuses a request that none of the reports cited by `message` has answered. Fails if the
-    /// session lacks one of those, because the request then has no known outcome.
+    /// Refuses a request that none of the reports cited by `message` has answered. Returns false if
+    /// the session lacks one that could have, because the request then has no known outcome.
     pub fn handle_dropped_copy(
         &mut self,
         message: &Message,
         events: &mut Vec<SessionEvent>,
-    ) -> Result<(), FieldError> {
+    ) -> Result<bool, FieldError> {
         let index = self.find_by_number(message.get_field(tag::REF_SEQ_NUM)?);
-        if index.is_none_or(|index| self.entries[index].outcome.is_some()) {
-            return Ok(());
+        let Some(entry) = index.map(|index| &self.entries[index]).filter(|it| it.outcome.is_none())
+        else {
+            return Ok(true);
+        };
+        let Ok(cited_number) = read_text_value::<u64>(message, "last_report=") else {
+            return Ok(false);
+        };
+        let partition =
+            usize::from(entry.request.symbol.get_partition(self.get_partition_count()).0);
+        let last_number = self.report_numbers[partition];
+        // The venue also skips reports that the session has received but not confirmed.
+        let lacks_skipped_report = read_text_value::<&str>(message, "skipped=").is_ok()
+            && (last_number == 0 || self.missed_numbers[partition] > entry.previous_report_number);
+        if lacks_skipped_report || (1..cited_number).contains(&last_number) {
+            return Ok(false);
         }
-        let partition: u32 = read_text_value(message, "partition=")?;
-        let last_number: u64 = read_text_value(message, "last_report=")?;
-        let lacks_report = (self.report_numbers.get(partition as usize))
-            .is_none_or(|number| (1..last_number).contains(number));
-        if lacks_report || read_text_value::<&str>(message, "skipped=").is_ok() {
-            return Err(FieldError { tag: tag::TEXT, problem: FieldProblem::OutOfRange });
-        }
-        self.handle_refusal(message, RefuseReason::DeadlineExpired, events)
+        self.handle_refusal(message, RefuseReason::DeadlineExpired, events).map(|()| true)
     }
 
     pub fn handle_refusal(
@@ -251,6 +285,9 @@ impl Ledger {
             return Ok(());
         }
         let expected_number = std::mem::replace(last_number, number) + 1;
+        if number > expected_number {
+            self.missed_numbers[usize::from(partition.0)] = number - 1;
+        }
         if expected_number > 1 && number > expected_number {
             let gap =
                 SessionAnomaly::ReportGap { partition, expected_number, actual_number: number };
@@ -260,5 +297,40 @@ impl Ledger {
             index.and_then(|index| self.resolve_request(index, Outcome::Journaled, events));
         events.push(SessionEvent::Report { partition, report, is_outcome: resolved.is_some() });
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_fix::{CompId, Frame, split_frame};
+    use lotus_types::{Action, RequestId, Side};
+
+    /// Returns the events for a request that was sent after report 5 and is answered with
+    /// `skipped=1-N`, or `None` if its outcome is unknown.
+    fn answer_request_after_expiry(expired_number: u64) -> Option<Vec<SessionEvent>> {
+        let ids = ["1", "LOTUS"].map(|id| CompId::from(id).unwrap());
+        let (mut link, mut output) = (Link::new(ids, 1, 1, 30, 0), Output::default());
+        let (mut ledger, mut events) = (Ledger::new(1), Vec::new());
+        ledger.report_numbers[0] = 5;
+        let action = Action::Cancel { order_id: OrderId(1), side: Side::Buy };
+        let request = Request { request_id: RequestId(1), symbol: "A".parse().unwrap(), action };
+        ledger.send_request(&mut link, &mut output, request, 0).unwrap();
+        events.extend(ledger.skip_expired_reports(&format!("partition 0 up to {expired_number}")));
+        output.bytes.clear();
+        link.send_message(&mut output, message_type::BUSINESS_MESSAGE_REJECT, |writer| {
+            let text = format!("x; last_report={expired_number}; skipped=1-{expired_number}");
+            writer.put_value(tag::REF_SEQ_NUM, 1_u32).put_text(tag::TEXT, text.as_str());
+        });
+        let Frame::Message(message) = split_frame(&output.bytes) else { panic!("no message") };
+        ledger.handle_dropped_copy(&message, &mut events).unwrap().then_some(events)
+    }
+
+    #[test]
+    fn refuses_a_dropped_copy_only_if_it_has_received_the_skipped_reports() {
+        let events = answer_request_after_expiry(5);
+
+        assert!(matches!(events.as_deref(), Some([SessionEvent::Refused { .. }])), "{events:?}");
+        assert_eq!(answer_request_after_expiry(6), None);
     }
 }

@@ -47,7 +47,7 @@ impl Acceptor {
         let text = format_args!(
             "the reports of partition {partition} up to number {last_report_number} are no longer retained"
         );
-        self.announce_gap(context, "Reports expired", text, GenerationId::NONE);
+        self.announce_gap(context, crate::REPORTS_EXPIRED_HEADLINE, text, GenerationId::NONE);
     }
 
     /// Tells the member that a restore or a forced recovery may have discarded reports that it has.

@@ -366,3 +366,12 @@ fn computes_the_fix_request_ids_of_the_venue_after_an_unsupported_request() {
     let violations = crate::runner::simulate_cluster(81_010_492, false).violations;
     assert_eq!(violations, Vec::<String>::new());
 }
+
+/// The answer to a resent request names expired reports that the session has already received.
+#[test]
+fn refuses_a_resent_fix_request_after_the_expiry_of_received_reports() {
+    for seed in [21158, 1175, 2675] {
+        let violations = crate::runner::simulate_cluster(seed, false).violations;
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
+    }
+}
