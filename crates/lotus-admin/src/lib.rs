@@ -72,8 +72,8 @@ pub use reference::{
 };
 pub use restart_lease::{LeaseRequest, RestartLease, run_with_restart_lease};
 pub use status::{
-    ClusterStatus, FileReport, NodeReport, PartitionSummary, ReplicaSummary, StatusResponse,
-    has_working_disks,
+    ClusterStatus, FileReport, MissingRestriction, NodeReport, PartitionSummary, ReplicaSummary,
+    StatusResponse, has_working_disks,
 };
 pub use threads::map_concurrently;
 pub use trades::{BreakRequest, BreakResponse, BreakSummary, break_trade, visit_trades};

@@ -14,6 +14,7 @@ const FOUNDING_FILE_NAME: &str = "founding";
 /// The file of [`StateFile::write_recoveries`].
 pub const RECOVERIES_FILE_NAME: &str = "recoveries";
 const STOP_FILE_NAME: &str = "restart-tokens";
+const PENDING_FILE_NAME: &str = "pending-state";
 const POSITIONS_FILE_NAME: &str = "committed-positions";
 
 /// The state that a node needs before it starts any group. Every method blocks.
@@ -91,6 +92,20 @@ impl StateFile {
     /// Replaces those positions atomically and durably.
     pub fn write_committed_positions(&self, bytes: &[u8]) -> Result<()> {
         self.0.write_body(POSITIONS_FILE_NAME, self.get_positions_label(), bytes)
+    }
+
+    /// Returns the changes that wait for the control group, if any were ever written.
+    pub fn read_pending_values(&self) -> Result<Option<Vec<u8>>> {
+        self.read_file(PENDING_FILE_NAME, self.get_pending_label())
+    }
+
+    /// Replaces those changes atomically and durably.
+    pub fn write_pending_values(&self, bytes: &[u8]) -> Result<()> {
+        self.0.write_body(PENDING_FILE_NAME, self.get_pending_label(), bytes)
+    }
+
+    fn get_pending_label(&self) -> FileLabel {
+        FileLabel { index: 34, ..self.get_label() }
     }
 
     /// Verifies the state, its changes and the founding record, which must exist if `is_required`.

@@ -18,6 +18,7 @@ mod options;
 mod presence;
 mod recovery;
 mod reference;
+mod restrictions;
 mod status;
 
 pub use lotus_feed::{FeedLink, FeedServer};
@@ -26,4 +27,5 @@ pub use node::{MarketPass, Node};
 pub use operator::OperatorCommand;
 pub use options::{NodeOptions, RecordLoader};
 pub use reference::PrepareError;
+pub use restrictions::RestrictionStatus;
 pub use status::{GatewayStatus, NodeStatus};

@@ -4,6 +4,7 @@ use super::forks::{FORKS_KEY, Forks, History};
 use super::hosting::{GroupHost, Hosting};
 use super::layout::LAYOUT_KEY;
 use super::message::decode_value;
+use super::pending_values::PendingValues;
 use super::placement_process::PlacementProcess;
 use super::process::{ControlProcess, Handler};
 use super::records::{RESERVED_PREFIX, RecordList, Records};
@@ -91,11 +92,12 @@ pub(super) struct ControlState {
     /// Yields the records after a long transfer, and the new ones. No others are applied meanwhile.
     merge_job: RefCell<Option<Job<(Records, RecordList)>>>,
     pub storage: RefCell<Storage>,
+    pub pending_values: RefCell<PendingValues>,
     pub submitter: RefCell<Submitter>,
     pub synchronization: RefCell<Synchronization>,
     pub placement_address: Address<PlacementProcess>,
     group: RefCell<Option<Group>>,
-    address: Address<ControlProcess>,
+    pub address: Address<ControlProcess>,
     layout: RefCell<Arc<Layout>>,
     subscribers: RefCell<Vec<Waker>>,
 }
@@ -126,6 +128,7 @@ impl Control {
             records: RefCell::default(),
             merge_job: RefCell::default(),
             storage: RefCell::new(storage),
+            pending_values: RefCell::new(PendingValues::load(store.get_state_file())),
             submitter: RefCell::default(),
             synchronization: RefCell::default(),
             placement_address: system.create_address("placement", process_options),

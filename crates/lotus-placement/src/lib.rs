@@ -18,6 +18,7 @@ mod handle;
 mod hosting;
 mod layout;
 mod message;
+mod pending_values;
 mod placement_process;
 mod planner;
 mod process;

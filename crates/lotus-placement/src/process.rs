@@ -83,7 +83,11 @@ impl ControlProcess {
                 let answer = self.control.create_state_answer(query_time);
                 Message::StateAnswer(answer).send(&state.peers, from);
             }
-            Message::StateAnswer(answer) => {
+            Message::StateAnswer(mut answer) => {
+                state
+                    .pending_values
+                    .borrow_mut()
+                    .insert_values(std::mem::take(&mut answer.pending_values));
                 self.gossip.record_version(from, answer.version);
                 state.peers.record_relayed_wall_times(&answer.wall_times, Time(answer.query_time));
                 state.synchronization.borrow_mut().answers.insert(from, answer);
@@ -128,6 +132,7 @@ impl Process for ControlProcess {
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let (control, state) = (&self.control, &self.control.0);
+        state.pending_values.borrow_mut().save_values(&state.system, context.get_waker());
         control.poll_merge()?;
         if control.is_merging() {
             return Ok(());

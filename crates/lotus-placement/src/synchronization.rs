@@ -25,6 +25,8 @@ pub(super) struct StateAnswer {
     pub minority_partitions: BTreeSet<PartitionId>,
     /// See [`Peers::list_wall_times`](lotus_transport::Peers::list_wall_times).
     pub wall_times: BTreeMap<NodeId, WallTimeEstimate>,
+    /// See [`Control::add_pending_value`].
+    pub pending_values: BTreeSet<Vec<u8>>,
 }
 
 /// The state of the exchange of [`Message::StateQuery`] and [`Message::StateAnswer`].
@@ -46,6 +48,9 @@ fn has_majority(nodes: &[NodeId], is_included: impl Fn(NodeId) -> bool) -> bool 
 }
 
 impl Control {
+    /// How long a partition waits after an outage for the nodes that it can do without.
+    pub const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+
     /// Tells the peers that query this node before `expiry_time` that it has everything that a
     /// leader of `partition` needs.
     pub fn declare_synchronized(&self, partition: PartitionId, expiry_time: Time) {
@@ -100,6 +105,7 @@ impl Control {
             synchronized_partitions: unexpired.map(|(&partition, _)| partition).collect(),
             minority_partitions: synchronization.minority_partitions.clone(),
             wall_times: peers.list_wall_times(),
+            pending_values: self.0.pending_values.borrow().values.clone(),
         }
     }
 
@@ -119,7 +125,8 @@ impl Control {
     /// Returns whether this node has the records of every reachable peer that
     /// has answered since `start_time`. If `requires_majority`, those must include a majority of
     /// the control group's voters or of all members, or a node that is synchronized for `partition`.
-    /// If not, it queries the peers. It needs no leader of the control group.
+    /// For a `partition` it also waits [`Self::ANSWER_TIMEOUT`] for the pending values of every
+    /// member. Until then it queries the peers. It needs no leader of the control group.
     pub fn poll_synchronization(
         &self,
         partition: Option<PartitionId>,
@@ -136,19 +143,26 @@ impl Control {
         };
         let is_included =
             |node| find_answer(node).is_some_and(|answer| answer.version <= local_answer.version);
-        let is_sufficient = |answer: &StateAnswer| {
+        let is_synchronized = |answer: &StateAnswer| {
             partition.is_some_and(|id| answer.synchronized_partitions.contains(&id))
-                || has_majority(&answer.control_voters, is_included)
+        };
+        let is_sufficient = |answer: &StateAnswer| {
+            is_synchronized(answer) || has_majority(&answer.control_voters, is_included)
         };
         let is_source =
             |node| !peers.is_suspected(node) && find_answer(node).is_some() && !is_included(node);
         let members = || placement.iterate_nodes().filter(|&node| placement.is_member(node));
-        if (!requires_majority
-            || self.includes_majority(is_included)
-            || members()
-                .filter(|&node| is_included(node))
-                .filter_map(find_answer)
-                .any(is_sufficient))
+        let has_pending_values = partition.is_none()
+            || now >= start_time + Self::ANSWER_TIMEOUT
+            || members().all(|node| find_answer(node).is_some())
+            || members().filter_map(find_answer).any(is_synchronized);
+        if has_pending_values
+            && (!requires_majority
+                || self.includes_majority(is_included)
+                || members()
+                    .filter(|&node| is_included(node))
+                    .filter_map(find_answer)
+                    .any(is_sufficient))
             && !members().any(is_source)
         {
             return true;

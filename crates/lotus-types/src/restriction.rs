@@ -153,6 +153,11 @@ impl Restrictions {
         self.iterate_active_ids(scope).next().is_some()
     }
 
+    /// Returns whether the restriction that `command_id` engaged has been released.
+    pub fn is_released(&self, scope: RestrictionScope, command_id: u64) -> bool {
+        self.released.contains_key(&(scope, command_id))
+    }
+
     /// Returns a number that every new change raises.
     pub fn get_revision(&self) -> usize {
         self.active.len() + 2 * self.released.len()

@@ -1,7 +1,8 @@
 //! The control group's copy of the halts of the venue and the operators' kill switches.
 //!
 //! A node records every change that it sees in a command or a ledger, as soon as the control group has
-//! a quorum. Leaders copy the records like reference data, so each change reaches every partition.
+//! a quorum. Until then the change is a pending value of [`Control`](lotus_placement::Control). Leaders
+//! copy both kinds, so each change reaches every partition.
 
 use super::{BATCH_LENGTH, Reference};
 use lotus_ledger::encoding::append_encoded;
@@ -9,15 +10,19 @@ use lotus_placement::{Change, RecordWrite, Submission};
 use lotus_types::{
     CommandIds, RestrictionChange, RestrictionOperation, RestrictionScope, Restrictions,
 };
-use std::collections::BTreeSet;
 
 pub(super) const RESTRICTION_KEY_PREFIX: &str = "restriction/";
 
 #[derive(Default)]
 pub(super) struct RestrictionRecords {
     pub recorded: Restrictions,
-    unrecorded: BTreeSet<RestrictionChange>,
     submission: Option<Submission>,
+}
+
+fn encode_change(change: &RestrictionChange) -> Vec<u8> {
+    let mut value = Vec::new();
+    append_encoded(&mut value, change);
+    value
 }
 
 /// Each key is written once, by whichever node is first.
@@ -29,24 +34,36 @@ fn create_write(change: &RestrictionChange) -> RecordWrite {
     let operation =
         if change.operation == RestrictionOperation::Engage { "engage" } else { "release" };
     let key = format!("{RESTRICTION_KEY_PREFIX}{scope}/{}/{operation}", change.command_id);
-    let mut value = Vec::new();
-    append_encoded(&mut value, change);
-    RecordWrite { key, value: value.into(), expected_version: Some(0) }
+    RecordWrite { key, value: encode_change(change).into(), expected_version: Some(0) }
 }
 
 impl Reference {
     /// Queues those of `changes` that have no record.
     pub fn record_restrictions(&self, changes: impl IntoIterator<Item = RestrictionChange>) {
-        let RestrictionRecords { recorded, unrecorded, .. } = &mut *self.restrictions.borrow_mut();
-        unrecorded.extend(changes.into_iter().filter(|&change| !recorded.includes_change(change)));
+        let recorded = &self.restrictions.borrow().recorded;
+        for change in changes.into_iter().filter(|&change| !recorded.includes_change(change)) {
+            self.control.add_pending_value(encode_change(&change));
+        }
+    }
+
+    /// Returns the queued changes, including those of peers. An engagement precedes its release.
+    pub fn list_unrecorded_restrictions(&self) -> Vec<RestrictionChange> {
+        let (recorded, mut changes) = (&self.restrictions.borrow().recorded, Vec::new());
+        self.control.retain_pending_values(|value| {
+            let change =
+                postcard::from_bytes(value).ok().filter(|&it| !recorded.includes_change(it));
+            changes.extend(change);
+            change.is_some()
+        });
+        changes.sort();
+        changes
     }
 
     /// Submits the next queued changes, unless a submission is in flight.
     pub fn submit_restrictions(&self) {
-        let RestrictionRecords { recorded, unrecorded, submission } =
-            &mut *self.restrictions.borrow_mut();
+        let unrecorded = self.list_unrecorded_restrictions();
+        let submission = &mut self.restrictions.borrow_mut().submission;
         submission.take_if(|submission| submission.take_result().is_some());
-        unrecorded.retain(|&change| !recorded.includes_change(change));
         if submission.is_none() && !unrecorded.is_empty() {
             let writes = unrecorded.iter().take(BATCH_LENGTH).map(create_write).collect();
             *submission = Some(self.control.submit(Change::WriteRecords(writes)));
@@ -55,8 +72,17 @@ impl Reference {
 
     /// Returns the ids of the restrictions of `scope` that are in force or queued.
     pub fn list_restriction_ids(&self, scope: RestrictionScope) -> CommandIds {
-        let RestrictionRecords { recorded, unrecorded, .. } = &*self.restrictions.borrow();
-        let queued = unrecorded.iter().filter(|change| change.scope == scope);
+        let queued = self.list_unrecorded_restrictions().into_iter().filter(|it| it.scope == scope);
+        let recorded = &self.restrictions.borrow().recorded;
         recorded.iterate_active_ids(scope).chain(queued.map(|change| change.command_id)).collect()
+    }
+
+    /// Returns the result of the recorded and the queued changes.
+    pub fn get_restrictions(&self) -> Restrictions {
+        let mut restrictions = self.restrictions.borrow().recorded.clone();
+        for change in self.list_unrecorded_restrictions() {
+            restrictions.apply_change(change);
+        }
+        restrictions
     }
 }

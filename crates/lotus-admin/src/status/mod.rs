@@ -2,9 +2,11 @@
 
 mod files;
 mod partition;
+mod restrictions;
 
 pub use files::FileReport;
 pub use partition::{PartitionSummary, ReplicaSummary, has_working_disks};
+pub use restrictions::MissingRestriction;
 
 use crate::create::compute_placement;
 use crate::recovery::describe_conflict;

@@ -9,9 +9,10 @@
 use lotus_access::Reference;
 use lotus_ledger::Ledger;
 use lotus_partition::Partition;
+use lotus_placement::Control;
 use lotus_runtime::Time;
 use lotus_transport::{GroupId, Peers};
-use lotus_types::PartitionId;
+use lotus_types::{PartitionId, RestrictionChange};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -21,8 +22,6 @@ use std::time::Duration;
 const MAX_FAILOVER_DURATION: Duration = Duration::from_secs(2);
 /// A leader that outlasts the loss of the majority by this long shows that the two are unrelated.
 const MIN_MINORITY_DURATION: Duration = Duration::from_secs(1);
-/// How long a partition that needs no majority waits for one after an outage.
-const RECONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct OutageState {
@@ -34,9 +33,9 @@ struct OutageState {
     minority_start_time: Option<Time>,
     /// Whether an operator has made this node the only voter since it last reached a majority.
     is_forced: bool,
-    /// A term, and the version that the ledger must reflect in it. It is fixed, so that a series
-    /// of changes cannot prolong a failover.
-    required_version: Option<(u64, u64)>,
+    /// A term, and the version and the unrecorded restrictions that the ledger must reflect in it.
+    /// They are fixed, so that a series of changes cannot prolong a failover.
+    requirements: Option<(u64, u64, Vec<RestrictionChange>)>,
 }
 
 pub(crate) struct OutageTracker {
@@ -71,13 +70,13 @@ impl OutageTracker {
         let (mut states, now) = (self.states.borrow_mut(), self.peers.get_time());
         let (state, control) = (states.entry(partition).or_default(), &self.reference.control);
         if state.leader_time.replace(now).is_none_or(|time| now > time + MAX_FAILOVER_DURATION) {
-            (state.outage_end_time, state.required_version) = (Some(now), None);
+            (state.outage_end_time, state.requirements) = (Some(now), None);
             state.minority_start_time = None;
         }
         let can_reach_majority = control.can_reach_majority();
         if let Some(end_time) = state.outage_end_time {
             let requires_majority = can_reach_majority
-                || now < end_time + RECONNECT_TIMEOUT
+                || now < end_time + Control::ANSWER_TIMEOUT
                 || !(state.is_forced || control.has_traded_in_minority(partition, end_time));
             if !control.poll_synchronization(Some(partition), end_time, requires_majority) {
                 return false;
@@ -100,14 +99,17 @@ impl OutageTracker {
             return false;
         }
         let (control, mut states) = (&self.reference.control, self.states.borrow_mut());
-        let required = &mut states.entry(partition).or_default().required_version;
+        let required = &mut states.entry(partition).or_default().requirements;
         required.take_if(|required| required.0 != term);
-        let (_, required_version) = required.get_or_insert((term, control.get_version()));
+        let (_, required_version, changes) = required.get_or_insert_with(|| {
+            (term, control.get_version(), self.reference.list_unrecorded_restrictions())
+        });
+        changes.retain(|&change| !ledger.get_restrictions().includes_change(change));
         let version = ledger.protection.get_reference_version(self.reference.cluster_id);
         // The control group's own records have versions too, which no ledger copies.
         if control.list_changes(version, 1).is_empty() {
             *required_version = 0;
         }
-        version >= *required_version
+        version >= *required_version && changes.is_empty()
     }
 }

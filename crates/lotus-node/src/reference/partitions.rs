@@ -11,7 +11,7 @@ use lotus_access::{
 use lotus_ledger::{Command, Ledger, Listing, MarketCommand, ProtectionCommand};
 use lotus_partition::Partitions;
 use lotus_runtime::Time;
-use lotus_types::{FirmId, PartitionId};
+use lotus_types::{FirmId, PartitionId, RestrictionChange};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -87,11 +87,18 @@ pub(super) struct PartitionUpdater {
     progress: BTreeMap<PartitionId, Progress>,
     /// The revision of each ledger's restrictions when they were last queued for the control group.
     restriction_revisions: BTreeMap<PartitionId, usize>,
+    /// The term in which unrecorded restrictions were last proposed, and when that is repeated.
+    restriction_proposals: BTreeMap<PartitionId, (u64, Time)>,
 }
 
 impl PartitionUpdater {
     pub fn new(partition_count: u16) -> Self {
-        Self { partition_count, progress: BTreeMap::new(), restriction_revisions: BTreeMap::new() }
+        Self {
+            partition_count,
+            progress: BTreeMap::new(),
+            restriction_revisions: BTreeMap::new(),
+            restriction_proposals: BTreeMap::new(),
+        }
     }
 
     /// Proposes one batch in at most one partition, and returns the delay until the next call.
@@ -101,8 +108,11 @@ impl PartitionUpdater {
         partitions: &Partitions,
         now: Time,
     ) -> Duration {
-        let mut delay = POLL_INTERVAL;
+        let (mut delay, unrecorded) = (POLL_INTERVAL, reference.list_unrecorded_restrictions());
         for partition in partitions.list_partitions() {
+            partition.propose_commands(|term, ledger| {
+                self.copy_restrictions(&unrecorded, (partition.id, term, ledger), now)
+            });
             partition.propose_commands(|term, ledger| {
                 let revision = ledger.get_restrictions().get_revision();
                 if self.restriction_revisions.insert(partition.id, revision) != Some(revision) {
@@ -119,6 +129,25 @@ impl PartitionUpdater {
             });
         }
         delay
+    }
+
+    /// Returns the commands for the `changes` that `ledger` lacks, unless some are in flight.
+    fn copy_restrictions(
+        &mut self,
+        changes: &[RestrictionChange],
+        (partition, term, ledger): (PartitionId, u64, &Ledger),
+        now: Time,
+    ) -> Vec<Command> {
+        let missing = changes.iter().filter(|&&it| !ledger.get_restrictions().includes_change(it));
+        let commands = Vec::from_iter(
+            missing.map(|&it| Command::Market(MarketCommand::ChangeRestriction(it))),
+        );
+        let proposal = self.restriction_proposals.get(&partition);
+        if commands.is_empty() || proposal.is_some_and(|&(it, time)| it == term && now < time) {
+            return Vec::new();
+        }
+        self.restriction_proposals.insert(partition, (term, now + RETRY_INTERVAL));
+        commands
     }
 
     /// Returns `None` while the previous batch is uncommitted.

@@ -1,9 +1,12 @@
 //! `lotus status`.
 
 use anyhow::{Result, ensure};
-use lotus_admin::{ClusterStatus, NodeReport, PartitionSummary, load_cluster_config};
+use lotus_admin::{
+    ClusterStatus, MissingRestriction, NodeReport, PartitionSummary, load_cluster_config,
+};
 use lotus_node::NodeStatus;
 use lotus_transport::NodeState;
+use lotus_types::RestrictionScope;
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
@@ -22,12 +25,25 @@ pub struct Arguments {
     json: bool,
 }
 
+#[derive(serde::Serialize)]
+struct JsonOutput<'a> {
+    #[serde(flatten)]
+    status: &'a ClusterStatus,
+    missing_restrictions: Vec<MissingRestriction>,
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
-    let status = ClusterStatus::fetch(&load_cluster_config(&arguments.directory)?, TIMEOUT);
+    let config = load_cluster_config(&arguments.directory)?;
+    let status = ClusterStatus::fetch(&config, TIMEOUT);
+    let missing_restrictions = status.fetch_missing_restrictions(&config, TIMEOUT);
     let is_running = status.nodes.iter().any(|node| node.error.is_none());
     let mut output = BufWriter::new(io::stdout().lock());
     if arguments.json {
-        writeln!(output, "{}", crate::output::format_json(&status)?)?;
+        writeln!(
+            output,
+            "{}",
+            crate::output::format_json(&JsonOutput { status: &status, missing_restrictions })?
+        )?;
     } else {
         write_nodes(&mut output, &status)?;
         if is_running {
@@ -52,6 +68,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 )?;
             }
             write_waits(&mut output, status.partitions.iter())?;
+            missing_restrictions.iter().try_for_each(|it| write_restriction(&mut output, it))?;
             if status.iterate_groups().any(PartitionSummary::can_force_recovery) {
                 let directory = arguments.directory.display();
                 writeln!(
@@ -65,6 +82,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
     output.flush()?;
     ensure!(is_running, "no node of the cluster in {} answers", arguments.directory.display());
     Ok(())
+}
+
+fn write_restriction(output: &mut impl Write, missing: &MissingRestriction) -> io::Result<()> {
+    let subject = match missing.scope {
+        RestrictionScope::Venue => "the halt of all instruments".to_owned(),
+        RestrictionScope::Firm(firm) => format!("the operator's kill switch of firm {firm}"),
+    };
+    let ids = Vec::from_iter(missing.partitions.iter().map(|partition| partition.0));
+    writeln!(output, "Warning: partitions {ids:?} have not confirmed {subject}.")
 }
 
 fn can_accept_logins(node: &NodeStatus) -> bool {

@@ -226,6 +226,29 @@ fn applies_a_change_of_the_venues_limits_to_those_that_a_firm_has_not_overridden
 }
 
 #[test]
+fn shows_a_kill_switch_in_the_status_until_every_partition_has_confirmed_it() {
+    let venue = Venue::start();
+    let warning = "have not confirmed the operator's kill switch of firm 1";
+    venue.cluster.kill_nodes(&[1, 2]).unwrap();
+    let action =
+        lotus_types::OperatorAction::KillSwitch { firm: lotus_types::FirmId(1), is_engaged: true };
+
+    lotus_admin::execute_operator_action(
+        venue.cluster.get_config(),
+        action,
+        std::time::Duration::ZERO,
+    )
+    .unwrap_err();
+
+    let text = venue.run_operator_command("status", 0);
+    assert!(text.contains(warning), "{text}");
+    [1, 2].into_iter().for_each(|node| venue.cluster.start_node(node).unwrap());
+    venue.wait_for_status(|status| status.is_trading);
+    let text = venue.run_operator_command("status", 0);
+    assert!(!text.contains(warning), "{text}");
+}
+
+#[test]
 fn reports_both_kill_switches_to_a_query_and_in_the_drop_copy() {
     let venue = Venue::start();
     for (command, expected) in [

@@ -1,9 +1,12 @@
 //! Halts of the venue and kill switches that a partition misses, or gets in another order.
 
+use super::outages::{list_other_nodes, list_voters};
 use super::*;
+use crate::client::Member;
+use crate::fault::list_two_way_links;
 use crate::tests::administration::run_cluster;
 use lotus_node::{MarketPass, OperatorCommand};
-use lotus_transport::GroupId;
+use lotus_transport::{CONTROL_GROUP, GroupId};
 
 const RESUME_ALL: MarketRequest = MarketRequest::ResumeAll { auction_ms: Some(0) };
 
@@ -81,6 +84,86 @@ fn applies_a_kill_switch_and_a_halt_that_a_partition_has_missed_and_their_releas
                 assert_eq!(find_rejection(simulation, command.1), expected);
             }
             Ok(())
+        });
+    }
+}
+
+/// How the only node that has received a command rejoins the others.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rejoin {
+    Connected,
+    Restarted,
+    /// Its links return only after the partition has elected a leader.
+    Late,
+}
+
+#[test]
+fn uncrosses_nothing_after_an_outage_in_which_a_restriction_reached_one_node() {
+    let schedule_close = |plan: &mut Plan| {
+        remove_controls(plan);
+        let transitions = [(3, ClosingAuction), (7, Closed)]
+            .map(|(second, phase)| (second * SECOND, Transition::EnterPhase(phase)));
+        plan.market.calendar = Some(create_calendar(transitions));
+        plan.market.rules.self_trade_prevention = SelfTradePrevention::Off;
+    };
+    let cases = [Rejoin::Connected, Rejoin::Restarted, Rejoin::Late]
+        .into_iter()
+        .flat_map(|rejoin| [(rejoin, false), (rejoin, true)]);
+    for (rejoin, is_halt) in cases {
+        run_cluster((9, 1), schedule_close, |simulation| {
+            simulation.set_trading(false);
+            run_until(simulation, 3 * SECOND + 200 * MILLISECOND)?;
+            send_action(simulation, create_order(1, Side::Buy, 10))?;
+            send_action(simulation, create_order(2, Side::Sell, 10))?;
+            assert_eq!(list_reports(simulation).len(), 2);
+            let member = simulation.plan.member_count;
+            let firm = simulation.plan.get_firm(member);
+            simulation.access_member(member, Member::disconnect);
+            let voters = list_voters(simulation, GroupId(0));
+            let mut control_voters = list_voters(simulation, CONTROL_GROUP);
+            control_voters.retain(|node| !voters.contains(node));
+            let control_outage = create_kill(&control_voters[..2]);
+            let [cut, outage] = [&voters[..1], &voters[1..2]].map(|nodes| Fault::Cut {
+                links: list_two_way_links(nodes, &list_other_nodes(simulation, nodes)),
+            });
+            [&control_outage, &outage, &cut].into_iter().for_each(|it| simulation.start_fault(it));
+            simulation.run_for(SECOND)?;
+
+            simulation.nodes[voters[0]].access_venue(simulation.now, |node| {
+                let action = OperatorAction::KillSwitch { firm, is_engaged: true };
+                let (command, ids) = (OperatorCommand { command_id: 1, action }, [].into());
+                let request = Some(MarketRequest::HaltAll);
+                match is_halt {
+                    true => _ = node.continue_market_pass(&mut MarketPass::new(Some(1)), request),
+                    false => _ = node.poll_operator_command(command, &ids, |_| true),
+                }
+            });
+            run_until(simulation, 8 * SECOND)?;
+            if rejoin == Rejoin::Restarted {
+                simulation.start_fault(&create_kill(&voters[..1]));
+                simulation.run_for(100 * MILLISECOND)?;
+                simulation.end_fault(&create_kill(&voters[..1]));
+            }
+            simulation.end_fault(&outage);
+            if rejoin == Rejoin::Late {
+                simulation.wait_until(5 * SECOND, |simulation| {
+                    let status = simulation.nodes[voters[1]].get_status().expect("the node runs");
+                    let leader = status.partitions[0].replica.leader;
+                    let is_elected = leader.is_some_and(|node| node.get_index() != voters[0]);
+                    is_elected.then_some(()).ok_or("no leader".to_owned())
+                })?;
+            }
+            simulation.end_fault(&cut);
+            simulation.run_for(4 * SECOND)?;
+
+            let days = describe_days(simulation);
+            assert!(!days.contains("=10"), "{rejoin:?} {is_halt}: {days}");
+            assert_eq!(simulation.get_market_status(PARTITION).unwrap().phase, Closed);
+            simulation.end_fault(&control_outage);
+            simulation.access_member(member, |member, context| member.reconnect(false, context));
+            let action = OperatorAction::KillSwitch { firm, is_engaged: false };
+            simulation.poll_operator_command(OperatorCommand { command_id: 2, action });
+            send_request(simulation, (RESUME_ALL, 3, &[1]))
         });
     }
 }

@@ -6,14 +6,16 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use lotus_admin::OperatorRequest;
 use lotus_ledger::FirmRisk;
-use lotus_types::{CommandIds, CommandSubject, FirmId, PartitionId};
-use std::collections::BTreeMap;
+use lotus_node::RestrictionStatus;
+use lotus_types::{CommandIds, CommandSubject, FirmId, PartitionId, RestrictionScope};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 pub(super) fn create_routes() -> Router<Api> {
     Router::new()
         .route("/operator-commands", post(poll_command))
         .route("/command-ids", post(list_command_ids))
+        .route("/restrictions", post(list_restrictions))
         .route("/firm-risks", get(list_firm_risks))
 }
 
@@ -37,6 +39,13 @@ async fn list_command_ids(
     Json(subject): Json<CommandSubject>,
 ) -> Answer<CommandIds> {
     api.execute(move |running| running.node.list_command_ids(subject)).await.map(Json)
+}
+
+async fn list_restrictions(
+    State(api): State<Api>,
+    Json(ids): Json<BTreeSet<(RestrictionScope, u64)>>,
+) -> Answer<Vec<RestrictionStatus>> {
+    api.execute(move |running| running.node.list_restrictions(ids)).await.map(Json)
 }
 
 async fn list_firm_risks(
