@@ -104,6 +104,7 @@ fn write_backup(
         partition_count: config.partition_count,
         settings,
         logins_file: Some(config.logins_file.clone()),
+        firms_file: Some(config.firms_file.clone()),
         archive_path: archive_links::resolve_relative_archive(config),
         fingerprints: compute_fingerprints(directory, &copies)?,
     };

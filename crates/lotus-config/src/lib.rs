@@ -32,12 +32,13 @@ pub use files::{
     write_file, write_secret,
 };
 pub use logins::{
-    Credential, Login, LoginRow, format_login_rows, read_login_rows, read_logins, update_login_rows,
+    Credential, Login, LoginRow, format_login_rows, read_login_rows, read_logins,
+    remove_login_rows, update_login_rows,
 };
 pub use nodes::{ClusterFiles, write_cluster_files};
 pub use reference::{
     Firm, ReferenceData, ReferencePrices, check_totals_row, describe_ignored_columns, escape_cell,
-    read_firms, read_instruments, update_firms, update_instruments,
+    read_firms, read_instruments, remove_instruments, update_firms, update_instruments,
 };
 pub use removed_settings::RemovedSetting;
 pub use schedule::Schedule;

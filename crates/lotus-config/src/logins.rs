@@ -2,7 +2,7 @@
 
 use crate::files::check_permissions;
 use crate::reference::{format_table, read_unique_rows};
-use crate::table::update::update_table;
+use crate::table::update::{remove_rows, update_table};
 use crate::{ClusterConfig, ConfigError, Firm};
 use lotus_types::{FirmId, Secret, SessionId};
 use std::collections::HashSet;
@@ -114,6 +114,11 @@ pub fn format_login_rows(rows: &[LoginRow]) -> Vec<u8> {
 /// Writes `rows`, which start with those of the file, into the file and keeps its layout.
 pub fn update_login_rows(path: &Path, rows: &[LoginRow]) -> Result<(), ConfigError> {
     update_table(path, COLUMNS, 2, rows, |row, _| format_row(row))
+}
+
+/// Removes each row of a logins file for which `is_removed` is true, and keeps its layout.
+pub fn remove_login_rows(path: &Path, is_removed: &[bool]) -> Result<(), ConfigError> {
+    remove_rows(path, &COLUMNS[..2], is_removed)
 }
 
 fn format_row(LoginRow { session, firm, credential }: &LoginRow) -> [String; 4] {

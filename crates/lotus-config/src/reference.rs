@@ -1,6 +1,6 @@
 //! Instruments, firms and logins, and their CSV files.
 
-use crate::table::update::{format_price, update_table};
+use crate::table::update::{format_price, remove_rows, update_table};
 use crate::{ConfigError, Login, LoginRow, Row, Settings, TableReader};
 use lotus_types::{FirmId, Instrument, Price, Quantity, Symbol};
 use std::collections::{BTreeMap, HashMap};
@@ -100,6 +100,11 @@ pub fn update_instruments(
     update_table(path, INSTRUMENT_COLUMNS, 3, instruments, |instrument, delimiter| {
         format_instrument(instrument, prices, delimiter)
     })
+}
+
+/// Removes each row of an instruments file for which `is_removed` is true, and keeps its layout.
+pub fn remove_instruments(path: &Path, is_removed: &[bool]) -> Result<(), ConfigError> {
+    remove_rows(path, &INSTRUMENT_COLUMNS[..3], is_removed)
 }
 
 fn format_instrument(

@@ -224,6 +224,13 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// Returns whether `retained_days` can expire no day on nodes with these settings.
+    pub fn lacks_archive_directory(&self) -> bool {
+        self.retained_days.is_some()
+            && self.archive_directory.is_none()
+            && !self.discard_unarchived_days
+    }
+
     /// Turns off cancel on disconnect, self-trade prevention, price bands, risk limits and throttles.
     pub fn disable_protection(&mut self) {
         (self.self_trade_prevention, self.price_bands) = (SelfTradePrevention::Off, false);

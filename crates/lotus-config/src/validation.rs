@@ -52,14 +52,6 @@ fn validate_settings(settings: &Settings) -> Result<(), String> {
             ));
         }
     }
-    if settings.retained_days.is_some()
-        && settings.archive_directory.is_none()
-        && !settings.discard_unarchived_days
-    {
-        return Err("retained_days would delete the only record of older trades; set \
-                    archive_directory, or discard_unarchived_days = true"
-            .to_owned());
-    }
     if settings.session_heartbeat_interval.as_millis() == 0 {
         let interval = settings.session_heartbeat_interval;
         return Err(format!("session_heartbeat_interval {interval:?} must be at least 1ms"));

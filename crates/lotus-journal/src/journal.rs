@@ -37,6 +37,8 @@ pub struct Journal {
     disk_status: Rc<Cell<DiskStatus>>,
     /// The available bytes below which a released reserve admits no more writes.
     min_reserve_size: u64,
+    /// Until when [`lease_reserve`](Self::lease_reserve) has released the reserve.
+    reserve_lease_end: Rc<Cell<Time>>,
 }
 
 struct PendingAppend {
@@ -115,7 +117,8 @@ impl Journal {
         let (directory, options) = store.get_root();
         let disk_status = DiskMonitor::start(supervisor, directory, options);
         let min_reserve_size = options.disk_reserve_size / 8;
-        Self { state, address, system: system.clone(), disk_status, min_reserve_size }
+        let (system, reserve_lease_end) = (system.clone(), Rc::new(Cell::new(Time::ZERO)));
+        Self { state, address, system, disk_status, min_reserve_size, reserve_lease_end }
     }
 
     /// Atomically appends a new hard state, if any, and consecutive `entries`. An entry at index
@@ -190,6 +193,8 @@ impl Journal {
     /// A full disk counts as critical while its released reserve lasts.
     pub fn get_admission_level(&self) -> DiskLevel {
         let DiskStatus { level, available_bytes, is_reserve_released } = self.get_disk_status();
+        let is_reserve_released = is_reserve_released
+            || level == DiskLevel::Full && self.system.get_time() < self.reserve_lease_end.get();
         if self.state.borrow().writer.is_awaiting_checkpoints() {
             DiskLevel::Full
         } else if is_reserve_released && available_bytes >= Some(self.min_reserve_size) {
@@ -205,6 +210,11 @@ impl Journal {
         let status = self.get_disk_status();
         let is_reserve_released = status.level == DiskLevel::Full;
         self.disk_status.set(DiskStatus { is_reserve_released, ..status });
+    }
+
+    /// Like [`release_reserve`](Self::release_reserve), but only for `duration`.
+    pub fn lease_reserve(&self, duration: Duration) {
+        self.reserve_lease_end.set(self.system.get_time() + duration);
     }
 
     /// Syncs the completed appends and records a clean stop, so that a later reboot does not count

@@ -238,6 +238,11 @@ impl Group {
         }
     }
 
+    /// Calls [`Journal::lease_reserve`](lotus_journal::Journal::lease_reserve).
+    pub fn lease_disk_reserve(&self, duration: std::time::Duration) {
+        let _ = self.address.call(|process, _| process.lease_disk_reserve(duration));
+    }
+
     /// Returns the gaps of the archive that every other replica, running or retiring, has answered
     /// that it has too. They are still requested.
     pub fn list_lost_gaps(&self) -> Vec<std::ops::RangeInclusive<u64>> {

@@ -193,6 +193,10 @@ impl ReplicaProcess {
         true
     }
 
+    pub fn lease_disk_reserve(&self, duration: std::time::Duration) {
+        self.services.journal.lease_reserve(duration);
+    }
+
     #[inline(never)]
     fn flush_all(&mut self, consensus: &mut Replica, now: Time, context: &mut Context<Self>) {
         consensus.set_disk_level(self.services.journal.get_admission_level());

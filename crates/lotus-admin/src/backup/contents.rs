@@ -27,6 +27,9 @@ pub(super) struct BackupDescription {
     /// Where the operator keeps the members' secrets, which the backup does not hold.
     #[serde(default)]
     pub logins_file: Option<PathBuf>,
+    /// Where the operator's commands mark the firms that are revoked after the backup.
+    #[serde(default)]
+    pub firms_file: Option<PathBuf>,
     /// The absolute path of a relative `archive_directory`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive_path: Option<PathBuf>,
@@ -105,7 +108,10 @@ impl Backup {
                 directory.join(name).display()
             );
         }
-        let reference = BackupReference::read(directory, description.logins_file.as_deref())?;
+        let mut reference = BackupReference::read(directory, description.logins_file.as_deref())?;
+        if let Some(path) = &description.firms_file {
+            reference.adopt_firm_revocations(path);
+        }
         Ok(Self { description, reference, copies })
     }
 }

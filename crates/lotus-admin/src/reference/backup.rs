@@ -9,11 +9,12 @@ use super::samples::load_operator_files;
 use super::{Directory, ReferenceFiles};
 use crate::read_json;
 use anyhow::{Context, Result};
-use lotus_access::{MissingRow, ReferenceRecord, SecretHashes};
+use lotus_access::{MissingRow, RecordKey, ReferenceRecord, SecretHashes};
 use lotus_config::{
     ClusterConfig, Credential, Settings, Transaction, WriteMode, read_firms, read_instruments,
     read_login_rows, write_file,
 };
+use lotus_types::FirmId;
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
@@ -125,6 +126,8 @@ fn describe_differences(backup: &Directory, restored: &Directory) -> Vec<String>
 pub(crate) struct BackupReference {
     files: ReferenceFiles,
     records: Vec<ReferenceRecord>,
+    /// The firms that the original cluster's firms file marks as revoked.
+    revoked_firms: Vec<FirmId>,
 }
 
 impl BackupReference {
@@ -148,7 +151,14 @@ impl BackupReference {
             let _ = files.insert_secrets_from(path);
             records.extend(lock_disputed_logins(&files, path).unwrap_or_default());
         }
-        Ok(Self { files, records })
+        Ok(Self { files, records, revoked_firms: Vec::new() })
+    }
+
+    /// Keeps each firm revoked that the original cluster's firms file marks so, if this machine has
+    /// that file and it is readable.
+    pub fn adopt_firm_revocations(&mut self, original_firms_file: &Path) {
+        let firms = read_firms(original_firms_file).into_iter().flatten();
+        self.revoked_firms = firms.filter(|firm| firm.is_revoked).map(|firm| firm.id).collect();
     }
 
     /// Gives a cluster that was never started each file in which the operator has put no rows.
@@ -158,9 +168,15 @@ impl BackupReference {
         config: &ClusterConfig,
         transaction: &mut Transaction,
     ) -> Result<Vec<String>> {
-        let (Self { mut files, records }, operator_files) = (self, load_operator_files(config)?);
+        let Self { mut files, mut records, revoked_firms } = self;
+        let operator_files = load_operator_files(config)?;
         let mut backup = files.create_directory();
         backup.extend(records.iter().cloned());
+        let revocations = Vec::from_iter(revoked_firms.into_iter().filter_map(|firm| {
+            deactivate_record(backup.find_record(RecordKey::Firm(firm))?.clone())
+        }));
+        files.update_rows(revocations.iter());
+        records.extend(revocations);
         let restored = RestoredRecords::new(config, &files, records);
         restored.store_file(config, transaction)?;
 

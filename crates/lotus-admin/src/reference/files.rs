@@ -342,6 +342,37 @@ impl ReferenceFiles {
         Ok(file)
     }
 
+    /// Removes the rows of the delisted instruments and revoked logins among `records`, because a
+    /// restore takes a row for the operator's consent.
+    fn remove_inactive_rows(config: &ClusterConfig, records: &[ReferenceRecord]) -> Result<()> {
+        let (mut symbols, mut sessions) = (BTreeSet::new(), BTreeSet::new());
+        for record in records {
+            match record {
+                ReferenceRecord::Listing(listing) if listing.is_delisted => {
+                    symbols.insert(listing.instrument.symbol);
+                }
+                ReferenceRecord::Login(session, LoginRecord { hashes: None, .. }) => {
+                    sessions.insert(*session);
+                }
+                _ => {}
+            }
+        }
+        let [instruments_file, _, logins_file] = list_paths(config);
+        if !sessions.is_empty() && logins_file.exists() {
+            let mut rows = config.load_login_rows(None, |_| Some(Credential::ABSENT))?;
+            let is_removed = Vec::from_iter(rows.iter().map(|row| sessions.contains(&row.session)));
+            lotus_config::remove_login_rows(&logins_file, &is_removed)?;
+            rows.retain(|row| !sessions.contains(&row.session));
+            Self { logins: Some(rows), ..Self::default() }.update_login_hashes(config)?;
+        }
+        if !symbols.is_empty() && instruments_file.exists() {
+            let (rows, _) = read_instruments(&instruments_file)?;
+            let is_removed = Vec::from_iter(rows.iter().map(|row| symbols.contains(&row.symbol)));
+            lotus_config::remove_instruments(&instruments_file, &is_removed)?;
+        }
+        Ok(())
+    }
+
     /// Writes committed `records` into the files of `config`, and keeps all other rows. A logins file
     /// that holds secrets also gets `new_secret`.
     pub fn store_records(
@@ -352,6 +383,7 @@ impl ReferenceFiles {
         let has_secret = |record: &ReferenceRecord| {
             matches!(record, ReferenceRecord::Login(_, LoginRecord { hashes: Some(_), .. }))
         };
+        Self::remove_inactive_rows(config, records)?;
         let mut original = Self::load_without_logins(config)?;
         if records.iter().any(has_secret) {
             original.load_logins(config, |_| Some(Credential::ABSENT))?;
@@ -364,7 +396,9 @@ impl ReferenceFiles {
             let keys = missing_firms.into_iter().map(RecordKey::Firm);
             files.update_rows(keys.filter_map(|key| directory.find_record(key)));
         }
-        if original.has_secrets() {
+        // The last row with a secret may have been revoked.
+        let is_emptied = original.logins == Some(Vec::new()) && config.logins_file.exists();
+        if original.has_secrets() || is_emptied {
             let logins = original.logins.iter().flatten().filter_map(LoginRow::get_login);
             files.insert_secrets(logins.map(|login| (login.session, login.secret)));
             files.insert_secrets(new_secret);

@@ -27,7 +27,7 @@ pub(crate) fn update_table<Value, const COLUMN_COUNT: usize>(
             added_names.push(name.as_bytes().to_vec());
         }
     }
-    let merge_row = |mut fields: Vec<Vec<u8>>, row: [String; COLUMN_COUNT]| {
+    let merge_row = |mut fields: Fields, row: [String; COLUMN_COUNT]| {
         fields.resize(field_count, Vec::new());
         for (&(_, index), text) in columns.iter().zip(row) {
             if let Some(field) = fields.get_mut(index) {
@@ -38,21 +38,52 @@ pub(crate) fn update_table<Value, const COLUMN_COUNT: usize>(
     };
 
     let (mut rows, mut records) = (rows.into_iter(), Vec::new());
-    let mut reader = RecordReader::new(BufReader::new(open_text(path)?), delimiter);
-    while reader.read_record().map_err(|cause| ConfigError::new(path, cause))? {
-        let record = &reader.record;
-        let mut fields =
-            Vec::from_iter((0..record.field_count).map(|index| record.get_field(index).to_vec()));
-        if record.line == header_line {
+    for (line, is_used, mut fields) in read_records(path, delimiter)? {
+        if line == header_line {
             fields.append(&mut added_names);
-        } else if record.line > header_line && record.count_used_fields() > 0 {
+        } else if line > header_line && is_used {
             let create_error = || ConfigError::new(path, "a row was added during the update");
             fields = merge_row(fields, rows.next().ok_or_else(create_error)?);
         }
         records.push(fields);
     }
     records.extend(rows.map(|row| merge_row(Vec::new(), row)));
+    write_records(path, delimiter, records)
+}
 
+/// Removes each row of the file for which `is_removed`, which has one flag per row, is true.
+pub(crate) fn remove_rows(
+    path: &Path,
+    required_columns: &[&'static str],
+    is_removed: &[bool],
+) -> Result<(), ConfigError> {
+    let Header { delimiter, line: header_line, .. } =
+        TableReader::open(path, required_columns)?.header;
+    let (mut flags, mut records) = (is_removed.iter(), Vec::new());
+    for (line, is_used, fields) in read_records(path, delimiter)? {
+        let create_error = || ConfigError::new(path, "a row was added during the update");
+        if line <= header_line || !is_used || !*flags.next().ok_or_else(create_error)? {
+            records.push(fields);
+        }
+    }
+    write_records(path, delimiter, records)
+}
+
+type Fields = Vec<Vec<u8>>;
+
+/// Returns each record with its line, and whether any of its fields has a value.
+fn read_records(path: &Path, delimiter: u8) -> Result<Vec<(u64, bool, Fields)>, ConfigError> {
+    let mut reader = RecordReader::new(BufReader::new(open_text(path)?), delimiter);
+    let mut records = Vec::new();
+    while reader.read_record().map_err(|cause| ConfigError::new(path, cause))? {
+        let record = &reader.record;
+        let fields = (0..record.field_count).map(|index| record.get_field(index).to_vec());
+        records.push((record.line, record.count_used_fields() > 0, fields.collect()));
+    }
+    Ok(records)
+}
+
+fn write_records(path: &Path, delimiter: u8, records: Vec<Fields>) -> Result<(), ConfigError> {
     // A spreadsheet recognizes UTF-8 by its byte-order mark.
     let original = std::fs::read(path).map_err(|error| ConfigError::new(path, error))?;
     let prefix = encoding_rs::Encoding::for_bom(&original).map_or("", |_| "\u{feff}");

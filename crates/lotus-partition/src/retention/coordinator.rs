@@ -99,6 +99,8 @@ impl RetentionCoordinator {
         });
         let may_discard = self.policy.discards_unarchived_days;
         if let Some(index) = reports.find_next_boundary(due_boundary, may_discard) {
+            // Every replica gets here, so that full disks can elect a leader and store the entry.
+            partition.group.lease_disk_reserve(4 * POLL_INTERVAL);
             return partition.propose_commands(|_, _| [Command::Expire(index)]);
         } else if !partition.is_current() {
             // It may have adopted a boundary that its ledger has yet to reach.

@@ -51,6 +51,11 @@ impl CreationArguments {
             ))
             .into());
         }
+        if settings.lacks_archive_directory() {
+            let cause = "retained_days expires only archived days; set archive_directory, or \
+                         discard_unarchived_days=true to delete the only record of older trades";
+            return Err(UsageError(cause.to_owned()).into());
+        }
         let mut reference_data = self.read_files(create_samples(), generate_secret)?;
         if self.logins.is_none() {
             reference_data.logins = create_logins(&reference_data.firms);

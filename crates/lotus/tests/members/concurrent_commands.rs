@@ -204,14 +204,19 @@ fn keeps_a_revocation_that_is_made_while_a_command_waits_for_the_directory() {
     let children = ["admin replace-secret 1 --secret-file new-secret", "admin restore-firm 2"]
         .map(|arguments| start_queued_command(&venue, arguments));
 
-    venue.run_command("admin revoke-login 1", 0);
-    venue.run_command("admin revoke-firm 2", 0);
+    let revocations = ["admin revoke-login 1", "admin revoke-firm 2"]
+        .map(|arguments| start_queued_command(&venue, arguments));
+    wait_until(|| venue.run_command("admin logins", 0).contains("\n1,1,revoked\n2,2,revoked\n"));
     drop(lock);
 
     for output in children.map(|child| child.wait_with_output().unwrap()) {
         let text = format_output(&output);
         assert!(!output.status.success() && text.contains("another command"), "{text}");
     }
+    assert!(
+        revocations.into_iter().all(|child| child.wait_with_output().unwrap().status.success())
+    );
+    venue.assert_output("admin apply-files", 0, "The files agree");
 }
 
 #[test]

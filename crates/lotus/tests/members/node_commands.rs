@@ -199,6 +199,51 @@ fn sets_the_retention_although_most_disks_are_full() {
 }
 
 #[test]
+fn expires_a_day_on_full_disks_once_the_archive_is_repaired() {
+    let parent = tempfile::tempdir().unwrap();
+    let archive = parent.path().join("archive");
+    std::fs::write(&archive, "not a directory").unwrap();
+    let venue = start_venue(|settings| {
+        (settings.retained_days, settings.archive_directory) = (Some(0), Some(archive.clone()));
+    });
+    venue.run_operator_command("admin end-day", 0);
+    venue.wait_for_replicas(|replica| replica["retention"]["error"].is_string());
+    venue.cluster.stop().unwrap();
+
+    // A node with the reserve below cannot copy, so each node copies first, without a quorum.
+    std::fs::remove_file(&archive).unwrap();
+    let day = archive.join(hex::encode(venue.cluster.get_config().cluster_id)).join("day-000001");
+    for (node, copy_count) in [2, 1, 0].into_iter().zip((1..).map(|it| it * PARTITION_COUNT)) {
+        venue.cluster.stop_nodes(&[1, 2]).unwrap();
+        venue.cluster.start_node(node).unwrap();
+        wait_until(|| {
+            std::fs::read_dir(&day).is_ok_and(|it| it.count() == usize::from(copy_count))
+        });
+    }
+    restart_with_reserve(&venue, &[1, 2], FULL_DISK_FACTOR);
+
+    venue.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);
+}
+
+#[test]
+fn changes_and_restores_a_retention_whose_archive_the_operators_file_lacks() {
+    let (venue, restored) = (start_venue(|_| {}), tempfile::tempdir().unwrap());
+    let backup = venue.directory.path().join("backup");
+
+    for command in ["set retained_days=1", "set max_open_orders=5000", "write-files"] {
+        let output = venue.run_operator_command(&format!("admin {command}"), 0);
+        assert!(!output.contains("lack this change"), "{output}");
+    }
+
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    crate::common::run_lotus(&format!("restore --from {}", backup.display()), restored.path(), 0);
+    let config = lotus_admin::load_cluster_config(restored.path()).unwrap();
+    assert_eq!(config.settings.retained_days, Some(1));
+    let output = crate::common::run_lotus("up --set retained_days=1", &backup.join("new"), 2);
+    assert!(output.contains("set archive_directory"), "{output}");
+}
+
+#[test]
 fn cuts_the_journal_on_a_full_disk_that_no_quorum_needs() {
     let venue = start_venue(|_| {});
     submit_action(&mut venue.connect_client(1, 0), create_order(1, Side::Buy, 1, "99"));

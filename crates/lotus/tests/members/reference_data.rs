@@ -42,6 +42,9 @@ fn lists_adds_and_revokes_while_running_and_remembers_it() {
     let second_secret = format!("--secret-file {directory}/second.secret");
     venue.run_command(&format!("admin replace-secret 70 {second_secret}"), 0);
 
+    let revoked_secret = venue.directory.path().join("revoked.secret");
+    lotus_config::write_secret(&revoked_secret, &venue.get_credentials(1).secret).unwrap();
+    let revoked_login = format!("--session 1 --secret-file {}", revoked_secret.display());
     for (session, command) in [(1, "admin revoke-login 1"), (2, "admin revoke-firm 2")] {
         let (mut client, mut drop_copy) =
             (venue.connect_client(session, session), venue.connect_drop_copy(session));
@@ -56,7 +59,7 @@ fn lists_adds_and_revokes_while_running_and_remembers_it() {
     venue.cluster.stop().unwrap();
     venue.cluster.start().unwrap();
     venue.cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
-    for login in ["--session 1", "--session 2", &first_secret] {
+    for login in [&revoked_login, "--session 2", &first_secret] {
         venue.assert_output(&format!("order status NEW 1 {login}"), 1, "the secret is wrong");
     }
     venue.assert_output(&format!("order status NEW 1 --session 70 {second_secret}"), 0, "10 open");
@@ -416,7 +419,6 @@ fn commits_no_change_of_the_files_while_another_command_has_the_directory() {
     }
 
     assert_eq!(fetch_version(&venue), version);
-    venue.run_command("admin revoke-login 1", 0);
 }
 
 #[test]

@@ -54,8 +54,12 @@ fn revokes_a_deleted_login_of_a_revoked_firm() {
 #[test]
 fn names_the_rows_of_delisted_and_revoked_records_without_applying_them() {
     let venue = Venue::start();
+    let paths = ["instruments.csv", "logins.csv"].map(|name| venue.directory.path().join(name));
+    let old_files = paths.map(|path| (std::fs::read(&path).unwrap(), path));
     venue.run_command("admin delist-instrument AAPL", 0);
     venue.run_command("admin revoke-login 2", 0);
+    venue.assert_output("admin apply-files", 0, "The files agree");
+    old_files.into_iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
 
     let output = venue.run_command("admin apply-files --confirm", 0);
 

@@ -2,7 +2,7 @@
 
 use super::Target;
 use crate::output::print_result;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use lotus_access::{
     FirmLimits, ListingRecord, RecordKey, ReferenceChange, ReferenceRecord, SecretHashes,
 };
@@ -353,19 +353,40 @@ fn apply_changes(
     notice: Option<String>,
 ) -> Result<()> {
     use ReferenceChange::{DelistInstrument, SetFirmLimits, SetFirmRevoked, SetSecret};
-    // These change no row, so they wait for no other command.
-    let keeps_files = matches!(
-        changes,
-        [DelistInstrument(_) | SetFirmLimits(..) | SetFirmRevoked(_, true) | SetSecret(_, None)]
-    );
+    // A revocation takes effect without waiting for another command.
+    let is_revocation =
+        matches!(changes, [DelistInstrument(_) | SetFirmRevoked(_, true) | SetSecret(_, None)]);
+    let needs_lock = !is_revocation && !matches!(changes, [SetFirmLimits(..)]);
     let base_version = base_version.map_or_else(|| fetch_start_version(target), Ok)?;
-    let lock = (!keeps_files).then(|| target.lock_directory()).transpose()?;
+    let lock = needs_lock.then(|| target.lock_directory()).transpose()?;
     let config = target.load_config()?;
     let (version, records) = commit_changes_since(&config, base_version, changes, target.timeout)?;
     if let Some(_lock) = lock {
         warn_of_stale_files(ReferenceFiles::store_records(&config, &records, new_secret));
+    } else if is_revocation {
+        warn_of_stale_files(store_revocation(target, &config, version, records));
     }
     report_change(target, &config, (version, changes), notice)
+}
+
+/// Writes the `records` of a revocation that was committed as `version` without the directory's
+/// lock. Another command may have reversed it since, and its rows then stay.
+fn store_revocation(
+    target: &Target,
+    config: &ClusterConfig,
+    version: u64,
+    mut records: Vec<ReferenceRecord>,
+) -> Result<()> {
+    let _lock = (target.lock_directory())
+        .map_err(|_| anyhow!("they stayed locked; repeat this command"))?;
+    if fetch_start_version(target).is_ok_and(|current_version| current_version > version)
+        && let Ok(directory) = Directory::fetch_with_logins(config)
+    {
+        records.retain(|record| {
+            directory.find_record(record.get_key()).is_none_or(|it| !directory.is_active(it))
+        });
+    }
+    ReferenceFiles::store_records(config, &records, None)
 }
 
 /// The change is committed, so a failure to update the files is no failure of the command.

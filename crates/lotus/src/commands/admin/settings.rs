@@ -102,6 +102,12 @@ fn change_settings(
     }
     if settings.retained_days.is_some() && overrides.iter().any(|item| item.key == "retained_days")
     {
+        if settings.lacks_archive_directory() {
+            eprintln!(
+                "warning: the cluster file has no archive_directory. A partition expires no day \
+                 unless two of its nodes have one, or discard_unarchived_days is true"
+            );
+        }
         release_disk_reserves(&config)?;
     }
     // After a stall, `start_settings` may include a later command, so any change is a conflict.

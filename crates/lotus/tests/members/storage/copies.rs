@@ -666,6 +666,34 @@ fn revokes_a_firm_that_either_the_backup_or_the_firms_file_has_revoked() {
     assert_eq!(Vec::from_iter(revoked_ids), [0, 1, 2]);
 }
 
+#[test]
+fn keeps_revocations_and_delistings_after_the_backup_without_write_files() {
+    let venue = Venue::start_with(&[SYMBOL, "MSFT".parse().unwrap()], |_| {});
+    let backup = venue.write_backup("backup");
+    for command in ["revoke-login 1", "revoke-firm 2", "delist-instrument AAPL"] {
+        venue.run_operator_command(&format!("admin {command}"), 0);
+    }
+    let directory = venue.directory.path().display();
+    let files = ["instruments", "firms", "logins"].map(|it| format!("--{it} {directory}/{it}.csv"));
+    let [with_files, without_files] = ["with", "without"].map(|name| backup.with_file_name(name));
+    run_lotus(&format!("{INIT} {}", files.join(" ")), &with_files, 0);
+
+    let output = restore_backup(&backup, &with_files, 0);
+    assert!(output.contains("instrument AAPL"), "{output}");
+    restore_backup(&backup, &without_files, 0);
+
+    for restored in [with_files, without_files] {
+        let config = lotus_admin::load_cluster_config(&restored).unwrap();
+        let records = lotus_admin::load_initial_records(&config).unwrap().unwrap();
+        let [kept, revoked] = find_hashes(&records, [0, 1]).map(Option::unwrap);
+        assert_eq!(kept, Some(SecretHashes::compute(&venue.get_credentials(0).secret)));
+        assert!(revoked.is_none_or(|hashes| hashes == SecretHashes::LOCKED), "{restored:?}");
+        let is_revoked =
+            |it: &_| matches!(it, ReferenceRecord::Firm(FirmId(2), firm) if firm.is_revoked);
+        assert!(records.iter().any(is_revoked), "{restored:?}");
+    }
+}
+
 fn find_hashes(
     records: &[ReferenceRecord],
     sessions: [u32; 2],

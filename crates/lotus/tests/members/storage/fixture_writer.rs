@@ -153,6 +153,7 @@ pub fn write_fixture(path: &Path) {
         write_file(&directory.join(name), text.as_bytes(), WriteMode::Replace).unwrap();
     };
     write_test_secret("70.secret");
+    let revoked_login = config.load_reference_data().unwrap().logins[3];
     for command in [
         "list-instrument NEW --tick-size 0.5 --lot-size 10",
         "halt NEW",
@@ -167,6 +168,8 @@ pub fn write_fixture(path: &Path) {
         fs::write(directory.join(format!("session-{session}.reports")), bytes).unwrap();
     }
     let mut reference_data = config.load_reference_data().unwrap();
+    // The operator's file may still have the row of a revoked login.
+    reference_data.logins.push(revoked_login);
     reference_data.logins.iter_mut().for_each(|login| login.secret = TEST_SECRET);
     let paths = [&config.instruments_file, &config.firms_file, &config.logins_file];
     reference_data.write_files(paths).unwrap();
