@@ -347,14 +347,14 @@ fn serves_neither_the_previous_day_nor_its_books_after_a_stall() {
         let day_start_number = records.iter().filter(is_feed).count() as u64 + 1;
         let [subscription, snapshot] = readers.map(|mut reader| {
             let mut messages = reader.take_messages();
-            messages.retain(|message| {
-                !matches!(
-                    message,
-                    ServerMessage::FeedLoginAccepted { .. }
-                        | ServerMessage::ChannelInfo { .. }
-                        | ServerMessage::ChannelHeartbeat { .. }
-                        | ServerMessage::Heartbeat { .. }
-                )
+            messages.retain(|message| match *message {
+                ServerMessage::FeedLoginAccepted { .. }
+                | ServerMessage::ChannelInfo { .. }
+                | ServerMessage::Heartbeat { .. } => false,
+                ServerMessage::ChannelHeartbeat { next_number, .. } => {
+                    next_number != day_start_number
+                }
+                _ => true,
             });
             messages
         });

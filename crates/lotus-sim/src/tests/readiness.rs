@@ -2,7 +2,8 @@
 
 use super::administration::{create_stop, get_control, restart_nodes, run_cluster, write_record};
 use super::retention::{
-    edit_settings, get_retention_error, trade_day, wait_for_days, wait_for_removal,
+    edit_settings, get_retention_error, remove_day_locally, trade_day, wait_for_days,
+    wait_for_removal,
 };
 use super::scenarios::{PARTITION, get_status, send_traffic};
 use super::storage::{list_files, set_small_files};
@@ -248,6 +249,75 @@ fn releases_a_dead_or_emptied_replica_after_the_retention_was_raised() {
             Ok(())
         });
     }
+}
+
+/// Stops the first voter while only it holds day 1, as after an upgrade with unequal retention.
+/// Returns that node and the fault, once it has been replaced.
+fn stop_last_holder(simulation: &mut Simulation) -> Result<(usize, Fault), Vec<String>> {
+    let voters @ [holder, _, _] = get_voters(simulation);
+    simulation.set_trading(false);
+    send_traffic(simulation, 3000)?;
+    trade_day(simulation, 1)?;
+    wait_for_days(simulation, &voters, 1)?;
+    let stop = create_stop(&[holder], None);
+    simulation.start_fault(&stop);
+    remove_day_locally(simulation, &voters[1..]);
+    simulation.run_for(10 * SECOND)?;
+    simulation.refresh_layout();
+    assert!(!get_voters(simulation).contains(&holder));
+    Ok((holder, stop))
+}
+
+fn set_unlimited_retention_and_healing(plan: &mut Plan) {
+    set_archiving_and_healing(plan);
+    plan.edited_rules.retention.retained_day_count = plan.retention.retained_day_count.take();
+}
+
+#[test]
+fn keeps_a_dead_replica_that_alone_holds_retained_days_unless_an_operator_gives_them_up() {
+    for action in ["none", "discard", "expire"] {
+        run_cluster((6, 1), set_unlimited_retention_and_healing, |simulation| {
+            let (holder, stop) = stop_last_holder(simulation)?;
+            let voter = get_voters(simulation)[0];
+
+            assert!(is_hosted(simulation, holder));
+            if action == "discard" {
+                let change =
+                    LayoutChange::DiscardRetiringReplicas(lotus_types::NodeId(holder as u16));
+                let _submission = simulation.submit_change(voter, Change::Layout(change));
+                wait_for_release(simulation, holder)?;
+            } else if action == "expire" {
+                edit_settings(simulation, voter)?;
+                wait_for_release(simulation, holder)?;
+            }
+            simulation.end_fault(&stop);
+
+            wait_for_release(simulation, holder)?;
+            let start_index = find_history_start(simulation, (holder + 3) % 6);
+            assert_eq!(start_index == 1, action == "none", "{action}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn keeps_retained_days_although_a_retiring_node_starts_without_its_volume() {
+    run_cluster((6, 1), set_unlimited_retention_and_healing, |simulation| {
+        let (holder, stop) = stop_last_holder(simulation)?;
+        let volume = simulation.nodes[holder].copy_disk();
+
+        simulation.nodes[holder].damage_disk(Damage::Wipe);
+        simulation.end_fault(&stop);
+        simulation.run_for(10 * SECOND)?;
+        simulation.start_fault(&stop);
+        simulation.nodes[holder].install_disk(volume);
+        simulation.end_fault(&stop);
+
+        wait_for_release(simulation, holder)?;
+        let start_index = find_history_start(simulation, (holder + 3) % 6);
+        assert_eq!(start_index, 1, "the replacement lacks day 1");
+        Ok(())
+    });
 }
 
 #[test]

@@ -181,7 +181,7 @@ fn awaits_and_archives_none_of_the_days_that_expired_while_it_was_down() {
 }
 
 /// Makes `nodes` remove the first day without a boundary, as releases before 0.4.0 did.
-fn remove_day_locally(simulation: &mut Simulation, nodes: &[usize]) {
+pub(super) fn remove_day_locally(simulation: &mut Simulation, nodes: &[usize]) {
     for &node in nodes {
         simulation.nodes[node].access_venue(simulation.now, |venue| {
             let partition = venue.find_partition(PARTITION).unwrap();
