@@ -89,6 +89,7 @@ struct ClusterFile {
     logins_file: PathBuf,
     #[serde(default)]
     restored: bool,
+    created_by: Option<String>,
     settings: Option<Spanned<Settings>>,
     nodes: Vec<Spanned<NodeConfig>>,
 }
@@ -125,6 +126,8 @@ pub struct ClusterConfig {
     pub secrets_directory: Option<PathBuf>,
     /// Whether `lotus restore` has filled the cluster, so that its first start needs the restored records.
     pub is_restored: bool,
+    /// The release that has written the cluster file. Releases before 0.4.0 did not state it.
+    pub creating_release: Option<String>,
     /// Tunable values.
     pub settings: Settings,
     /// The nodes, indexed by id.
@@ -258,6 +261,7 @@ impl ClusterConfig {
             logins_file: resolve_secret_file(logins_file, secrets_directory.as_deref()),
             secrets_directory,
             is_restored: file.restored,
+            creating_release: file.created_by,
             settings,
             nodes,
             path,

@@ -91,6 +91,7 @@ pub fn create_cluster_files<E: From<ConfigError>>(
     let format_secret = || format!("{}\n", generate_secret().expose_hex()).into_bytes();
     let cluster_id = hex::encode(generate_bytes::<16>());
     let mut text = format!("cluster_id = \"{cluster_id}\"\npartition_count = {partition_count}\n");
+    text += concat!("created_by = \"", env!("CARGO_PKG_VERSION"), "\"\n");
     let mut files = Vec::new();
     for (key, name, contents) in [
         ("peer_secret_file", "peer.secret", format_secret()),

@@ -15,6 +15,7 @@ mod operator_secrets;
 mod percentage;
 mod reference;
 mod removed_settings;
+mod retention_upgrade;
 mod schedule;
 mod setting_keys;
 mod settings;
@@ -41,6 +42,7 @@ pub use reference::{
     read_firms, read_instruments, remove_instruments, update_firms, update_instruments,
 };
 pub use removed_settings::RemovedSetting;
+pub use retention_upgrade::PendingRetention;
 pub use schedule::Schedule;
 pub use setting_keys::{SettingError, SettingOverride};
 pub use settings::{Durability, Settings};

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use lotus_access::{FirmRecord, RecordKey, ReferenceChange, ReferenceRecord};
-use lotus_config::{ClusterConfig, SettingOverride, Settings};
+use lotus_config::{ClusterConfig, PendingRetention, SettingOverride, Settings};
 use lotus_types::{FirmId, Symbol};
 use std::collections::BTreeMap;
 
@@ -82,7 +82,7 @@ impl Directory {
     ) -> Result<(ReferenceChange, Settings)> {
         let mut settings = self.resolve_settings(&config.settings)?;
         settings.apply_overrides(overrides)?;
-        Ok((self.create_settings_change(config, &settings)?, settings))
+        Ok((self.create_settings_change(config, &settings, overrides)?, settings))
     }
 
     /// Returns the only instrument whose symbol equals `symbol` apart from letter case, or else
@@ -96,19 +96,22 @@ impl Directory {
     }
 
     /// Validates `settings`, and returns the change that puts their venue settings into effect.
+    /// `overrides` are those of them that the operator has named.
     pub fn create_settings_change(
         &self,
         config: &ClusterConfig,
         settings: &Settings,
+        overrides: &[SettingOverride],
     ) -> Result<ReferenceChange> {
         let current = self.resolve_settings(&config.settings)?;
         settings.check_time_zone(&current).map_err(anyhow::Error::msg)?;
         ClusterConfig { settings: current, ..config.clone() }.check_settings(settings)?;
         let previous = self.get_settings_text()?.to_owned();
+        let pending = PendingRetention::parse(&previous).apply_change(settings, overrides);
         Ok(ReferenceChange::ReplaceSettings {
             schedule_start: None,
             previous,
-            settings: settings.format_venue_settings(),
+            settings: pending.format_settings(settings),
         })
     }
 }

@@ -192,7 +192,7 @@ impl ReferenceFiles {
         let settings = &config.settings;
         let describe_setting = |[key, in_file, in_effect]: [String; 3]| Difference {
             description: format!("{key} is {in_file} in the file, but {in_effect} in the venue"),
-            change: (directory.create_settings_change(config, settings))
+            change: (directory.create_settings_change(config, settings, &[]))
                 .map_err(|error| error.to_string()),
         };
         let values = settings.compare_venue_settings(&directory.resolve_settings(settings)?);

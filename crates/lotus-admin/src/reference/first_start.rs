@@ -9,7 +9,7 @@ use super::{Directory, ReferenceFiles};
 use crate::read_json;
 use anyhow::{Context, Result, bail};
 use lotus_access::{LoginRecord, RecordKey, ReferenceRecord, SecretHashes};
-use lotus_config::{ClusterConfig, Transaction, WriteMode, write_file};
+use lotus_config::{ClusterConfig, PendingRetention, Transaction, WriteMode, write_file};
 use lotus_journal::ClusterId;
 use lotus_types::{FirmId, SessionId};
 use serde::{Deserialize, Serialize};
@@ -141,6 +141,11 @@ pub fn load_initial_records(config: &ClusterConfig) -> Result<Option<Vec<Referen
     let instruments = files.instruments.as_deref().unwrap_or_default();
     lotus_config::check_totals_row(&config.instruments_file, instruments, |_| is_restored)?;
     let mut directory = restored.unwrap_or_default().merge_files(&files)?;
-    directory.extend([ReferenceRecord::Settings(config.settings.format_venue_settings())]);
+    // The nodes of a cluster of 0.1.0 may retain more days than this node's file says.
+    let pending = match is_restored || config.creating_release.is_some() {
+        true => PendingRetention::default(),
+        false => PendingRetention::ALL,
+    };
+    directory.extend([ReferenceRecord::Settings(pending.format_settings(&config.settings))]);
     Ok(Some(directory.iterate_records().cloned().collect()))
 }

@@ -4,7 +4,7 @@ use super::export_verified_trades;
 use super::fixture_writer::write_fixture;
 use crate::common::{capture_output, create_command, run_lotus};
 use crate::venue::*;
-use lotus_admin::reserve_addresses;
+use lotus_admin::{LocalCluster, reserve_addresses};
 use lotus_journal::format::FORMAT_VERSION;
 use lotus_protocol::ServerMessage;
 use lotus_testing::{get_repository_path, list_files, run_tool};
@@ -189,32 +189,67 @@ fn keeps_the_orders_of_a_session_whose_row_has_another_firm_at_the_upgrade_from_
     list_trades(venue.directory.path());
 }
 
-#[test]
-fn takes_the_longest_retention_of_the_nodes_at_the_upgrade() {
-    let directory =
-        extract_fixture(&get_repository_path(FIXTURE_DIRECTORY).join("format-3.tar.gz"));
-    assign_free_ports(&directory.path().join("cluster.toml"));
-    let cluster = lotus_admin::LocalCluster::open(directory.path())
-        .unwrap()
-        .with_executable(crate::common::LOTUS);
-    for (node, day_count) in [(0, 0), (1, 1), (2, 0)] {
-        let config = lotus_admin::load_cluster_config(directory.path()).unwrap();
-        let mut settings = config.settings.clone();
-        (settings.retained_days, settings.discard_unarchived_days) = (Some(day_count), node > 0);
-        lotus_config::update_settings(&config, &settings).unwrap();
-        cluster.start_node(node).unwrap();
-        // A node logs nothing before it has read the file.
-        let log_path = directory.path().join(format!("node-{node}/node.log"));
-        lotus_testing::wait_until(|| fs::metadata(&log_path).is_ok_and(|file| file.len() > 0));
-    }
-    let venue = Venue::open(directory);
+/// Starts `node` from a cluster file with these retention settings.
+fn start_node_with_retention(cluster: &LocalCluster, node: u16, retention: (Option<u32>, bool)) {
+    let directory = cluster.get_config().path.parent().unwrap();
+    let config = lotus_admin::load_cluster_config(directory).unwrap();
+    let mut settings = config.settings.clone();
+    (settings.retained_days, settings.discard_unarchived_days) = retention;
+    lotus_config::update_settings(&config, &settings).unwrap();
+    cluster.start_node(node).unwrap();
+    // A node logs nothing before it has read the file.
+    let log_path = directory.join(format!("node-{node}/node.log"));
+    lotus_testing::wait_until(|| fs::metadata(&log_path).is_ok_and(|file| file.len() > 0));
+}
 
+/// Upgrades a cluster in which only node 2 retains a closed day. Before that node has reported it,
+/// the operator runs `admin set` with any `overrides`. Calls `check` once the upgrade has ended.
+fn upgrade_with_unequal_retention(
+    format_version: u16,
+    overrides: Option<&str>,
+    check: impl Fn(&Venue),
+) {
+    let name = format!("format-{format_version}.tar.gz");
+    let directory = extract_fixture(&get_repository_path(FIXTURE_DIRECTORY).join(name));
+    assign_free_ports(&directory.path().join("cluster.toml"));
+    let cluster =
+        LocalCluster::open(directory.path()).unwrap().with_executable(crate::common::LOTUS);
+    start_node_with_retention(&cluster, 0, (Some(0), false));
+    start_node_with_retention(&cluster, 1, (Some(0), true));
+    start_node_with_retention(&cluster, 2, (overrides.is_none().then_some(1), true));
+    let venue = Venue::open(directory);
+    if let Some(overrides) = overrides {
+        venue.run_operator_command(&format!("admin set {overrides}"), 0);
+        cluster.stop_nodes(&[2]).unwrap();
+        start_node_with_retention(&cluster, 2, (Some(1), true));
+        venue.wait_until_replicated();
+    }
     lotus_testing::wait_until(|| {
         venue.run_operator_command("admin settings", 0).contains("retained_days")
     });
+    check(&venue);
+}
 
-    venue.assert_output("admin settings", 0, "retained_days = 1");
-    venue.assert_output("admin settings", 0, "discard_unarchived_days = false");
-    check_report_replay(&venue, 0, 8);
-    venue.end_and_remove_day();
+#[test]
+fn takes_the_longest_retention_of_the_nodes_at_the_upgrade() {
+    for (format_version, overrides) in [(1, None), (3, Some("firm_rate=9000"))] {
+        upgrade_with_unequal_retention(format_version, overrides, |venue| {
+            venue.assert_output("admin settings", 0, "retained_days = 1");
+            venue.assert_output("admin settings", 0, "discard_unarchived_days = false");
+            check_report_replay(venue, 0, 8);
+            venue.end_and_remove_day();
+        });
+    }
+}
+
+#[test]
+fn keeps_each_retention_setting_that_an_operator_sets_during_the_upgrade() {
+    for (overrides, expected) in [
+        ("discard_unarchived_days=true", ["retained_days = 1", "discard_unarchived_days = true"]),
+        ("retained_days=7", ["retained_days = 7", "discard_unarchived_days = false"]),
+    ] {
+        upgrade_with_unequal_retention(3, Some(overrides), |venue| {
+            expected.iter().for_each(|line| venue.assert_output("admin settings", 0, line));
+        });
+    }
 }

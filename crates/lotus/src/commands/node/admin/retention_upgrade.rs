@@ -6,7 +6,7 @@
 
 use super::{Api, ApiError};
 use lotus_access::{ChangeRequest, RecordKey, ReferenceChange, ReferenceRecord};
-use lotus_config::Settings;
+use lotus_config::{PendingRetention, Settings};
 use lotus_node::Node;
 use lotus_placement::{Change, RecordWrite};
 use std::ops::ControlFlow;
@@ -38,8 +38,7 @@ async fn run_step(
     let record =
         api.execute(|running| running.node.get_reference().find_record(RecordKey::Settings));
     if let Some(ReferenceRecord::Settings(text)) = record.await? {
-        // This release writes the key even if it has its default.
-        if text.lines().any(|line| line.starts_with("discard_unarchived_days =")) {
+        if !PendingRetention::parse(&text).has_day_count {
             return Ok(ControlFlow::Break(()));
         }
         let change =
@@ -74,8 +73,8 @@ fn find_next_change(
                 (day_count.max(node_day_count), may_discard && may_node_discard);
         }
     }
-    let settings =
-        format!("discard_unarchived_days = {may_discard}\nretained_days = {day_count}\n{previous}");
+    let pending = PendingRetention::parse(&previous);
+    let settings = pending.complete_settings(&previous, day_count, may_discard);
     let request = ChangeRequest {
         command_id: getrandom::u64().ok()?,
         base_version: node.get_reference().get_version(),
