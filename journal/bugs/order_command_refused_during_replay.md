@@ -10,4 +10,4 @@
 reports, up to 500 ms each, does not count against the staleness limit. A slow login or a stalled replay still does. The
 first attempt goes at once, because it makes the gateway attach that partition first.
 
-**Test.** `uses_no_retry_for_an_order_that_is_refused_during_the_replay` in `crates/lotus/tests/members/commands.rs`.
+The command now [skips the replay](retention_boundary_findings.md), which has replaced that wait and its test.

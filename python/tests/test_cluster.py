@@ -139,6 +139,21 @@ async def test_cancels_after_a_chosen_grace_period_while_an_auxiliary_login_watc
     assert 10**9 <= canceled.timestamp - accepted.timestamp < 10**10
 
 
+async def test_skips_the_replay_and_lists_the_open_orders(venue):
+    options = venue.create_options(1)
+    async with Session(options, cancel_on_disconnect=False) as session:
+        first = await enter_order(session, Side.BUY, 1, PRICE)
+
+    async with Session(options, skips_replay=True, cancel_on_disconnect=False) as later:
+        second = await enter_order(later, Side.BUY, 1, PRICE)
+        assert await receive_matching(later, Report) == second
+        assert second.number in later.get_position().last_report_numbers
+        open_ids = {status.order_id for status in await later.fetch_open_orders()}
+        await later.cancel_all_orders()
+
+    assert {first.order_id, second.order_id} <= open_ids
+
+
 async def test_resumes_after_the_last_event_that_the_application_received(venue):
     future_epoch = time.time_ns() // 1000 + 3600 * 10**6
     options, position = venue.create_options(1), SessionPosition(login_epoch=future_epoch)

@@ -37,7 +37,7 @@ class MockGateway:
                     partition_count=1,
                     first_request_id=next(self.first_request_ids),
                 )
-                yield messages.ReplayComplete(last_report_number=0, reserved=0, partition=0)
+                yield messages.ReplayComplete(last_report_number=0, generation_id=0, partition=0)
             case messages.Probe() | messages.HeartbeatRequest():
                 yield messages.Heartbeat(
                     client_time=getattr(message, "client_time", 0), gateway_time=0

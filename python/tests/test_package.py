@@ -162,7 +162,9 @@ def create_cancel(request_id, symbol, order_id=1):
 
 
 def create_replay_complete(last_report_number):
-    return messages.ReplayComplete(partition=0, last_report_number=last_report_number, reserved=0)
+    return messages.ReplayComplete(
+        partition=0, last_report_number=last_report_number, generation_id=0
+    )
 
 
 @pytest.mark.parametrize(

@@ -164,6 +164,7 @@ pub fn check_member_ports(input: &[u8]) -> bool {
             login_epoch: 1,
             cancel_on_disconnect: true,
             is_auxiliary: false,
+            skips_replay: false,
             disconnect_grace_period_ms: 0,
             next_request_id: Some(request.request_id),
             partitions: Vec::new(),

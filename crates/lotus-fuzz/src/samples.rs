@@ -95,6 +95,7 @@ pub fn create_login(login_epoch: u64) -> ClientMessage {
         login_epoch,
         cancel_on_disconnect: true,
         is_auxiliary: false,
+        skips_replay: false,
         disconnect_grace_period_ms: 0,
         next_request_id: Some(RequestId(lotus_protocol::FIRST_REQUEST_ID_RANGE.start)),
         partitions,
@@ -139,7 +140,11 @@ pub fn list_order_responses() -> Vec<ServerMessage> {
             heartbeat_interval_ms: 10_000,
             first_request_id: RequestId(lotus_protocol::FIRST_REQUEST_ID_RANGE.start),
         },
-        ServerMessage::ReplayComplete { partition: PARTITION, last_report_number: 0, reserved: 0 },
+        ServerMessage::ReplayComplete {
+            partition: PARTITION,
+            last_report_number: 0,
+            generation_id: Default::default(),
+        },
     ];
     let mut number = 0;
     for (request_id, event) in create_book().1 {

@@ -14,7 +14,7 @@ use super::route::Stream;
 use lotus_access::Logout;
 use lotus_frames::{REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT, Upstream};
 use lotus_ledger::{AttachError, Attached};
-use lotus_protocol::{LogoutReason, ReportFrame, ServerMessage};
+use lotus_protocol::{LogoutReason, PartitionPosition, ReportFrame, ServerMessage};
 use lotus_types::{Fork, LabeledReport, PartitionId, ReportKind, charge_reductions};
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ pub(super) struct Attachment {
     pub queue: RequestQueue,
     /// Whether the client waits for this partition's `ReplayComplete`.
     pub is_urgent: bool,
+    /// Whether the client needs no report that precedes this connection.
+    skips_replay: bool,
     /// Whether `ReplayComplete` was sent.
     is_announced: bool,
     /// Whether an attach is needed sooner than the background batches bring it.
@@ -108,6 +110,14 @@ pub(super) fn explain_refusal(
 }
 
 impl Member {
+    /// Makes each partition that is not in `positions` start after its attach.
+    pub fn skip_replays(&mut self, positions: &[PartitionPosition]) {
+        self.attachments.iter_mut().for_each(|attachment| attachment.skips_replay = true);
+        for position in positions {
+            self.get_attachment(position.partition).skips_replay = false;
+        }
+    }
+
     /// Attaches at once, unless that has happened.
     pub fn require_attachment(&mut self, partition: PartitionId) {
         let attachment = self.get_attachment(partition);
@@ -230,12 +240,11 @@ impl Member {
         if !is_due || std::mem::replace(&mut attachment.is_announced, true) {
             return;
         }
-        let is_urgent = attachment.is_urgent;
-        let message = ServerMessage::ReplayComplete {
-            partition,
-            last_report_number: attachment.cursor.delivered,
-            reserved: 0,
-        };
+        let (is_urgent, last_report_number) = (attachment.is_urgent, attachment.cursor.delivered);
+        let generations = &self.gateway.generations[usize::from(partition.0)];
+        let generation_id = generations.borrow().find_id(last_report_number);
+        let message =
+            ServerMessage::ReplayComplete { partition, last_report_number, generation_id };
         self.unannounced_count -= 1;
         match is_urgent || self.unannounced_count == 0 {
             true => self.send(&message),
@@ -276,6 +285,9 @@ impl Member {
         attachment.cursor.known = attachment.cursor.known.max(attached.last_report_number);
         (attachment.route_generation, attachment.is_required) = (Some(route.generation), false);
         if !attachment.is_confirmed() {
+            if attachment.skips_replay {
+                attachment.cursor.delivered = attached.initial_report_number;
+            }
             attachment.cursor.initial_number = Some(attached.initial_report_number);
             attachment.cursor.observed_number =
                 attached.initial_report_number.max(attachment.cursor.delivered);

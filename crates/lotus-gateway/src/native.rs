@@ -83,6 +83,7 @@ impl Session {
             is_auxiliary,
             disconnect_grace_period_ms,
             next_request_id,
+            skips_replay,
             ref partitions,
         } = message
         else {
@@ -145,6 +146,9 @@ impl Session {
         });
         member.listing_revision = Some(0);
         member.update_gateway_list();
+        if skips_replay {
+            member.skip_replays(partitions);
+        }
         self.member.insert(member).start(partitions);
         Ok(())
     }

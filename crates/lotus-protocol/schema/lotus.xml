@@ -143,7 +143,7 @@
     </enum>
   </types>
 
-  <sbe:message name="Login" id="1" blockLength="60" description="First message on the order port">
+  <sbe:message name="Login" id="1" blockLength="61" description="First message on the order port">
     <field name="protocol_version" id="1" type="uint16" offset="0"/>
     <field name="session" id="2" type="uint32" offset="2"/>
     <field name="secret" id="3" type="Secret" offset="6"/>
@@ -152,6 +152,7 @@
     <field name="is_auxiliary" id="240" type="Boolean" offset="47" sinceVersion="2"/>
     <field name="disconnect_grace_period_ms" id="241" type="uint32" offset="48" sinceVersion="2"/>
     <field name="next_request_id" id="301" type="OptionalRequestId" offset="52" sinceVersion="3"/>
+    <field name="skips_replay" id="340" type="Boolean" offset="60" sinceVersion="3"/>
     <group name="partitions" id="5" dimensionType="groupSizeEncoding" blockLength="19">
       <field name="partition" id="6" type="uint16" offset="0"/>
       <field name="last_report_number" id="7" type="uint64" offset="2"/>
@@ -272,7 +273,7 @@
 
   <sbe:message name="ReplayComplete" id="102" blockLength="18" description="Unanswered requests of earlier connections to the partition had no effect">
     <field name="last_report_number" id="7" type="uint64" offset="0"/>
-    <field name="reserved" id="28" type="uint64" offset="8"/>
+    <field name="generation_id" id="222" type="uint64" offset="8"/>
     <field name="partition" id="6" type="uint16" offset="16"/>
   </sbe:message>
 

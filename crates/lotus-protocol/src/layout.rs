@@ -165,11 +165,11 @@ define_codec! { ClientMessage:
     1 Login {
         protocol_version: u16, session: SessionId, secret: Secret, login_epoch: u64,
         cancel_on_disconnect: bool, is_auxiliary: bool = false, disconnect_grace_period_ms: u32 = 0,
-        next_request_id: Option<RequestId> = None,
+        next_request_id: Option<RequestId> = None, skips_replay: bool = false,
     } + { partitions: Vec<PartitionPosition> }
     = [Self::Login {
         protocol_version, session, secret, login_epoch, cancel_on_disconnect, is_auxiliary,
-        disconnect_grace_period_ms, next_request_id, partitions,
+        disconnect_grace_period_ms, next_request_id, skips_replay, partitions,
     }]
 
     2 NewOrder {
@@ -253,8 +253,8 @@ define_codec! { ServerMessage:
     }]
 
     102 ReplayComplete {
-        last_report_number: u64, reserved: u64, partition: PartitionId,
-    } = [Self::ReplayComplete { partition, last_report_number, reserved }]
+        last_report_number: u64, generation_id: GenerationId, partition: PartitionId,
+    } = [Self::ReplayComplete { partition, last_report_number, generation_id }]
 
     103 Refused { request_id: RequestId, retry_after_us: u32, reason: RefuseReason }
     = [Self::Refused { request_id, reason, retry_after_us }]

@@ -32,7 +32,10 @@ pub enum ClientMessage {
         /// `None` asks for new request ids. A process that reconnects may instead continue those that
         /// it was issued, at an id above all that it has sent.
         next_request_id: Option<RequestId>,
-        /// Where replay starts. An omitted partition has `last_report_number` 0 and is not urgent.
+        /// Whether the partitions that `partitions` omits send only the reports after this login.
+        /// Otherwise they send all.
+        skips_replay: bool,
+        /// Where replay starts. An omitted partition is not urgent.
         partitions: Vec<PartitionPosition>,
     },
     /// A new order, cancel or replace.
@@ -132,8 +135,8 @@ pub enum ServerMessage {
         partition: PartitionId,
         /// Number of the partition's last report that precedes this message.
         last_report_number: u64,
-        /// Always 0.
-        reserved: u64,
+        /// The id of the generation that contains that number.
+        generation_id: GenerationId,
     },
     /// The session's reports up to `last_report_number` are no longer retained, and the replay
     /// continues after them. `ReplayComplete` then says nothing about requests that they answered.

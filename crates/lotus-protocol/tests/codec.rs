@@ -72,6 +72,7 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
                 login_epoch,
                 cancel_on_disconnect: is_set,
                 is_auxiliary: !is_set,
+                skips_replay: is_set,
                 disconnect_grace_period_ms: session.0,
                 next_request_id: Some(RequestId(numbers[2])).filter(|id| id.0 > 0),
                 partitions,
@@ -238,7 +239,11 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
                 heartbeat_interval_ms,
                 first_request_id: request_id,
             },
-            ReplayComplete { partition, last_report_number: numbers[1], reserved: 0 },
+            ReplayComplete {
+                partition,
+                last_report_number: numbers[1],
+                generation_id: Default::default(),
+            },
             Refused {
                 request_id,
                 reason: RefuseReason::Overloaded,
@@ -417,6 +422,7 @@ fn create_login(partition_count: u16) -> ClientMessage {
         secret: Secret([7; 32]),
         cancel_on_disconnect: true,
         is_auxiliary: false,
+        skips_replay: false,
         disconnect_grace_period_ms: 0,
         next_request_id: None,
         login_epoch: 1,
@@ -442,9 +448,9 @@ fn names_the_field_and_value_in_errors() {
         (&order, 6, 1, "schema_id 1 is not 19544"),
         (&order, 58, 0x0103, "NewOrder: side has the undefined value 3"),
         (&order, 58, 0x0001, "NewOrder: time_in_force has the undefined value 0"),
-        (&login, 0, 70, "Login: the frame ends before partitions"),
-        (&login, 70, 10, "Login: group block_length 10 is outside 11..=38"),
-        (&login, 72, 65_535, "Login: num_in_group 65535 is outside 0..=3"),
+        (&login, 0, 71, "Login: the frame ends before partitions"),
+        (&login, 71, 10, "Login: group block_length 10 is outside 11..=38"),
+        (&login, 73, 65_535, "Login: num_in_group 65535 is outside 0..=3"),
     ] {
         let mut bytes = message.encode_frame();
         write_u16(&mut bytes, offset, value);
@@ -456,16 +462,16 @@ fn names_the_field_and_value_in_errors() {
 fn skips_group_fields_of_later_versions() {
     let mut bytes = create_login(2).encode_frame();
     bytes.push(0xff);
-    bytes.insert(74 + 19, 0xff);
-    write_u16(&mut bytes, 0, 114);
-    write_u16(&mut bytes, 70, 20);
-    assert_eq!(ClientMessage::decode(&bytes), Ok(Some((create_login(2), 114))));
+    bytes.insert(75 + 19, 0xff);
+    write_u16(&mut bytes, 0, 115);
+    write_u16(&mut bytes, 71, 20);
+    assert_eq!(ClientMessage::decode(&bytes), Ok(Some((create_login(2), 115))));
 }
 
 #[test]
 fn decodes_a_login_without_the_fields_of_later_versions() {
     let mut bytes = create_login(2).encode_frame();
-    for range in [104..112, 85..93, 57..70] {
+    for range in [105..113, 86..94, 57..71] {
         bytes.drain(range);
     }
     write_u16(&mut bytes, 0, 83);

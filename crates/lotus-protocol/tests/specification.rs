@@ -32,6 +32,7 @@ fn encodes_the_worked_example() {
         login_epoch: 1_800_000_000_000_000,
         cancel_on_disconnect: true,
         is_auxiliary: false,
+        skips_replay: false,
         disconnect_grace_period_ms: 0,
         next_request_id: None,
         partitions: vec![PartitionPosition {
@@ -53,8 +54,12 @@ fn encodes_the_worked_example() {
     .encode(&mut frames[1]);
     let request = Request { request_id, symbol, action };
     ClientMessage::Request { request, expiry: 1_011_000_000 }.encode(&mut frames[2]);
-    ServerMessage::ReplayComplete { partition, last_report_number: 3, reserved: 0 }
-        .encode(&mut frames[3]);
+    ServerMessage::ReplayComplete {
+        partition,
+        last_report_number: 3,
+        generation_id: Default::default(),
+    }
+    .encode(&mut frames[3]);
     let sequence = Sequence(500);
     let kind = ReportKind::Accepted {
         request_id,

@@ -29,6 +29,7 @@ from .messages import (
     MoveRequest,
     NewOrder,
     Replace,
+    ReplayComplete,
     Report,
     ReportsExpired,
 )
@@ -52,6 +53,7 @@ class FailoverSession(Client[SessionEvent]):
         cancel_on_disconnect: bool = True,
         disconnect_grace_period: float | None = None,
         is_auxiliary: bool = False,
+        skips_replay: bool = False,
         order_lifetime: float | None = None,
     ) -> None:
         if disconnect_grace_period is not None and not 1 <= disconnect_grace_period <= 3600:
@@ -59,7 +61,7 @@ class FailoverSession(Client[SessionEvent]):
                 f"disconnect_grace_period is {disconnect_grace_period}, expected 1 to 3600 seconds"
             )
         super().__init__(options)
-        self._ledger = Ledger(position or SessionPosition())
+        self._ledger = Ledger(position or SessionPosition(), skips_replay and position is None)
         self._delivered_numbers = dict(enumerate(self._ledger.last_report_numbers))
         self._delivered_generation_ids = dict(self._ledger.generation_ids)
         self._cancel_on_disconnect = cancel_on_disconnect
@@ -169,6 +171,9 @@ class FailoverSession(Client[SessionEvent]):
             self._delivered_numbers[self._ledger.get_partition(event.symbol)] = event.number
         elif isinstance(event, ReportsExpired):
             self._delivered_numbers[event.partition] = event.last_report_number
+        elif isinstance(event, ReplayComplete) and self._ledger.skips_replay:
+            self._delivered_numbers[event.partition] = event.last_report_number
+            self._delivered_generation_ids[event.partition] = event.generation_id
         elif isinstance(event, GenerationStarted):
             self._delivered_numbers[event.partition] = event.generation
             self._delivered_generation_ids[event.partition] = event.generation_id
@@ -304,6 +309,7 @@ class FailoverSession(Client[SessionEvent]):
             cancel_on_disconnect=self._cancel_on_disconnect,
             is_auxiliary=self._is_auxiliary,
             disconnect_grace_period_ms=self._grace_period_ms,
+            skips_replay=self._ledger.skips_replay,
             partitions=partitions,
         )
         connection.send_message(login)

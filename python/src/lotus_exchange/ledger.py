@@ -41,7 +41,11 @@ class _Request:
 class Ledger:
     """Resolves the future of each request with its one outcome."""
 
-    def __init__(self, position: SessionPosition) -> None:
+    def __init__(self, position: SessionPosition, skips_replay: bool = False) -> None:
+        self.skips_replay = skips_replay
+        """Whether a partition without a position starts at the login."""
+        self._started_partitions: set[int] = set()
+        self._listed_partitions: set[int] = set()
         self.login_epoch = position.login_epoch
         self.last_request_id = position.last_request_id
         self.last_report_numbers = list(position.last_report_numbers)
@@ -65,6 +69,8 @@ class Ledger:
         for request in self._requests.values():
             request.is_in_doubt = True
             urgent_partitions.add(request.partition)
+        self._listed_partitions = urgent_partitions | self._started_partitions
+        self._started_partitions |= urgent_partitions
         return tuple(
             LoginEntry(
                 partition=index,
@@ -73,6 +79,7 @@ class Ledger:
                 generation_id=self.generation_ids.get(index, 0),
             )
             for index, number in enumerate(self.last_report_numbers)
+            if not self.skips_replay or index in self._listed_partitions
         )
 
     def accept_login(self, partition_count: int, first_request_id: int) -> None:
@@ -185,6 +192,11 @@ class Ledger:
 
     def _complete_replay(self, message: ReplayComplete) -> None:
         partition, numbers = message.partition, self.last_report_numbers
+        if self.skips_replay and partition < len(numbers):
+            self._started_partitions.add(partition)
+            if partition not in self._listed_partitions:
+                numbers[partition] = message.last_report_number
+                self.generation_ids[partition] = message.generation_id
         if partition >= len(numbers) or message.last_report_number > numbers[partition]:
             raise ProtocolError(f"reports are missing before {message}")
         self._replayed_partitions.add(partition)

@@ -175,6 +175,7 @@ class Login:
     is_auxiliary: bool = False
     disconnect_grace_period_ms: Uint32 = 0
     next_request_id: OptionalRequestId = None
+    skips_replay: bool = False
     partitions: tuple[LoginEntry, ...]
 
 
@@ -361,7 +362,7 @@ class ReplayComplete:
 
     TEMPLATE_ID: ClassVar[int] = 102
     last_report_number: Uint64
-    reserved: Uint64
+    generation_id: Uint64
     partition: Uint16
 
 

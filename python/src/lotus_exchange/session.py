@@ -35,7 +35,8 @@ class Session(FailoverSession):
     `connect_timeout`. Every report, outcomes included, is also an event, exactly once. The session
     stops if 1,048,576 events are not received.
 
-    Without a `position`, all the session's reports are replayed. With `cancel_on_disconnect`, the
+    Without a `position`, all the session's reports are replayed, or none with `skips_replay`;
+    `fetch_open_orders` then gives its open orders. With `cancel_on_disconnect`, the
     venue cancels the session's day orders once it has had no connection for
     `disconnect_grace_period` seconds: 1 to 3,600, or None for the venue's default. `is_auxiliary`
     makes cancel on disconnect ignore this login and the orders that it enters.

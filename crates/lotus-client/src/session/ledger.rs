@@ -10,7 +10,8 @@ use super::{
 };
 use crate::DisconnectReason;
 use lotus_protocol::{MAX_PARTITION_COUNT, PartitionPosition, ServerMessage};
-use lotus_types::{PartitionId, Report, RequestId, Symbol};
+use lotus_types::{GenerationId, PartitionId, Report, RequestId, Symbol};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 #[derive(Debug)]
@@ -19,6 +20,10 @@ pub(super) struct Ledger {
     pub outstanding: OutstandingRequests,
     /// Whether any partition has ever attached this instance.
     pub has_attached: bool,
+    /// Whether a partition without a position starts at the login.
+    pub skips_replay: bool,
+    /// With `skips_replay`, the partitions that have had a `ReplayComplete`, so that even 0 is a position.
+    started_partitions: BTreeSet<PartitionId>,
     /// Whether the current login has had its `ReplayComplete`, for each of the venue's partitions.
     is_replayed: Vec<bool>,
     /// What the first login was issued. This instance has assigned every id from it up to
@@ -27,7 +32,9 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(position: SessionPosition) -> Self {
+    pub fn new(position: Option<SessionPosition>, skips_replay: bool) -> Self {
+        let skips_replay = skips_replay && position.is_none();
+        let position = position.unwrap_or_default();
         let partition_count = position.last_report_numbers.len();
         assert!(
             partition_count <= MAX_PARTITION_COUNT.into(),
@@ -37,6 +44,8 @@ impl Ledger {
             position,
             outstanding: OutstandingRequests::default(),
             has_attached: false,
+            skips_replay,
+            started_partitions: BTreeSet::new(),
             is_replayed: Vec::new(),
             first_request_id: None,
         }
@@ -60,7 +69,11 @@ impl Ledger {
         for entry in self.outstanding.iterate() {
             positions[usize::from(entry.partition.0)].is_urgent = true;
         }
-        positions.retain(|position| position.last_report_number > 0 || position.is_urgent);
+        positions.retain(|position| {
+            position.last_report_number > 0
+                || position.is_urgent
+                || self.started_partitions.contains(&position.partition)
+        });
         positions
     }
 
@@ -138,17 +151,22 @@ impl Ledger {
             ServerMessage::Report(report) => {
                 return self.handle_report(report, message.get_name(), events);
             }
-            ServerMessage::ReplayComplete { partition, last_report_number, .. }
+            ServerMessage::ReplayComplete { partition, last_report_number, generation_id }
                 if self.is_replayed.get(usize::from(partition.0)) == Some(&false) =>
             {
+                if self.skips_replay
+                    && self.started_partitions.insert(partition)
+                    && !self.has_request_in_doubt(partition)
+                    && self.position.last_report_numbers[usize::from(partition.0)] == 0
+                {
+                    self.set_position(partition, last_report_number, generation_id);
+                }
                 return self.complete_replay(partition, last_report_number, events);
             }
             ServerMessage::ReportsExpired { partition, last_report_number }
                 if self.is_replayed.get(usize::from(partition.0)) == Some(&false) =>
             {
-                let is_in_doubt =
-                    |entry: &Entry| entry.partition == partition && entry.status == Status::InDoubt;
-                if self.outstanding.iterate().any(is_in_doubt) {
+                if self.has_request_in_doubt(partition) {
                     return Err(DisconnectReason::Expired(partition));
                 }
                 let last_number = &mut self.position.last_report_numbers[usize::from(partition.0)];
@@ -161,16 +179,26 @@ impl Ledger {
                         == fork.last_number
                     && fork.generation > fork.last_number =>
             {
-                self.position.last_report_numbers[usize::from(partition.0)] = fork.generation;
-                let ids = &mut self.position.generation_ids;
-                ids.resize(self.is_replayed.len(), Default::default());
-                ids[usize::from(partition.0)] = fork.generation_id;
+                self.set_position(partition, fork.generation, fork.generation_id);
                 Ok(SessionEvent::GenerationStarted { partition, fork })
             }
             _ => return Err(DisconnectReason::UnexpectedMessage(message.get_name())),
         };
         events.push(event.unwrap_or_else(SessionEvent::Anomaly));
         Ok(())
+    }
+
+    fn has_request_in_doubt(&self, partition: PartitionId) -> bool {
+        let is_in_doubt =
+            |entry: &Entry| entry.partition == partition && entry.status == Status::InDoubt;
+        self.outstanding.iterate().any(is_in_doubt)
+    }
+
+    fn set_position(&mut self, partition: PartitionId, number: u64, generation_id: GenerationId) {
+        self.position.last_report_numbers[usize::from(partition.0)] = number;
+        let ids = &mut self.position.generation_ids;
+        ids.resize(self.is_replayed.len(), GenerationId::NONE);
+        ids[usize::from(partition.0)] = generation_id;
     }
 
     fn handle_report(

@@ -35,6 +35,7 @@ impl SessionState {
             disconnect_grace_period_ms: (self.options.disconnect_grace_period)
                 .map_or(0, |period| period.as_millis().clamp(1, u32::MAX.into()) as u32),
             next_request_id: self.held.get_first_id().or(self.ledger.get_next_request_id()),
+            skips_replay: self.ledger.skips_replay,
             partitions: self.ledger.list_positions(),
         };
         self.commands.send(connection, &login);

@@ -83,7 +83,8 @@ impl SessionState {
     /// Creates a stopped session; [`connect`](Self::connect) starts it. `wall_time` is the Unix
     /// time at `now`.
     ///
-    /// Without a saved `position`, all the session's reports are replayed. Request ids start at the
+    /// Without a saved `position`, all the session's reports are replayed, unless it
+    /// [`skips_replay`](SessionOptions::skips_replay). Request ids start at the
     /// random value that the first login is issued, and are consecutive across reconnections.
     ///
     /// # Panics
@@ -98,7 +99,7 @@ impl SessionState {
         let random = Pcg32::seed_from_u64(options.seed);
         Self {
             phase: Phase::Stopped,
-            ledger: Ledger::new(position.unwrap_or_default()),
+            ledger: Ledger::new(position, options.skips_replay),
             commands: CommandQueue::default(),
             backoff: Backoff::default(),
             remaining_failover_count: 0,

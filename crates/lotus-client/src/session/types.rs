@@ -23,6 +23,9 @@ pub struct SessionOptions {
     /// For a tool that uses another program's session: cancel on disconnect then ignores this login
     /// and the orders that it enters. It overrides `cancel_on_disconnect`. FIX does not have it.
     pub is_auxiliary: bool,
+    /// Whether a session without a saved position gets only the reports that follow its first login,
+    /// instead of all. A mass status request then lists its open orders. FIX does not have it.
+    pub skips_replay: bool,
     /// How the blocking client connects. The default allows only loopback addresses.
     pub tls: TlsOptions,
     /// Time to connect and log in, 400 ms by default. The first attempts after losing a connection
@@ -56,6 +59,7 @@ impl SessionOptions {
             cancel_on_disconnect: true,
             disconnect_grace_period: None,
             is_auxiliary: false,
+            skips_replay: false,
             tls: TlsOptions::default(),
             login_timeout: Duration::from_millis(400),
             response_timeout: Duration::from_millis(190),

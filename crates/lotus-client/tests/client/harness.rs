@@ -47,7 +47,7 @@ pub fn create_replay_complete(partition: u16, last_number: u64) -> ServerMessage
     ServerMessage::ReplayComplete {
         partition: PartitionId(partition),
         last_report_number: last_number,
-        reserved: 0,
+        generation_id: Default::default(),
     }
 }
 

@@ -113,6 +113,7 @@ impl Connection {
             login_epoch,
             cancel_on_disconnect: false,
             is_auxiliary: false,
+            skips_replay: false,
             disconnect_grace_period_ms: 0,
             next_request_id,
             partitions,

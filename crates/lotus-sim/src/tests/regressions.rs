@@ -153,6 +153,7 @@ fn logs_out_a_superseded_connection_whose_notice_was_lost_in_a_failover() {
                 login_epoch: (WALL_TIME_ORIGIN + 3600 * SECOND) / 1000,
                 cancel_on_disconnect: true,
                 is_auxiliary: false,
+                skips_replay: false,
                 disconnect_grace_period_ms: 0,
                 next_request_id: None,
                 partitions: vec![position],

@@ -245,12 +245,13 @@ fn fails_if_no_node_serves_a_channel() {
 }
 
 #[test]
-fn uses_no_retry_for_an_order_that_is_refused_during_the_replay() {
-    let last_number = std::cell::Cell::new(0);
-    let arguments = "order new buy AAPL 1 1 --retries 0 --timeout 60";
-    let mut command = create_command_for_mock(arguments, move |message, send| {
-        let ClientMessage::Request { request: Request { request_id, .. }, .. } = message else {
-            return send(ServerMessage::LoginAccepted {
+fn prints_the_outcome_of_an_order_although_the_replay_of_earlier_reports_would_not_end() {
+    let skips_replay = std::cell::Cell::new(false);
+    let arguments = "order new buy AAPL 1 1 --retries 0";
+    let mut command = create_command_for_mock(arguments, move |message, send| match message {
+        ClientMessage::Login { skips_replay: value, .. } => {
+            skips_replay.set(value);
+            send(ServerMessage::LoginAccepted {
                 firm: FirmId(0),
                 partition_count: 1,
                 gateway_time: 0,
@@ -258,25 +259,22 @@ fn uses_no_retry_for_an_order_that_is_refused_during_the_replay() {
                 heartbeat_interval_ms: 10_000,
                 first_request_id: RequestId(1),
             });
-        };
-        let send_report = |request_id| {
-            last_number.update(|number| number + 1);
+        }
+        ClientMessage::Request { request: Request { request_id, .. }, .. } => {
+            if !skips_replay.get() {
+                return send(ServerMessage::Pending { request_id });
+            }
+            send(ServerMessage::ReplayComplete {
+                partition: PartitionId(0),
+                last_report_number: 7,
+                generation_id: Default::default(),
+            });
             let (order_id, reason) = (OrderId(1), RejectReason::Halted);
             let kind = ReportKind::Rejected { request_id, order_id, reason };
-            let (number, timestamp) = (last_number.get(), Timestamp(0));
-            send(ServerMessage::Report(Report { number, timestamp, symbol: SYMBOL, kind }));
-        };
-        if last_number.get() < 2 {
-            send_report(RequestId(1));
-            let reason = RefuseReason::DeadlineExpired;
-            return send(ServerMessage::Refused { request_id, reason, retry_after_us: 0 });
+            let timestamp = Timestamp(0);
+            send(ServerMessage::Report(Report { number: 8, timestamp, symbol: SYMBOL, kind }));
         }
-        send(ServerMessage::ReplayComplete {
-            partition: PartitionId(0),
-            last_report_number: 2,
-            reserved: 0,
-        });
-        send_report(request_id);
+        _ => {}
     });
 
     assert!(run_command(&mut command, 3).contains("rejected"));

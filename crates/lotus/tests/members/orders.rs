@@ -179,6 +179,7 @@ fn explains_malformed_and_oversized_messages_and_affects_no_other_session() {
             login_epoch,
             cancel_on_disconnect: true,
             is_auxiliary: false,
+            skips_replay: false,
             disconnect_grace_period_ms: 0,
             next_request_id: None,
             partitions,
@@ -232,4 +233,20 @@ fn explains_malformed_and_oversized_messages_and_affects_no_other_session() {
     let (events, _) = other_client.log_out().unwrap();
     let is_login = |event: &&SessionEvent| matches!(event, SessionEvent::LoggedIn { .. });
     assert_eq!(events.iter().filter(is_login).count(), 1, "{events:?}");
+}
+
+#[test]
+fn sends_only_later_reports_to_a_login_that_skips_the_replay() {
+    let venue = Venue::start();
+    let mut earlier_client = venue.connect_client(0, 0);
+    let resting = submit_action(&mut earlier_client, create_order(1, Side::Sell, 100, "10.00"));
+    let options = SessionOptions { skips_replay: true, ..venue.create_session_options(0, 1) };
+    let mut client = Client::connect(options, None, TIMEOUT).unwrap();
+
+    let accepted = submit_action(&mut client, create_order(2, Side::Sell, 5, "11.00"));
+    submit_action(&mut venue.connect_client(1, 2), create_order(3, Side::Buy, 30, "10.00"));
+
+    let fill = receive_report(&mut client);
+    assert_eq!([accepted.number, fill.number], [resting.number + 1, resting.number + 2]);
+    assert!(matches!(fill.kind, ReportKind::Executed { order_id: OrderId(1), .. }), "{fill:?}");
 }

@@ -87,8 +87,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (gateways, credentials, tls) =
         arguments.connection.resolve(ClusterConfig::list_order_addresses)?;
     // A new order must outlive this process, and the session's other orders must stay protected.
-    let options =
-        SessionOptions { is_auxiliary: true, tls, ..SessionOptions::new(gateways, credentials) };
+    let options = SessionOptions {
+        is_auxiliary: true,
+        skips_replay: true,
+        tls,
+        ..SessionOptions::new(gateways, credentials)
+    };
     let mut client = Client::connect(options, None, arguments.connection.timeout)?;
     if let Action::Protection(
         ProtectionAction::MassStatus { .. } | ProtectionAction::KillSwitchStatus,

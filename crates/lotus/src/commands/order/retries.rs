@@ -2,16 +2,14 @@
 
 use super::Arguments;
 use crate::output::print_diagnostic;
-use lotus_client::{Client, ClientError, Outcome, SessionEvent};
-use lotus_types::{Action, PartitionId, RefuseReason, Symbol};
+use lotus_client::{Client, ClientError, Outcome};
+use lotus_types::{Action, RefuseReason, Symbol};
 use std::time::{Duration, Instant};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_DOUBLING_COUNT: u32 = 5;
 /// The time for a login, including an attempt at a gateway that does not respond.
 const LOGIN_DURATION: Duration = Duration::from_secs(1);
-/// A replay is making progress while its reports are at most this far apart.
-const MAX_REPLAY_PAUSE: Duration = Duration::from_millis(500);
 
 fn get_retry_delay(attempt_index: u32) -> Duration {
     FIRST_RETRY_DELAY * (1 << attempt_index.min(MAX_DOUBLING_COUNT))
@@ -33,8 +31,7 @@ pub(super) fn submit_with_retries(
     start_time: Instant,
 ) -> Result<Outcome, ClientError> {
     let order_deadline = client.get_state().get_order_deadline();
-    let mut limit = compute_send_limit(arguments.retry_count, order_deadline);
-    let partition = symbol.get_partition(client.get_partition_count());
+    let limit = compute_send_limit(arguments.retry_count, order_deadline);
     let mut attempt_index = 0;
     loop {
         let age = start_time.elapsed();
@@ -51,49 +48,14 @@ pub(super) fn submit_with_retries(
             Outcome::Voided => ("the connection ended".to_owned(), Duration::ZERO),
             _ => return Ok(outcome),
         };
-        let (can_retry, mut delay) = (attempt_index < arguments.retry_count, Duration::ZERO);
-        if can_retry {
-            print_diagnostic(format_args!("refused, retrying: {cause}"));
-            delay = retry_after.max(get_retry_delay(attempt_index));
+        if attempt_index == arguments.retry_count {
+            return Ok(outcome);
         }
-        let attempt_duration = (start_time.elapsed() - age).min(2 * order_deadline);
-        // The gateway holds orders during the replay, which therefore uses neither time nor a retry.
-        match wait_before_retry(client, partition, delay)? {
-            Some(replay_duration) => limit += attempt_duration + replay_duration,
-            None if can_retry => attempt_index += 1,
-            None => return Ok(outcome),
+        print_diagnostic(format_args!("refused, retrying: {cause}"));
+        let retry_time = Instant::now() + retry_after.max(get_retry_delay(attempt_index));
+        while let Some(delay) = retry_time.checked_duration_since(Instant::now()) {
+            client.receive(delay)?;
         }
-    }
-}
-
-/// Discards events for `delay`, and for as long as `partition` waits for a replay that makes
-/// progress. Returns the duration of that progress, if there was any.
-fn wait_before_retry(
-    client: &mut Client,
-    partition: PartitionId,
-    delay: Duration,
-) -> Result<Option<Duration>, ClientError> {
-    let start_time = Instant::now();
-    let (mut progress_time, mut replay_duration) = (start_time, None);
-    loop {
-        let is_replaying = !client.get_state().is_partition_replayed(partition);
-        let mut timeout = delay.saturating_sub(start_time.elapsed());
-        if !is_replaying && timeout.is_zero() {
-            return Ok(replay_duration);
-        } else if is_replaying && replay_duration.is_some() {
-            timeout = timeout.max(MAX_REPLAY_PAUSE.saturating_sub(progress_time.elapsed()));
-        }
-        match client.receive(timeout)? {
-            None => return Ok(replay_duration),
-            // The replays of all partitions share one rate limit.
-            Some(SessionEvent::Report { partition: source, .. })
-                if is_replaying && !client.get_state().is_partition_replayed(source) =>
-            {
-                let previous_time = std::mem::replace(&mut progress_time, Instant::now());
-                *replay_duration.get_or_insert_default() +=
-                    (progress_time - previous_time).min(MAX_REPLAY_PAUSE);
-            }
-            Some(_) => {}
-        }
+        attempt_index += 1;
     }
 }

@@ -37,6 +37,7 @@ fn open_streams(venue: &Venue) -> [TcpStream; 3] {
         login_epoch: std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64,
         cancel_on_disconnect: false,
         is_auxiliary: false,
+        skips_replay: false,
         disconnect_grace_period_ms: 0,
         next_request_id: None,
         partitions: Vec::new(),

@@ -42,6 +42,7 @@ impl Member {
             login_epoch: 1,
             cancel_on_disconnect: false,
             is_auxiliary: false,
+            skips_replay: false,
             disconnect_grace_period_ms: 0,
             next_request_id: None,
             partitions: Vec::new(),
