@@ -84,11 +84,14 @@
 //! Processes use [`Socket`]s and [`Listener`]s from the [`Network`], and run blocking work with
 //! [`System::spawn_job`]. These are only buffers and queues: a driver moves the bytes and runs the
 //! jobs. [`testing::Harness`] is such a driver, for several nodes in virtual time.
+//!
+//! Runtimes on different threads exchange batches through [channels](create_channel).
 
 mod activations;
 mod address;
 mod budget;
 mod cell;
+mod channel;
 mod histogram;
 mod job;
 mod mailbox;
@@ -108,6 +111,9 @@ mod waker;
 pub use activations::{ACTIVATION_HISTORY, Activation, LongestActivations};
 pub use address::{Address, CallError};
 pub use budget::{MAX_ACTIVATION_REDUCTIONS, SLICE_REDUCTIONS};
+pub use channel::{
+    Batch, ChannelDelivery, ChannelReceiver, ChannelSender, Doorbell, Inbox, Outbox, create_channel,
+};
 pub use histogram::{Histogram, HistogramSnapshot};
 pub use job::{Job, JobCompletion, JobPanic, JobQueue, JobRequest, JobTask};
 pub use mailbox::{Lane, SendError};
@@ -126,5 +132,5 @@ pub use supervisor::{
 pub use system::System;
 pub use task::ProcessHandle;
 pub use time::{Clock, Time};
-pub use timeline::TimelineEvent;
+pub use timeline::{Timeline, TimelineEvent};
 pub use waker::Waker;

@@ -46,6 +46,24 @@ pub struct MetricsSnapshot {
     pub stages: Vec<(&'static str, HistogramSnapshot)>,
 }
 
+impl MetricsSnapshot {
+    /// Adds the values of another runtime of the node.
+    pub fn merge(&mut self, other: Self) {
+        for (family, label_value, count) in other.counters {
+            match self.counters.binary_search_by_key(&(family, label_value), |own| (own.0, own.1)) {
+                Ok(index) => self.counters[index].2 += count,
+                Err(index) => self.counters.insert(index, (family, label_value, count)),
+            }
+        }
+        for (stage, histogram) in other.stages {
+            match self.stages.binary_search_by_key(&stage, |own| own.0) {
+                Ok(index) => self.stages[index].1.add_difference(&Default::default(), &histogram),
+                Err(index) => self.stages.insert(index, (stage, histogram)),
+            }
+        }
+    }
+}
+
 impl Metrics {
     /// Returns the counter of `family` with `label_value`, which the first call creates.
     pub fn register_counter(

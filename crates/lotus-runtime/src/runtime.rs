@@ -55,6 +55,7 @@ impl Runtime {
         let state = &*self.system.inner;
         state.is_in_turn.set(true);
         self.fire_alarms();
+        state.channels.wake_receivers();
         let interval = self.activation_history.open_interval(self.system.get_time());
         let mut budget = TurnBudget::new();
         while !self.system.is_stopped()
@@ -89,8 +90,10 @@ impl Runtime {
 
     /// Returns whether a process is ready to run without waiting for I/O or a timer.
     pub fn has_work(&self) -> bool {
+        let state = &*self.system.inner;
         !self.system.is_stopped()
-            && self.system.inner.run_queues.get_highest_class(u8::MAX).is_some()
+            && (state.run_queues.get_highest_class(u8::MAX).is_some()
+                || state.channels.doorbell.is_raised())
     }
 
     /// Returns the earliest timer or expiry in a closed lane. It may be in the past.
@@ -132,6 +135,7 @@ impl Drop for Runtime {
         self.system.stop_node(ExitReason::Shutdown);
         self.root_supervisor.discard();
         self.system.get_network().discard();
+        self.system.inner.channels.discard();
         drop(self.system.inner.jobs.take());
         self.system.inner.run_queues.clear();
     }

@@ -8,6 +8,7 @@ use rand_pcg::Pcg64Mcg;
 use rand_pcg::rand_core::{RngCore, SeedableRng};
 
 use crate::cell::ProcessCell;
+use crate::channel::Channels;
 use crate::scheduler::RunQueues;
 use crate::task::Task;
 use crate::timeline::Timeline;
@@ -33,6 +34,7 @@ pub(crate) struct SystemState {
     pub jobs: RefCell<VecDeque<JobRequest>>,
     pub exit_reason: OnceCell<ExitReason>,
     pub timeline: RefCell<Timeline>,
+    pub channels: Channels,
     metrics: Metrics,
     network: Network,
     random: RefCell<Pcg64Mcg>,
@@ -58,6 +60,7 @@ impl System {
             jobs: RefCell::default(),
             exit_reason: OnceCell::new(),
             timeline: RefCell::default(),
+            channels: Channels::default(),
             metrics: Metrics::default(),
             network: Network::new(),
             random: RefCell::new(Pcg64Mcg::seed_from_u64(seed)),

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fmt::Display;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,15 @@ pub struct TimelineEvent {
     pub cause: String,
 }
 
-pub(crate) type Timeline = VecDeque<Arc<TimelineEvent>>;
+/// A handle to the events, which the runtimes of one node share.
+#[derive(Clone, Default)]
+pub struct Timeline(Arc<Mutex<VecDeque<Arc<TimelineEvent>>>>);
+
+impl Timeline {
+    fn lock_events(&self) -> MutexGuard<'_, VecDeque<Arc<TimelineEvent>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
 
 fn format_truncated(value: impl Display) -> String {
     let text = value.to_string();
@@ -36,11 +44,22 @@ fn format_truncated(value: impl Display) -> String {
 }
 
 impl System {
+    /// Returns the timeline, for [`set_timeline`](Self::set_timeline) on another runtime.
+    pub fn get_timeline(&self) -> Timeline {
+        self.inner.timeline.borrow().clone()
+    }
+
+    /// Records events in `timeline` from now on.
+    pub fn set_timeline(&self, timeline: Timeline) {
+        self.inner.timeline.replace(timeline);
+    }
+
     /// Appends an event to the timeline. It allocates, so it is for rare events only.
     #[cold]
     pub fn record_event(&self, kind: &str, summary: impl Display, cause: impl Display) {
         let (summary, cause) = (format_truncated(summary), format_truncated(cause));
-        let mut timeline = self.inner.timeline.borrow_mut();
+        let handle = self.inner.timeline.borrow();
+        let mut timeline = handle.lock_events();
         let number = timeline.back().map_or(1, |event| event.number + 1);
         if timeline.len() == MAX_EVENT_COUNT {
             timeline.pop_front();
@@ -51,7 +70,8 @@ impl System {
 
     /// Returns the first `max_count` retained events whose number exceeds `after_number`.
     pub fn list_events(&self, after_number: u64, max_count: usize) -> Vec<Arc<TimelineEvent>> {
-        let timeline = self.inner.timeline.borrow();
+        let handle = self.inner.timeline.borrow();
+        let timeline = handle.lock_events();
         let start = timeline.partition_point(|event| event.number <= after_number);
         timeline.range(start..).take(max_count).cloned().collect()
     }

@@ -22,6 +22,7 @@ mod restriction;
 mod scalar;
 mod secret;
 mod send_limiter;
+mod shard_layout;
 mod symbol;
 mod trade_break;
 
@@ -62,5 +63,6 @@ pub use scalar::{
 };
 pub use secret::{LoginVersion, ParseSecretError, Secret};
 pub use send_limiter::SendLimiter;
+pub use shard_layout::ShardLayout;
 pub use symbol::{MAX_PARTITION_COUNT, PROBE_ORDER, ParseSymbolError, Symbol};
 pub use trade_break::{BreakAttempt, BreakCommand, BrokenSide, CrossTrade, OrderChange};

@@ -1,5 +1,6 @@
 //! The behaviour of the runtime, through its public API and in virtual time.
 
+mod channels;
 mod fixture;
 mod inspection;
 mod jobs;

@@ -1,0 +1,72 @@
+//! Batches between two runtimes.
+
+use lotus_runtime::testing::ManualClock;
+use lotus_runtime::{Runtime, RuntimeOptions, Waker, create_channel};
+use std::sync::Arc;
+
+fn create_runtime() -> Runtime {
+    Runtime::new(ManualClock::default(), RuntimeOptions::default())
+}
+
+#[test]
+fn publishes_one_batch_for_each_flush_and_counts_it_until_it_is_taken() {
+    let ((sender, receiver), [first, mut second]) =
+        (create_channel::<Vec<u8>>(), [create_runtime(), create_runtime()]);
+    let outbox = sender.attach(first.get_system());
+    let inbox = receiver.attach(second.get_system(), Waker::noop());
+    second.run_turn();
+
+    outbox.write(|batch| batch.push(1));
+    outbox.write(|batch| batch.push(2));
+    assert_eq!((second.has_work(), inbox.take_batch()), (false, None));
+    first.flush_channels();
+    outbox.write(|batch| batch.push(3));
+
+    assert_eq!((second.has_work(), outbox.get_backlog()), (true, 3));
+    assert_eq!((inbox.take_batch(), inbox.take_batch()), (Some(vec![1, 2]), None));
+    assert_eq!(outbox.get_backlog(), 1);
+}
+
+struct ThreadWaker(std::thread::Thread);
+
+impl std::task::Wake for ThreadWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+/// A lost wakeup would block the receiver, which sleeps without a timeout.
+#[test]
+fn wakes_a_sleeping_receiver_for_every_batch() {
+    const BATCH_COUNT: u32 = 20_000;
+    let (sender, receiver) = create_channel::<Vec<u32>>();
+    let sender_thread = std::thread::spawn(move || {
+        let runtime = create_runtime();
+        let outbox = sender.attach(runtime.get_system());
+        for number in 0..BATCH_COUNT {
+            outbox.write(|batch| batch.push(number));
+            runtime.flush_channels();
+            while outbox.get_backlog() > 0 && number % 64 == 0 {
+                std::thread::yield_now();
+            }
+        }
+    });
+    let (mut runtime, mut numbers) = (create_runtime(), Vec::new());
+    runtime.get_doorbell().set_waker(Arc::new(ThreadWaker(std::thread::current())).into());
+    let inbox = receiver.attach(runtime.get_system(), Waker::noop());
+
+    while numbers.len() < BATCH_COUNT as usize {
+        if runtime.get_doorbell().begin_sleep() {
+            std::thread::park();
+            runtime.get_doorbell().end_sleep();
+        }
+        runtime.run_turn();
+        while let Some(batch) = inbox.take_batch() {
+            numbers.extend_from_slice(&batch);
+            inbox.recycle_batch(batch);
+        }
+    }
+
+    sender_thread.join().unwrap();
+    assert_eq!(numbers, Vec::from_iter(0..BATCH_COUNT));
+}
