@@ -15,7 +15,7 @@ use crate::PeerFaults;
 use crate::clock::OsClock;
 use crate::descriptors::prepare_descriptor_table;
 use crate::jobs::JobThreads;
-use crate::network::{ConnectionBudget, Handshakes, NodeTls, OsNetwork};
+use crate::network::{ConnectionBudget, Handshakes, ListenerTable, NodeTls, OsNetwork};
 use crate::sleep::Sleeper;
 use crate::spin::SpinPolicy;
 
@@ -58,6 +58,32 @@ struct DriverParts {
     waker: Arc<mio::Waker>,
     clock: OsClock,
     budget: ConnectionBudget,
+    listener_table: ListenerTable,
+}
+
+impl DriverParts {
+    fn get_waker(&self) -> std::task::Waker {
+        Arc::new(PollWaker(self.waker.clone())).into()
+    }
+}
+
+/// The driver of a further shard, before it has moved to its thread. It shares the first one's
+/// clock, certificates and connection limit, and any address on which several of them listen.
+pub struct ShardDriver(DriverParts);
+
+impl ShardDriver {
+    /// Returns a waker that makes [`Driver::run_iteration`] return, from any thread.
+    pub fn get_waker(&self) -> std::task::Waker {
+        self.0.get_waker()
+    }
+
+    /// Creates the runtime on the calling thread, and starts its job threads, which inherit that
+    /// thread's CPUs.
+    pub fn start(self) -> io::Result<Driver> {
+        let mut driver = Driver::from_parts(self.0)?;
+        driver.jobs.spawn_all()?;
+        Ok(driver)
+    }
 }
 
 /// A second driver of the process, before it has moved to its thread. It shares the first one's
@@ -67,7 +93,7 @@ pub struct SecondaryDriver(DriverParts);
 impl SecondaryDriver {
     /// Returns a waker that makes [`Driver::run_iteration`] return, from any thread.
     pub fn get_waker(&self) -> std::task::Waker {
-        Arc::new(PollWaker(self.0.waker.clone())).into()
+        self.0.get_waker()
     }
 
     /// Creates the runtime on the calling thread.
@@ -80,7 +106,7 @@ impl SecondaryDriver {
 pub struct Driver {
     runtime: Runtime,
     clock: OsClock,
-    tls: Option<NodeTls>,
+    options: DriverOptions,
     is_secondary: bool,
     poll: Poll,
     events: Events,
@@ -103,39 +129,47 @@ impl Driver {
         let descriptor_budget = prepare_descriptor_table(poll.registry().as_fd());
         let budget = ConnectionBudget::new(options.max_connections.unwrap_or(descriptor_budget));
         let waker = Arc::new(mio::Waker::new(poll.registry(), WAKEUP_TOKEN)?);
-        let mut driver =
-            Self::from_parts(DriverParts { options, poll, waker, clock: OsClock::new(), budget })?;
-        driver.jobs.spawn_all()?;
-        Ok(driver)
+        let (clock, listener_table) = (OsClock::new(), ListenerTable::default());
+        ShardDriver(DriverParts { options, poll, waker, clock, budget, listener_table }).start()
     }
 
-    /// Prepares the process's second driver.
-    pub fn create_secondary(&mut self) -> io::Result<SecondaryDriver> {
+    /// Prepares the driver of another shard, with the same policy for spinning and for the root supervisor.
+    pub fn create_shard(&self) -> io::Result<ShardDriver> {
         let (poll, seed) = (Poll::new()?, self.runtime.get_system().generate_random());
-        let runtime = RuntimeOptions { seed, ..RuntimeOptions::default() };
-        Ok(SecondaryDriver(DriverParts {
-            options: DriverOptions { runtime, tls: self.tls.clone(), ..DriverOptions::default() },
+        let runtime = RuntimeOptions { seed, ..self.options.runtime };
+        Ok(ShardDriver(DriverParts {
+            options: DriverOptions { runtime, peer_address: None, ..self.options.clone() },
             waker: Arc::new(mio::Waker::new(poll.registry(), WAKEUP_TOKEN)?),
             poll,
             clock: self.clock.clone(),
-            budget: self.network.budget.create_secondary(),
+            budget: self.network.budget.create_shard(),
+            listener_table: self.network.listener_table.clone(),
         }))
     }
 
-    fn from_parts(
-        DriverParts { options, poll, waker, clock, budget }: DriverParts,
-    ) -> io::Result<Driver> {
+    /// Prepares the driver of the process's feed thread.
+    pub fn create_secondary(&self) -> io::Result<SecondaryDriver> {
+        let ShardDriver(mut parts) = self.create_shard()?;
+        parts.options.runtime.root_supervisor = Default::default();
+        parts.budget = self.network.budget.create_secondary();
+        parts.listener_table = ListenerTable::default();
+        Ok(SecondaryDriver(parts))
+    }
+
+    fn from_parts(parts: DriverParts) -> io::Result<Driver> {
+        let doorbell_waker = parts.get_waker();
+        let DriverParts { options, poll, waker, clock, budget, listener_table } = parts;
         let runtime = Runtime::new(clock.clone(), options.runtime);
+        runtime.get_doorbell().set_waker(doorbell_waker);
         let network = OsNetwork::new(
             runtime.get_system().clone(),
             poll.registry().try_clone()?,
-            budget,
+            (budget, listener_table),
             options.peer_address,
             Handshakes::spawn(options.tls.clone(), &waker)?,
         );
         Ok(Driver {
             clock,
-            tls: options.tls,
             is_secondary: false,
             last_poll_time: runtime.get_system().get_time(),
             jobs: JobThreads::new(waker),
@@ -147,6 +181,7 @@ impl Driver {
             network,
             log_backend: None,
             spin_policy: SpinPolicy::new(options.busy_poll),
+            options,
         })
     }
 
@@ -180,6 +215,7 @@ impl Driver {
         let now = self.runtime.get_system().get_time();
         let was_woken = self.poll_events(now)?;
         let mut activity_count = self.network.read_input(now);
+        activity_count += u32::from(self.runtime.get_doorbell().is_raised());
         self.jobs.complete_jobs();
         if let Some(backend) = &mut self.log_backend {
             activity_count += u32::from(backend.poll_completions());
@@ -194,13 +230,15 @@ impl Driver {
         if self.runtime.get_exit_reason().is_some() {
             return Ok(());
         }
+        self.runtime.flush_channels();
         self.submit_background_work()?;
         if is_idle && !self.runtime.has_work() {
             return match self.is_secondary {
                 false => self.wait_for_event(deadline),
                 // The poll has consumed a wakeup, whose cause the caller must check first.
                 true if was_woken => Ok(()),
-                true => self.sleeper.sleep_undated(self.poll.registry(), deadline),
+                true => self
+                    .sleep(|driver| driver.sleeper.sleep_undated(driver.poll.registry(), deadline)),
             };
         }
         self.network.write_output();
@@ -212,6 +250,7 @@ impl Driver {
     /// Terminates all processes, sends what they wrote, and briefly waits for the clients to close.
     pub fn shut_down(mut self) {
         self.runtime.shut_down();
+        self.runtime.flush_channels();
         let deadline = self.runtime.get_system().get_time() + SHUTDOWN_TIMEOUT;
         loop {
             while self.network.write_output() {}
@@ -265,14 +304,24 @@ impl Driver {
 
     fn wait_for_event(&mut self, deadline: Time) -> io::Result<()> {
         let now = self.runtime.get_system().get_time();
-        if !self.spin_policy.should_spin(now, || self.sleeper.get_run_delay()) {
-            self.last_poll_time = self.sleeper.sleep(
-                self.poll.registry(),
-                self.network.get_peer_socket(),
-                self.last_poll_time,
-                deadline,
-            )?;
+        if self.spin_policy.should_spin(now, || self.sleeper.get_run_delay()) {
+            return Ok(());
         }
-        Ok(())
+        self.sleep(|driver| {
+            let (registry, socket) = (driver.poll.registry(), driver.network.get_peer_socket());
+            driver.last_poll_time =
+                driver.sleeper.sleep(registry, socket, driver.last_poll_time, deadline)?;
+            Ok(())
+        })
+    }
+
+    /// Runs `wait`, which a batch from another shard ends, unless one has arrived.
+    fn sleep(&mut self, wait: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
+        if !self.runtime.get_doorbell().begin_sleep() {
+            return Ok(());
+        }
+        let result = wait(self);
+        self.runtime.get_doorbell().end_sleep();
+        result
     }
 }

@@ -17,7 +17,7 @@ mod spin;
 
 pub use connection_groups::{ConnectionGroups, get_source_host};
 pub use descriptors::count_reserved_descriptors;
-pub use driver::{Driver, DriverOptions, SecondaryDriver};
+pub use driver::{Driver, DriverOptions, SecondaryDriver, ShardDriver};
 pub use heap::Heap;
 pub use network::warning_limiter::WarningLimiter;
 pub use network::{NodeTls, PeerFaults};

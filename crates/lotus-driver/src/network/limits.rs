@@ -1,8 +1,8 @@
 //! Keeps unauthenticated and lingering connections, and those of one account, from filling the node.
+//!
+//! Drivers that share a listener each enforce an equal share of these limits.
 
 use std::net::IpAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use super::OsNetwork;
 use super::linger::Linger;
@@ -14,44 +14,8 @@ const MAX_UNAUTHENTICATED_CLIENTS: usize = 4096;
 const MAX_ACCOUNT_CONNECTIONS: usize = 64;
 /// The unsent output of all lingering connections together.
 const MAX_LINGERING_BYTES: usize = 256 << 20;
-
-/// One driver's part of the process's connections. The secondary driver gets at most half of them,
-/// and always a sixteenth.
-pub(crate) struct ConnectionBudget {
-    total_count: usize,
-    is_secondary: bool,
-    /// The open connections of the primary and of the secondary driver, if there are two.
-    open_counts: Option<Arc<[AtomicUsize; 2]>>,
-}
-
-impl ConnectionBudget {
-    pub fn new(total_count: usize) -> Self {
-        Self { total_count, is_secondary: false, open_counts: None }
-    }
-
-    pub fn create_secondary(&mut self) -> Self {
-        let open_counts = Some(self.open_counts.get_or_insert_default().clone());
-        Self { total_count: self.total_count, is_secondary: true, open_counts }
-    }
-
-    pub(super) fn set_count(&self, count: usize) {
-        if let Some(counts) = &self.open_counts {
-            counts[usize::from(self.is_secondary)].store(count, Ordering::Relaxed);
-        }
-    }
-
-    pub(super) fn get_limit(&self) -> usize {
-        let &Self { total_count, is_secondary, .. } = self;
-        let Some(counts) = &self.open_counts else { return total_count };
-        let other_count = counts[usize::from(!is_secondary)].load(Ordering::Relaxed);
-        let (half_count, reserved_count) = (total_count / 2, total_count / 16);
-        let free_count = total_count.saturating_sub(other_count);
-        match is_secondary {
-            true => free_count.clamp(reserved_count, half_count),
-            false => free_count.clamp(half_count, total_count - reserved_count),
-        }
-    }
-}
+/// A session that moves or reconnects has several connections for a moment.
+const MIN_SHARE: usize = 8;
 
 #[derive(Clone, Copy)]
 struct AcceptedConnection {
@@ -70,6 +34,8 @@ pub(super) struct AcceptedConnections {
     /// Keys by account. A lingering connection is in no other group.
     lingering_clients: ConnectionGroups<Option<u32>, usize>,
     lingering_byte_count: usize,
+    /// The most drivers with which a listener was shared, including this one.
+    driver_count: usize,
 }
 
 impl AcceptedConnections {
@@ -82,7 +48,12 @@ impl AcceptedConnections {
             authenticated_clients: Default::default(),
             lingering_clients: Default::default(),
             lingering_byte_count: 0,
+            driver_count: 1,
         }
+    }
+
+    fn get_share(&self, limit: usize) -> usize {
+        (limit / self.driver_count).max(MIN_SHARE)
     }
 
     pub fn remove(&mut self, socket_id: u64, linger: Option<&Linger>) {
@@ -115,7 +86,7 @@ impl OsNetwork {
         }
         while self.is_budget_exhausted()
             || self.accepted.unauthenticated_clients.count_connections()
-                >= MAX_UNAUTHENTICATED_CLIENTS
+                >= self.accepted.get_share(MAX_UNAUTHENTICATED_CLIENTS)
         {
             let Some(evicted) = self.accepted.unauthenticated_clients.evict() else { return false };
             match self.connections[evicted.key].port.get_account() {
@@ -137,7 +108,8 @@ impl OsNetwork {
         let (accepted, port) = (&mut self.accepted, &connection.port);
         let (id, output_length) = (port.get_id(), port.get_output_length());
         if connection.is_peer()
-            || accepted.lingering_byte_count + output_length > MAX_LINGERING_BYTES
+            || accepted.lingering_byte_count + output_length
+                > accepted.get_share(MAX_LINGERING_BYTES)
             || (accepted.unauthenticated_clients.remove(id).is_none()
                 && accepted.authenticated_clients.remove(id).is_none())
         {
@@ -146,7 +118,8 @@ impl OsNetwork {
         accepted.lingering_clients.insert(id, port.get_account(), key);
         accepted.lingering_byte_count += output_length;
         connection.linger = Some(Box::new(Linger::start(self.system.get_time(), output_length)));
-        if accepted.lingering_clients.get_largest_group_size() > MAX_ACCOUNT_CONNECTIONS
+        if accepted.lingering_clients.get_largest_group_size()
+            > accepted.get_share(MAX_ACCOUNT_CONNECTIONS)
             && let Some(oldest_key) = accepted.lingering_clients.evict()
         {
             self.remove_connection(oldest_key);
@@ -159,6 +132,8 @@ impl OsNetwork {
     }
 
     pub(super) fn record_acceptance(&mut self, key: usize, listener_key: usize, is_peer: bool) {
+        let driver_count = self.listeners[listener_key].count_drivers();
+        self.accepted.driver_count = self.accepted.driver_count.max(driver_count);
         let connection = &mut self.connections[key];
         connection.is_unauthenticated = true;
         let id = connection.port.get_id();
@@ -187,30 +162,13 @@ impl OsNetwork {
 
     fn add_authenticated_client(&mut self, accepted: AcceptedConnection, account: u32) {
         let AcceptedConnection { key, listener_key } = accepted;
+        let limit = self.accepted.get_share(MAX_ACCOUNT_CONNECTIONS);
         let clients = &mut self.accepted.authenticated_clients;
         clients.insert(self.connections[key].port.get_id(), (listener_key, account), key);
-        if clients.get_largest_group_size() > MAX_ACCOUNT_CONNECTIONS
+        if clients.get_largest_group_size() > limit
             && let Some(oldest_key) = clients.evict()
         {
             self.remove_connection(oldest_key);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn divides_the_connections_between_two_drivers_by_demand() {
-        let mut primary = ConnectionBudget::new(1600);
-        let secondary = primary.create_secondary();
-        let limits = [(0, 0), (1700, 0), (0, 800), (1000, 300)].map(|(first, second)| {
-            primary.set_count(first);
-            secondary.set_count(second);
-            (primary.get_limit(), secondary.get_limit())
-        });
-
-        assert_eq!(limits, [(1500, 800), (1500, 100), (800, 800), (1300, 600)]);
     }
 }

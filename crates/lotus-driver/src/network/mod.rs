@@ -4,6 +4,7 @@
 //! clients here, share per-iteration budgets in FIFO order. A queue may hold the key of a closed
 //! connection, or of a newer one that reuses it; serving a connection needlessly is harmless.
 
+mod budget;
 mod connection;
 mod datagram;
 mod dual_path;
@@ -30,13 +31,14 @@ use mio::event::Event;
 use mio::{Registry, Token};
 use slab::Slab;
 
+pub(crate) use budget::ConnectionBudget;
 use connection::{Connection, ReadResult, WriteResult};
 use datagram::{DATAGRAM_TOKEN, DatagramSockets};
 use dual_path::PeerSocket;
 use handshakes::HandshakeRole;
 use limits::AcceptedConnections;
-pub(crate) use limits::ConnectionBudget;
 use listener::Listener;
+pub(crate) use listener::ListenerTable;
 
 /// The most bytes read from one socket in an iteration.
 const PEER_READ_SIZE: usize = 256 << 10;
@@ -64,6 +66,7 @@ pub(crate) struct OsNetwork {
     system: System,
     registry: Registry,
     pub budget: ConnectionBudget,
+    pub listener_table: ListenerTable,
     peer_address: Option<SocketAddr>,
     peer_socket: Option<PeerSocket>,
     tcp_read_count: Counter,
@@ -95,7 +98,7 @@ impl OsNetwork {
     pub fn new(
         system: System,
         registry: Registry,
-        budget: ConnectionBudget,
+        (budget, listener_table): (ConnectionBudget, ListenerTable),
         peer_address: Option<SocketAddr>,
         handshakes: Handshakes,
     ) -> OsNetwork {
@@ -107,6 +110,7 @@ impl OsNetwork {
             system,
             registry,
             budget,
+            listener_table,
             peer_address,
             peer_socket: None,
             listeners: Slab::new(),
@@ -312,7 +316,12 @@ impl OsNetwork {
     fn open_listener(&mut self, port: ListenerPort) {
         let address = port.get_address();
         let token = Token(self.listeners.vacant_key() + LISTENER_TOKEN_OFFSET);
-        match Listener::bind(port, &self.registry, token) {
+        match Listener::bind(
+            port,
+            (&self.listener_table, &self.budget.open_count),
+            &self.registry,
+            token,
+        ) {
             Ok(listener) => _ = self.listeners.insert(listener),
             Err(error) => {
                 let message = format!("cannot listen on {address}: {error}");

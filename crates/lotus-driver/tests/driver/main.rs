@@ -7,5 +7,6 @@ mod faults;
 mod fixture;
 mod limits;
 mod ports;
+mod shards;
 mod sockets;
 mod tls;
