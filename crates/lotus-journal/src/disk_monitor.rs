@@ -1,13 +1,13 @@
 //! Measures the free space of the store's disk, so that the node can act before it is full.
 
-use std::cell::Cell;
 use std::convert::Infallible;
-use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use lotus_runtime::{
     Class, Context, ExitReason, Job, JobQueue, Outcome, Process, ProcessOptions, Restart,
-    Supervisor,
+    Supervisor, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,41 +57,103 @@ fn compute_level(available_bytes: u64, old_level: DiskLevel, options: &StoreOpti
     thresholds.into_iter().find(is_reached).map_or(DiskLevel::Normal, |(level, _)| level)
 }
 
+/// What every shard of a node knows about its disk. Reading a normal level takes no lock.
+pub(crate) struct SharedDisk {
+    is_normal: AtomicBool,
+    is_awaiting_checkpoints: AtomicBool,
+    /// With the time until which the reserve is leased.
+    status: Mutex<(DiskStatus, Time)>,
+    /// The available bytes below which a released reserve admits no more writes.
+    min_reserve_size: u64,
+}
+
+impl SharedDisk {
+    pub fn new(options: &StoreOptions) -> Self {
+        Self {
+            is_normal: true.into(),
+            is_awaiting_checkpoints: false.into(),
+            status: Mutex::new((DiskStatus::default(), Time::ZERO)),
+            min_reserve_size: options.disk_reserve_size / 8,
+        }
+    }
+
+    fn lock_status(&self) -> MutexGuard<'_, (DiskStatus, Time)> {
+        self.status.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn get_status(&self) -> DiskStatus {
+        self.lock_status().0
+    }
+
+    /// Returns the level, or `Critical` for a full disk while its released reserve lasts.
+    pub fn get_admission_level(&self, now: Time) -> DiskLevel {
+        if self.is_normal.load(Ordering::Relaxed) {
+            return DiskLevel::Normal;
+        }
+        let (DiskStatus { level, available_bytes, is_reserve_released }, lease_end) =
+            *self.lock_status();
+        let has_reserve = (is_reserve_released || now < lease_end)
+            && available_bytes >= Some(self.min_reserve_size);
+        if has_reserve { level.min(DiskLevel::Critical) } else { level }
+    }
+
+    pub fn release_reserve(&self) {
+        let (status, _) = &mut *self.lock_status();
+        status.is_reserve_released = status.level == DiskLevel::Full;
+    }
+
+    pub fn lease_reserve(&self, end_time: Time) {
+        self.lock_status().1 = end_time;
+    }
+
+    pub fn is_awaiting_checkpoints(&self) -> bool {
+        self.is_awaiting_checkpoints.load(Ordering::Relaxed)
+    }
+
+    pub fn set_awaiting_checkpoints(&self, is_awaiting: bool) {
+        // A store would take the cache line from every reader.
+        if self.is_awaiting_checkpoints() != is_awaiting {
+            self.is_awaiting_checkpoints.store(is_awaiting, Ordering::Relaxed);
+        }
+    }
+}
+
 pub(crate) struct DiskMonitor {
     directory: Directory,
     options: StoreOptions,
-    status: Rc<Cell<DiskStatus>>,
+    disk: Arc<SharedDisk>,
     job: Option<Job<Result<u64>>>,
 }
 
 impl DiskMonitor {
-    /// Starts the process, named `disk-monitor`, and returns the status that it maintains.
+    /// Starts the process, named `disk-monitor`, which maintains the status of `disk`.
     pub fn start(
         supervisor: &Supervisor,
         directory: Directory,
         options: StoreOptions,
-    ) -> Rc<Cell<DiskStatus>> {
+        disk: Arc<SharedDisk>,
+    ) {
         let process_options = ProcessOptions::with_class(Class::Control);
         let address = supervisor.get_system().create_address("disk-monitor", process_options);
-        let status = Rc::<Cell<DiskStatus>>::default();
-        let shared_status = status.clone();
         supervisor.start_child(&address, Restart::Permanent, move || Self {
             directory: directory.clone(),
             options,
-            status: shared_status.clone(),
+            disk: disk.clone(),
             job: None,
         });
-        status
     }
 
     fn update_status(&self, available_bytes: u64) {
-        let DiskStatus { level: old_level, is_reserve_released, .. } = self.status.get();
+        let mut guard = self.disk.lock_status();
+        let DiskStatus { level: old_level, is_reserve_released, .. } = guard.0;
         let level = compute_level(available_bytes, old_level, &self.options);
-        self.status.set(DiskStatus {
+        guard.0 = DiskStatus {
             level,
             available_bytes: Some(available_bytes),
             is_reserve_released: is_reserve_released && level == DiskLevel::Full,
-        });
+        };
+        drop(guard);
+        self.disk.is_normal.store(level == DiskLevel::Normal, Ordering::Relaxed);
         let directory = self.directory.path.display();
         if level > old_level {
             tracing::error!(%directory, available_bytes, ?level, "the disk is filling up");

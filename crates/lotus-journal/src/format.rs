@@ -384,13 +384,28 @@ pub fn encode_record<'a>(
     entries: impl ExactSizeIterator<Item = &'a Entry>,
     output: &mut Vec<u8>,
 ) {
-    let count = entries.len() as u64;
+    encode_record_header(group, kind, hard_state, entries.len() as u64, output);
+    encode_entries(entries, output);
+}
+
+/// Appends the part of a [`Record`] that precedes its `count` entries.
+pub(crate) fn encode_record_header(
+    group: GroupId,
+    kind: RecordKind,
+    hard_state: Option<HardState>,
+    count: u64,
+    output: &mut Vec<u8>,
+) {
     match (kind, hard_state) {
         (RecordKind::Append, Some(HardState { term, vote, commit })) => {
             append_varints(&[group.0.into(), 0, 1, term, vote, commit, count], output)
         }
         _ => encode_value(&(group, kind, hard_state, count), output),
     }
+}
+
+/// Appends the rest of a [`Record`].
+pub(crate) fn encode_entries<'a>(entries: impl Iterator<Item = &'a Entry>, output: &mut Vec<u8>) {
     for entry @ Entry { index, term, configuration, data } in entries {
         let Configuration { voters, nonvoters, forced_range } = *configuration;
         if let (Ok(voters), 0, Ok(range)) =

@@ -39,7 +39,7 @@ pub use device::{BackendKind, LogDevice, OsLogBackend, SimulatedLogBackend};
 pub use disk_monitor::{DiskLevel, DiskStatus};
 pub use error::{Error, Result};
 pub use file_system::{DirectoryLock, File, FileSystem, MemoryFileSystem, OpenMode, OsFileSystem};
-pub use journal::Journal;
+pub use journal::{Journal, JournalLink};
 pub use options::StoreOptions;
 pub use paths::{get_archive_path, get_log_path};
 pub use restore::{read_identity, restore_store};

@@ -8,6 +8,7 @@ pub(crate) mod boot_marker;
 mod checkpoints;
 pub(crate) mod end_marker;
 pub(crate) mod manifest;
+pub(crate) mod record_header;
 pub(crate) mod replay;
 pub(crate) mod segments;
 pub(crate) mod writer;

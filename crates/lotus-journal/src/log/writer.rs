@@ -6,7 +6,7 @@
 //! - A segment is recycled only when a *synced* frame states a replay position beyond it.
 //! - Each group's entries are consecutive from its last checkpoint.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
@@ -14,17 +14,15 @@ use super::boot_marker::remove_markers;
 use super::checkpoints::CheckpointSchedule;
 use super::end_marker::EndMarker;
 use super::manifest::Manifest;
+use super::record_header::{AppendIndexes, RecordHeader};
 use super::segments::{INITIAL_SEGMENT_COUNT, PrepareTask, Segment, SegmentFactory, SyncTask};
 use crate::device::{AlignedBuffer, LogWrite};
 use crate::format::{
     FRAME_ALIGNMENT, FrameHeader, RecordKind, SECTOR_SIZE, compute_framed_length,
-    compute_payload_capacity, encode_record,
+    compute_payload_capacity, encode_record_header,
 };
 use crate::open_file::OpenFile;
-use crate::types::assert_consecutive;
-use crate::{
-    Durability, Entry, Error, GroupId, HardState, LogPosition, Result, StoreOptions, Ticket,
-};
+use crate::{Durability, Error, GroupId, Result, StoreOptions, Ticket};
 
 const MAX_WRITE_SIZE: usize = 256 << 10;
 /// Capacity that the queue of unwritten records starts with and shrinks back to.
@@ -50,8 +48,7 @@ pub(crate) struct LogWriter {
     /// The synced position that the end marker states, or that a task is writing to it.
     marked_position: u64,
     schedule: CheckpointSchedule,
-    /// For each group, the indexes at which its next append may start.
-    append_indexes: BTreeMap<GroupId, Range<u64>>,
+    pub append_indexes: AppendIndexes,
 
     /// Encoded records. Those before `queue_offset` have been submitted.
     queue: Vec<u8>,
@@ -94,16 +91,13 @@ impl LogWriter {
         // Filled with a non-zero byte, so that its pages are faulted in now.
         let mut queue = vec![1; QUEUE_CAPACITY.min(segment_size)];
         queue.clear();
-        let append_indexes = manifest.groups.iter().map(|(group, stored)| {
-            (*group, stored.base.index + 1..stored.get_last_position().index + 2)
-        });
         Self {
             options,
             factory,
             end_marker,
             marked_position: 0,
             schedule: CheckpointSchedule::new(options.segment_size * 3 / 2),
-            append_indexes: append_indexes.collect(),
+            append_indexes: AppendIndexes::new(manifest),
             queue,
             queue_offset: 0,
             queued_append_bytes: 0,
@@ -149,46 +143,21 @@ impl LogWriter {
     }
 
     /// Panics on invalid arguments before it changes anything, so the caller's crash is contained.
-    pub fn append<'a>(
-        &mut self,
-        group: GroupId,
-        hard_state: Option<HardState>,
-        entries: impl ExactSizeIterator<Item = &'a Entry> + Clone,
-    ) {
-        assert_consecutive(entries.clone());
-        if let Some(first) = entries.clone().next() {
-            let indexes = self.append_indexes.entry(group).or_insert(1..2);
-            assert!(
-                indexes.contains(&first.index),
-                "group {group}: an append starts at index {}, outside {indexes:?}",
-                first.index
-            );
-            indexes.end = first.index + entries.len() as u64 + 1;
+    pub fn add_record(&mut self, header: &RecordHeader, encode_entries: impl FnOnce(&mut Vec<u8>)) {
+        self.append_indexes.add_record(header);
+        let (group, start_position) = (header.group, self.get_last_ticket().0);
+        let kind = match header.checkpoint_base {
+            Some(base) => RecordKind::Checkpoint(base),
+            None if self.schedule.add_record(group, start_position) => RecordKind::FirstAppend,
+            None => RecordKind::Append,
+        };
+        encode_record_header(group, kind, header.hard_state, header.entry_count, &mut self.queue);
+        encode_entries(&mut self.queue);
+        let end_position = self.get_last_ticket().0;
+        match header.checkpoint_base {
+            Some(_) => self.schedule.add_checkpoint(group, start_position..end_position),
+            None => self.queued_append_bytes += (end_position - start_position) as usize,
         }
-        let is_first = self.schedule.add_record(group, self.get_last_ticket().0);
-        let kind = if is_first { RecordKind::FirstAppend } else { RecordKind::Append };
-        let old_length = self.queue.len();
-        encode_record(group, kind, hard_state, entries, &mut self.queue);
-        self.queued_append_bytes += self.queue.len() - old_length;
-    }
-
-    pub fn append_checkpoint(
-        &mut self,
-        group: GroupId,
-        hard_state: HardState,
-        base: LogPosition,
-        entries: &[Entry],
-    ) {
-        assert_consecutive(entries);
-        let first_index = base.index + 1;
-        if let Some(first) = entries.first() {
-            assert_eq!(first.index, first_index, "group {group}: entries do not follow {base:?}");
-        }
-        self.append_indexes.insert(group, first_index..first_index + entries.len() as u64 + 1);
-        let start_position = self.get_last_ticket().0;
-        let (kind, hard_state) = (RecordKind::Checkpoint(base), Some(hard_state));
-        encode_record(group, kind, hard_state, entries.iter(), &mut self.queue);
-        self.schedule.add_checkpoint(group, start_position..self.get_last_ticket().0);
     }
 
     /// Returns whether [`start_write`](Self::start_write) would return a write.

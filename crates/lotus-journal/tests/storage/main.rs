@@ -9,5 +9,6 @@ mod io_errors;
 mod journal;
 mod log_end;
 mod memory_file_system;
+mod mirror;
 mod node;
 mod parsers;
