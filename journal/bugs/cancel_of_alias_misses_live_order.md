@@ -10,4 +10,4 @@ Status: fixed
 - **Fix.** The loss of an id exhausts a link only if that id stands for no other order.
 - **Tests.** In `crates/lotus-gateway/src/aliases/ledger_tests.rs`, `cancels_the_order_of_refused_replaces_that_reuse_the_id_of_an_immediate_order`, and
   `keeps_every_alias_of_a_live_order_after_each_step_of_short_histories`. The latter draws a new mix for each run and checks every alias after every step. Its seed 4477 found the bug.
-  With the fix, a million of its seeds pass, and so do the four cluster seeds at that commit.
+  With the fix, a million of its seeds pass. The four cluster seeds passed at that commit with a first form of it, which checked each link and exceeded the budget of an activation.
