@@ -135,7 +135,7 @@ impl Session {
             return Ok(None);
         }
         // A refusal is journaled.
-        gateway.login_throttle.admit_login(session, context.get_time())?;
+        gateway.hub.get_session_buckets(session).admit_login(session, context.get_time())?;
         self.connection.socket.set_authenticated(session.0);
         charge_reductions(claims.len());
         let token = gateway.system.generate_random();

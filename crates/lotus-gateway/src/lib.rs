@@ -10,10 +10,12 @@
 //! ├─ watchdog      checks the timeouts of the sessions that have work
 //! ├─ sessions      session × n, temporary
 //! └─ listeners
+//! announcer        sends the leases for cancel on disconnect
 //! ```
 
 mod adapter;
 mod aliases;
+mod announcer;
 mod attacher;
 mod attachment;
 mod claims;
@@ -22,7 +24,7 @@ mod drop_queue;
 mod fix;
 mod forwarder;
 mod generations;
-mod inspection;
+mod hub;
 mod member;
 mod metrics;
 mod moves;
@@ -41,10 +43,11 @@ mod undelivered;
 mod watchdog;
 mod window;
 
-pub use inspection::ConnectionView;
-pub use presence::{Announcements, compute_native_timeouts, convert_to_milliseconds};
+pub use hub::{ConnectionView, GatewayHub};
+pub use presence::{compute_native_timeouts, convert_to_milliseconds};
 pub use router::Router;
 
+use announcer::Announcer;
 use attacher::Attacher;
 use forwarder::Forwarder;
 use lotus_access::{Acceptor, AddressBook, Logout, Reference};
@@ -63,6 +66,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU16;
 use watchdog::{ActiveSessions, Watchdog};
 use window::FirmWindows;
 
@@ -70,6 +75,11 @@ use window::FirmWindows;
 pub struct Gateway {
     /// Its number among the node's gateways.
     pub shard: u8,
+    /// What it shares with them.
+    pub hub: GatewayHub,
+    /// What the router has last published in the hub.
+    open_route_count: Arc<AtomicU16>,
+    announcer: Address<Announcer>,
     /// Receives the leaders' frames.
     pub router: Address<Router>,
     forwarder: Address<Forwarder>,
@@ -96,11 +106,8 @@ pub struct Gateway {
     active_sessions: RefCell<ActiveSessions>,
     firm_windows: RefCell<FxHashMap<FirmId, FirmWindows>>,
     firm_locks: RefCell<FxHashMap<FirmId, Rc<read_lock::FirmLock>>>,
-    firm_buckets: RefCell<FxHashMap<FirmId, Rc<throttle::FirmBucket>>>,
-    session_buckets: RefCell<BTreeMap<SessionId, Rc<throttle::SessionBuckets>>>,
-    login_throttle: throttle::LoginThrottle,
     /// The leases of the connections, for cancel on disconnect.
-    pub announcements: Rc<Announcements>,
+    announcements: Rc<presence::Announcements>,
     /// Emptied request queues, so that memory follows the requests in flight, not the sessions.
     spare_queues: RefCell<Vec<VecDeque<InFlight>>>,
     /// The watchdog empties it.
@@ -111,19 +118,39 @@ pub struct Gateway {
     pending_logons: RefCell<BTreeMap<(SessionId, u64), Address<Session>>>,
 }
 
+/// The parts of a node that one of its gateways works with.
+pub struct GatewayOptions {
+    /// The gateway's number, from 0.
+    pub shard: u8,
+    /// The same for all gateways of the node.
+    pub hub: GatewayHub,
+    /// The order port.
+    pub address: SocketAddr,
+    /// The FIX port, if there is one.
+    pub fix_address: Option<SocketAddr>,
+    /// The ports of all nodes.
+    pub address_book: AddressBook,
+    /// The links of this scheduler.
+    pub peers: Peers,
+    /// The node's settings.
+    pub venue: VenueOptions,
+    /// This scheduler's view of the firms and logins.
+    pub reference: Rc<Reference>,
+}
+
 impl Gateway {
-    /// Starts the gateway's processes under `parent`, with the order port at `address`.
-    #[expect(clippy::too_many_arguments, reason = "a node has one call")]
-    pub fn start(
-        parent: &Supervisor,
-        shard: u8,
-        address: SocketAddr,
-        fix_address: Option<SocketAddr>,
-        address_book: AddressBook,
-        peers: Peers,
-        options: VenueOptions,
-        reference: Rc<Reference>,
-    ) -> Rc<Self> {
+    /// Starts the gateway's processes under `parent`.
+    pub fn start(parent: &Supervisor, options: GatewayOptions) -> Rc<Self> {
+        let GatewayOptions {
+            shard,
+            hub,
+            address,
+            fix_address,
+            address_book,
+            peers,
+            venue: options,
+            reference,
+        } = options;
         let system = parent.get_system();
         let rest_for_one = SupervisorOptions::with_strategy(Strategy::RestForOne);
         let supervisor = parent.start_supervisor("gateway", rest_for_one);
@@ -134,6 +161,10 @@ impl Gateway {
         let partition_count = peers.get_placement().get_group_count();
         let gateway = Rc::new(Self {
             shard,
+            open_route_count: hub.add_gateway(shard),
+            hub,
+            announcer: system
+                .create_address("announcer", ProcessOptions::with_class(Class::Background)),
             router: system.create_address("router", router_options),
             forwarder: system.create_address("forwarder", ProcessOptions::with_class(Class::Flush)),
             gather_end: Cell::default(),
@@ -150,9 +181,6 @@ impl Gateway {
             active_sessions: RefCell::default(),
             firm_windows: RefCell::default(),
             firm_locks: RefCell::default(),
-            firm_buckets: RefCell::default(),
-            session_buckets: RefCell::default(),
-            login_throttle: Default::default(),
             announcements: Rc::default(),
             spare_queues: RefCell::default(),
             drop_queue: RefCell::default(),
@@ -202,17 +230,16 @@ impl Gateway {
                 Acceptor::new(address, start_session.clone())
             });
         }
+        let shared = gateway.clone();
+        parent.start_child(&gateway.announcer, Restart::Permanent, move || {
+            Announcer::new(shared.clone())
+        });
         gateway
-    }
-
-    /// Returns the number of sessions that are logged in.
-    pub fn get_session_count(&self) -> usize {
-        self.directory.borrow().len()
     }
 
     /// Returns whether any connection is logged in, or waits to take its session.
     pub fn has_authenticated_connections(&self) -> bool {
-        self.get_session_count() > 0 || !self.pending_logons.borrow().is_empty()
+        self.directory.borrow().len() > 0 || !self.pending_logons.borrow().is_empty()
     }
 
     /// Applies a change of its login or firm to the session's connections, including those that wait
@@ -237,14 +264,16 @@ impl Gateway {
     }
 
     fn create_throttle(&self, session: SessionId, firm: FirmId) -> Option<Box<throttle::Throttle>> {
-        let bucket = self.firm_buckets.borrow_mut().entry(firm).or_default().clone();
-        let limits = self.reference.get_rate_limits(firm);
-        let session_buckets = self.session_buckets.borrow_mut().entry(session).or_default().clone();
-        throttle::Throttle::new(limits, (session_buckets, bucket), self.get_partition_count())
+        let buckets = (self.hub.get_session_buckets(session), self.hub.get_firm_bucket(firm));
+        throttle::Throttle::new(
+            self.reference.get_rate_limits(firm),
+            buckets,
+            self.get_partition_count(),
+        )
     }
 
     /// Returns the number of partitions to whose leader a stream is open.
-    pub fn get_open_route_count(&self) -> usize {
+    fn get_open_route_count(&self) -> usize {
         self.routes.iter().filter(|route| route.get().get_stream().is_some()).count()
     }
 

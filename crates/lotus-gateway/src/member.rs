@@ -4,6 +4,7 @@ use super::Gateway;
 use super::adapter::Adapter;
 use super::aliases::Aliases;
 use super::attachment::Attachment;
+use super::hub::{ConnectionRecord, HubEntry};
 use super::moves::MovePhase;
 use super::presence::LeaseGuard;
 use super::read_lock::ReadLock;
@@ -16,7 +17,8 @@ use lotus_ledger::{Attach, Login};
 use lotus_protocol::{LogoutReason, PartitionPosition, ServerMessage};
 use lotus_runtime::{Address, Time};
 use lotus_types::{
-    DisconnectPolicy, FirmId, PartitionId, RequestId, SessionId, Symbol, charge_reductions,
+    DisconnectPolicy, FirmId, GatewayId, PartitionId, RequestId, SessionId, Symbol,
+    charge_reductions,
 };
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
@@ -51,6 +53,8 @@ pub(super) struct Member {
     /// The process of a FIX connection that a native one at this gateway outranks. Until it
     /// [registers](Self::register_connection), it is in `Gateway::pending_logons`.
     pub unregistered_address: Option<Address<Session>>,
+    /// `None` until it has registered.
+    pub hub_entry: Option<HubEntry>,
     /// The attacher's number for this connection, from [`start`](Self::start) on.
     pub serial: Option<u64>,
     /// Indexed by partition.
@@ -106,6 +110,7 @@ impl Member {
             listing_revision: None,
             move_phase: MovePhase::Staying,
             unregistered_address: None,
+            hub_entry: None,
             serial: None,
             session,
             firm,
@@ -143,9 +148,23 @@ impl Member {
         if let Err(epoch) = self.gateway.register_connection(self.session, self.login, &address) {
             return self.check_superseded(Login { epoch, token: !self.login.token });
         }
+        self.enter_hub(true);
         // The watchdog has dropped any check of a connection that it could not find.
         self.check_time = self.gateway.schedule_check(self.session, self.login.token);
         Ok(())
+    }
+
+    /// Makes the connection known to the node's other gateways and to its operators.
+    pub fn enter_hub(&mut self, is_fix: bool) {
+        let Gateway { hub, peers, shard, .. } = &*self.gateway;
+        let record = ConnectionRecord {
+            gateway: GatewayId::new(peers.get_local_node(), *shard),
+            firm: self.firm,
+            address: self.connection.socket.get_remote_address(),
+            is_fix,
+            is_logged_on: false.into(),
+        };
+        self.hub_entry = Some(hub.add_connection((self.session, self.login.token), record));
     }
 
     /// Attaches at once where the client has unanswered requests, and in the background elsewhere.

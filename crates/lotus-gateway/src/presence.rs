@@ -64,9 +64,9 @@ fn compute_timeouts(
     }
 }
 
-/// The leases of one gateway's connections. The node's presence process sends them to every node.
+/// The leases of one gateway's connections. The announcer sends them to every node.
 #[derive(Default)]
-pub struct Announcements {
+pub(super) struct Announcements {
     /// Of each session's latest connection here.
     leases: RefCell<BTreeMap<SessionId, Lease>>,
     /// At most two for each connection. They are taken faster than logins can add them.
@@ -89,7 +89,7 @@ impl Announcements {
         self.responsive_interval.set((start, end));
     }
 
-    /// Includes a stall that has ended at `now`, before the presence process has run.
+    /// Includes a stall that has ended at `now`, before the announcer has run.
     fn get_last_stall(&self, now: Milliseconds) -> (Milliseconds, Milliseconds) {
         let (_, end) = self.responsive_interval.get();
         if now >= end { (end, now) } else { self.last_stall.get() }

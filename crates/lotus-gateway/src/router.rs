@@ -16,6 +16,7 @@ use lotus_transport::GroupId;
 use lotus_types::{NodeId, PartitionId, charge_reductions};
 use std::convert::Infallible;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// The backstop for a fence that is lost without a change of link or leader. It doubles each time.
@@ -40,6 +41,7 @@ impl Router {
                 cell.update(|route| Route { state: RouteState::Closed, ..route });
             }
         }
+        let _ = self.gateway.announcer.call(|announcer, _| announcer.handle_link_change());
         self.gateway.router.wake();
     }
 
@@ -176,7 +178,13 @@ impl Router {
     fn handle_open(&self, partition: PartitionId, is_complete: bool) {
         let _ = (self.gateway.attacher)
             .call(|attacher, context| attacher.handle_open(partition, is_complete, context));
+        self.publish_route_count();
         self.gateway.announce_open_route(partition);
+    }
+
+    fn publish_route_count(&self) {
+        let count = self.gateway.get_open_route_count() as u16;
+        self.gateway.open_route_count.store(count, Relaxed);
     }
 
     /// Fences every partition whose stream is closed, timed out or leads to a former leader.
@@ -256,6 +264,7 @@ impl Process for Router {
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         self.update_routes(context);
+        self.publish_route_count();
         Ok(())
     }
 

@@ -106,13 +106,17 @@ impl Session {
         if gateway.peers.should_move_clients() {
             return Err(LogoutReason::Move.into());
         }
-        gateway.login_throttle.admit_login(session, context.get_time())?;
+        gateway.hub.get_session_buckets(session).admit_login(session, context.get_time())?;
         let login = Login { epoch: login_epoch, token: gateway.system.generate_random() };
         let create_member =
             || Member::new(gateway.clone(), self.connection.clone(), session, firm, login);
         let is_native = |session: &mut Self, _: &mut Context<Self>| session.fix.is_none();
         match gateway.register_connection(session, login, context.get_address()) {
-            Ok(()) => Ok(create_member()),
+            Ok(()) => {
+                let mut member = create_member();
+                member.enter_hub(self.fix.is_some());
+                Ok(member)
+            }
             // A FIX engine cannot choose its epoch. It gets a higher one once it has answered.
             Err(_)
                 if self.fix.is_some()

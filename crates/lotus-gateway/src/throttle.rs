@@ -1,4 +1,4 @@
-//! Request and login rates of a session, and of a firm at one gateway.
+//! Request and login rates of a session and of a firm, at all gateways of one node.
 //!
 //! A throttled request is refused, so it has no effect and the throttles need no journal.
 
@@ -6,9 +6,9 @@ use lotus_access::Logout;
 use lotus_protocol::LogoutReason;
 use lotus_runtime::Time;
 use lotus_types::{Action, ProtectionAction, RateLimits, Request, SessionId};
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 /// An idle sender may use this much of its rate at once.
@@ -19,12 +19,33 @@ const MIN_MASS_CANCEL_BURST: u32 = 2;
 const FREE_ID_COUNT: usize = 8;
 /// How much of its future rate a session may borrow for the ids of its cancels.
 const MAX_DEBT: Duration = Duration::from_secs(1);
-/// Logins of one session at one gateway, per second and at once.
+/// Logins of one session at one node, per second and at once.
 const LOGIN_RATE: u32 = 10;
 const LOGIN_BURST: u32 = 100;
 
 /// A token bucket, stored as the time at which it is full again.
-type Bucket = Cell<Time>;
+/// Gateways that take its last token at the same moment all pass, and leave it in debt.
+#[derive(Default)]
+struct Bucket(AtomicU64);
+
+impl Bucket {
+    #[inline]
+    fn get(&self) -> Time {
+        Time(self.0.load(Relaxed))
+    }
+
+    #[inline]
+    fn update(&self, update: impl Fn(Time) -> Time) {
+        let _ = self.0.fetch_update(Relaxed, Relaxed, |time| Some(update(Time(time)).0));
+    }
+
+    /// Fills it, if `rate` differs from `stored_rate`.
+    fn apply_rate(&self, stored_rate: &AtomicU32, rate: u32) {
+        if stored_rate.swap(rate, Relaxed) != rate {
+            self.0.store(0, Relaxed);
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 struct Rate {
@@ -53,29 +74,44 @@ impl Rate {
     }
 }
 
-/// The buckets of one session at one gateway, which outlive its connections.
+/// The buckets of one session at one node, which outlive its connections.
 #[derive(Default)]
 pub(super) struct SessionBuckets {
     requests: Bucket,
     mass_cancels: Bucket,
-    /// The rates at which they were filled.
-    limits: Cell<Option<RateLimits>>,
+    logins: Bucket,
+    /// The rates at which the first two were filled.
+    rates: [AtomicU32; 2],
 }
 
-/// The bucket that the sessions of one firm share at one gateway.
+impl SessionBuckets {
+    /// Counts an authenticated login, which the partitions journal. Clients answer the refusal by trying again.
+    pub fn admit_login(&self, session: SessionId, now: Time) -> Result<(), Logout> {
+        let rate = Rate::new(LOGIN_RATE, LOGIN_BURST);
+        rate.reserve(&self.logins, 1, now).map_err(|_| {
+            let text = format_args!("session {session} exceeds {LOGIN_RATE} logins per second");
+            Logout::with_text(LogoutReason::Move, text)
+        })?;
+        self.logins.update(|time| time.max(now) + rate.interval);
+        Ok(())
+    }
+}
+
+/// The bucket that the sessions of one firm share at one node. It has its own cache line.
 #[derive(Default)]
+#[repr(align(64))]
 pub(super) struct FirmBucket {
     requests: Bucket,
     /// The rate at which it was filled.
-    rate: Cell<u32>,
+    rate: AtomicU32,
 }
 
 pub(super) struct Throttle {
     session_rate: Rate,
     firm_rate: Rate,
     mass_cancel_rate: Rate,
-    session_buckets: Rc<SessionBuckets>,
-    firm_bucket: Rc<FirmBucket>,
+    session_buckets: Arc<SessionBuckets>,
+    firm_bucket: Arc<FirmBucket>,
     partition_count: u32,
 }
 
@@ -83,16 +119,14 @@ impl Throttle {
     /// Returns `None` if `limits` limit nothing.
     pub fn new(
         limits: RateLimits,
-        (session_buckets, firm_bucket): (Rc<SessionBuckets>, Rc<FirmBucket>),
+        (session_buckets, firm_bucket): (Arc<SessionBuckets>, Arc<FirmBucket>),
         partition_count: u16,
     ) -> Option<Box<Self>> {
         let partition_count = u32::from(partition_count);
-        if session_buckets.limits.replace(Some(limits)).is_some_and(|old| old != limits) {
-            _ = (session_buckets.requests.take(), session_buckets.mass_cancels.take());
-        }
-        if firm_bucket.rate.replace(limits.firm_rate) != limits.firm_rate {
-            firm_bucket.requests.take();
-        }
+        let SessionBuckets { requests, mass_cancels, rates, .. } = &*session_buckets;
+        requests.apply_rate(&rates[0], limits.session_rate);
+        mass_cancels.apply_rate(&rates[1], limits.mass_cancel_rate);
+        firm_bucket.requests.apply_rate(&firm_bucket.rate, limits.firm_rate);
         (limits != RateLimits::default()).then(|| {
             Box::new(Self {
                 session_rate: Rate::new(limits.session_rate, 1),
@@ -121,7 +155,7 @@ impl Throttle {
             return Err(wildcard_delay.flatten().unwrap_or(delay));
         }
         for (rate, bucket) in self.iterate_limits(&request.action, part_count) {
-            bucket.set(bucket.get().max(now) + rate.interval);
+            bucket.update(|time| time.max(now) + rate.interval);
         }
         Ok(())
     }
@@ -184,6 +218,7 @@ impl Throttle {
         limits
             .into_iter()
             .flatten()
+            .filter(|(rate, _)| !rate.interval.is_zero())
             .map(move |(rate, bucket)| (rate.extend_burst(part_count), bucket))
     }
 
@@ -194,27 +229,12 @@ impl Throttle {
         let credit = self.get_credit();
         credit.reserve(&self.session_buckets.requests, 0, now)?;
         for (rate, bucket) in self.get_request_limits() {
-            let full_time = bucket.get().max(now) + (rate.interval * count).min(BURST);
-            bucket.set(full_time.min(now + credit.burst + BURST).max(bucket.get()));
+            bucket.update(|time| {
+                let full_time = time.max(now) + (rate.interval * count).min(BURST);
+                full_time.min(now + credit.burst + BURST).max(time)
+            });
         }
         Ok(())
-    }
-}
-
-/// Limits how often each session logs in, because the partitions journal every login.
-#[derive(Default)]
-pub(super) struct LoginThrottle(RefCell<BTreeMap<SessionId, Bucket>>);
-
-impl LoginThrottle {
-    /// Counts an authenticated login. Clients answer the refusal by trying again.
-    pub fn admit_login(&self, session: SessionId, now: Time) -> Result<(), Logout> {
-        let mut buckets = self.0.borrow_mut();
-        let bucket = buckets.entry(session).or_default();
-        let full_time = Rate::new(LOGIN_RATE, LOGIN_BURST).reserve(bucket, 1, now);
-        full_time.map(|time| bucket.set(time)).map_err(|_| {
-            let text = format_args!("session {session} exceeds {LOGIN_RATE} logins per second");
-            Logout::with_text(LogoutReason::Move, text)
-        })
     }
 }
 
@@ -251,7 +271,7 @@ mod tests {
     #[test]
     fn applies_a_changed_rate_at_once() {
         let release = Action::Protection(ProtectionAction::KillSwitch { is_engaged: false });
-        let buckets = (Rc::default(), Rc::default());
+        let buckets = (Arc::default(), Arc::default());
         let counts = [1, 1, 100].map(|mass_cancel_rate| {
             let throttle =
                 Throttle::new(RateLimits { mass_cancel_rate, ..LIMITS }, buckets.clone(), 4);
@@ -262,10 +282,10 @@ mod tests {
 
     #[test]
     fn refills_the_firm_bucket_once_for_a_change_that_several_sessions_have_missed() {
-        let (sessions, firm_bucket): ([Rc<SessionBuckets>; 4], Rc<_>) = Default::default();
+        let (sessions, firm_bucket): ([Arc<SessionBuckets>; 4], Arc<_>) = Default::default();
         let counts = [1, 5].map(|firm_rate| {
             sessions.each_ref().map(|session| {
-                let buckets = (session.clone(), Rc::clone(&firm_bucket));
+                let buckets = (session.clone(), Arc::clone(&firm_bucket));
                 let throttle = Throttle::new(RateLimits { firm_rate, ..LIMITS }, buckets, 1);
                 count_admitted(&throttle.unwrap(), STATUS, Time(0))
             })
@@ -299,25 +319,49 @@ mod tests {
 
     #[test]
     fn limits_the_logins_of_each_session_separately() {
-        let throttle = LoginThrottle::default();
+        let hub = crate::GatewayHub::default();
         let counts = [(1, 0), (2, 0), (1, 1)].map(|(session, seconds)| {
             let now = Time::ZERO + Duration::from_secs(seconds);
-            (0..1000).filter(|_| throttle.admit_login(SessionId(session), now).is_ok()).count()
+            let session = SessionId(session);
+            (0..1000)
+                .filter(|_| hub.get_session_buckets(session).admit_login(session, now).is_ok())
+                .count()
         });
         assert_eq!(counts, [100, 100, 10]);
     }
 
     #[test]
     fn shares_the_firm_rate_between_sessions() {
-        let firm_bucket = Rc::<FirmBucket>::default();
+        let firm_bucket = Arc::<FirmBucket>::default();
         let counts = [(); 3].map(|()| {
             count_admitted(
-                &Throttle::new(LIMITS, (Rc::default(), firm_bucket.clone()), 4).unwrap(),
+                &Throttle::new(LIMITS, (Arc::default(), firm_bucket.clone()), 4).unwrap(),
                 STATUS,
                 Time(0),
             )
         });
         assert_eq!(counts, [10, 6, 0]);
+    }
+
+    #[test]
+    fn shares_the_firm_rate_between_the_gateways_of_a_node() {
+        let (hub, limits) = (
+            crate::GatewayHub::default(),
+            RateLimits { session_rate: 0, firm_rate: 1000, ..LIMITS },
+        );
+        let throttles = [0, 1, 2, 3].map(SessionId).map(|session| {
+            let buckets =
+                (hub.get_session_buckets(session), hub.get_firm_bucket(lotus_types::FirmId(1)));
+            Throttle::new(limits, buckets, 4).unwrap()
+        });
+
+        let count: usize = std::thread::scope(|scope| {
+            let threads =
+                throttles.each_ref().map(|it| scope.spawn(|| count_admitted(it, STATUS, Time(0))));
+            threads.into_iter().map(|thread| thread.join().unwrap()).sum()
+        });
+
+        assert!((1000..1004).contains(&count), "4 gateways have admitted {count} requests");
     }
 
     #[test]

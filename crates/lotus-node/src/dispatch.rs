@@ -100,7 +100,6 @@ impl PeerHandler for Dispatcher {
     }
 
     fn handle_link_change(&self, node: NodeId) {
-        let _ = self.presence.call(|presence, _| presence.handle_link_change());
         for partition in self.partitions.list_partitions() {
             let _ = partition.applier.call(|applier, _| applier.handle_link_change(node));
         }

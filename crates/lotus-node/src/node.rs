@@ -8,7 +8,7 @@ use crate::reference::{Follower, OutageTracker, load_reference};
 use crate::status::{GatewayStatus, NodeStatus};
 use lotus_access::Reference;
 use lotus_feed::{FeedLink, FeedOptions, FeedPublisher};
-use lotus_gateway::Gateway;
+use lotus_gateway::{Gateway, GatewayHub, GatewayOptions};
 use lotus_journal::{Journal, Store};
 use lotus_partition::journal_copy::Backup;
 use lotus_partition::{
@@ -145,16 +145,17 @@ impl Node {
         control.start_placement(&control_supervisor, replicas.clone(), Box::new(host));
 
         let gateway = order_address.map(|address| {
-            Gateway::start(
-                root,
-                0,
+            let options = GatewayOptions {
+                shard: 0,
+                hub: GatewayHub::default(),
                 address,
                 fix_address,
-                address_book.clone(),
-                peers.clone(),
+                address_book: address_book.clone(),
+                peers: peers.clone(),
                 venue,
-                reference.clone(),
-            )
+                reference: reference.clone(),
+            };
+            Gateway::start(root, options)
         });
         let presence = Presence::start(
             root,
@@ -162,7 +163,6 @@ impl Node {
                 peers: peers.clone(),
                 venue,
                 reference: reference.clone(),
-                gateway: gateway.clone(),
                 partitions: partitions.clone(),
             },
         );
@@ -202,7 +202,7 @@ impl Node {
     /// until it returns true: a stop then causes no failover and strands no held request.
     pub fn prepare_to_stop(&self) -> bool {
         self.peers.prepare_to_stop();
-        if self.dispatcher.gateway.iter().any(|gateway| gateway.get_session_count() > 0) {
+        if self.dispatcher.gateway.iter().any(|gateway| gateway.hub.get_session_count() > 0) {
             return false;
         }
         self.replicas.prepare_to_stop();
@@ -265,8 +265,8 @@ impl Node {
                 .collect(),
             diverged_tombstones: self.replicas.list_diverged_tombstones(),
             gateway: self.dispatcher.gateway.as_ref().map(|gateway| GatewayStatus {
-                session_count: gateway.get_session_count(),
-                open_partition_count: gateway.get_open_route_count(),
+                session_count: gateway.hub.get_session_count(),
+                open_partition_count: gateway.hub.get_open_route_count(),
             }),
         }
     }

@@ -83,7 +83,10 @@ impl Session {
     fn start_logon_check(&mut self, logon: Logon, context: &Context<Self>) -> Result<(), Logout> {
         self.authorize_logon(&logon)?;
         // The read of the checkpoint is journaled too.
-        self.gateway.login_throttle.admit_login(logon.session, context.get_time())?;
+        self.gateway
+            .hub
+            .get_session_buckets(logon.session)
+            .admit_login(logon.session, context.get_time())?;
         self.connection.socket.set_authenticated(logon.session.0);
         let (gateway, token) = (self.gateway.clone(), self.gateway.system.generate_random());
         let reader = (logon.session, Login { epoch: logon.epoch, token });
@@ -122,7 +125,7 @@ impl Session {
     /// Returns the session's firm, unless the secret is wrong or the session is logged on here.
     fn authorize_logon(&self, logon: &Logon) -> Result<FirmId, Logout> {
         let firm = check_credentials(&self.gateway.reference.logins, logon.session, &logon.secret)?;
-        // FIX keeps the first of two connections. Between gateways the later one must win.
+        // FIX keeps the first of two connections. Between nodes the later one must win.
         let is_logged_on = |session: &mut Self, _: &mut Context<Self>| {
             session.fix.as_ref().is_some_and(FixState::is_logged_on)
                 && !session.connection.socket.is_closed()
@@ -138,6 +141,10 @@ impl Session {
     pub(super) fn log_on(&mut self, logon: Logon, context: &Context<Self>) -> Result<(), Logout> {
         // The login can have been revoked or used since its first check.
         let firm = self.authorize_logon(&logon)?;
+        // Only checked now, so that the other gateway has had a commit's time to see a close.
+        if self.gateway.hub.is_logged_on_elsewhere(logon.session, self.gateway.shard) {
+            return Err(LogoutReason::Move.into());
+        }
         let mut member = self.create_member(logon.session, firm, logon.epoch, context)?;
         member.policy = crate::presence::compute_fix_policy(&self.gateway.reference, &logon);
         member.adapter = Some(Box::default());

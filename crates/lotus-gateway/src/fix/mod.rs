@@ -367,6 +367,7 @@ impl Session {
             shared.should_yield = member.gateway.system.should_yield();
             let could_read = state.can_read();
             context.set_timer(state.poll(member, shared)?);
+            member.hub_entry.iter().for_each(|entry| entry.set_logged_on(state.is_logged_on()));
             if !could_read && state.can_read() {
                 context.wake();
             }

@@ -10,11 +10,8 @@ pub(super) const LONG_OUTAGE_MS: Milliseconds = 1000;
 pub(super) struct Availability {
     /// This node has every lease that has started since then.
     pub complete_since: Milliseconds,
-    /// Before then, a client may have closed its connection because this node had stalled.
-    pub responsive_since: Milliseconds,
     /// Gives clients and gateways the time to return that the last outage took from them.
     earliest_cancel_time: Milliseconds,
-    last_update_time: Milliseconds,
     last_available_time: Milliseconds,
 }
 
@@ -23,19 +20,14 @@ impl Availability {
     pub fn new(now: Milliseconds) -> Self {
         Self {
             complete_since: now,
-            responsive_since: now,
             earliest_cancel_time: now + LONG_OUTAGE_MS,
-            last_update_time: now,
             last_available_time: now - LONG_OUTAGE_MS,
         }
     }
 
     /// Returns whether a long outage has lasted until `now`.
     pub fn record_sample(&mut self, now: Milliseconds, is_available: bool) -> bool {
-        let (gap, outage) = (now - self.last_update_time, now - self.last_available_time);
-        if gap >= LONG_OUTAGE_MS {
-            self.responsive_since = now + LONG_OUTAGE_MS;
-        }
+        let outage = now - self.last_available_time;
         if !is_available || outage > STALL_THRESHOLD_MS {
             let end = now + outage.min(LONG_OUTAGE_MS);
             self.earliest_cancel_time = self.earliest_cancel_time.max(end);
@@ -43,7 +35,6 @@ impl Availability {
         if outage >= LONG_OUTAGE_MS {
             self.complete_since = now;
         }
-        self.last_update_time = now;
         if is_available {
             self.last_available_time = now;
         }

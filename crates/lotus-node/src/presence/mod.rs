@@ -11,13 +11,13 @@ mod copy;
 mod leases;
 mod watch;
 
-use availability::{Availability, LONG_OUTAGE_MS};
+use availability::Availability;
 use leases::Leases;
 use lotus_access::Reference;
 use lotus_frames::{
     FrameHeader, Lease, LeaseState, Milliseconds, PresenceMessage, ROUND_INTERVAL_MS, send_frame,
 };
-use lotus_gateway::{Gateway, convert_to_milliseconds};
+use lotus_gateway::convert_to_milliseconds;
 use lotus_ledger::Login;
 use lotus_ledger::encoding::append_encoded;
 use lotus_options::VenueOptions;
@@ -33,7 +33,7 @@ use std::rc::Rc;
 use std::time::Duration;
 use watch::Watch;
 
-/// The longest that a login or a close waits to be announced.
+/// How often it looks for expired leases.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A cancel waits this long for the announcement of a login that was just in time.
 const ANNOUNCEMENT_DELAY_MS: Milliseconds = 50;
@@ -49,7 +49,6 @@ pub(crate) struct PresenceOptions {
     pub peers: Peers,
     pub venue: VenueOptions,
     pub reference: Rc<Reference>,
-    pub gateway: Option<Rc<Gateway>>,
     pub partitions: Partitions,
 }
 
@@ -67,9 +66,6 @@ pub(crate) struct Presence {
     copy: copy::CopyState,
     /// One frame is handled per activation, however many gateways send at once.
     inbox: VecDeque<ReceivedFrame>,
-    next_round_time: Milliseconds,
-    /// The next session to announce, while a round lasts.
-    round_cursor: Option<SessionId>,
     /// The partitions that this node leads.
     watches: BTreeMap<PartitionId, Watch>,
 }
@@ -88,8 +84,6 @@ impl Presence {
             availability: Availability::new(convert_to_milliseconds(system.get_time())),
             copy: copy::CopyState::default(),
             inbox: VecDeque::new(),
-            next_round_time: 0,
-            round_cursor: None,
             watches: BTreeMap::new(),
             options: options.clone(),
             system: system.clone(),
@@ -113,11 +107,6 @@ impl Presence {
             self.availability = Availability::new(arrival_time);
         }
         context.wake();
-    }
-
-    /// Repeats the announcements that the link may have lost.
-    pub fn handle_link_change(&mut self) {
-        self.next_round_time = 0;
     }
 
     /// Covers a connection that trades before its gateway has announced it.
@@ -184,27 +173,6 @@ impl Presence {
         }
     }
 
-    /// Sends one slice of the gateway's leases, and returns whether more may remain.
-    fn announce_leases(&mut self, now: Milliseconds) -> bool {
-        let Some(gateway) = &self.options.gateway else { return false };
-        if self.round_cursor.is_none() && now >= self.next_round_time {
-            self.round_cursor = Some(SessionId(0));
-            self.next_round_time = now + Milliseconds::from(ROUND_INTERVAL_MS);
-        }
-        let announcements = &gateway.announcements;
-        let mut leases = announcements.take_changes(SLICE_LENGTH);
-        let capacity = SLICE_LENGTH - leases.len();
-        if !self.is_enabled() {
-            return capacity == 0;
-        }
-        self.round_cursor = (self.round_cursor)
-            .and_then(|session| announcements.renew_leases(session, capacity, now, &mut leases));
-        let has_more = leases.len() == SLICE_LENGTH;
-        let nodes = self.options.peers.get_placement().iterate_nodes();
-        self.send_leases(nodes, leases);
-        has_more
-    }
-
     /// Returns whether this node hears the gateways, and any partition trades.
     fn update_availability(&mut self, now: Milliseconds) -> bool {
         let peers = &self.options.peers;
@@ -214,10 +182,6 @@ impl Presence {
             && groups.any(|group| peers.get_leader(group).is_some());
         if self.availability.record_sample(now, is_available) {
             self.copy.restart();
-        }
-        if let Some(gateway) = &self.options.gateway {
-            let start = self.availability.responsive_since;
-            gateway.announcements.set_responsive_interval(now, start, now + LONG_OUTAGE_MS);
         }
         is_available
     }
@@ -248,13 +212,11 @@ impl Process for Presence {
         if self.update_availability(now) {
             self.poll_copy(now);
         }
-        let mut has_work = self.announce_leases(now);
         // A lease that expired later may have its renewal in the inbox or on its way.
         let merged_until = self.inbox.front().map_or(now, |frame| frame.arrival_time);
         let cutoff_time = merged_until - ANNOUNCEMENT_DELAY_MS;
-        if self.availability.can_cancel(cutoff_time) {
-            has_work |= self.advance_watches(cutoff_time);
-        }
+        let has_work =
+            self.availability.can_cancel(cutoff_time) && self.advance_watches(cutoff_time);
         let delay = match (has_work, self.is_enabled()) {
             (true, _) => SLICE_INTERVAL,
             (false, true) => POLL_INTERVAL,

@@ -94,19 +94,8 @@ async fn list_children(
 }
 
 async fn list_connections(State(api): State<Api>) -> Answer<Vec<ConnectionView>> {
-    const PAGE_LENGTH: usize = 256;
-    let sessions =
-        api.execute(|running| Some(running.node.get_gateway()?.copy_session_ids())).await?;
-    let mut connections = Vec::new();
-    for page in sessions.unwrap_or_default().chunks(PAGE_LENGTH) {
-        let page = page.to_vec();
-        let describe_page = move |running: &mut RunningNode| {
-            let describe = |session| running.node.get_gateway()?.describe_connection(session);
-            Vec::from_iter(page.into_iter().filter_map(describe))
-        };
-        connections.extend(api.execute(describe_page).await?);
-    }
-    Ok(Json(connections))
+    let hub = api.execute(|running| Some(running.node.get_gateway()?.hub.clone())).await?;
+    Ok(Json(hub.map(|hub| hub.list_connections()).unwrap_or_default()))
 }
 
 async fn list_symbols(State(api): State<Api>, Path(id): Path<u16>) -> Answer<Vec<String>> {
