@@ -243,7 +243,7 @@ fn draw_process_crash(simulation: &Simulation, node: HostIndex, random: &mut Ran
             .iter()
             .flat_map(|child| std::iter::repeat_n(child, count_levels(child)));
         process = Some(random.choose(&Vec::from_iter(weighted)));
-        if random.draw_chance(5) {
+        if random.draw_chance(15) {
             break;
         }
     }

@@ -16,7 +16,7 @@ const EXPECTED_FAULTS: &str = "Delay, Cut full, Cut one way, Cut single link, Re
 /// Every kind of permanent process, and some supervisors.
 const EXPECTED_CRASHES: &str = "journal, membership, peer-listener, peer-loopback, peer-relay, \
     peer-bulk, peer-link, replica, applier, sequencer, publisher, instrument, router, \
-    sessions, order-listener, presence, reference, feed-listener, soup-listener, mold, gateway, \
+    sessions, order-listener, announcer, presence, reference, feed-listener, soup-listener, mold, gateway, \
     partitions, control, placement, days";
 
 #[test]
