@@ -92,7 +92,10 @@ impl Node {
             cluster,
         );
         peers.load_recoveries(store.get_state_file());
-        let replicas = Replicas::new(system, root, peers.clone(), journal.clone(), store, replica);
+        let layout = lotus_types::ShardLayout::create_single(false);
+        let storage = lotus_replication::ReplicaStorage::load(store, &layout).remove(0);
+        let replicas =
+            Replicas::new(system, root, peers.clone(), journal.clone(), storage, replica);
         let control_supervisor =
             root.start_supervisor("control-group", SupervisorOptions::default());
         let control = Control::start(&control_supervisor, &peers, store, control);

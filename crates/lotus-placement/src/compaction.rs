@@ -51,7 +51,8 @@ impl Compaction {
                 archive.write_snapshot(index, bytes)?;
                 archive.set_first_index(index)
             };
-            self.job = Some(state.storage.borrow().export_records(&state.system, waker, write));
+            self.job =
+                Some(state.get_storage().borrow().export_records(&state.system, waker, write));
         }
     }
 }

@@ -4,6 +4,7 @@ use super::forks::{FORKS_KEY, Forks, History};
 use super::hosting::{GroupHost, Hosting};
 use super::layout::LAYOUT_KEY;
 use super::message::decode_value;
+use super::mirror::{MainShard, Mirrors, Request};
 use super::pending_values::PendingValues;
 use super::placement_process::PlacementProcess;
 use super::process::{ControlProcess, Handler};
@@ -90,16 +91,55 @@ pub(super) struct ControlState {
     pub options: ControlOptions,
     pub records: RefCell<Arc<Records>>,
     /// Yields the records after a long transfer, and the new ones. No others are applied meanwhile.
-    merge_job: RefCell<Option<Job<(Records, RecordList)>>>,
-    pub storage: RefCell<Storage>,
+    pub merge_job: RefCell<Option<Job<(Records, RecordList)>>>,
+    /// `None` on a mirror.
+    pub storage: Option<RefCell<Storage>>,
     pub pending_values: RefCell<PendingValues>,
     pub submitter: RefCell<Submitter>,
     pub synchronization: RefCell<Synchronization>,
     pub placement_address: Address<PlacementProcess>,
-    group: RefCell<Option<Group>>,
+    pub group: RefCell<Option<Group>>,
     pub address: Address<ControlProcess>,
-    layout: RefCell<Arc<Layout>>,
-    subscribers: RefCell<Vec<Waker>>,
+    pub layout: RefCell<Arc<Layout>>,
+    pub subscribers: RefCell<Vec<Waker>>,
+    pub mirrors: RefCell<Mirrors>,
+    /// `None` unless this is a mirror.
+    pub main_shard: Option<MainShard>,
+}
+
+impl ControlState {
+    pub fn new(
+        system: &System,
+        peers: &Peers,
+        options: ControlOptions,
+        pending_values: PendingValues,
+    ) -> Self {
+        let process_options = ProcessOptions::with_class(Class::Normal);
+        Self {
+            startup: Cell::new(Startup::Fetching),
+            history: Cell::new(History::Valid),
+            system: system.clone(),
+            peers: peers.clone(),
+            options,
+            records: RefCell::default(),
+            merge_job: RefCell::default(),
+            storage: None,
+            pending_values: RefCell::new(pending_values),
+            submitter: RefCell::default(),
+            synchronization: RefCell::default(),
+            address: system.create_address("control", process_options),
+            placement_address: system.create_address("placement", process_options),
+            group: RefCell::default(),
+            layout: RefCell::new(Arc::new(Layout::new(Placement::clone(&peers.get_placement())))),
+            subscribers: RefCell::default(),
+            mirrors: RefCell::default(),
+            main_shard: None,
+        }
+    }
+
+    pub fn get_storage(&self) -> &RefCell<Storage> {
+        self.storage.as_ref().expect("a mirror does not use the storage")
+    }
 }
 
 /// A handle to this node's copy of the control state, valid across restarts of its process.
@@ -117,26 +157,12 @@ impl Control {
     ) -> Self {
         let system = supervisor.get_system();
         let (storage, records) = Storage::load(store.get_state_file());
-        let process_options = ProcessOptions::with_class(Class::Normal);
-        let address = system.create_address("control", process_options);
+        let pending_values = PendingValues::load(store.get_state_file());
         let control = Self(Rc::new(ControlState {
-            startup: Cell::new(Startup::Fetching),
-            history: Cell::new(History::Valid),
-            system: system.clone(),
-            peers: peers.clone(),
-            options,
-            records: RefCell::default(),
-            merge_job: RefCell::default(),
-            storage: RefCell::new(storage),
-            pending_values: RefCell::new(PendingValues::load(store.get_state_file())),
-            submitter: RefCell::default(),
-            synchronization: RefCell::default(),
-            placement_address: system.create_address("placement", process_options),
-            group: RefCell::default(),
-            address: address.clone(),
-            layout: RefCell::new(Arc::new(Layout::new(Placement::clone(&peers.get_placement())))),
-            subscribers: RefCell::default(),
+            storage: Some(RefCell::new(storage)),
+            ..ControlState::new(system, peers, options, pending_values)
         }));
+        let address = control.0.address.clone();
         peers.set_versions(options.versions);
         control.insert_records(&records);
         peers.register(Service::Control, Rc::new(Handler(address.clone())));
@@ -192,7 +218,7 @@ impl Control {
     /// Returns whether the node must start again, because it has replaced discarded records.
     #[inline]
     pub fn needs_restart(&self) -> bool {
-        self.0.history.get() == History::Replaced && self.0.storage.borrow().is_saved()
+        self.0.history.get() == History::Replaced && self.0.get_storage().borrow().is_saved()
     }
 
     /// Returns whether the node is cut off from its peers, so that its records may be out of date.
@@ -229,10 +255,16 @@ impl Control {
         }
     }
 
-    /// Commits `change` at most once, after this node's earlier changes.
+    /// Commits `change` at most once, after this node's earlier changes. A mirror can get the
+    /// result before it has that version.
     pub fn submit(&self, change: Change) -> Submission {
+        let (result, submission) = Submission::new();
         self.0.address.wake();
-        self.0.submitter.borrow_mut().add_change(&self.0.system, change)
+        match &self.0.main_shard {
+            Some(main_shard) => main_shard.send_request(Request::Submit(change, result)),
+            None => self.0.submitter.borrow_mut().add_change(&self.0.system, change, result),
+        }
+        submission
     }
 
     /// Returns this node's view of the control group.
@@ -320,7 +352,11 @@ impl Control {
     }
 
     fn publish_records(&self, list: RecordList) {
-        self.0.storage.borrow_mut().add_records(Arc::new(list));
+        self.0.get_storage().borrow_mut().add_records(Arc::new(list));
+        self.wake_subscribers();
+    }
+
+    pub(super) fn wake_subscribers(&self) {
         self.0.subscribers.take().into_iter().for_each(Waker::wake);
     }
 

@@ -48,7 +48,8 @@ pub(super) struct Hosting {
 enum Barrier {
     Due,
     Pending(Submission),
-    Passed,
+    /// Holds the version of that change.
+    Passed(u64),
 }
 
 impl Hosting {
@@ -92,7 +93,7 @@ impl Hosting {
         self.obsolete_groups.extend(self.groups.keys());
         for id in layout.iterate_hosted_groups(self.control.0.peers.get_local_node()) {
             self.obsolete_groups.remove(&id);
-            if !self.groups.contains_key(&id) {
+            if !self.groups.contains_key(&id) && self.replicas.is_assigned(id) {
                 let group = self.start_group(id);
                 self.groups.insert(id, HostedGroup { group, last_sample: None, load: 0 });
             }
@@ -139,12 +140,12 @@ impl Hosting {
         if let Barrier::Pending(submission) = &mut self.barrier
             && let Some(result) = submission.take_result()
         {
-            self.barrier = if result.is_ok() { Barrier::Passed } else { Barrier::Due };
+            self.barrier = result.map_or(Barrier::Due, Barrier::Passed);
         }
         if matches!(self.barrier, Barrier::Due) {
             self.barrier = Barrier::Pending(self.control.submit(Change::WriteRecords(Vec::new())));
         }
-        matches!(self.barrier, Barrier::Passed)
+        matches!(self.barrier, Barrier::Passed(version) if self.control.get_version() >= version)
     }
 
     /// Sets each group's load to its rate of work since the last call.

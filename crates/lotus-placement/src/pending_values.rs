@@ -5,12 +5,14 @@
 
 use super::Control;
 use super::message::{decode_value, encode_value};
+use super::mirror::{Request, Update};
 use lotus_journal::StateFile;
 use lotus_runtime::{Job, JobQueue, System, Waker};
 use std::collections::BTreeSet;
 
 pub(super) struct PendingValues {
-    file: StateFile,
+    /// `None` on a mirror, which has its own copy and removes a value once it has the record itself.
+    file: Option<StateFile>,
     pub values: BTreeSet<Vec<u8>>,
     is_saved: bool,
     job: Option<Job<lotus_journal::Result<()>>>,
@@ -24,11 +26,18 @@ impl PendingValues {
             None
         });
         let values = bytes.and_then(|bytes| decode_value(&bytes)).unwrap_or_default();
+        Self::new(values, Some(file))
+    }
+
+    pub fn new(values: BTreeSet<Vec<u8>>, file: Option<StateFile>) -> Self {
         Self { file, values, is_saved: true, job: None }
     }
 
-    pub fn insert_values(&mut self, values: impl IntoIterator<Item = Vec<u8>>) {
-        values.into_iter().for_each(|value| self.is_saved &= !self.values.insert(value));
+    /// Returns whether `value` is new.
+    pub fn insert_value(&mut self, value: Vec<u8>) -> bool {
+        let is_new = self.values.insert(value);
+        self.is_saved &= !is_new;
+        is_new
     }
 
     /// Starts a write if the file is out of date and none is running. The next call repeats a failed one.
@@ -40,8 +49,11 @@ impl PendingValues {
                 return;
             }
         }
-        if self.job.is_none() && !std::mem::replace(&mut self.is_saved, true) {
-            let (file, bytes) = (self.file.clone(), encode_value(&self.values));
+        if let Some(file) = &self.file
+            && self.job.is_none()
+            && !std::mem::replace(&mut self.is_saved, true)
+        {
+            let (file, bytes) = (file.clone(), encode_value(&self.values));
             let write = move || file.write_pending_values(&bytes);
             self.job = Some(system.spawn_job(JobQueue::Write, waker, write));
         }
@@ -51,7 +63,12 @@ impl PendingValues {
 impl Control {
     /// Adds `value` to the changes that the application has yet to commit.
     pub fn add_pending_value(&self, value: Vec<u8>) {
-        self.0.pending_values.borrow_mut().insert_values([value]);
+        if self.0.pending_values.borrow_mut().insert_value(value.clone()) {
+            match &self.0.main_shard {
+                Some(main_shard) => main_shard.send_request(Request::PendingValue(value)),
+                None => self.send_update(&Update::PendingValue(value)),
+            }
+        }
         self.0.address.wake();
     }
 

@@ -1,5 +1,5 @@
 //! The process that makes each node follow the layout and report to the control leader. On the
-//! leader it also runs the planner.
+//! leader it also runs the planner. Each shard with replicas has one, and only that of shard 0 decides.
 
 use super::hosting::Hosting;
 use super::message::Message;
@@ -41,6 +41,7 @@ impl PlacementProcess {
     fn observe_nodes(&mut self, now: Time) {
         let (peers, options) = (&self.control.0.peers, self.control.0.options);
         let term = peers.get_claimed_term(peers.get_local_node(), CONTROL_GROUP);
+        let term = term.filter(|_| self.control.0.main_shard.is_none());
         if self.leadership.as_ref().map(|(term, _)| *term) != term {
             self.leadership = term.map(|term| (term, Observer::new(options.heal_delay)));
         }
@@ -53,8 +54,10 @@ impl PlacementProcess {
 
     fn send_report(&self) {
         let peers = &self.control.0.peers;
-        if let Some((leader, _)) = peers.get_leader(CONTROL_GROUP) {
-            Message::Report(self.hosting.borrow().create_report()).send(peers, leader);
+        if let Some(report) = self.control.complete_report(self.hosting.borrow().create_report())
+            && let Some((leader, _)) = peers.get_leader(CONTROL_GROUP)
+        {
+            Message::Report(report).send(peers, leader);
         }
     }
 
@@ -105,7 +108,7 @@ impl Process for PlacementProcess {
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         self.observe_nodes(context.get_time());
-        if self.hosting.borrow_mut().follow_layout() {
+        if self.hosting.borrow_mut().follow_layout() || self.control.has_mirror_reports() {
             self.send_report();
         }
         self.submit_plan()
@@ -119,8 +122,11 @@ impl Process for PlacementProcess {
         self.send_report();
         self.start_planning(context);
         let state = &self.control.0;
+        if state.main_shard.is_some() {
+            return Ok(());
+        }
         let is_member = state.peers.get_placement().is_member(state.peers.get_local_node());
-        if (!is_member && state.storage.borrow().is_saved())
+        if (!is_member && state.get_storage().borrow().is_saved())
             || self.removal_probe.poll_removal(&state.peers)
         {
             tracing::warn!("stopping, because this node was removed from the cluster");

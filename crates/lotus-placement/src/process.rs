@@ -5,6 +5,7 @@ use super::forks::History;
 use super::gossip::{Gossip, create_page};
 use super::handle::Startup;
 use super::message::{Message, decode_value};
+use super::mirror::Update;
 use super::voter::Voter;
 use lotus_runtime::{Address, Context, Lane, Outcome, Process, Time};
 use lotus_transport::PeerHandler;
@@ -84,10 +85,9 @@ impl ControlProcess {
                 Message::StateAnswer(answer).send(&state.peers, from);
             }
             Message::StateAnswer(mut answer) => {
-                state
-                    .pending_values
-                    .borrow_mut()
-                    .insert_values(std::mem::take(&mut answer.pending_values));
+                let values = std::mem::take(&mut answer.pending_values);
+                values.into_iter().for_each(|value| self.control.add_pending_value(value));
+                self.control.send_update(&Update::Answer(from, answer.clone()));
                 self.gossip.record_version(from, answer.version);
                 state.peers.record_relayed_wall_times(&answer.wall_times, Time(answer.query_time));
                 state.synchronization.borrow_mut().answers.insert(from, answer);
@@ -106,7 +106,7 @@ impl ControlProcess {
                                 .is_some_and(|(_, last)| last.version >= first_version) =>
                     {
                         state.history.set(History::Replaced);
-                        let mut storage = state.storage.borrow_mut();
+                        let mut storage = state.get_storage().borrow_mut();
                         storage.replace_records(&state.system, context.get_waker(), records);
                     }
                     (records, _) => self.control.merge_records(records.unwrap_or_default()),
@@ -133,6 +133,7 @@ impl Process for ControlProcess {
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let (control, state) = (&self.control, &self.control.0);
         state.pending_values.borrow_mut().save_values(&state.system, context.get_waker());
+        control.serve_mirrors();
         control.poll_merge()?;
         if control.is_merging() {
             return Ok(());
@@ -157,8 +158,9 @@ impl Process for ControlProcess {
             (History::Replaced, _) => {}
         }
         self.advance_startup();
+        control.publish_snapshot();
         state.submitter.borrow_mut().advance_changes(&state.peers, &state.records.borrow());
-        state.storage.borrow_mut().save_records(&state.system, context.get_waker());
+        state.get_storage().borrow_mut().save_records(&state.system, context.get_waker());
         Ok(())
     }
 

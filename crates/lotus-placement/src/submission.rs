@@ -17,12 +17,18 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_PENDING_COUNT: usize = 256;
 
 type ChangeResult = Result<u64, ChangeError>;
+pub(super) type ResultSender = futures_channel::oneshot::Sender<ChangeResult>;
 
 /// The future result of a [`Change`]: the version that it has, once the local node has applied it.
 /// It can be awaited on any thread. Dropping it does not withdraw the change.
 pub struct Submission(futures_channel::oneshot::Receiver<ChangeResult>);
 
 impl Submission {
+    pub(super) fn new() -> (ResultSender, Self) {
+        let (sender, receiver) = futures_channel::oneshot::channel();
+        (sender, Self(receiver))
+    }
+
     /// Returns the result if it is known. Do not call it again afterwards.
     pub fn take_result(&mut self) -> Option<ChangeResult> {
         self.0.try_recv().unwrap_or(Some(Err(ChangeError::Unavailable)))
@@ -43,7 +49,7 @@ struct PendingChange {
     id: u64,
     change: Change,
     deadline: Time,
-    result: futures_channel::oneshot::Sender<ChangeResult>,
+    result: ResultSender,
 }
 
 #[derive(Default)]
@@ -55,8 +61,7 @@ pub(super) struct Submitter {
 }
 
 impl Submitter {
-    pub fn add_change(&mut self, system: &System, change: Change) -> Submission {
-        let (result, receiver) = futures_channel::oneshot::channel();
+    pub fn add_change(&mut self, system: &System, change: Change, result: ResultSender) {
         let length = encode_value(&change).len();
         if length > MAX_CHANGE_LENGTH {
             let cause = format!("change length {length} exceeds the limit of {MAX_CHANGE_LENGTH}");
@@ -65,7 +70,6 @@ impl Submitter {
             let (id, deadline) = (system.generate_random(), system.get_time() + SUBMISSION_TIMEOUT);
             self.pending.push_back(PendingChange { id, change, deadline, result });
         }
-        Submission(receiver)
     }
 
     /// Resolves the changes that have a receipt or have timed out, and sends the next.

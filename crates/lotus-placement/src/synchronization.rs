@@ -2,6 +2,7 @@
 
 use super::Control;
 use super::message::Message;
+use super::mirror::Request;
 use lotus_runtime::Time;
 use lotus_transport::{CONTROL_GROUP, GroupId, WallTimeEstimate};
 use lotus_types::{NodeId, PartitionId};
@@ -54,11 +55,17 @@ impl Control {
     /// Tells the peers that query this node before `expiry_time` that it has everything that a
     /// leader of `partition` needs.
     pub fn declare_synchronized(&self, partition: PartitionId, expiry_time: Time) {
+        if let Some(main_shard) = &self.0.main_shard {
+            main_shard.send_request(Request::DeclareSynchronized(partition, expiry_time));
+        }
         self.0.synchronization.borrow_mut().expiry_times.insert(partition, expiry_time);
     }
 
     /// Records whether `partition` was trading without a majority when this node last observed it.
     pub fn set_minority_trading(&self, partition: PartitionId, is_in_minority: bool) {
+        if let Some(main_shard) = &self.0.main_shard {
+            main_shard.send_request(Request::SetMinorityTrading(partition, is_in_minority));
+        }
         let partitions = &mut self.0.synchronization.borrow_mut().minority_partitions;
         if is_in_minority {
             partitions.insert(partition);
@@ -93,15 +100,23 @@ impl Control {
             || has_majority(&Vec::from_iter(members), &is_included)
     }
 
+    /// Returns the control group's voters if the node leads it.
+    pub(super) fn list_served_voters(&self) -> Vec<NodeId> {
+        if let Some(main_shard) = &self.0.main_shard {
+            return main_shard.control_voters.borrow().clone();
+        }
+        let group = self.get_group().filter(|group| group.get_serving_term().is_some());
+        group.map(|group| group.get_voters()).unwrap_or_default()
+    }
+
     pub(super) fn create_state_answer(&self, query_time: u64) -> StateAnswer {
         let (peers, synchronization) = (&self.0.peers, self.0.synchronization.borrow());
-        let group = self.get_group().filter(|group| group.get_serving_term().is_some());
         let unexpired =
             synchronization.expiry_times.iter().filter(|(_, time)| peers.get_time() <= **time);
         StateAnswer {
             query_time,
             version: self.get_version(),
-            control_voters: group.map(|group| group.get_voters()).unwrap_or_default(),
+            control_voters: self.list_served_voters(),
             synchronized_partitions: unexpired.map(|(&partition, _)| partition).collect(),
             minority_partitions: synchronization.minority_partitions.clone(),
             wall_times: peers.list_wall_times(),

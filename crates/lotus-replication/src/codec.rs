@@ -172,7 +172,7 @@ fn has_valid_counters(message: &Message) -> bool {
         | Message::TermReserved { .. }
         | Message::Probe { .. }
         | Message::ArchivePiece { .. }
-        | Message::EvidenceEnd
+        | Message::EvidenceEnd { .. }
         | Message::RestartToken(_)
         | Message::RestartTokenHeld(_)
         | Message::RestartTokenShares { .. }

@@ -26,6 +26,7 @@ mod replicas;
 mod segmented_queue;
 pub mod simulation;
 mod status;
+mod storage;
 mod term_start;
 mod tombstones;
 mod witness;
@@ -34,6 +35,7 @@ pub use configuration::{can_commit_alone, create_configuration, list_founded_gro
 pub use consensus::{detect_data_loss, is_initial_state};
 pub use group::{Entries, Group, NotLeader};
 pub use options::ReplicaOptions;
-pub use replicas::Replicas;
+pub use replicas::{Replicas, route_replica_frame};
 pub use status::{FollowerStatus, GroupStatus, HistoryStatus, Readiness, RecoveryPhase, Role};
+pub use storage::ReplicaStorage;
 pub use term_start::TermStart;

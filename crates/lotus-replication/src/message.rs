@@ -70,8 +70,12 @@ pub(super) enum Message {
     LossProven {
         term: u64,
     },
-    /// The sender's node has sent every `Committed` that it has, for all groups, on this link.
-    EvidenceEnd,
+    /// The sender's shard has sent every `Committed` that it has on this link. The node has done so
+    /// once every bit of `shard_mask` has arrived.
+    EvidenceEnd {
+        shard_bit: u64,
+        shard_mask: u64,
+    },
     /// The sender is stopping cleanly, and stores this token.
     RestartToken(u64),
     /// The reply to `RestartToken`: the token, if the sender holds it.

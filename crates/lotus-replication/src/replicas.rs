@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use lotus_journal::{Archives, GroupId, Journal, LogPosition, StateFile, StoreContents};
+use lotus_journal::{Archives, GroupId, Journal, LogPosition};
 use lotus_runtime::{Address, Class, ProcessOptions, Restart, Supervisor, System};
 
 use super::ReplicaOptions;
@@ -15,12 +15,23 @@ use super::consensus::{ClusterEvidence, Consensus, StopRecord};
 use super::group::{Group, GroupState};
 use super::message::Message;
 use super::process::ReplicaProcess;
+use super::storage::{Assignment, ReplicaStorage, StopRecordFile};
 use super::tombstones::{TombstoneProcess, Tombstones};
-use super::witness::{CommittedPositions, EvidenceSources, WitnessProcess};
+use super::witness::{ALL_GROUPS, CommittedPositions, EvidenceSources, WitnessProcess};
 use lotus_transport::{CONTROL_GROUP, NodeSet, PeerHandler, Peers, Service};
-use lotus_types::{NodeId, prefetch};
+use lotus_types::{NodeId, PartitionId, ShardLayout, prefetch};
 
-/// What the replicas of a node share.
+/// Returns one bit for each shard that must get a frame of the replication or the bulk service.
+#[inline]
+pub fn route_replica_frame(layout: &ShardLayout, frame: &[u8]) -> u64 {
+    match decode_group(frame) {
+        Ok((ALL_GROUPS, _)) => Assignment { layout: layout.clone(), shard: 0 }.get_shard_mask(),
+        Ok((group, _)) => 1 << layout.get_partition_shard(PartitionId(group.0)),
+        Err(_) => 1,
+    }
+}
+
+/// What the replicas of a shard share.
 pub(super) struct Services {
     pub system: System,
     pub peers: Peers,
@@ -31,7 +42,8 @@ pub(super) struct Services {
     pub tombstones: Tombstones,
     pub committed_positions: Rc<CommittedPositions>,
     pub evidence_sources: EvidenceSources,
-    state_file: StateFile,
+    pub assignment: Assignment,
+    stop_record_file: StopRecordFile,
     /// What the last clean stop stored for the groups that have not been started since.
     stop_records: RefCell<BTreeMap<u16, StopRecord>>,
 }
@@ -76,8 +88,9 @@ impl Router {
                 return Ok(());
             }
             *starts = self.services.committed_positions.get_term_starts(group);
-        } else if message == Message::EvidenceEnd {
-            self.services.evidence_sources.record_table(&self.services.peers, from);
+        } else if let Message::EvidenceEnd { shard_bit, shard_mask } = message {
+            let Services { evidence_sources, peers, .. } = &*self.services;
+            evidence_sources.record_table_part(peers, from, shard_bit, shard_mask);
             if !self.services.get_cluster_evidence().is_pending {
                 self.groups.borrow().values().for_each(|group| group.address.wake());
             }
@@ -132,7 +145,7 @@ impl PeerHandler for Router {
     }
 }
 
-/// Starts and stops the replicas of one node.
+/// Starts and stops the replicas of one shard.
 #[derive(Clone)]
 pub struct Replicas {
     services: Rc<Services>,
@@ -141,36 +154,32 @@ pub struct Replicas {
 }
 
 impl Replicas {
-    /// Registers with `peers` for the replication and bulk services, copies the groups of `store`,
+    /// Registers with `peers` for the replication and bulk services, takes the groups of `storage`,
     /// and starts the processes `tombstones` and `witness` as permanent children of `supervisor`.
     pub fn new(
         system: &System,
         supervisor: &Supervisor,
         peers: Peers,
         journal: Journal,
-        store: &StoreContents,
+        storage: ReplicaStorage,
         options: ReplicaOptions,
     ) -> Self {
         let tombstones = Tombstones::default();
-        let groups = store.list_groups().into_iter().map(|group| (group, store.get_group(group)));
-        tombstones.groups.replace(groups.collect());
-        // Without a readable record, Recovery needs every voter.
-        let bytes = store.get_state_file().read_stop_records().ok().flatten().unwrap_or_default();
+        tombstones.groups.replace(storage.groups);
+        let (shard, max_count) = (storage.assignment.shard, options.max_term_start_count);
         let services = Rc::new(Services {
-            state_file: store.get_state_file(),
-            stop_records: RefCell::new(postcard::from_bytes(&bytes).unwrap_or_default()),
+            assignment: storage.assignment,
+            stop_record_file: storage.stop_record_file,
+            stop_records: RefCell::new(storage.stop_records),
             system: system.clone(),
             peers,
             journal,
             options,
             pacer: TransferPacer::default(),
-            archives: store.get_archives(),
+            archives: storage.archives,
             tombstones,
-            committed_positions: CommittedPositions::load(
-                store.get_state_file(),
-                options.max_term_start_count,
-            )
-            .into(),
+            committed_positions: CommittedPositions::new(storage.positions, shard, max_count)
+                .into(),
             evidence_sources: EvidenceSources::default(),
         });
         let witness = system.create_address("witness", ProcessOptions::with_class(Class::Control));
@@ -189,6 +198,11 @@ impl Replicas {
             TombstoneProcess::new(shared_services.clone())
         });
         Self { services, router, tombstone_address }
+    }
+
+    /// Returns whether a replica of `group` on this node belongs to this shard.
+    pub fn is_assigned(&self, group: GroupId) -> bool {
+        self.services.assignment.contains(group)
     }
 
     /// Returns this node's replica of `group`, if it is started.
@@ -225,14 +239,7 @@ impl Replicas {
         };
         let records: BTreeMap<_, _> =
             self.router.groups.borrow().values().filter_map(create_record).collect();
-        if !records.is_empty() {
-            let bytes =
-                postcard::to_extend(&records, Vec::new()).expect("a vector takes any value");
-            match self.services.state_file.write_stop_records(&bytes) {
-                Err(error) if !error.is_disk_full() => return Err(error),
-                _ => {}
-            }
-        }
+        self.services.stop_record_file.add_records(records)?;
         // The next start does not read the archived entries.
         self.router.record_term_starts();
         self.router.prepare_evidence_write().map_or(Ok(()), |write| write())

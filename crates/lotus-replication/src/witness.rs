@@ -4,7 +4,9 @@
 //! group. It sends its table on every new link, so a restarted node has it within a round trip,
 //! and to one peer in turn at each election timeout. The table also has the first entries of the recent
 //! terms, which show a forced recovery what a deposed leader never committed.
+//! Each shard keeps and sends the part of the table that has its groups.
 
+mod file;
 mod positions;
 mod sources;
 
@@ -14,15 +16,19 @@ use std::rc::Rc;
 
 use lotus_journal::GroupId;
 use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process};
-use lotus_transport::{CONTROL_GROUP, LinkId, Service};
+use lotus_transport::{LinkId, Service};
 use lotus_types::NodeId;
 
 use crate::codec::encode_frame;
 use crate::message::Message;
 use crate::replicas::{Router, Services};
 
+pub(crate) use self::file::PositionFile;
 pub(crate) use self::positions::CommittedPositions;
 pub(crate) use self::sources::EvidenceSources;
+
+/// The group of a frame that every shard with replicas gets.
+pub(crate) const ALL_GROUPS: GroupId = GroupId(u16::MAX - 1);
 
 /// The election timeouts between two writes of the table.
 const ROUNDS_PER_WRITE: usize = 2;
@@ -64,12 +70,12 @@ impl WitnessProcess {
 
     /// Updates the replicas for which term starts are retained. `commit_terms` has the local ones.
     fn update_replicas(&self, commit_terms: &BTreeMap<GroupId, u64>) {
-        let Services { peers, committed_positions, .. } = &*self.router.services;
+        let Services { peers, committed_positions, assignment, .. } = &*self.router.services;
         let (placement, local_node) = (peers.get_placement(), peers.get_local_node());
         for (&group, &term) in commit_terms {
             committed_positions.record_commit_term(group, local_node, term);
         }
-        for group in placement.iterate_groups() {
+        for group in placement.iterate_groups().filter(|&group| assignment.contains(group)) {
             // A node that was replaced as a voter during its absence still has its log.
             committed_positions.set_replicas(group, placement.get_voters(group), |node| {
                 if node == local_node {
@@ -117,7 +123,7 @@ impl Process for WitnessProcess {
 
     /// Serves one new link in each activation.
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
-        let Services { system, peers, .. } = &*self.router.services;
+        let Services { system, peers, assignment, .. } = &*self.router.services;
         if let Some(result) = self.write_job.as_ref().and_then(Job::try_take) {
             self.write_job = None;
             if let Err(error) = result.map_err(ExitReason::from_error)? {
@@ -129,7 +135,8 @@ impl Process for WitnessProcess {
         };
         if let Some(node) = peers.iterate_remote_nodes().find(has_new_link) {
             self.send_table(node);
-            self.send_message(node, CONTROL_GROUP, &Message::EvidenceEnd);
+            let (shard_bit, shard_mask) = (1 << assignment.shard, assignment.get_shard_mask());
+            self.send_message(node, ALL_GROUPS, &Message::EvidenceEnd { shard_bit, shard_mask });
             context.wake();
         }
         Ok(())

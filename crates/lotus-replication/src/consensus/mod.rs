@@ -174,7 +174,7 @@ impl Consensus {
             Message::LossProven { term } => {
                 self.recovery.loss.handle_loss_proven(&mut self.core, from, term)
             }
-            Message::EvidenceEnd => {}
+            Message::EvidenceEnd { .. } => {}
             Message::TermStarts(starts, _) => self.set_term_starts(starts),
             Message::RestartToken(token) => {
                 restart_token::handle_restart_token(&mut self.core, &self.issued_token, from, token)

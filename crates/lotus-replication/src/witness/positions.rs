@@ -2,12 +2,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, PoisonError};
 
-use lotus_journal::{GroupId, LogPosition, StateFile, get_fork_count};
+use lotus_journal::{GroupId, LogPosition, get_fork_count};
 use lotus_transport::CONTROL_GROUP;
 use lotus_types::NodeId;
 
+use super::PositionFile;
+use super::file::StoredTable;
 use crate::TermStart;
 
 /// How often a displaced position is sent to a quorum of its group's voters.
@@ -33,26 +34,16 @@ pub(crate) struct CommittedPositions {
     /// The term of the last entry that each replica is known to have committed. Only the starts that
     /// follow it can contradict that replica's uncommitted entries.
     commit_terms: RefCell<BTreeMap<GroupId, BTreeMap<NodeId, u64>>>,
-    /// The file and the number of its last write. A job may still run during the write at a stop.
-    file: Arc<Mutex<(StateFile, u64)>>,
+    file: PositionFile,
+    shard: usize,
     write_count: Cell<u64>,
     has_unwritten_change: Cell<bool>,
 }
 
 impl CommittedPositions {
-    /// Reads the stored positions. An unreadable file is no evidence, and peers replace it. Blocks.
-    pub fn load(file: StateFile, max_term_start_count: usize) -> Self {
-        let bytes = file.read_committed_positions().unwrap_or_else(|error| {
-            tracing::warn!(%error, "ignoring the stored committed positions");
-            None
-        });
-        let bytes = bytes.unwrap_or_default();
-        let (stored, rest): (Vec<(u16, LogPosition)>, _) =
-            postcard::take_from_bytes(&bytes).unwrap_or_default();
-        let (term_starts, rest): (Vec<(u16, Vec<TermStart>)>, _) =
-            postcard::take_from_bytes(rest).unwrap_or_default();
-        let commit_terms: Vec<(u16, BTreeMap<NodeId, u64>)> =
-            postcard::from_bytes(rest).unwrap_or_default();
+    /// Starts from the part of `file` that belongs to `shard`.
+    pub fn new(file: PositionFile, shard: usize, max_term_start_count: usize) -> Self {
+        let StoredTable { positions: stored, term_starts, commit_terms } = file.copy_part(shard);
         let positions = Self {
             groups: RefCell::default(),
             term_starts: RefCell::default(),
@@ -60,7 +51,8 @@ impl CommittedPositions {
             commit_terms: RefCell::new(
                 commit_terms.into_iter().map(|(group, terms)| (GroupId(group), terms)).collect(),
             ),
-            file: Arc::new(Mutex::new((file, 0))),
+            file,
+            shard,
             write_count: Cell::new(0),
             has_unwritten_change: false.into(),
         };
@@ -197,23 +189,9 @@ impl CommittedPositions {
             self.commit_terms.borrow().iter().map(|(group, terms)| (group.0, terms.clone())),
         );
         self.write_count.update(|count| count + 1);
-        let (shared_file, write_number) = (self.file.clone(), self.write_count.get());
-        Some(move || {
-            let (file, last_number) =
-                &mut *shared_file.lock().unwrap_or_else(PoisonError::into_inner);
-            if write_number < *last_number {
-                return Ok(());
-            }
-            *last_number = write_number;
-            let list =
-                Vec::from_iter(list.into_iter().map(|(group, position)| (group.0, position)));
-            let bytes = postcard::to_extend(&(list, term_starts, commit_terms), Vec::new())
-                .expect("a vector takes any value");
-            match file.write_committed_positions(&bytes) {
-                // The previous file stays valid.
-                Err(error) if error.is_disk_full() => Ok(()),
-                result => result,
-            }
-        })
+        let positions = list.into_iter().map(|(group, position)| (group.0, position)).collect();
+        let (file, shard, write_number) = (self.file.clone(), self.shard, self.write_count.get());
+        let table = StoredTable { positions, term_starts, commit_terms };
+        Some(move || file.write_part(shard, write_number, table))
     }
 }

@@ -18,14 +18,22 @@ const WAIT_TIMEOUT_COUNT: u32 = 4;
 pub(crate) struct EvidenceSources {
     /// The last link on which each node has sent its whole table.
     links: RefCell<BTreeMap<NodeId, Option<LinkId>>>,
+    /// The latest link of each node, and the shards that have sent their parts on it.
+    parts: RefCell<BTreeMap<NodeId, (Option<LinkId>, u64)>>,
     first_table_time: Cell<Option<Time>>,
     pub unknown_nodes: Cell<NodeSet>,
 }
 
 impl EvidenceSources {
-    pub fn record_table(&self, peers: &Peers, node: NodeId) {
-        self.links.borrow_mut().insert(node, peers.get_link(node));
-        self.first_table_time.update(|time| time.or(Some(peers.get_time())));
+    pub fn record_table_part(&self, peers: &Peers, node: NodeId, shard_bit: u64, shard_mask: u64) {
+        let (link, mut parts) = (peers.get_link(node), self.parts.borrow_mut());
+        let earlier = parts.get(&node).filter(|(earlier_link, _)| *earlier_link == link);
+        let received_mask = shard_bit | earlier.map_or(0, |&(_, mask)| mask);
+        parts.insert(node, (link, received_mask));
+        if received_mask == shard_mask {
+            self.links.borrow_mut().insert(node, link);
+            self.first_table_time.update(|time| time.or(Some(peers.get_time())));
+        }
     }
 
     pub fn has_table(&self) -> bool {

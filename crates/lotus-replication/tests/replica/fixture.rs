@@ -121,7 +121,10 @@ impl Fixture {
             catch_up_bytes_per_second: CATCH_UP_BYTES_PER_SECOND,
             ..ReplicaOptions::default()
         };
-        let replicas = Replicas::new(&system, &supervisor, peers.clone(), journal, &store, options);
+        let layout = lotus_types::ShardLayout::create_single(false);
+        let storage = lotus_replication::ReplicaStorage::load(&store, &layout).remove(0);
+        let replicas =
+            Replicas::new(&system, &supervisor, peers.clone(), journal, storage, options);
         let start_group = |id| replicas.start_group(&supervisor, id);
         let groups = self.placement.iterate_groups().map(start_group).collect();
         Node { peers, groups, replicas }
