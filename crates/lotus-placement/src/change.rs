@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 /// The largest encoded [`Change`], in bytes.
 pub const MAX_CHANGE_LENGTH: usize = 64 << 10;
 /// The most bytes of keys and values.
-const MAX_STATE_LENGTH: usize = 128 << 20;
+const MAX_STATE_LENGTH: usize = 512 << 20;
 
 /// The new value of one key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

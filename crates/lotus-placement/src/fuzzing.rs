@@ -23,7 +23,7 @@ pub fn check_control_message(payload: &[u8]) -> bool {
                 assert_eq!(decode_value(&encode_value(&layout)), Some(layout));
             }
             decode_value::<Receipt>(&record.value);
-            records.insert_record(key, record);
+            records.insert_record(&key, record);
         }
         for (key, record) in records.list_changes(0, usize::MAX, |_, _| 1) {
             assert_eq!(records.get_record(&key), Some(&record));

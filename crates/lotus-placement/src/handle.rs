@@ -90,8 +90,8 @@ pub(super) struct ControlState {
     pub peers: Peers,
     pub options: ControlOptions,
     pub records: RefCell<Arc<Records>>,
-    /// Yields the records after a long transfer, and the new ones. No others are applied meanwhile.
-    pub merge_job: RefCell<Option<Job<(Records, RecordList)>>>,
+    /// Yields the records after a long transfer. No others are applied meanwhile.
+    pub merge_job: RefCell<Option<Job<Records>>>,
     /// `None` on a mirror.
     pub storage: Option<RefCell<Storage>>,
     pub pending_values: RefCell<PendingValues>,
@@ -159,12 +159,13 @@ impl Control {
         let (storage, records) = Storage::load(store.get_state_file());
         let pending_values = PendingValues::load(store.get_state_file());
         let control = Self(Rc::new(ControlState {
+            records: RefCell::new(Arc::new(records)),
             storage: Some(RefCell::new(storage)),
             ..ControlState::new(system, peers, options, pending_values)
         }));
         let address = control.0.address.clone();
         peers.set_versions(options.versions);
-        control.insert_records(&records);
+        control.follow_layout_record();
         peers.register(Service::Control, Rc::new(Handler(address.clone())));
         peers.subscribe_leaders(address.get_waker());
         let shared = control.clone();
@@ -317,7 +318,7 @@ impl Control {
             let mut records = Records::clone(&current);
             list.retain(|(_, record)| record.version > current.get_version());
             records.insert_records(&list);
-            (records, list)
+            records
         };
         let (queue, waker) = (JobQueue::Rebuild(CONTROL_GROUP.0), self.0.address.get_waker());
         self.0.merge_job.replace(Some(self.0.system.spawn_job(queue, waker, merge)));
@@ -329,7 +330,7 @@ impl Control {
             return Ok(());
         };
         self.0.merge_job.take();
-        let (records, list) = result.map_err(ExitReason::from_error)?;
+        let records = result.map_err(ExitReason::from_error)?;
         let previous = self.0.records.replace(Arc::new(records));
         drop(
             self.0
@@ -337,7 +338,7 @@ impl Control {
                 .spawn_job(JobQueue::Bulk, lotus_runtime::Waker::noop(), || drop(previous)),
         );
         self.follow_layout_record();
-        self.publish_records(list);
+        self.publish_records();
         Ok(())
     }
 
@@ -347,12 +348,12 @@ impl Control {
         records.retain(|(_, record)| record.version > version);
         if !records.is_empty() {
             self.insert_records(&records);
-            self.publish_records(records);
+            self.publish_records();
         }
     }
 
-    fn publish_records(&self, list: RecordList) {
-        self.0.get_storage().borrow_mut().add_records(Arc::new(list));
+    fn publish_records(&self) {
+        self.0.get_storage().borrow_mut().set_records(&self.0.records.borrow());
         self.wake_subscribers();
     }
 

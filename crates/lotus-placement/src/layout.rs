@@ -92,8 +92,7 @@ impl Layout {
     /// Returns the layout that `file` has saved, if it ever changed. Blocks.
     pub fn read_saved(file: lotus_journal::StateFile) -> Option<Self> {
         let (_, records) = Storage::load(file);
-        let (_, record) = records.into_iter().find(|(key, _)| key == LAYOUT_KEY)?;
-        decode_value(&record.value)
+        decode_value(&records.get_record(LAYOUT_KEY)?.value)
     }
 
     /// Iterates over the nodes with a retiring replica of `group`.

@@ -1,8 +1,9 @@
 //! The replicated state: values by key, each with the version that last wrote it.
 
 use bytes::Bytes;
+use immutable_chunkmap::{map::Map, set::Set};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// Starts the keys that the control group uses itself.
 pub(super) const RESERVED_PREFIX: char = '\0';
@@ -20,22 +21,31 @@ pub struct Record {
 /// Keys with their records, in order of version.
 pub(super) type RecordList = Vec<(String, Record)>;
 
+/// A change copies one chunk of this many entries in each tree.
+const CHUNK_LENGTH: usize = 32;
+
+/// Both trees are persistent, so a clone takes constant time and shares the memory.
 #[derive(Clone, Default)]
 pub(super) struct Records {
-    by_key: BTreeMap<String, Record>,
-    by_version: BTreeSet<(u64, String)>,
+    by_key: Map<Arc<str>, Record, CHUNK_LENGTH>,
+    by_version: Set<(u64, Arc<str>), CHUNK_LENGTH>,
+    version: u64,
     byte_count: usize,
 }
 
 impl Records {
     /// Every change writes at least one record, so the newest record has the state's version.
     pub fn get_version(&self) -> u64 {
-        self.by_version.last().map_or(0, |(version, _)| *version)
+        self.version
     }
 
     /// Returns the total length of the keys and values.
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    pub fn get_record_count(&self) -> usize {
+        self.by_key.len()
     }
 
     pub fn get_record(&self, key: &str) -> Option<&Record> {
@@ -48,17 +58,29 @@ impl Records {
     }
 
     pub fn insert_records(&mut self, list: &RecordList) {
-        list.iter().for_each(|(key, record)| self.insert_record(key.clone(), record.clone()));
+        list.iter().for_each(|(key, record)| self.insert_record(key, record.clone()));
     }
 
-    pub fn insert_record(&mut self, key: String, record: Record) {
-        let version = record.version;
+    pub fn insert_record(&mut self, key: &str, record: Record) {
+        let (version, shared_key) = (record.version, Arc::<str>::from(key));
         self.byte_count += key.len() + record.value.len();
-        if let Some(old) = self.by_key.insert(key.clone(), record) {
+        if let Some(old) = self.by_key.insert_cow(shared_key.clone(), record) {
             self.byte_count -= key.len() + old.value.len();
-            self.by_version.remove(&(old.version, key.clone()));
+            self.by_version.remove_cow(&(old.version, shared_key.clone()));
         }
-        self.by_version.insert((version, key));
+        self.by_version.insert_cow((version, shared_key));
+        self.version = self.version.max(version);
+    }
+
+    /// Iterates over the records in order of key.
+    pub fn iterate_records(&self) -> impl Iterator<Item = (&str, &Record)> {
+        self.by_key.into_iter().map(|(key, record)| (&**key, record))
+    }
+
+    /// Iterates over the records after `after_version`, in order of version and key.
+    pub fn iterate_changes(&self, after_version: u64) -> impl Iterator<Item = (&str, &Record)> {
+        let keys = self.by_version.range((after_version.saturating_add(1), Arc::default())..);
+        keys.map(|(_, key)| (&**key, &self.by_key[key]))
     }
 
     /// Lists the records after `after_version` until their `get_cost` adds up to `max_cost`, and
@@ -70,15 +92,15 @@ impl Records {
         get_cost: impl Fn(&str, &Record) -> usize,
     ) -> RecordList {
         let (mut list, mut cost) = (RecordList::new(), 0);
-        let start = (after_version.saturating_add(1), String::new());
-        for (version, key) in self.by_version.range(start..) {
-            if cost >= max_cost && list.last().is_none_or(|(_, last)| last.version != *version) {
+        for (key, record) in self.iterate_changes(after_version) {
+            if cost >= max_cost
+                && list.last().is_none_or(|(_, last)| last.version != record.version)
+            {
                 break;
             }
-            let record = &self.by_key[key];
             lotus_types::charge_reductions(1);
             cost += get_cost(key, record);
-            list.push((key.clone(), record.clone()));
+            list.push((key.to_owned(), record.clone()));
         }
         list
     }
