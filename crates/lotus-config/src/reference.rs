@@ -2,7 +2,7 @@
 
 use crate::table::update::{format_price, remove_rows, update_table};
 use crate::{ConfigError, Login, LoginRow, Row, Settings, TableReader};
-use lotus_types::{FirmId, Instrument, Price, Quantity, Symbol};
+use lotus_types::{FirmId, Instrument, MAX_INSTRUMENT_COUNT, Price, Quantity, Symbol};
 use std::collections::{BTreeMap, HashMap};
 use std::fmt::Display;
 use std::hash::Hash;
@@ -50,8 +50,13 @@ pub struct ReferenceData {
 /// Reads a CSV file with the columns `symbol`, `tick_size` (in currency units), `lot_size` and
 /// optionally `reference_price`.
 pub fn read_instruments(path: &Path) -> Result<(Vec<Instrument>, ReferencePrices), ConfigError> {
-    let mut prices = ReferencePrices::new();
+    let (mut prices, mut row_count) = (ReferencePrices::new(), 0);
     let instruments = read_unique_rows(path, &INSTRUMENT_COLUMNS, 3, |row| {
+        row_count += 1;
+        if row_count > MAX_INSTRUMENT_COUNT {
+            let cause = format!("the file exceeds the limit of {MAX_INSTRUMENT_COUNT} instruments");
+            return Err(row.create_error(cause));
+        }
         let symbol = row.parse_text(0)?;
         let (tick_size, lot_size) = (row.parse_price(1)?, Quantity(row.parse_integer(2)?));
         let instrument = Instrument { symbol, tick_size, lot_size };
@@ -118,7 +123,7 @@ fn format_instrument(
     [symbol.to_string(), tick_size, lot_size.to_string(), price.unwrap_or_default()]
 }
 
-/// Checks that each of `instruments` gets an ITCH locate code, and that `settings` allow its price.
+/// Checks that none of `instruments` is reserved, and that `settings` allow their prices.
 pub(crate) fn check_instruments(
     instruments: &[Instrument],
     prices: &ReferencePrices,
@@ -126,12 +131,8 @@ pub(crate) fn check_instruments(
     settings: &Settings,
 ) -> Result<(), String> {
     let (max_price, _) = settings.get_trading_rules().get_order_maximums();
-    let mut listed_counts = vec![0; partition_count.into()];
     for instrument in instruments {
-        let index = usize::from(instrument.symbol.get_partition(partition_count).0);
         instrument.symbol.check_reservation(partition_count)?;
-        instrument.check_locate(listed_counts[index], partition_count)?;
-        listed_counts[index] += 1;
         if let Some(&price) = prices.get(&instrument.symbol) {
             instrument.check_reference_price(price, max_price)?;
         }

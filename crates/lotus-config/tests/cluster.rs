@@ -260,19 +260,14 @@ fn rejects_market_data_lines_that_cannot_work() {
 }
 
 #[test]
-fn refuses_an_instrument_without_an_itch_locate_code() {
-    let mut data = create_reference_data(1);
-    let first = data.instruments[0];
-    let symbols = (0..).map(|index| format!("S{index}").parse::<lotus_types::Symbol>().unwrap());
-    let symbols = symbols.filter(|symbol| symbol.get_partition(12).0 == 11).take(5462);
-    data.instruments = symbols.map(|symbol| Instrument { symbol, ..first }).collect();
-    let directory = tempfile::tempdir().unwrap();
+fn refuses_a_file_with_more_instruments_than_the_limit() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let rows = (0..=lotus_types::MAX_INSTRUMENT_COUNT).map(|index| format!("S{index},1,1\n"));
+    fs::write(&file, format!("symbol,tick_size,lot_size\n{}", String::from_iter(rows))).unwrap();
 
-    let error = create_cluster(directory.path(), &data).unwrap_err().to_string();
+    let error = lotus_config::read_instruments(file.path()).unwrap_err().to_string();
 
-    assert!(error.contains("partition 11 already has 5461 instruments"), "{error}");
-    data.instruments.pop();
-    create_cluster(directory.path(), &data).unwrap().load_reference_data().unwrap();
+    assert!(error.contains("2000002") && error.contains("limit of 2000000 instruments"), "{error}");
 }
 
 #[test]

@@ -85,7 +85,7 @@ pub enum Command {
     StartGenerationWithId(GenerationStart, lotus_types::GenerationId),
 }
 
-/// Lists an instrument if a locate code is left, or changes its tick and lot size.
+/// Lists an instrument, or changes its tick and lot size.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Listing {
     /// The symbol with its tick and lot size.

@@ -86,8 +86,9 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
         if let Some(instrument) = restatement.find_instrument(self.instruments.len()) {
+            let is_omitted = self.is_omitted_from_itch(instrument);
             step.read_book(instrument, |book| {
-                restatement.apply_step(&mut self.itch, book, step.timestamp)
+                restatement.apply_step(&mut self.itch, (book, is_omitted), step.timestamp)
             })?;
         } else if self.rules_version >= 3 && self.itch.sessions.is_behind(day_number) {
             *restatement = self.itch.start_next_session(step.timestamp);

@@ -326,8 +326,9 @@ impl Ledger {
         let timestamp = step.timestamp;
         let mut restatement = self.itch.start_generation(number, start.id, timestamp);
         while let Some(instrument) = restatement.find_instrument(self.instruments.len()) {
+            let is_omitted = self.is_omitted_from_itch(instrument);
             step.read_book(instrument, |book| {
-                restatement.apply_step(&mut self.itch, book, timestamp)
+                restatement.apply_step(&mut self.itch, (book, is_omitted), timestamp)
             })?;
         }
         Ok(())

@@ -25,6 +25,7 @@ mod look_ahead;
 mod market;
 mod output;
 pub mod packing;
+mod phase_counts;
 mod protection;
 pub mod renames;
 mod restrictions;
@@ -53,6 +54,7 @@ pub use generation::{Amendments, DiscardedRequests, GenerationStart, NumberedStr
 pub use itch::{ItchChannel, ItchSessions};
 pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{GatewayState, OutputSink, RoutedReport};
+pub use phase_counts::PhaseCounts;
 pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
 pub use renames::ChainState;
 pub use rules_version::RULES_VERSION;
@@ -164,6 +166,7 @@ impl Ledger {
         self.instrument_indexes =
             self.instruments.iter().map(|instrument| instrument.symbol).zip(0..).collect();
         self.trading_day.instruments.resize_with(self.instruments.len(), Default::default);
+        self.trading_day.recount_phases();
         self.sessions.labels.rules_version = self.rules_version;
     }
 
@@ -276,11 +279,12 @@ impl Ledger {
         if partition_count == 0 {
             return Err(ApplyError::Malformed(step.position.index));
         }
-        // The earlier checks miss concurrent listings, and symbols that have left the configuration.
-        if self.find_instrument(instrument.symbol).is_none()
-            && let Err(cause) = instrument.check_locate(self.instruments.len(), partition_count)
+        // Before rules version 4, the partitions share one range of ITCH locate codes equally.
+        if self.rules_version < 4
+            && self.find_instrument(instrument.symbol).is_none()
+            && self.instruments.len() >= usize::from(u16::MAX / partition_count)
         {
-            tracing::error!(cause, "ignoring a listing");
+            tracing::error!(symbol = %instrument.symbol, "ignoring a listing without a locate code");
             return Ok(());
         }
         let next_index = self.instruments.len() as InstrumentIndex;

@@ -313,6 +313,7 @@ impl Ledger {
         phase: TradingPhase,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
+        self.announce_relisting(instrument, step)?;
         self.apply_control(instrument, BookControl::SetPhase(phase), step)?;
         self.record_phase(instrument, phase, step.timestamp);
         Ok(())
@@ -327,9 +328,10 @@ impl Ledger {
         let day = &mut self.trading_day;
         let is_timed =
             matches!(phase, TradingPhase::ReopeningAuction | TradingPhase::VolatilityAuction);
-        let state = &mut day.instruments[instrument as usize];
+        let mut state = day.instruments[instrument as usize];
         (state.phase, state.extension, state.is_halted_with_all) = (phase, None, false);
         state.auction_end = is_timed.then(|| add_milliseconds(now, day.rules.reopening_auction_ms));
+        day.set_instrument(instrument, state);
         day.revision += 1;
     }
 

@@ -185,6 +185,11 @@ impl Ledger {
         self.start_venue_pass(RestrictionOperation::Release { auction_ms });
     }
 
+    /// Returns whether a halt or resumption of all instruments has reached only some.
+    pub fn is_in_venue_pass(&self) -> bool {
+        matches!(self.continuation.as_deref(), Some(Continuation::Venue(_)))
+    }
+
     fn start_venue_pass(&mut self, operation: RestrictionOperation) {
         self.set_continuation(Continuation::Venue(VenuePass { next_instrument: 0, operation }));
     }

@@ -3,6 +3,7 @@
 mod bounded_work;
 mod event_allowance;
 mod format_3;
+mod listings;
 mod look_ahead;
 mod preparations;
 mod sweep_positions;
@@ -272,7 +273,7 @@ fn restates_the_resting_orders_in_slices_and_in_priority_order() {
 }
 
 #[test]
-fn ignores_a_listing_without_a_locate_code_and_still_changes_the_others() {
+fn ignores_a_listing_without_a_locate_code_under_earlier_rules_and_still_changes_the_others() {
     let mut replay = Replay::new(1);
 
     apply_commands(&mut replay, (0..64).map(|index| create_listing(index, 1)));

@@ -6,6 +6,7 @@
 //! effect, and a new leader continues where the log ends without knowing what was in flight.
 
 use super::InstrumentIndex;
+use crate::PhaseCounts;
 use crate::versioned::AddedIn;
 use lotus_book::{ExpiryCursor, format1};
 use lotus_types::{
@@ -44,6 +45,9 @@ pub struct TradingDay {
     /// Changes whenever an instrument may have a new step.
     #[serde(skip)]
     pub revision: u64,
+    /// Derived from `instruments`.
+    #[serde(skip)]
+    pub phase_counts: PhaseCounts,
 }
 
 impl Default for TradingDay {
@@ -62,6 +66,7 @@ impl Default for TradingDay {
             uncounted_cuts: Vec::new(),
             command_count: 0,
             revision: 0,
+            phase_counts: PhaseCounts::default(),
         }
     }
 }
@@ -136,9 +141,28 @@ pub enum InstrumentStep {
 
 impl TradingDay {
     pub(super) fn add_instrument(&mut self, symbol: Symbol) {
-        self.instruments
-            .push(InstrumentDay { is_probe: symbol.is_reserved(), ..Default::default() });
+        let state = InstrumentDay { is_probe: symbol.is_reserved(), ..Default::default() };
+        self.instruments.push(state);
+        self.phase_counts.update_counts(&state, 1);
         self.revision += 1;
+    }
+
+    /// Every change of an instrument's `phase`, or of whether it has an `auction_end`, must use this.
+    pub(super) fn set_instrument(&mut self, index: InstrumentIndex, state: InstrumentDay) {
+        let previous = std::mem::replace(&mut self.instruments[index as usize], state);
+        self.phase_counts.update_counts(&previous, -1);
+        self.phase_counts.update_counts(&state, 1);
+    }
+
+    pub(super) fn recount_phases(&mut self) {
+        self.phase_counts = PhaseCounts::default();
+        self.instruments.iter().for_each(|state| self.phase_counts.update_counts(state, 1));
+    }
+
+    /// Returns the instruments whose orders have yet to expire in the day that is ending.
+    pub fn get_expiring_instruments(&self) -> std::ops::Range<InstrumentIndex> {
+        let end = self.instruments.len() as InstrumentIndex;
+        self.ending.map_or(end, |ending| ending.next_instrument)..end
     }
 
     /// Returns the requested phase, or `Closed` while a day is ending.

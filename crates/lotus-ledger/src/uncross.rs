@@ -125,7 +125,7 @@ impl Ledger {
         let day = &mut self.trading_day;
         state.auction_end = Some(add_milliseconds(step.timestamp, day.rules.auction_extension_ms));
         state.extension = Some(AuctionExtension { count: count.saturating_add(1), price });
-        day.instruments[instrument as usize] = state;
+        day.set_instrument(instrument, state);
         Ok(true)
     }
 }

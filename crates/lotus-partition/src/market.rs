@@ -19,7 +19,6 @@ use lotus_ledger::{
 use lotus_options::VenueRules;
 use lotus_runtime::{ExitReason, Time};
 use lotus_types::{Timestamp, TradingPhase, charge_reductions};
-use requests::iterate_unhalted_instruments;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -33,7 +32,7 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
 /// Timers are monotonic, so this bounds how late a step of the wall clock is noticed.
 const MAX_TIMER: Duration = Duration::from_secs(1);
 
-/// Planning makes a few passes over the array of the instruments' phases.
+/// The cost of a pass over the array of the instruments' phases.
 const INSTRUMENTS_PER_REDUCTION: usize = 10;
 
 type OrderCounter = fn(BookRef) -> usize;
@@ -64,6 +63,8 @@ pub(super) struct MarketController {
     next_imbalance_time: Time,
     /// The instrument at which the current round of imbalance messages continues.
     imbalance_cursor: Option<InstrumentIndex>,
+    /// The instrument at which the search for changes of phase continues.
+    step_cursor: InstrumentIndex,
     has_logged_range: bool,
     accepted_requests: AcceptedRequests,
     /// Whether the ledger had the node's reference data at the last poll.
@@ -211,14 +212,13 @@ impl MarketController {
             }
             batch.push(MarketCommand::Day(day.get_day_number(), command));
         }
-        charge_reductions(day.instruments.len() / INSTRUMENTS_PER_REDUCTION);
         let count_orders =
             |index, count: OrderCounter| partition.owners.read_book(pool, index, count);
         if batch.is_empty() && !must_not_trade {
             batch.extend(ledger.find_pending_resumption());
         }
         if batch.is_empty() && !(must_not_trade && has_auction(day)) {
-            batch = plan_steps(day, count_orders, log_time);
+            batch = self.plan_steps(day, count_orders, log_time);
         }
         self.accepted_requests = AcceptedRequests::All;
         if batch.is_empty() {
@@ -226,8 +226,8 @@ impl MarketController {
         }
         if !batch.is_empty() {
             self.propose_commands(&batch, day, partition);
-            self.next_batch_time =
-                now + if day.is_ending() { EXPIRY_INTERVAL } else { BATCH_INTERVAL };
+            let is_expiring = day.is_ending() && batch.len() < BATCH_COST / COMMAND_COST;
+            self.next_batch_time = now + if is_expiring { EXPIRY_INTERVAL } else { BATCH_INTERVAL };
             return Time::MAX;
         }
         let wall_time = partition.get_wall_time();
@@ -237,7 +237,10 @@ impl MarketController {
                 .map(|(time, [_, latest_time])| time.0.saturating_sub(latest_time)),
             _ => Some(EXPIRY_INTERVAL.as_nanos() as u64),
         };
-        (day.instruments.iter().filter_map(|state| state.auction_end))
+        let timed_instruments =
+            if day.phase_counts.has_timers() { &day.instruments[..] } else { &[] };
+        charge_reductions(timed_instruments.len() / INSTRUMENTS_PER_REDUCTION);
+        (timed_instruments.iter().filter_map(|state| state.auction_end))
             .map(|end_time| end_time.0.saturating_sub(wall_time.0))
             .chain(transition_delay_ns)
             .map(|delay_ns| now + Duration::from_nanos(delay_ns).clamp(BATCH_INTERVAL, MAX_TIMER))
@@ -282,6 +285,39 @@ impl MarketController {
         step != DayStep::Postpone && !days.ignores_clocks()
     }
 
+    /// Returns the next batch of instrument steps. Every instrument closes before any order expires.
+    fn plan_steps(
+        &mut self,
+        day: &TradingDay,
+        count_orders: impl Fn(InstrumentIndex, OrderCounter) -> Option<usize>,
+        now: Timestamp,
+    ) -> Vec<MarketCommand> {
+        let start = std::mem::take(&mut self.step_cursor);
+        if !day.phase_counts.is_settled(day.get_market_phase()) {
+            let mut indexes = (start..day.instruments.len() as InstrumentIndex).chain(0..start);
+            let mut visited_count = 0;
+            let due_indexes = indexes.by_ref().inspect(|_| visited_count += 1).filter(|&index| {
+                matches!(day.find_step(index, now), Some(InstrumentStep::EnterPhase(_)))
+            });
+            let batch = fill_batch(due_indexes, MarketCommand::Advance, |index| {
+                count_orders(index, |book| book.count_crossing_orders(BATCH_COST))
+            });
+            charge_reductions(visited_count / INSTRUMENTS_PER_REDUCTION);
+            self.step_cursor = indexes.next().unwrap_or(0);
+            if !batch.is_empty() {
+                return batch;
+            }
+        }
+        if day.can_finish_day() {
+            return vec![MarketCommand::FinishDay];
+        }
+        // A book that one command cannot finish fills the batch, so the next one is never early.
+        const _: () = assert!(EXPIRIES_PER_COMMAND >= BATCH_COST);
+        fill_batch(day.get_expiring_instruments(), MarketCommand::Advance, |index| {
+            count_orders(index, |book| book.get_order_count())
+        })
+    }
+
     fn plan_imbalances(
         &mut self,
         day: &TradingDay,
@@ -292,6 +328,7 @@ impl MarketController {
         if self.imbalance_cursor.is_none() && now >= self.next_imbalance_time {
             (self.imbalance_cursor, self.next_imbalance_time) = (Some(0), now + interval);
         }
+        self.imbalance_cursor.take_if(|_| !has_auction(day));
         let Some(cursor) = self.imbalance_cursor else { return Vec::new() };
         let mut indexes = (cursor..day.instruments.len() as InstrumentIndex)
             .filter(|&index| day.instruments[index as usize].phase.get_auction().is_some());
@@ -320,34 +357,7 @@ impl MarketController {
 }
 
 fn has_auction(day: &TradingDay) -> bool {
-    day.instruments.iter().any(|state| state.phase.get_auction().is_some())
-}
-
-/// Returns the next batch of instrument steps. Every instrument closes before any order expires.
-fn plan_steps(
-    day: &TradingDay,
-    count_orders: impl Fn(InstrumentIndex, OrderCounter) -> Option<usize>,
-    now: Timestamp,
-) -> Vec<MarketCommand> {
-    let indexes = 0..day.instruments.len() as InstrumentIndex;
-    let changes_phase = |&index: &InstrumentIndex| {
-        matches!(day.find_step(index, now), Some(InstrumentStep::EnterPhase(_)))
-    };
-    let batch =
-        fill_batch(indexes.clone().filter(changes_phase), MarketCommand::Advance, |index| {
-            count_orders(index, |book| book.count_crossing_orders(BATCH_COST))
-        });
-    if !batch.is_empty() {
-        return batch;
-    } else if day.can_finish_day() {
-        return vec![MarketCommand::FinishDay];
-    }
-    // A book that one command cannot finish fills the batch, so the next one is never early.
-    const _: () = assert!(EXPIRIES_PER_COMMAND >= BATCH_COST);
-    let expiring = indexes.skip_while(|&index| day.find_step(index, now).is_none());
-    fill_batch(expiring, MarketCommand::Advance, |index| {
-        count_orders(index, |book| book.get_order_count())
-    })
+    day.phase_counts.has_auction()
 }
 
 fn fill_batch(
@@ -372,12 +382,21 @@ fn create_status(
     market: &MarketController,
 ) -> MarketStatus {
     let (day, now) = (&ledger.trading_day, get_log_time(ledger, partition));
-    let indexes = 0..day.instruments.len() as InstrumentIndex;
-    charge_reductions(day.instruments.len() / INSTRUMENTS_PER_REDUCTION);
-    let listed = (indexes.clone().filter(|&index| !ledger.is_delisted(index)))
-        .map(|index| (&day.instruments[index as usize], &ledger.get_instruments()[index as usize]));
-    let tradable = listed.clone().filter(|(_, instrument)| !instrument.symbol.is_reserved());
-    let interruptions = listed
+    let (counts, delisted_count) = (&day.phase_counts, ledger.count_delisted());
+    let (tradable_count, halted_count) = (
+        day.instruments.len() - counts.get_probe_count(),
+        counts.count_phase(TradingPhase::Halted),
+    );
+    // The instruments are visited only if one has a step ahead or an interruption.
+    let is_idle = counts.is_settled(day.get_market_phase())
+        && !day.is_ending()
+        && halted_count == delisted_count
+        && !counts.has_halted_probes();
+    let indexes = 0..if is_idle { 0 } else { day.instruments.len() as InstrumentIndex };
+    charge_reductions(indexes.len() / INSTRUMENTS_PER_REDUCTION);
+    let mut delisted = ledger.iterate_delisted().peekable();
+    let interruptions = (indexes.clone().filter(|index| delisted.next_if_eq(index).is_none()))
+        .map(|index| (&day.instruments[index as usize], &ledger.get_instruments()[index as usize]))
         .filter(|(state, _)| state.phase == TradingPhase::Halted || state.auction_end.is_some())
         .map(|(state, instrument)| Interruption {
             symbol: instrument.symbol,
@@ -406,9 +425,9 @@ fn create_status(
         has_pending_request: ledger.applied_index < market.request_index,
         is_ending_day: day.is_ending(),
         has_day_opened: day.is_ending() || !day.is_awaiting_open,
-        listed_instrument_count: tradable.count(),
+        listed_instrument_count: tradable_count - delisted_count,
         pending_instrument_count: indexes.filter_map(|index| day.find_step(index, now)).count(),
-        unhalted_instrument_count: iterate_unhalted_instruments(ledger).count(),
+        unhalted_instrument_count: tradable_count - halted_count,
         is_venue_halted: ledger
             .get_restrictions()
             .is_restricted(lotus_types::RestrictionScope::Venue),

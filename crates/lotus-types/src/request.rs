@@ -41,20 +41,6 @@ impl Instrument {
             self.symbol
         ))
     }
-
-    /// Checks that the instrument's partition, which lists `listed_count` others, has an ITCH locate
-    /// code for it. The partitions share the 65,535 codes equally.
-    pub fn check_locate(&self, listed_count: usize, partition_count: u16) -> Result<(), String> {
-        let (symbol, max_count) = (self.symbol, usize::from(u16::MAX / partition_count));
-        if listed_count < max_count {
-            return Ok(());
-        }
-        Err(format!(
-            "no ITCH locate code is left for {symbol}: partition {} already has {max_count} \
-             instruments, the limit with partition_count {partition_count}",
-            symbol.get_partition(partition_count)
-        ))
-    }
 }
 
 /// Side of the book.

@@ -8,6 +8,9 @@ use std::{fmt, str::FromStr};
 /// Most partitions that a venue can have. A login with one entry for each fits in one frame.
 pub const MAX_PARTITION_COUNT: u16 = 1024;
 
+/// Most instruments that a listing file can have.
+pub const MAX_INSTRUMENT_COUNT: usize = 2_000_000;
+
 /// An order that neither rests nor trades in a reserved symbol. Its id is therefore always free.
 pub const PROBE_ORDER: Action = Action::New {
     order_id: OrderId(1),

@@ -9,6 +9,7 @@ use lotus_ledger::encoding::append_encoded;
 use lotus_placement::{MAX_CHANGE_LENGTH, RecordWrite};
 use lotus_types::{FirmId, Instrument, Price, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::mem::discriminant;
 
 /// A million logins give an average of 488.
@@ -192,7 +193,7 @@ impl Reference {
     ) -> Result<PreparedChange, ReferenceError> {
         let (mut changes, mut prepared) =
             (changes.into_iter().peekable(), PreparedChange::default());
-        let (instrument_counts, mut length) = (self.instrument_counts.clone(), 0);
+        let (mut stored_keys, mut length) = (BTreeSet::new(), 0);
         let apply_change = |change: ReferenceChange, current: Option<_>, writes: &mut Vec<_>| {
             let (key, is_outdated) = (change.get_key(), is_outdated(&change));
             let record = change.create_record(self, current.clone()).map_err(ReferenceError)?;
@@ -203,8 +204,7 @@ impl Reference {
                     "another command has changed {key} meanwhile; check that, and try again{hint}"
                 )));
             }
-            self.validate_record(&record, current.as_ref(), &instrument_counts)
-                .map_err(ReferenceError)?;
+            self.validate_record(&record, current.as_ref()).map_err(ReferenceError)?;
             writes.extend(self.prepare_event(current.as_ref(), &record));
             Ok(record)
         };
@@ -214,7 +214,7 @@ impl Reference {
             && let Some(key) = changes.peek().map(ReferenceChange::get_key)
             && Some(discriminant(&key)) == kind
             && let stored_key = key.format_stored_key()
-            && prepared.writes.iter().all(|write| write.key != stored_key)
+            && stored_keys.insert(stored_key.clone())
         {
             let (mut records, mut writes) = (Vec::new(), Vec::new());
             if let RecordKey::Login(session) = key {
@@ -273,12 +273,10 @@ impl Reference {
         Ok(self.parser.parse_rules(&text)?.market.rules.get_order_maximums().0)
     }
 
-    /// Adds a new instrument to `instrument_counts`.
     fn validate_record(
         &self,
         record: &ReferenceRecord,
         current: Option<&ReferenceRecord>,
-        instrument_counts: &[std::cell::Cell<usize>],
     ) -> Result<(), String> {
         let has_record = |key| self.records.borrow().contains_key(&key);
         match *record {
@@ -306,12 +304,7 @@ impl Reference {
                 let is_delisted =
                     matches!(record, ReferenceRecord::Listing(new) if new.is_delisted);
                 if self.is_imported() && !is_delisted && current != Some(record) {
-                    symbol.check_reservation(instrument_counts.len() as u16)?;
-                }
-                if !has_record(record.get_key()) {
-                    let count = &instrument_counts[self.get_partition_index(symbol)];
-                    let listed_count = count.replace(count.get() + 1);
-                    instrument.check_locate(listed_count, instrument_counts.len() as u16)?;
+                    symbol.check_reservation(self.partition_count)?;
                 }
             }
             ReferenceRecord::Firm(_, FirmRecord { ref name, .. }) => {

@@ -25,7 +25,7 @@ pub use request::ChangeRequest;
 use crate::logins::{Logins, get_page_index};
 use lotus_options::{ProtectionOptions, RulesParser};
 use lotus_placement::Control;
-use lotus_types::{FirmId, RateLimits, SessionId, Symbol};
+use lotus_types::{FirmId, RateLimits, SessionId};
 use record::{StoredValue, decode_value};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -76,10 +76,9 @@ pub struct Reference {
     parser: Rc<RulesParser>,
     protection: Cell<ProtectionOptions>,
     restrictions: RefCell<restrictions::RestrictionRecords>,
-    /// Every record except the logins.
+    /// Every record except the logins and the listings, which only `control` holds.
     records: RefCell<BTreeMap<RecordKey, ReferenceRecord>>,
-    /// The number of instruments of each partition, including delisted ones.
-    instrument_counts: Box<[Cell<usize>]>,
+    partition_count: u16,
 }
 
 impl Reference {
@@ -98,7 +97,7 @@ impl Reference {
             protection: Cell::default(),
             restrictions: RefCell::default(),
             records: RefCell::default(),
-            instrument_counts: vec![Cell::new(0); partition_count.into()].into(),
+            partition_count,
         })
     }
 
@@ -127,18 +126,18 @@ impl Reference {
         }
     }
 
-    /// Returns the applied record of `key`.
+    /// Returns the applied record of `key`. That of an instrument can be newer.
     pub fn find_record(&self, key: RecordKey) -> Option<ReferenceRecord> {
         match key {
             RecordKey::Login(session) => {
                 Some(ReferenceRecord::Login(session, self.logins.find_record(session)?))
             }
+            RecordKey::Instrument(_) => {
+                let record = self.control.get_record(&key.format_stored_key())?;
+                Some(decode_value::<ReferenceRecord>(&record).upgrade_format())
+            }
             _ => self.records.borrow().get(&key).cloned(),
         }
-    }
-
-    fn get_partition_index(&self, symbol: Symbol) -> usize {
-        symbol.get_partition(self.instrument_counts.len() as u16).0.into()
     }
 
     /// Returns the records of the next version, which one change of bounded length has written.
@@ -234,11 +233,7 @@ impl Reference {
         let (key, mut records) = (record.get_key(), self.records.borrow_mut());
         let is_new = !records.contains_key(&key);
         match record {
-            ReferenceRecord::Instrument(instrument)
-            | ReferenceRecord::Listing(ListingRecord { instrument, .. }) => {
-                let count = &self.instrument_counts[self.get_partition_index(instrument.symbol)];
-                count.update(|count| count + usize::from(is_new));
-            }
+            ReferenceRecord::Instrument(_) | ReferenceRecord::Listing(_) => return Ok(()),
             ReferenceRecord::Firm(firm, FirmRecord { is_revoked, .. }) => {
                 self.logins.set_firm_revoked(firm, is_revoked);
                 affected.firms.extend((!is_new).then_some(firm));

@@ -99,8 +99,8 @@ pub(super) struct ItchSubscriber {
     /// The channels that have started.
     channels: BTreeMap<PartitionId, Channel>,
     symbol_indexes: FxHashMap<Symbol, u32>,
-    /// The symbol index and the last sequence number, by locate.
-    instruments: FxHashMap<u16, (u32, u32)>,
+    /// The symbol index and the last sequence number, by channel and locate.
+    instruments: FxHashMap<(PartitionId, u16), (u32, u32)>,
     arrivals: ChunkedLog<FeedArrival>,
     acknowledged_sequences: LastSequences,
     start_time: u64,
@@ -127,13 +127,15 @@ impl ItchSubscriber {
         })
     }
 
-    fn record_arrival(&mut self, time: u64, message: &Message) {
+    fn record_arrival(&mut self, time: u64, partition: PartitionId, message: &Message) {
         if let Body::Directory { symbol, .. } = message.body
             && let Some(&symbol_index) = self.symbol_indexes.get(&symbol)
         {
-            self.instruments.insert(message.locate, (symbol_index, 0));
+            self.instruments.insert((partition, message.locate), (symbol_index, 0));
         }
-        let Some((symbol_index, last_sequence)) = self.instruments.get_mut(&message.locate) else {
+        let Some((symbol_index, last_sequence)) =
+            self.instruments.get_mut(&(partition, message.locate))
+        else {
             return;
         };
         let distance = message.tracking_number.wrapping_sub(*last_sequence as u16);
@@ -184,7 +186,11 @@ impl Worker for ItchSubscriber {
                     self.channels.entry(position.session.partition).or_default();
                 }
                 StreamEvent::Message(position, bytes) => {
-                    self.record_arrival(time, &Message::decode(&bytes)?);
+                    self.record_arrival(
+                        time,
+                        position.session.partition,
+                        &Message::decode(&bytes)?,
+                    );
                     self.channels
                         .entry(position.session.partition)
                         .or_default()

@@ -25,6 +25,7 @@ impl From<ItchState> for itch::ItchState {
             is_system_open: old.is_system_open,
             is_market_open: old.is_market_open,
             identifiers: old.identifiers.into(),
+            locates: Default::default(),
             recorder: None,
         }
     }

@@ -6,6 +6,7 @@
 //! Reserved symbols do not appear.
 
 pub(crate) mod identifiers;
+mod locates;
 mod recorder;
 mod restatement;
 pub(crate) mod sessions;
@@ -16,7 +17,9 @@ pub use sessions::ItchSessions;
 pub use translation::ItchChannel;
 
 use super::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, PlainBooks, Step};
+use crate::versioned::AddedIn;
 use identifiers::{BLOCK_ALIGNMENT, Identifiers};
+use locates::Locates;
 use lotus_book::{BookRef, Event, RestingOrder};
 use lotus_itch::Message;
 use lotus_types::{
@@ -37,6 +40,8 @@ pub struct ItchState {
     pub(crate) is_system_open: bool,
     pub(crate) is_market_open: bool,
     pub(crate) identifiers: Identifiers,
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    pub(crate) locates: Locates,
 }
 
 impl ItchState {
@@ -78,7 +83,9 @@ impl ItchState {
         indexes: &FxHashMap<Symbol, InstrumentIndex>,
     ) {
         let is_visible = has_message(&event.get_feed_event()) & !symbol.is_reserved();
-        if self.recorder.is_none() && !event.sequence.0.is_multiple_of(BLOCK_ALIGNMENT) {
+        if self.recorder.is_none() & !self.locates.is_exhausted
+            && !event.sequence.0.is_multiple_of(BLOCK_ALIGNMENT)
+        {
             self.message_count += u64::from(is_visible);
         } else {
             self.translate_event(event, timestamp, symbol, indexes, is_visible);
@@ -148,10 +155,11 @@ impl ItchState {
         &mut self,
         index: usize,
         book: BookRef,
-        phase: TradingPhase,
+        (phase, is_omitted): (TradingPhase, bool),
         timestamp: Timestamp,
     ) {
         self.identifiers.add_instrument(book.get_last_sequence(), book.get_order_count());
+        self.locates.add_instrument(index, !is_omitted);
         self.emit_listing(index, book, phase, timestamp);
     }
 
@@ -201,8 +209,9 @@ impl ItchState {
         timestamp: Timestamp,
         translate: impl FnOnce(Translator<'_>) -> Message,
     ) {
+        let Some(locate_number) = self.locates.find_number(index) else { return };
         self.emit_message(|channel, identifiers| {
-            translate(Translator::new(channel, identifiers, index, timestamp))
+            translate(Translator::new(channel, identifiers, (index, locate_number), timestamp))
         });
     }
 
@@ -217,6 +226,26 @@ impl ItchState {
 }
 
 impl Ledger {
+    /// Returns whether a session that starts now has no locate code for the instrument.
+    pub(super) fn is_omitted_from_itch(&self, index: InstrumentIndex) -> bool {
+        self.rules_version >= 4 && self.is_delisted(index)
+    }
+
+    /// Announces an instrument that the session has omitted. It must precede each change of phase,
+    /// which is the first message that such an instrument can have.
+    pub(super) fn announce_relisting(
+        &mut self,
+        index: InstrumentIndex,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let locates = &mut self.itch.locates;
+        if locates.is_exhausted || locates.find_number(index as usize).is_some() {
+            return Ok(());
+        }
+        locates.add_late_number(index as usize);
+        self.announce_listing(index, None, step)
+    }
+
     /// Announces a new instrument in `initial_phase`, or else the changed reference data of a listed one.
     pub(super) fn announce_listing(
         &mut self,
@@ -227,7 +256,9 @@ impl Ledger {
         let timestamp = step.timestamp;
         self.itch.handle_market_phase(timestamp, self.trading_day.get_market_phase());
         step.read_book(index, |book| match initial_phase {
-            Some(phase) => self.itch.add_instrument(index as usize, book, phase, timestamp),
+            Some(phase) => {
+                self.itch.add_instrument(index as usize, book, (phase, false), timestamp)
+            }
             None => self.itch.emit_listing(index as usize, book, book.get_phase(), timestamp),
         })
     }

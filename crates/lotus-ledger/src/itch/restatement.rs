@@ -1,6 +1,6 @@
 //! Starts a session with the directory and the orders that still rest, in steps of bounded cost.
 
-use super::{Identifiers, ItchChannel, ItchState};
+use super::{ItchChannel, ItchState};
 use crate::{InstrumentIndex, Replay};
 use lotus_book::{BookRef, RestingOrder};
 use lotus_itch::Message;
@@ -54,7 +54,7 @@ impl ItchState {
 
     fn open_session(&mut self, timestamp: Timestamp) -> Restatement {
         self.sessions.ends.push(self.message_count);
-        self.identifiers = Identifiers::default();
+        (self.identifiers, self.locates) = Default::default();
         self.emit_system_event(timestamp, 'O');
         Restatement { instrument_index: 0, stage: Stage::List, references: BinaryHeap::new() }
     }
@@ -70,15 +70,26 @@ impl Restatement {
             .then_some(self.instrument_index as InstrumentIndex)
     }
 
-    /// Takes the next step, in `book`.
-    pub fn apply_step(&mut self, itch: &mut ItchState, book: BookRef, timestamp: Timestamp) {
+    /// Takes the next step, in `book`. See [`Ledger::is_omitted_from_itch`](crate::Ledger).
+    pub fn apply_step(
+        &mut self,
+        itch: &mut ItchState,
+        (book, is_omitted): (BookRef, bool),
+        timestamp: Timestamp,
+    ) {
         let (index, references) = (self.instrument_index, &mut self.references);
         self.stage = match self.stage {
             Stage::List => {
-                itch.add_instrument(index, book, book.get_phase(), timestamp);
+                itch.add_instrument(index, book, (book.get_phase(), is_omitted), timestamp);
                 references.reserve(book.get_order_count());
                 self.instrument_index += 1;
                 Stage::List
+            }
+            Stage::Scan(None)
+                if book.get_order_count() == 0 || itch.locates.find_number(index).is_none() =>
+            {
+                self.instrument_index += 1;
+                return charge_reductions(1);
             }
             Stage::Scan(start) => {
                 let mut orders = book.iterate_orders_from(start);
@@ -116,6 +127,8 @@ impl Replay {
         positions: Range<u64>,
     ) -> Option<Vec<Message>> {
         let Self { mut ledger, books, .. } = self;
+        let indexes = 0..ledger.instruments.len() as InstrumentIndex;
+        let omissions = Vec::from_iter(indexes.map(|index| ledger.is_omitted_from_itch(index)));
         let (day, itch) = (&ledger.trading_day, &mut ledger.itch);
         let boundary = day.get_last_boundary().filter(|boundary| {
             (boundary.index, boundary.feed_number) == (ledger.applied_index, ledger.feed_number)
@@ -126,7 +139,8 @@ impl Replay {
         itch.start_recording(channel, positions);
         let mut restatement = itch.open_session(boundary.timestamp);
         while let Some(instrument) = restatement.find_instrument(ledger.instruments.len()) {
-            restatement.apply_step(itch, books.get_book(instrument), boundary.timestamp);
+            let book = (books.get_book(instrument), omissions[instrument as usize]);
+            restatement.apply_step(itch, book, boundary.timestamp);
         }
         itch.handle_market_phase(boundary.timestamp, day.get_market_phase());
         (itch.message_count == expected_count).then(|| itch.get_messages().to_vec())

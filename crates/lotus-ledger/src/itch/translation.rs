@@ -6,6 +6,7 @@ use lotus_types::{
     Auction, FeedEvent, Instrument, PartitionId, Price, Quantity, Sequence, Side, Symbol,
     Timestamp, TradingPhase,
 };
+use std::num::NonZeroU16;
 
 const NANOSECONDS_PER_DAY: u64 = 86_400_000_000_000;
 
@@ -22,6 +23,19 @@ impl ItchChannel {
     /// Converts a number that counts from 1 in the partition to one that does so in the venue.
     fn interleave_number(self, number: u64) -> u64 {
         (number - 1) * u64::from(self.partition_count) + u64::from(self.partition.0) + 1
+    }
+
+    /// Gives each `number` another code. The first `65535 / partition_count` get the channel's own
+    /// share of the codes, and later ones the shares of the following channels.
+    fn compute_locate(self, number: NonZeroU16) -> u16 {
+        let Self { partition: PartitionId(partition), partition_count } = self;
+        let (index, share_length) = (number.get() - 1, u16::MAX / partition_count);
+        match index / share_length {
+            round if round < partition_count => {
+                index % share_length * partition_count + (partition + round) % partition_count + 1
+            }
+            _ => number.get(),
+        }
     }
 }
 
@@ -46,6 +60,7 @@ pub(super) struct Translator<'a> {
     channel: ItchChannel,
     identifiers: &'a Identifiers,
     instrument_index: usize,
+    locate_number: NonZeroU16,
     timestamp: Timestamp,
 }
 
@@ -53,10 +68,10 @@ impl<'a> Translator<'a> {
     pub fn new(
         channel: ItchChannel,
         identifiers: &'a Identifiers,
-        instrument_index: usize,
+        (instrument_index, locate_number): (usize, NonZeroU16),
         timestamp: Timestamp,
     ) -> Self {
-        Self { channel, identifiers, instrument_index, timestamp }
+        Self { channel, identifiers, instrument_index, locate_number, timestamp }
     }
 
     pub fn translate_listing(self, instrument: Instrument) -> Message {
@@ -152,8 +167,7 @@ impl<'a> Translator<'a> {
     }
 
     fn create_message(self, sequence: Sequence, body: Body) -> Message {
-        let locate = self.channel.interleave_number(self.instrument_index as u64 + 1);
-        let locate = locate.try_into().expect("no instrument is listed without a locate code");
+        let locate = self.channel.compute_locate(self.locate_number);
         let tracking_number = sequence.0 as u16;
         Message { locate, tracking_number, timestamp: self.timestamp.0 % NANOSECONDS_PER_DAY, body }
     }
@@ -189,5 +203,26 @@ fn convert_auction(auction: Auction) -> char {
         Auction::Opening => 'O',
         Auction::Closing => 'C',
         Auction::Reopening => 'H',
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uses_every_locate_code_once_and_starts_with_the_interleaved_ones() {
+        for (partition, partition_count) in [(0, 1), (5, 12), (1023, 1024), (7, 1000)] {
+            let channel = ItchChannel { partition: PartitionId(partition), partition_count };
+            let numbers = (1..=u16::MAX).filter_map(NonZeroU16::new);
+
+            let mut locates = Vec::from_iter(numbers.map(|number| channel.compute_locate(number)));
+
+            let interleaved =
+                (1..=u16::MAX / partition_count).map(|it| channel.interleave_number(it.into()));
+            assert!(interleaved.zip(&locates).all(|(expected, &actual)| expected == actual.into()));
+            locates.sort();
+            assert!(locates.into_iter().eq(1..=u16::MAX));
+        }
     }
 }

@@ -19,6 +19,22 @@ impl Ledger {
         self.protection.delisted_instruments.contains(&instrument)
     }
 
+    /// Iterates over the delisted instruments, in ascending order.
+    pub fn iterate_delisted(&self) -> impl Iterator<Item = InstrumentIndex> {
+        self.protection.delisted_instruments.iter().copied()
+    }
+
+    /// Returns the number of delisted instruments other than probes.
+    pub fn count_delisted(&self) -> usize {
+        let is_probe =
+            |&index: &InstrumentIndex| self.instruments[index as usize].symbol.is_reserved();
+        let probe_count = match self.trading_day.phase_counts.has_halted_probes() {
+            true => self.iterate_delisted().filter(is_probe).count(),
+            false => 0,
+        };
+        self.protection.delisted_instruments.len() - probe_count
+    }
+
     /// Returns the number of sessions of `firm` that have ever attached.
     pub fn count_firm_sessions(&self, firm: FirmId) -> usize {
         self.sessions.firms.get_sessions(firm).len()

@@ -2,8 +2,8 @@
 
 use super::day_requests::ScheduleStatus;
 use crate::{MarketError, MarketRequest, Partition};
-use lotus_ledger::{Command, InstrumentIndex, Ledger, MarketCommand, ProtectionCommand};
-use lotus_types::{CommandIds, TradingPhase, charge_reductions};
+use lotus_ledger::{Command, Ledger, MarketCommand, ProtectionCommand};
+use lotus_types::{CommandIds, charge_reductions};
 
 impl Partition {
     /// Does nothing unless this replica serves. A request with a `command_id` takes effect once,
@@ -32,7 +32,8 @@ impl Partition {
             let must_wait = can_wait
                 && (status == ScheduleStatus::Pending || ledger.applied_index < request_index);
             if command_id.is_some_and(|id| ledger.protection.find_operator_result(id).is_some()) {
-                result = Ok(true);
+                // The status must not show a halt of the venue that is half applied.
+                result = Ok(!ledger.is_in_venue_pass());
                 return Vec::new();
             } else if must_wait {
                 return Vec::new();
@@ -120,15 +121,4 @@ fn convert_request(
         }
     };
     Ok((vec![command], true))
-}
-
-/// Omits the probes, which measure availability also during a halt.
-pub(super) fn iterate_unhalted_instruments(
-    ledger: &Ledger,
-) -> impl Iterator<Item = InstrumentIndex> {
-    let instruments =
-        (0..).zip(ledger.get_instruments().iter().zip(&ledger.trading_day.instruments));
-    instruments.filter_map(|(index, (instrument, state))| {
-        (state.phase != TradingPhase::Halted && !instrument.symbol.is_reserved()).then_some(index)
-    })
 }

@@ -68,19 +68,21 @@ fn extended_range_admits_large_orders_and_permanently_has_no_itch() {
 }
 
 #[test]
-fn refuses_to_list_an_instrument_when_its_partition_has_no_locate_code_left() {
+fn lists_more_instruments_than_the_share_of_locate_codes_of_their_partition() {
     let symbols = (0..).map(|index| format!("S{index}").parse::<Symbol>().unwrap());
     let mut symbols = symbols.filter(|symbol| symbol.get_partition(PARTITION_COUNT).0 == 2);
-    let venue = Venue::start_with(&Vec::from_iter(symbols.by_ref().take(21_844)), |_| {});
-    let mut list_next = |status| {
-        let symbol = symbols.next().unwrap();
-        venue.run_command(
-            &format!("admin list-instrument {symbol} --tick-size 1 --lot-size 1"),
-            status,
-        )
-    };
+    let venue = Venue::start_with(&Vec::from_iter(symbols.by_ref().take(21_845)), |_| {});
+    let symbol = symbols.next().unwrap();
+    let file = venue.directory.path().join("day.itch");
 
-    list_next(0);
+    venue.run_command(&format!("admin list-instrument {symbol} --tick-size 1 --lot-size 1"), 0);
 
-    assert!(list_next(1).contains("partition 2 already has 21845 instruments"));
+    venue.assert_output(&format!("order new buy {symbol} 1 5"), 0, "accepted");
+    venue.assert_output(&format!("feed {symbol} --itch --from 1 --count 6"), 0, "A locate=");
+    let other = (0..).map(|index| format!("T{index}").parse::<Symbol>().unwrap());
+    for other in other.filter(|symbol| symbol.get_partition(PARTITION_COUNT).0 == 0).take(2) {
+        venue.run_command(&format!("admin list-instrument {other} --tick-size 1 --lot-size 1"), 0);
+    }
+    let command = format!("feed --itch --from 1 --output {}", file.display());
+    venue.assert_output(&command, 1, "write one file for each --channel");
 }

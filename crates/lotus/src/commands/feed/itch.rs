@@ -217,8 +217,8 @@ fn get_start(arguments: &Arguments, partition: PartitionId) -> StreamPosition {
 struct MessageWriter<'a> {
     arguments: &'a Arguments,
     output: BufWriter<Box<dyn Write>>,
-    /// Those of the selected symbols, and 0 for system events.
-    selected_locates: BTreeSet<u16>,
+    /// The locate code and the channel of each selected symbol.
+    selected_locates: BTreeSet<(u16, PartitionId)>,
     remaining_count: u64,
     /// Only for a file, which holds one day of all channels.
     merger: Option<SystemEventMerger>,
@@ -249,7 +249,7 @@ impl<'a> MessageWriter<'a> {
         Ok(Self {
             arguments,
             output: BufWriter::new(output),
-            selected_locates: [0].into(),
+            selected_locates: BTreeSet::new(),
             remaining_count,
             merger: arguments.itch.output.is_some().then(|| SystemEventMerger::new(channels)),
         })
@@ -346,10 +346,23 @@ impl<'a> MessageWriter<'a> {
     }
 
     fn write_message(&mut self, position: StreamPosition, message: &Message) -> Result<()> {
-        if matches!(message.body, Body::Directory { symbol, .. } if self.is_selected(symbol)) {
-            self.selected_locates.insert(message.locate);
+        let key @ (locate, partition) = (message.locate, position.session.partition);
+        if let Body::Directory { symbol, .. } = message.body {
+            self.selected_locates.remove(&key);
+            if self.arguments.symbols.is_empty() || self.is_selected(symbol) {
+                let mut users = self.selected_locates.range((locate, PartitionId(0))..);
+                if let Some((_, other)) =
+                    users.next().filter(|it| it.0 == locate && self.merger.is_some())
+                {
+                    bail!(
+                        "channels {other} and {partition} both use locate code {locate}, so one \
+                         file cannot hold both; write one file for each --channel"
+                    );
+                }
+                self.selected_locates.insert(key);
+            }
         }
-        if !self.count_message(self.selected_locates.contains(&message.locate)) {
+        if !self.count_message(locate == 0 || self.selected_locates.contains(&key)) {
             return Ok(());
         }
         let StreamPosition { session, sequence } = position;
