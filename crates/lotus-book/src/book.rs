@@ -293,6 +293,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         action: &Action,
         events: &mut Vec<Event>,
     ) -> Result<(), RejectReason> {
+        self.prepare_change();
         // Each arm inlines `apply_action` with constants, which removes the tests of the options.
         match *action {
             Action::Cancel { order_id, side } => {

@@ -71,6 +71,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
     /// Applies `command` and appends its events.
     #[inline(always)]
     pub fn handle_command(&mut self, command: BookCommand, events: &mut Vec<Event>) -> BookReply {
+        self.prepare_change();
         let mut is_complete = true;
         match command {
             BookCommand::ContinueMatch => {

@@ -5,7 +5,7 @@
 
 use crate::book::BookState;
 use crate::{Book, BookHead, OrderPool, RestingOrder, format1};
-use lotus_types::{OrderOptions, Price, Quantity, Sequence, Side, TradingPhase};
+use lotus_types::{OrderOptions, Price, Quantity, Sequence, Side, TradingPhase, append_encoded};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -57,13 +57,21 @@ pub enum DecodeError {
 impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     /// Appends the canonical encoding of the book to `output`.
     pub fn encode(&self, output: &mut Vec<u8>) {
-        let order_count = self.get_order_count() as u64;
-        append_value(&Header { state: self.head.state, order_count }, output);
-        for order in self.iterate_orders() {
-            append_value(&order, output);
-            if order.options.display_quantity != 0 {
-                append_value(&order.first_reference, output);
-            }
+        encode_book(self.head.state, self.get_order_count(), self.iterate_orders(), output);
+    }
+}
+
+pub(crate) fn encode_book(
+    state: BookState,
+    order_count: usize,
+    orders: impl Iterator<Item = RestingOrder>,
+    output: &mut Vec<u8>,
+) {
+    append_encoded(output, &Header { state, order_count: order_count as u64 });
+    for order in orders {
+        append_encoded(output, &order);
+        if order.options.display_quantity != 0 {
+            append_encoded(output, &order.first_reference);
         }
     }
 }
@@ -201,10 +209,6 @@ fn has_valid_display(order: &RestingOrder) -> bool {
 fn get_rank(order: &RestingOrder) -> impl Ord + use<> {
     let offer_price = (order.side == Side::Sell).then_some(order.price);
     (offer_price, Reverse(order.price), order.reference)
-}
-
-fn append_value(value: &impl Serialize, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("writing to a Vec cannot fail");
 }
 
 #[cfg(test)]

@@ -94,6 +94,10 @@ impl HashIndex {
         }
     }
 
+    pub fn get_entry_count(&self) -> usize {
+        self.entry_count
+    }
+
     #[inline(always)]
     pub fn compute_hash(&self, low: u64, high: u64) -> u32 {
         self.hasher.hash_one(u128::from(high) << 64 | u128::from(low)) as u32

@@ -25,6 +25,7 @@
 mod arena;
 mod auction;
 mod book;
+mod capture;
 mod command;
 mod encoding;
 mod event;
@@ -44,6 +45,7 @@ mod store;
 
 pub use auction::PhaseChange;
 pub use book::{Book, BookHead, BookRef};
+pub use capture::{PoolCapture, SavedBook};
 pub use command::{BookCommand, BookReply, Preparation};
 pub use encoding::{DecodeError, SNAPSHOT_VERSION};
 pub use event::Event;

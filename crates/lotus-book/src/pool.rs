@@ -31,6 +31,7 @@ pub struct OrderPool {
     pub(crate) owners: OwnerIndex,
     /// By [`Ladder::create_id`].
     pub(crate) firm_depths: BTreeMap<u64, Box<FirmDepth>>,
+    pub(crate) capture: Option<Box<crate::PoolCapture>>,
 }
 
 /// Where the orders of one book start. One cache line.
@@ -58,6 +59,7 @@ pub(crate) struct QueuedOrder {
     pub session: SessionId,
     pub book: BookIndex,
     pub reference: Sequence,
+    /// 0 in a vacant slot.
     pub open_quantity: Quantity,
     pub firm: FirmId,
     /// `NIL` stands for the default [`Extension`].
@@ -127,7 +129,13 @@ impl OrderPool {
             roots: Arena::new(),
             owners: OwnerIndex::new(hash_seed),
             firm_depths: BTreeMap::new(),
+            capture: None,
         }
+    }
+
+    /// Returns the number of resting orders in all books.
+    pub fn get_order_count(&self) -> usize {
+        self.index.get_entry_count()
     }
 
     pub(crate) fn add_roots(&mut self) -> BookIndex {

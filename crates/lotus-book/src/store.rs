@@ -214,12 +214,14 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
     #[inline(always)]
     pub fn remove_order(&mut self, slot: u32) {
         let pool = &mut *self.pool;
+        pool.prepare_order_change(slot);
         if pool.roots[self.book].firm_depth_count != 0 {
             pool.update_firm_depth(slot, -i128::from(pool.orders[slot].open_quantity.0));
         }
         let order @ QueuedOrder { extension, level, previous, next, .. } = pool.orders[slot];
         pool.index.remove_slot(pool.hash_order(self.book, order.session, order.order_id), slot);
         pool.owners.join_links(&mut pool.orders, order.owner_previous, order.owner_next);
+        pool.orders[slot].open_quantity.0 = 0;
         pool.orders.remove(slot);
         if extension != NIL {
             pool.extensions.remove(extension);
@@ -241,6 +243,7 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
     pub fn reduce_order(&mut self, slot: u32, order: &RestingOrder) {
         assert!(order.open_quantity.0 > 0, "the order in slot {slot} has no open quantity");
         let pool = &mut *self.pool;
+        pool.prepare_order_change(slot);
         let delta = -i128::from(pool.orders[slot].open_quantity.0 - order.open_quantity.0);
         if pool.roots[self.book].firm_depth_count != 0 {
             pool.update_firm_depth(slot, delta);
@@ -258,6 +261,7 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
     /// Gives the order `key`, which must not be live, and keeps its queue position.
     pub fn rename_order(&mut self, slot: u32, key: OrderKey) {
         let pool = &mut *self.pool;
+        pool.prepare_order_change(slot);
         let previous_id = std::mem::replace(&mut pool.orders[slot].order_id, key.order_id);
         pool.index.remove_slot(pool.hash_order(self.book, key.session, previous_id), slot);
         pool.index.insert_slot(key.hash, slot);

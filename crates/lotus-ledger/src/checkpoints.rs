@@ -6,7 +6,6 @@
 use super::{Login, OutputSink};
 use lotus_types::{GatewayId, SessionId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 
 /// The registers of a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,7 +57,7 @@ pub struct CheckpointReply {
     pub stored: StoredCheckpoint,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RegisterCopy {
     /// The latest connection, and its gateway.
     pub(crate) owner: Login,
@@ -66,9 +65,9 @@ pub(crate) struct RegisterCopy {
     pub(crate) stored: StoredCheckpoint,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct CheckpointTable {
-    pub(crate) copies: BTreeMap<SessionId, RegisterCopy>,
+    pub(crate) copies: crate::copy_on_write::SharedMap<SessionId, RegisterCopy>,
 }
 
 impl CheckpointTable {

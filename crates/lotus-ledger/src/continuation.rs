@@ -44,7 +44,7 @@ impl Ledger {
         let Some(mut continuation) = self.continuation.take() else { return Ok(()) };
         while !self.apply_step(&mut continuation, step)? {
             if should_yield() {
-                self.continuation = Some(continuation);
+                *self.continuation = Some(continuation);
                 break;
             }
         }
@@ -140,7 +140,7 @@ impl Ledger {
     #[cold]
     pub(super) fn set_continuation(&mut self, continuation: Continuation) {
         assert!(self.continuation.is_none(), "a command has at most one continuation");
-        self.continuation = Some(Box::new(continuation));
+        *self.continuation = Some(Box::new(continuation));
     }
 }
 

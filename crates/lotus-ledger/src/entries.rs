@@ -87,7 +87,7 @@ impl Ledger {
             let mut commands = &data[cursor.read_length..];
             while self.continuation.is_some() || cursor.read_length < data.len() {
                 if std::mem::replace(&mut has_progress, true) && should_yield() {
-                    break 'slice match self.continuation {
+                    break 'slice match *self.continuation {
                         Some(_) => SliceEnd::InsideCommand,
                         None => SliceEnd::BetweenCommands,
                     };
@@ -109,6 +109,7 @@ impl Ledger {
             charge_reductions(1);
             (has_progress, cursor.read_length, self.applied_index) = (true, 0, index);
             self.applied_bytes += data.len() as u64;
+            step.sink.handle_entry_end(self, step.books.get_pool());
             step.position = CommandPosition { index: index + 1, offset: 0 };
         };
         cursor.offset = step.position.offset;

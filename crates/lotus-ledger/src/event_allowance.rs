@@ -23,7 +23,7 @@ const NANOSECONDS_PER_EVENT: u64 = 20_000;
 const BURST_NANOSECONDS: u64 = 100_000 * NANOSECONDS_PER_EVENT;
 
 /// A token bucket for each firm that was ever charged.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct EventAccounts {
     /// The last entry's own timestamp.
     timestamp: Timestamp,
@@ -102,7 +102,7 @@ impl Ledger {
     pub(crate) fn charge_match(&mut self, free_count: usize) {
         let events = std::mem::take(&mut self.events);
         let (mut taker, mut taker_count, mut open_maker) = (SessionId(0), 0_usize, None);
-        for event in &events {
+        for event in events.iter() {
             event.for_each_report(RequestId(0), |session, kind| match kind {
                 ReportKind::Executed { liquidity: Liquidity::Maker, open_quantity, .. } => {
                     open_maker = (open_quantity.0 > 0).then_some(session);

@@ -1,18 +1,19 @@
 //! The orders that a pending cancel on disconnect must leave, because an auxiliary login entered them.
 
+use crate::copy_on_write::{SharedMap, Transient};
 use crate::sessions::SessionRecord;
 use lotus_book::SelectedOrder;
 use lotus_types::{OrderId, Quantity, ReportKind, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// Holds only live orders.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ExemptOrders {
-    sessions: BTreeMap<SessionId, BTreeSet<(Symbol, OrderId)>>,
+    sessions: SharedMap<SessionId, BTreeSet<(Symbol, OrderId)>>,
     /// Removed sets. Each later report frees more of them than it can add, so no attach frees many.
     #[serde(skip)]
-    discarded: Vec<std::collections::btree_set::IntoIter<(Symbol, OrderId)>>,
+    discarded: Transient<Vec<std::collections::btree_set::IntoIter<(Symbol, OrderId)>>>,
 }
 
 impl ExemptOrders {
@@ -24,6 +25,9 @@ impl ExemptOrders {
 
     /// Makes the policy of an ordinary login cover all of the session's orders.
     pub fn remove_session(&mut self, session: SessionId) {
+        if !self.sessions.contains_key(&session) {
+            return;
+        }
         let orders = self.sessions.remove(&session).filter(|orders| !orders.is_empty());
         self.discarded.extend(orders.map(BTreeSet::into_iter));
     }

@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Firm {
     pub(crate) sessions: Vec<SessionId>,
     /// Added, modulo 2^64, to the report numbers of `sessions` to count the firm's reports. It is
@@ -23,7 +23,7 @@ impl Firm {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct FirmSessions(pub(crate) BTreeMap<FirmId, Firm>);
 
 impl FirmSessions {

@@ -119,19 +119,19 @@ pub enum NumberedStream {
 }
 
 /// A generation's number, and the last number of each stream before it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Generation {
     start: GenerationStart,
     number: u64,
     last_feed_number: u64,
-    last_report_numbers: BTreeMap<SessionId, u64>,
+    last_report_numbers: crate::Shared<BTreeMap<SessionId, u64>>,
     last_copy_numbers: BTreeMap<FirmId, u64>,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     id: GenerationId,
 }
 
 /// Every generation after the first, which has the number 0.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Generations {
     /// Oldest first.
     generations: Vec<Generation>,
@@ -315,7 +315,7 @@ impl Ledger {
             start,
             number,
             last_feed_number: std::mem::replace(&mut self.feed_number, number),
-            last_report_numbers,
+            last_report_numbers: last_report_numbers.into(),
             last_copy_numbers,
             id: start.id,
         });

@@ -9,6 +9,7 @@ mod books;
 mod checkpoints;
 mod command;
 mod continuation;
+mod copy_on_write;
 mod day_end;
 mod days;
 pub mod encoding;
@@ -64,6 +65,7 @@ pub use trading_day::{InstrumentStep, TradingDay};
 
 use checkpoints::CheckpointTable;
 use continuation::Continuation;
+use copy_on_write::{Shared, Transient};
 use event_allowance::{EventAccounts, FREE_EVENT_COUNT};
 use lotus_book::{BookCommand, BookRef, BookReply, Event, Preparation};
 use lotus_types::{
@@ -97,7 +99,7 @@ pub enum ApplyError {
 }
 
 /// Everything in a partition's state except the books.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
     /// Index of the last completely applied entry.
     pub applied_index: u64,
@@ -139,7 +141,7 @@ pub struct Ledger {
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     used_request_ids: used_request_ids::UsedRequestIds,
     #[serde(skip)]
-    continuation: Option<Box<Continuation>>,
+    continuation: Transient<Option<Box<Continuation>>>,
     #[serde(skip)]
     log_cursor: entries::LogCursor,
     /// Whether a resting order may have been entered for a firm that its session has left.
@@ -147,7 +149,7 @@ pub struct Ledger {
     has_moved_sessions: bool,
     instruments: Vec<Instrument>,
     #[serde(skip)]
-    instrument_indexes: FxHashMap<Symbol, InstrumentIndex>,
+    instrument_indexes: Shared<FxHashMap<Symbol, InstrumentIndex>>,
     /// The entries without effective requests, of the generations whose numbers have started.
     #[serde(deserialize_with = "AddedIn::<3>::deserialize")]
     discarded_requests: Vec<DiscardedRequests>,
@@ -157,13 +159,13 @@ pub struct Ledger {
     #[serde(skip)]
     pending_skips: Vec<CommandPosition>,
     #[serde(skip)]
-    events: Vec<Event>,
+    events: Transient<Vec<Event>>,
 }
 
 impl Ledger {
     /// Rebuilds the lookup indexes after decoding.
     pub(crate) fn rebuild_indexes(&mut self) {
-        self.instrument_indexes =
+        *self.instrument_indexes =
             self.instruments.iter().map(|instrument| instrument.symbol).zip(0..).collect();
         self.trading_day.instruments.resize_with(self.instruments.len(), Default::default);
         self.trading_day.recount_phases();
@@ -563,7 +565,7 @@ impl Ledger {
         sink: &mut impl OutputSink,
     ) {
         charge_reductions(REDUCTIONS_PER_EVENT * self.events.len());
-        for event in &self.events {
+        for event in self.events.iter() {
             event.for_each_report(
                 request_id,
                 #[inline(always)]

@@ -15,6 +15,8 @@ pub trait OutputSink {
     fn may_block(&self) -> bool {
         true
     }
+    /// The entry at the applied index of `ledger` is complete.
+    fn handle_entry_end(&mut self, _ledger: &crate::Ledger, _pool: &mut lotus_book::OrderPool) {}
     /// Every stream continues at `generation + 1`.
     fn handle_generation(&mut self, _generation: u64) {}
     /// Later commands follow this rules version.

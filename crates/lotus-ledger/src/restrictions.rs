@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 /// and has missed commands. Overflow forgets the oldest, which can only cause a refusal.
 const RECENT_ID_CAPACITY: usize = 8;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RestrictionState {
     restrictions: Restrictions,
     /// The id of a halt of the venue, and an instrument that was resumed from it by name.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 const WORD_COUNT: usize = 1024;
 
 /// One bit for each session id modulo 65,536. Empty until the first insertion.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct SessionFilter(Vec<u64>);
 
 /// Returns the index of the session's word, and its bit.

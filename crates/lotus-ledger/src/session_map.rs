@@ -5,8 +5,9 @@
 //!
 //! The table grows one shard at a time, so no insertion moves more than 1% of the records.
 
-use lotus_types::{SessionId, prefetch};
+use lotus_types::{SessionId, charge_bytes, prefetch};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use triomphe::Arc;
 
 /// 2^32 divided by the golden ratio. It spreads consecutive ids almost without collisions.
 const FIBONACCI_MULTIPLIER: u32 = 0x9e37_79b9;
@@ -14,13 +15,15 @@ const SHARD_BIT_COUNT: u32 = 7;
 const SHARD_COUNT: usize = 1 << SHARD_BIT_COUNT;
 
 /// A record that contains its key. Its alignment should keep it within one cache line.
-pub(super) trait SessionKey {
+pub(super) trait SessionKey: Copy {
     fn get_session(&self) -> SessionId;
 }
 
 /// Open addressing with linear probing. Nothing is removed, and one slot is always vacant.
+/// A clone shares the slots until one of the two changes.
+#[derive(Clone)]
 #[repr(align(16))]
-struct Shard<T>(Box<[Option<T>]>);
+struct Shard<T>(Arc<[Option<T>]>);
 
 impl<T: SessionKey> Shard<T> {
     #[inline]
@@ -38,12 +41,27 @@ impl<T: SessionKey> Shard<T> {
         index
     }
 
+    /// Returns the slot of `session`, or the vacant one that it would take.
+    #[inline(always)]
+    fn find_slot_mut(&mut self, session: SessionId) -> &mut Option<T> {
+        let index = self.find_index(session);
+        if !self.0.is_unique() {
+            self.copy_slots();
+        }
+        &mut Arc::get_mut(&mut self.0).expect("no clone shares the slots")[index]
+    }
+
+    #[cold]
+    fn copy_slots(&mut self) {
+        charge_bytes(size_of_val(&*self.0));
+        self.0 = Arc::from(&*self.0);
+    }
+
     #[cold]
     fn resize(&mut self, slot_count: usize) {
         let slots = (0..slot_count).map(|_| None).collect();
-        for record in std::mem::replace(&mut self.0, slots).into_iter().flatten() {
-            let index = self.find_index(record.get_session());
-            self.0[index] = Some(record);
+        for record in std::mem::replace(&mut self.0, slots).iter().flatten() {
+            *self.find_slot_mut(record.get_session()) = Some(*record);
         }
     }
 
@@ -71,6 +89,7 @@ fn compute_slot_count(shard_index: usize, min_slot_count: usize) -> usize {
     slot_counts.find(|&count| count > min_slot_count).expect("the sequence is unbounded")
 }
 
+#[derive(Clone)]
 pub(super) struct SessionMap<T> {
     shards: Box<[Shard<T>; SHARD_COUNT]>,
     /// Indexed by shard.
@@ -79,7 +98,7 @@ pub(super) struct SessionMap<T> {
 
 impl<T> Default for SessionMap<T> {
     fn default() -> Self {
-        let shards = Box::new(std::array::from_fn(|_| Shard([None].into())));
+        let shards = Box::new(std::array::from_fn(|_| Shard([None].into_iter().collect())));
         Self { shards, record_counts: Box::new([0; SHARD_COUNT]) }
     }
 }
@@ -105,8 +124,7 @@ impl<T: SessionKey> SessionMap<T> {
 
     #[inline]
     pub fn get_mut(&mut self, session: SessionId) -> Option<&mut T> {
-        let shard = &mut self.shards[get_shard_index(session)];
-        shard.0[shard.find_index(session)].as_mut()
+        self.shards[get_shard_index(session)].find_slot_mut(session).as_mut()
     }
 
     /// Returns the record of the same session as `initial`, which is inserted if there is none.
@@ -119,17 +137,18 @@ impl<T: SessionKey> SessionMap<T> {
         if shard.0.len() <= min_slot_count {
             shard.resize(compute_slot_count(shard_index, min_slot_count));
         }
-        let slot = &mut shard.0[shard.find_index(initial.get_session())];
+        let slot = shard.find_slot_mut(initial.get_session());
         *record_count += usize::from(slot.is_none());
         slot.get_or_insert(initial)
     }
 
     /// Inserts `record`, or replaces the one of its session.
-    pub fn insert(&mut self, record: T)
-    where
-        T: Copy,
-    {
+    pub fn insert(&mut self, record: T) {
         *self.get_or_insert(record) = record;
+    }
+
+    pub fn count_records(&self) -> usize {
+        self.record_counts.iter().sum()
     }
 
     /// Visits whole shards from `cursor` on, until it has passed `slot_count` slots. Returns where

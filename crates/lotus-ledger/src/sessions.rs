@@ -119,7 +119,7 @@ pub(crate) struct Sender {
     pub is_id_new: bool,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SessionTable {
     pub(crate) records: SessionMap<SessionRecord>,
     pub(crate) idle_sessions: SessionMap<IdleSession>,

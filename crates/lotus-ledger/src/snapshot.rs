@@ -2,7 +2,7 @@
 
 use crate::encoding::append_encoded;
 use crate::{Ledger, PlainBooks, format1, versioned};
-use lotus_book::{BookHead, OrderPool, SNAPSHOT_VERSION};
+use lotus_book::{BookHead, OrderPool, PoolCapture, SNAPSHOT_VERSION};
 
 /// The state after some prefix of the log.
 pub struct Replay {
@@ -10,29 +10,66 @@ pub struct Replay {
     pub ledger: Ledger,
     /// The books of the ledger's instruments.
     pub books: PlainBooks,
-    /// Length of the snapshot from which this replay started, or 0.
-    pub snapshot_length: usize,
+}
+
+fn append_book(snapshot: &mut Vec<u8>, book_bytes: &[u8]) {
+    append_encoded(snapshot, &book_bytes.len());
+    snapshot.extend_from_slice(book_bytes);
+}
+
+impl Ledger {
+    fn start_snapshot(&self) -> Vec<u8> {
+        let mut output = Vec::new();
+        append_encoded(&mut output, &(SNAPSHOT_VERSION, self, &self.sessions.id_history));
+        output
+    }
+
+    /// Returns a copy for [`encode_capture`](Self::encode_capture), which shares the large tables.
+    pub fn capture_state(&self) -> Box<Self> {
+        let (instruments, days) = (&self.instruments[..], &self.trading_day.instruments[..]);
+        lotus_types::charge_reductions(100);
+        lotus_types::charge_bytes(size_of_val(instruments) + size_of_val(days));
+        Box::new(self.clone())
+    }
+
+    /// Returns the snapshot of this ledger and `books`, which were captured at the same index.
+    pub fn encode_capture(&self, books: PoolCapture) -> Vec<u8> {
+        let mut output = self.start_snapshot();
+        books.encode_books(|book_bytes| append_book(&mut output, book_bytes));
+        output
+    }
+
+    /// Returns roughly the length of a snapshot, from typical sizes. Equal states give equal results.
+    pub fn estimate_snapshot_length(&self, pool: &OrderPool) -> u64 {
+        let Self { sessions, checkpoints, used_request_ids, instruments, .. } = self;
+        let lengths = [
+            pool.get_order_count() * 24,
+            instruments.len() * 64,
+            sessions.records.count_records() * 64,
+            sessions.idle_sessions.count_records() * 28,
+            sessions.labels.orders.count_entries() * 48,
+            sessions.labels.recent_orders.entry_count * 24,
+            checkpoints.copies.count_entries() * 128,
+            used_request_ids.blocks.count_entries() * 32,
+        ];
+        lengths.iter().sum::<usize>() as u64
+    }
 }
 
 impl Replay {
     /// Returns the state before the first entry.
     pub fn new(hash_seed: u64) -> Self {
         let books = PlainBooks { heads: Vec::new(), pool: OrderPool::new(hash_seed) };
-        Self { ledger: Ledger::default(), books, snapshot_length: 0 }
+        Self { ledger: Ledger::default(), books }
     }
 
     /// Encodes the version, the ledger and each book with its length. Equal states give equal bytes.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        let (mut output, mut book_bytes) = (Vec::new(), Vec::new());
-        append_encoded(
-            &mut output,
-            &(SNAPSHOT_VERSION, &self.ledger, &self.ledger.sessions.id_history),
-        );
+        let (mut output, mut book_bytes) = (self.ledger.start_snapshot(), Vec::new());
         for book in self.books.iterate_books() {
             book_bytes.clear();
             book.encode(&mut book_bytes);
-            append_encoded(&mut output, &book_bytes.len());
-            output.extend_from_slice(&book_bytes);
+            append_book(&mut output, &book_bytes);
         }
         output
     }
@@ -89,7 +126,7 @@ impl Replay {
         ledger.has_moved_sessions = books.iterate_books().any(|book| {
             book.iterate_orders().any(|order| ledger.has_other_firm(order.session, order.firm))
         });
-        Ok(Self { ledger, books, snapshot_length: bytes.len() })
+        Ok(Self { ledger, books })
     }
 }
 

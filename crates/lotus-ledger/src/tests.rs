@@ -1,6 +1,7 @@
 //! Long commands on a deep book, the last check of a listing, and limits under each format.
 
 mod bounded_work;
+mod captures;
 mod event_allowance;
 mod format_3;
 mod listings;

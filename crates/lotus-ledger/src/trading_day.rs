@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 /// The logged rules, the phases and the boundaries of closed days.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct TradingDay {
     /// The rules in force.
     pub rules: TradingRules,
@@ -72,7 +72,7 @@ impl Default for TradingDay {
 }
 
 /// What format 3 records about the schedule.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ScheduleState {
     /// The calendar of the current settings has no transitions up to this time.
     pub start_time: Timestamp,

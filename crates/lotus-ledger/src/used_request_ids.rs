@@ -4,11 +4,11 @@
 //! rise from a random start, so the highest one in each block of ids describes them all. The
 //! session's record has the highest id of its current block, and a higher one needs no lookup.
 
+use crate::copy_on_write::SharedMap;
 use crate::sessions::SessionRecord;
 use crate::{Ledger, OutputSink, RequestCommand};
 use lotus_types::{RequestId, SessionId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 /// A random first id is in a given block with a chance of 2^-34.
@@ -18,8 +18,8 @@ const FIRST_NATIVE_ID: RequestId = RequestId(1 << 53);
 /// Each new block removes the expired ones among this many that follow it.
 const EXPIRY_SAMPLE_LENGTH: usize = 4;
 
-#[derive(Default, Serialize, Deserialize)]
-struct Block {
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Block {
     highest_id: RequestId,
     /// The highest id of the connections before that of `epoch`, whose requests can be reordered.
     highest_earlier_id: RequestId,
@@ -29,9 +29,9 @@ struct Block {
     log_index: u64,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct UsedRequestIds {
-    blocks: BTreeMap<(SessionId, u64), Block>,
+    pub(crate) blocks: SharedMap<(SessionId, u64), Block>,
 }
 
 impl SessionRecord {
@@ -67,11 +67,12 @@ impl UsedRequestIds {
     }
 
     fn remove_expired_blocks(&mut self, after_key: (SessionId, u64), retention_boundary: u64) {
-        let following = self.blocks.range((Excluded(after_key), Unbounded)).chain(&self.blocks);
+        let blocks = self.blocks.get_shard_mut(&after_key);
+        let following = blocks.range((Excluded(after_key), Unbounded)).chain(&*blocks);
         let expired = (following.take(EXPIRY_SAMPLE_LENGTH))
             .filter(|(_, block)| block.log_index < retention_boundary);
         for key in Vec::from_iter(expired.map(|(&key, _)| key)) {
-            self.blocks.remove(&key);
+            blocks.remove(&key);
         }
     }
 }
@@ -97,13 +98,13 @@ impl Ledger {
         let RequestCommand { session, request_id, .. } = *command;
         let record = self.sessions.records.get_mut(session).expect("the request is admitted");
         let (used_ids, index) = (&mut self.used_request_ids, self.applied_index + 1);
-        let block_count = used_ids.blocks.len();
+        let key = (session, request_id.0 >> BLOCK_BITS);
+        let is_block_new = !used_ids.blocks.contains_key(&key);
         used_ids.take_highest_id(record, index);
         let block = used_ids.record_id(record, request_id, index);
         let is_new = request_id > block.highest_earlier_id;
         record.highest_request_id = block.highest_id;
-        if used_ids.blocks.len() > block_count {
-            let key = (session, request_id.0 >> BLOCK_BITS);
+        if is_block_new {
             used_ids.remove_expired_blocks(key, self.retention_boundary);
         }
         if !is_new {
@@ -114,6 +115,6 @@ impl Ledger {
 
     #[cfg(test)]
     pub(crate) fn count_request_id_blocks(&self) -> usize {
-        self.used_request_ids.blocks.len()
+        self.used_request_ids.blocks.count_entries()
     }
 }

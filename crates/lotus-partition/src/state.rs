@@ -47,7 +47,7 @@ impl PartitionState {
     /// The owners must already have the books of `rebuilt`.
     pub fn new(rebuilt: Rebuilt) -> Self {
         let Rebuilt { replay, reports, feed, schedule } = rebuilt;
-        let snapshotter = Snapshotter::Idle(schedule);
+        let snapshotter = Snapshotter::new(schedule);
         Self {
             ledger: replay.ledger,
             pool: replay.books.pool,
@@ -104,11 +104,17 @@ impl PartitionState {
         if commit_index > self.ledger.applied_index {
             self.prefetch_tables(partition);
         }
-        let Self { ledger, pool, reports, meter, .. } = self;
+        let Self { ledger, pool, reports, meter, snapshotter, .. } = self;
         let mut messages = partition.feed_queue.message_buffer.take();
         let mut books = OwnedBooks { partition, pool };
-        let mut sink =
-            LiveSink { streams, reports, feed_messages: &mut messages, meter, trade_count: 0 };
+        let mut sink = LiveSink {
+            streams,
+            reports,
+            feed_messages: &mut messages,
+            meter,
+            snapshotter,
+            trade_count: 0,
+        };
         let entries = group.borrow_entries();
         let (get_entry, should_yield) = (
             |index| entries.get_data(index).filter(|_| index <= commit_index),
@@ -149,6 +155,7 @@ struct LiveSink<'a> {
     reports: &'a mut Ring<RoutedReport>,
     feed_messages: &'a mut Vec<FeedMessage>,
     meter: &'a mut Meter,
+    snapshotter: &'a mut Snapshotter,
     trade_count: usize,
 }
 
@@ -163,6 +170,11 @@ impl LiveSink<'_> {
 impl OutputSink for LiveSink<'_> {
     fn may_block(&self) -> bool {
         false
+    }
+
+    #[inline]
+    fn handle_entry_end(&mut self, ledger: &Ledger, pool: &mut OrderPool) {
+        self.snapshotter.handle_entry_end(ledger, pool);
     }
 
     #[inline(always)]

@@ -26,7 +26,7 @@ impl From<ItchState> for itch::ItchState {
             is_market_open: old.is_market_open,
             identifiers: old.identifiers.into(),
             locates: Default::default(),
-            recorder: None,
+            recorder: Default::default(),
         }
     }
 }
@@ -55,7 +55,7 @@ impl From<InstrumentIdentifiers> for identifiers::InstrumentIdentifiers {
     fn from(old: InstrumentIdentifiers) -> Self {
         Self {
             previous_sequence: old.previous_sequence,
-            carried_references: old.carried_references,
+            carried_references: old.carried_references.into(),
             first_carried_identifier: old.first_carried_identifier,
             block_identifiers: old.block_identifiers,
         }

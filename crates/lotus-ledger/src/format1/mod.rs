@@ -65,6 +65,6 @@ fn convert_items<T, C: FromIterator<T>>(items: Vec<impl Into<T>>) -> C {
     items.into_iter().map(Into::into).collect()
 }
 
-fn convert_values<K: Ord, V>(map: BTreeMap<K, impl Into<V>>) -> BTreeMap<K, V> {
+fn convert_values<K, V, M: FromIterator<(K, V)>>(map: BTreeMap<K, impl Into<V>>) -> M {
     map.into_iter().map(|(key, value)| (key, value.into())).collect()
 }

@@ -5,24 +5,25 @@
 //! each block gets the next free range of identifiers. An instrument thus needs a few integers, and
 //! leaves at most half of its identifiers unused beyond the first block.
 
+use crate::copy_on_write::{Shared, SharedVec};
 use lotus_types::Sequence;
 use serde::{Deserialize, Serialize};
 
 /// The length of an instrument's first block. Every block starts at a multiple of it.
 pub(super) const BLOCK_ALIGNMENT: u64 = 1024;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Identifiers {
     pub(crate) allocated_count: u64,
-    pub(crate) instruments: Vec<InstrumentIdentifiers>,
+    pub(crate) instruments: SharedVec<InstrumentIdentifiers>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct InstrumentIdentifiers {
     /// The last sequence number of earlier days.
     pub(crate) previous_sequence: u64,
     /// The references of the orders that rested at the start of the day, sorted.
-    pub(crate) carried_references: Vec<Sequence>,
+    pub(crate) carried_references: Shared<Vec<Sequence>>,
     pub(crate) first_carried_identifier: u64,
     /// The first identifier of each block.
     pub(crate) block_identifiers: Vec<u64>,
@@ -49,7 +50,7 @@ impl Identifiers {
         let instrument = InstrumentIdentifiers {
             previous_sequence: last_sequence.0,
             first_carried_identifier: self.allocate_range(carried_count as u64),
-            carried_references: Vec::with_capacity(carried_count),
+            carried_references: Vec::with_capacity(carried_count).into(),
             block_identifiers: vec![self.allocate_range(BLOCK_ALIGNMENT)],
         };
         self.instruments.push(instrument);

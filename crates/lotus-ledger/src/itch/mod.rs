@@ -30,11 +30,11 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use translation::{Translator, create_system_event, has_message};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ItchState {
     pub(crate) message_count: u64,
     #[serde(skip)]
-    pub(crate) recorder: Option<Box<Recorder>>,
+    pub(crate) recorder: crate::Transient<Option<Box<Recorder>>>,
     /// The transport sessions.
     pub sessions: sessions::ItchSessions,
     pub(crate) is_system_open: bool,
@@ -217,7 +217,7 @@ impl ItchState {
 
     fn emit_message(&mut self, create: impl FnOnce(ItchChannel, &Identifiers) -> Message) {
         self.message_count += 1;
-        if let Some(recorder) = &mut self.recorder
+        if let Some(recorder) = &mut *self.recorder
             && recorder.positions.contains(&self.message_count)
         {
             recorder.messages.push(create(recorder.channel, &self.identifiers));

@@ -14,12 +14,12 @@ pub(crate) struct Recorder {
 impl ItchState {
     /// Starts to create the messages at `positions`, as far as those have not been passed.
     pub fn start_recording(&mut self, channel: ItchChannel, positions: Range<u64>) {
-        self.recorder = Some(Box::new(Recorder { channel, positions, messages: Vec::new() }));
+        *self.recorder = Some(Box::new(Recorder { channel, positions, messages: Vec::new() }));
     }
 
     /// From now on, messages are only counted.
     pub fn stop_recording(&mut self) {
-        self.recorder = None;
+        *self.recorder = None;
     }
 
     /// Returns the recorded messages.
@@ -31,7 +31,7 @@ impl ItchState {
     /// Discards the recorded messages, and continues to record.
     #[inline]
     pub fn clear_messages(&mut self) {
-        if let Some(recorder) = &mut self.recorder {
+        if let Some(recorder) = &mut *self.recorder {
             recorder.messages.clear();
         }
     }

@@ -2,6 +2,7 @@
 
 mod recent_orders;
 
+use crate::copy_on_write::SharedMap;
 use crate::session_filter::SessionFilter;
 use crate::versioned::RemovedIn;
 use crate::{RequestCommand, RoutedReport};
@@ -11,15 +12,13 @@ use lotus_types::{
 };
 use recent_orders::{RecentOrderTable, Resolution};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 
 /// Bounds the work of rejecting a cancel that follows a long chain of failed replaces.
 const MAX_LOOKUP_COUNT: usize = 8;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct LabelTable {
-    /// A tree, because growing a hash table of this size would stall the scheduler.
-    pub(crate) orders: BTreeMap<(SessionId, OrderId, Symbol), OrderLabel>,
+    pub(crate) orders: SharedMap<(SessionId, OrderId, Symbol), OrderLabel>,
     /// The sessions that have sent a label, so that the reports of the others skip the tree.
     pub(crate) session_filter: SessionFilter,
     /// The labeled request that is being applied, until its outcome is reported.
@@ -33,6 +32,7 @@ pub(crate) struct LabelTable {
     pub(crate) rules_version: u16,
 }
 
+#[derive(Clone)]
 pub(crate) struct PendingRequest {
     key: (SessionId, Option<RequestId>),
     label: RequestLabel,
@@ -128,7 +128,7 @@ impl LabelTable {
     #[inline(never)]
     fn set_labels(&mut self, routed: &mut RoutedReport) {
         let (session, report) = (routed.session, &routed.report);
-        lotus_types::charge_reductions(if self.orders.is_empty() { 0 } else { 2 });
+        lotus_types::charge_reductions(2 * usize::from(self.session_filter.may_contain(session)));
         let pending =
             self.request.take_if(|request| request.key == (session, report.kind.get_request_id()));
         // Every report of a mass status repeats the request's label.

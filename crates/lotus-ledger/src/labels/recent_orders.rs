@@ -1,11 +1,12 @@
 //! The final states of each session's recent orders, for a cancel or status request that is too late.
 
+use crate::copy_on_write::SharedMap;
 use lotus_types::{
     CancelReason, FinalStatus, FinishedOrder, OrderId, OrderLabel, Quantity, Report, ReportKind,
     SessionId, Symbol, TargetState,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 /// Overflow drops the oldest entry. The value affects reports, so it is part of the log's rules.
 const CAPACITY: usize = 128;
@@ -29,12 +30,12 @@ const _: () = assert!(size_of::<((OrderId, Symbol), Resolution)>() <= 56, "14 Ki
 
 /// Overflow drops the oldest entry of each session in turn, so idle sessions make room for busy
 /// ones, and a busy one cannot displace more than its share.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RecentOrderTable {
-    sessions: BTreeMap<SessionId, RecentOrders>,
+    sessions: SharedMap<SessionId, RecentOrders>,
     /// The sessions that have entries, starting with the next to lose one.
     eviction_queue: VecDeque<SessionId>,
-    entry_count: usize,
+    pub(crate) entry_count: usize,
 }
 
 impl RecentOrderTable {
@@ -85,7 +86,7 @@ impl RecentOrderTable {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct RecentOrders {
     /// Oldest first.
     entries: VecDeque<((OrderId, Symbol), Resolution)>,
@@ -205,11 +206,16 @@ mod tests {
             }
         }
 
-        let lengths: Vec<_> = table.sessions.values().map(|orders| orders.entries.len()).collect();
-        let capacities = table.sessions.values().map(|orders| orders.entries.capacity());
+        let lengths: Vec<_> =
+            table.sessions.list_entries().iter().map(|(_, orders)| orders.entries.len()).collect();
+        let capacities =
+            table.sessions.list_entries().into_iter().map(|(_, orders)| orders.entries.capacity());
         assert_eq!(lengths.iter().sum::<usize>(), PARTITION_CAPACITY);
         assert!(capacities.sum::<usize>() <= 2 * PARTITION_CAPACITY);
         assert!(lengths.last() >= Some(&(CAPACITY - 1)));
-        assert_eq!(table.sessions[&SessionId(0)].get_default_state(), TargetState::Unknown);
+        assert_eq!(
+            table.find_session(SessionId(0)).unwrap().get_default_state(),
+            TargetState::Unknown
+        );
     }
 }

@@ -20,7 +20,7 @@ pub struct FirmRisk {
     pub traded_notional: u128,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RiskTable {
     pub default_limits: RiskLimits,
     /// Holds no default value, so a venue that uses none of this pays for no lookup.

@@ -113,7 +113,7 @@ pub enum ProtectionCommand {
     OverrideLimits(FirmId, Option<Box<lotus_types::RiskOverrides>>),
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ProtectionState {
     pub risk: RiskTable,
     pub(crate) reference_version: ([u8; 16], u64),

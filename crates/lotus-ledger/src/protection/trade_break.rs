@@ -18,7 +18,7 @@ const MAX_CHANGE_COUNT: usize = 1024;
 const RECORDING_DURATION_MS: u32 = 10_000;
 
 /// Bounded state for the breaks that are in progress.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct BreakState {
     /// Counts the changes of reference prices, which have no events.
     pub price_change_count: u64,
@@ -30,7 +30,7 @@ pub(crate) struct BreakState {
 }
 
 /// The effects of one instrument's events after `start_sequence` on the break of one trade.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Recording {
     symbol: Symbol,
     trade_sequence: Sequence,
@@ -185,7 +185,7 @@ impl Ledger {
             })?;
         }
         if let Some(state) = itch_state {
-            (self.itch.message_count, self.itch.recorder) = state;
+            (self.itch.message_count, *self.itch.recorder) = state;
         }
         self.report_break(command, is_format_1_trade, step);
         Ok(())

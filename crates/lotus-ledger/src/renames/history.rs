@@ -41,7 +41,7 @@ impl SessionKey for LastEntry {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct IdHistory {
     /// One for each of the last reports, oldest first.
     entries: VecDeque<Entry>,

@@ -256,7 +256,12 @@ impl Applier {
     /// Stops, and frees the state in a background job.
     fn discard_state(&mut self) {
         let discarded: Box<dyn Send> = match std::mem::replace(&mut self.phase, Phase::Stopped) {
-            Phase::Running(state) => Box::new((state.ledger, state.pool, state.reports)),
+            Phase::Running(state) => Box::new((
+                state.ledger,
+                state.pool,
+                state.reports,
+                state.snapshotter.into_captures(),
+            )),
             Phase::Installing(rebuilt, books) => Box::new((rebuilt, books)),
             _ => return,
         };
@@ -378,7 +383,9 @@ impl Applier {
                 self.start_rebuild()
             }
             Ok(progress) => {
-                state.snapshotter.poll(&state.ledger, partition)?;
+                if state.snapshotter.poll(&state.ledger, &mut state.pool, partition)? {
+                    context.set_timer(context.get_time());
+                }
                 if self.replays.is_active()
                     && let Some(time) = self.replays.poll(state, partition, streams)?
                 {

@@ -30,9 +30,7 @@ pub use firm_queries::{TradePage, TradeQuery, TradeSide};
 pub(crate) use log_view::{LogView, SharedPrefix, get_skipped_position};
 pub use order_queries::{OpenOrder, OrderQuery, TraceQuery, TraceSearch};
 pub use queries::History;
-pub(crate) use rebuild::{
-    Rebuilt, SnapshotSchedule, continue_rebuild, rebuild_partition, write_due_snapshots,
-};
+pub(crate) use rebuild::{Rebuilt, continue_rebuild, rebuild_partition, write_due_snapshots};
 pub(crate) use replay::{apply_log, apply_log_slices, load_latest_state, load_snapshot};
 pub(crate) use report_scans::{
     FoundReports, MAX_STEP_REPORT_COUNT, ReplayRequest, ReportChunks, ReportScanner, StepResults,

@@ -3,48 +3,11 @@
 use super::log_view::is_amendment;
 use super::replay::quarantine_discarded_snapshots;
 use super::{HistoryError, LogView, Ring, apply_log, load_latest_state};
-use lotus_ledger::{Amendments, Ledger, OutputSink, Replay, RoutedReport};
+use crate::snapshots::{SnapshotSchedule, store_snapshot};
+use lotus_ledger::{Amendments, OutputSink, Replay, RoutedReport};
 use lotus_options::VenueOptions;
 use lotus_types::FeedMessage;
 use std::ops::ControlFlow;
-
-/// The log grows by this many times a snapshot's size before the next snapshot, which bounds both
-/// the share of the disk that snapshots take and the replay that follows one.
-const LOG_BYTES_PER_SNAPSHOT_BYTE: u64 = 8;
-/// Limits that growth, and with it the time of a restart, unless the snapshot itself is larger.
-const MAX_INTERVAL_BYTES: u64 = 64 << 20;
-/// Replaying a report takes about as long as replaying this much of an ordinary log.
-const LOG_BYTES_PER_REPORT: u64 = 16;
-
-/// When the next snapshot is due. It depends on the log alone, so all replicas agree.
-///
-/// Bytes measure commands. Reports measure events, because an event without a report accompanies a
-/// trade or a command.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct SnapshotSchedule {
-    due_bytes: u64,
-    due_report_count: u64,
-}
-
-impl SnapshotSchedule {
-    fn compute(ledger: &Ledger, snapshot_length: usize, options: &VenueOptions) -> Self {
-        // That history is bounded, and its length says nothing about the time to load the books.
-        let length = snapshot_length.saturating_sub(ledger.measure_id_history()) as u64;
-        let interval = (length * LOG_BYTES_PER_SNAPSHOT_BYTE).min(MAX_INTERVAL_BYTES.max(length));
-        let interval = interval.max(options.snapshot_interval_bytes);
-        Self {
-            due_bytes: ledger.applied_bytes + interval,
-            due_report_count: ledger.sessions.get_report_count() + interval / LOG_BYTES_PER_REPORT,
-        }
-    }
-
-    /// Returns whether a snapshot is due at or before the last entry that `ledger` has started.
-    #[inline]
-    pub fn is_due(&self, ledger: &Ledger) -> bool {
-        ledger.applied_bytes >= self.due_bytes
-            || ledger.sessions.get_report_count() >= self.due_report_count
-    }
-}
 
 /// A partition's state, ready to be handed to its processes.
 pub(crate) struct Rebuilt {
@@ -100,8 +63,11 @@ pub(crate) fn rebuild_partition(
     };
     rings.reports.reset(replay.ledger.sessions.get_report_count() + 1);
     rings.feed.reset(replay.ledger.feed_number + 1);
-    let schedule = SnapshotSchedule::compute(&replay.ledger, replay.snapshot_length, options);
-    apply_log(&mut replay, log, &mut rings, |_, _| Ok(true))?;
+    let mut schedule = SnapshotSchedule::new(&replay.ledger, &replay.books.pool, options);
+    apply_log(&mut replay, log, &mut rings, |replay, _| {
+        schedule.pass_entry(&replay.ledger, &replay.books.pool);
+        Ok(true)
+    })?;
     Ok(Rebuilt { replay, reports: rings.reports, feed: rings.feed, schedule })
 }
 
@@ -113,7 +79,7 @@ pub(crate) fn continue_rebuild(
     options: &VenueOptions,
     hash_seed: u64,
 ) -> Result<Rebuilt, HistoryError> {
-    let Rebuilt { mut replay, reports, feed, schedule } = previous;
+    let Rebuilt { mut replay, reports, feed, mut schedule } = previous;
     let indexes = replay.ledger.applied_index + 1..=log.get_last_index();
     let (mut rings, mut is_complete) = (OutputRings { reports, feed }, false);
     if !log.archive.list_snapshots().iter().any(|index| indexes.contains(index))
@@ -128,6 +94,7 @@ pub(crate) fn continue_rebuild(
             {
                 return Ok(ControlFlow::Break(()));
             }
+            schedule.pass_entry(ledger, &books.pool);
             is_complete = entry.index == *indexes.end();
             Ok(ControlFlow::Continue(()))
         })?;
@@ -140,37 +107,22 @@ pub(crate) fn continue_rebuild(
 }
 
 /// Writes the snapshots that are due within `log`, from a copy of the state that is recomputed
-/// here. The live state is never copied or locked.
+/// here.
 pub(crate) fn write_due_snapshots(
     log: &LogView,
     amendments: &Amendments,
     options: &VenueOptions,
     hash_seed: u64,
-) -> Result<SnapshotSchedule, HistoryError> {
+) -> Result<(), HistoryError> {
     let mut replay = load_latest_state(log, hash_seed, |_| true)?;
     replay.ledger.set_amendments(amendments)?;
-    let mut schedule = SnapshotSchedule::compute(&replay.ledger, replay.snapshot_length, options);
+    let mut schedule = SnapshotSchedule::new(&replay.ledger, &replay.books.pool, options);
     apply_log(&mut replay, log, &mut (), |replay, _| {
-        let ledger = &replay.ledger;
-        let boundary = ledger.trading_day.get_last_boundary();
-        let is_due = schedule.is_due(ledger)
-            || boundary.is_some_and(|boundary| boundary.index == ledger.applied_index)
-            || ledger
-                .trading_day
-                .journal_cuts
-                .last()
-                .is_some_and(|cut| cut.1 == ledger.applied_index);
+        let index = replay.ledger.applied_index;
         // A snapshot beyond the archive could outlive the entries that it needs to be verified.
-        if is_due && ledger.applied_index <= log.archived_index {
-            let snapshot = replay.encode_snapshot();
-            match log.archive.write_snapshot(ledger.applied_index, &snapshot) {
-                // The next job starts from an earlier snapshot, and so writes this one again.
-                Err(error) if error.is_disk_full() => tracing::warn!(%error, "omitting a snapshot"),
-                result => result?,
-            }
-            schedule = SnapshotSchedule::compute(ledger, snapshot.len(), options);
+        if schedule.advance(&replay.ledger, &replay.books.pool) && index <= log.archived_index {
+            store_snapshot(&log.archive, index, &replay.encode_snapshot())?;
         }
         Ok(true)
-    })?;
-    Ok(schedule)
+    })
 }

@@ -118,16 +118,34 @@ fn counts_the_cuts_with_which_a_partition_catches_up_as_one() {
 
 #[test]
 fn stops_a_node_whose_disk_fails_on_the_snapshot_of_a_closed_day() {
-    run_scenario(|simulation, Roles { third, .. }| {
-        execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
-        simulation.wait_until(SECOND, |simulation| {
-            let status = get_status(simulation, third);
-            (status.archived_index == status.last_index).then_some(()).ok_or(format!("{status:?}"))
-        })?;
-        simulation.run_for(ROUND_TRIP)?;
-        // The history check fails if a node outlives a failed disk operation.
-        run_fault(simulation, &Fault::FailDisk { node: third, operation_count: 0 }, SECOND)
-    });
+    // Each operation fails in turn, until the node has completed them all.
+    let is_running = std::cell::Cell::new(false);
+    for operation_count in 0..200 {
+        let violations = find_violations(
+            0,
+            |_| {},
+            |simulation, Roles { third, .. }| {
+                let fault = Fault::FailDisk { node: third, operation_count };
+                simulation.start_fault(&fault);
+                execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
+                // The history check fails if a node outlives a failed disk operation.
+                is_running.set(true);
+                for _ in 0..1000 {
+                    simulation.run_for(MILLISECOND)?;
+                    is_running.update(|was_running| {
+                        was_running && simulation.nodes[third].get_status().is_some()
+                    });
+                }
+                simulation.end_fault(&fault);
+                Ok(())
+            },
+        );
+        assert_eq!(violations, Vec::<String>::new(), "operation {operation_count}");
+        if is_running.get() {
+            return assert!(operation_count > 0);
+        }
+    }
+    panic!("the end of the day took more than 200 operations");
 }
 
 #[test]
