@@ -1,6 +1,7 @@
 //! Starts the processes that connect a node to its peers.
 
 use crate::membership::MembershipProcess;
+use crate::mirror::SourceProcess;
 use crate::transport::{BulkProcess, ListenerProcess, LoopbackProcess, RelayProcess, Wakers};
 use crate::{ClusterId, DetectorOptions, NodeId, Peers, Placement};
 use lotus_runtime::{Address, Class, Process, ProcessOptions, Restart, Supervisor, System};
@@ -49,18 +50,23 @@ impl Cluster {
         let relay = system.create_address("peer-relay", control);
         let bulk =
             system.create_address("peer-bulk", ProcessOptions::with_class(Class::Background));
+        let source = system.create_address("peer-mirror-source", control);
         let wakers = Wakers {
+            source: source.get_waker(),
             loopback: loopback.get_waker(),
             bulk: bulk.get_waker(),
             relay: relay.get_waker(),
         };
 
-        let peers = Peers::new(supervisor, options, wakers);
+        let peers = Peers::new(supervisor, options, wakers, None);
         let owner = StateOwner(peers.clone());
-        supervisor.start_child(&membership, Restart::Permanent, move || owner.create_membership());
+        supervisor.start_child(&membership, Restart::Permanent, move || {
+            MembershipProcess::new(owner.get_peers())
+        });
         start_process(supervisor, &loopback, &peers, LoopbackProcess::new);
         start_process(supervisor, &relay, &peers, RelayProcess::new);
         start_process(supervisor, &bulk, &peers, BulkProcess::new);
+        start_process(supervisor, &source, &peers, SourceProcess::new);
         peers.start_link_processes();
         start_process(supervisor, &listener, &peers, move |peers| {
             ListenerProcess::new(peers, relay.clone())
@@ -81,11 +87,11 @@ fn start_process<P: Process>(
 
 /// Lives in a child specification, and so as long as the supervision tree. Handlers usually hold a
 /// [`Peers`], and this breaks that reference cycle.
-struct StateOwner(Peers);
+pub(crate) struct StateOwner(pub Peers);
 
 impl StateOwner {
-    fn create_membership(&self) -> MembershipProcess {
-        MembershipProcess::new(self.0.clone())
+    pub fn get_peers(&self) -> Peers {
+        self.0.clone()
     }
 }
 

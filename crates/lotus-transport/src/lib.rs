@@ -6,6 +6,7 @@
 
 mod cluster;
 mod membership;
+mod mirror;
 mod node;
 mod placement;
 mod transport;
@@ -14,6 +15,7 @@ pub use cluster::{Cluster, ClusterOptions};
 pub use lotus_journal::{ClusterId, GroupId};
 use lotus_types::NodeId;
 pub use membership::{DetectorOptions, LinkSpeed, LinkStatus, MembershipStatus, WallTimeEstimate};
+pub use mirror::PeersLink;
 pub use node::{MAX_NODE_COUNT, NodeSet};
 pub use placement::{
     CONTROL_GROUP, NodeState, Placement, PlacementError, PlacementNode, REPLICATION_FACTOR,

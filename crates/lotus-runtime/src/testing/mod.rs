@@ -90,7 +90,9 @@ impl Node {
     fn run_turn(&mut self) -> bool {
         let Some(runtime) = &mut self.runtime else { return false };
         runtime.run_turn();
-        let mut has_progressed = false;
+        let deliveries = runtime.take_channel_deliveries();
+        let mut has_progressed = !deliveries.is_empty();
+        deliveries.into_iter().for_each(|delivery| (delivery.deliver)());
         for poller in &mut self.pollers {
             has_progressed |= poller();
         }

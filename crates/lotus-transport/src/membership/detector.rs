@@ -20,7 +20,7 @@ pub struct DetectorOptions {
 
 impl DetectorOptions {
     /// Returns how long a voter may be silent on a busy link, apart from the round trip.
-    pub(super) fn get_leader_timeout(&self) -> Duration {
+    pub(crate) fn get_leader_timeout(&self) -> Duration {
         self.order_deadline
     }
 }

@@ -131,6 +131,7 @@ impl Peers {
         let has_new_claims = peer.claims != heartbeat.claims;
         peer.claims = heartbeat.claims;
         drop(peer);
+        self.update_mirrors(node);
         self.set_link_speed(node, heartbeat.link_speed);
         if has_new_claims {
             self.refresh_view();

@@ -14,7 +14,7 @@ use lotus_runtime::Time;
 use std::time::Duration;
 
 /// The checks in one `order_deadline`.
-const CHECK_COUNT: u32 = 5;
+pub(crate) const CHECK_COUNT: u32 = 5;
 /// The checks without input after which the peer is probed.
 const PROBE_CHECK_COUNT: u32 = 2;
 /// A peer is erratic after this many stalls of at least `STALL_CHECK_COUNT` checks, each of which
@@ -87,6 +87,12 @@ impl Peers {
             })
             .map(|node| placement.get_node(node).zone);
         zones.next().is_some_and(|first_zone| zones.any(|zone| zone != first_zone))
+    }
+
+    /// Returns whether a link to a voter is busy.
+    pub(crate) fn has_busy_link(&self) -> bool {
+        let mut nodes = self.state.view.borrow().monitored_peers.iter();
+        nodes.any(|node| self.read_link(node, |link| link.activity.is_busy()) == Some(true))
     }
 
     /// Checks each busy link to a voter, and returns the time of the next check.

@@ -6,6 +6,7 @@
 //! leave a degraded node only for a fast one, so a network that is slow everywhere moves nothing. A
 //! fast node has a margin of a factor of two, so jitter near the limit moves nothing either.
 
+use crate::mirror::Request;
 use crate::{NodeId, NodeState, Peers};
 use serde::{Deserialize, Serialize};
 use std::{fmt, time::Duration};
@@ -138,6 +139,7 @@ impl Peers {
     /// Declares that members can log in at the local node.
     pub fn declare_gateway(&self) {
         self.get_peer(self.get_local_node()).borrow_mut().is_gateway = true;
+        self.state.mirror.as_ref().inspect(|mirror| mirror.send_request(Request::DeclareGateway));
     }
 
     /// Returns whether the local node is degraded while another gateway is fast.

@@ -60,6 +60,55 @@ impl View {
     }
 }
 
+/// The part of a [`View`] that a mirror cannot derive.
+#[derive(Clone, Copy)]
+pub(crate) struct NodeView {
+    late_peers: NodeSet,
+    absent_nodes: NodeSet,
+    last_pause: Option<(Time, Time)>,
+    start_time: Time,
+    min_wall_offset: i128,
+    absence_end_time: Time,
+    is_stopping: bool,
+}
+
+impl Peers {
+    pub(crate) fn capture_node_view(&self) -> NodeView {
+        let view = self.state.view.borrow();
+        let View {
+            late_peers,
+            absent_nodes,
+            start_time,
+            min_wall_offset,
+            absence_end_time,
+            is_stopping,
+            ..
+        } = *view;
+        let last_pause = view.pause.last_pause;
+        NodeView {
+            late_peers,
+            absent_nodes,
+            last_pause,
+            start_time,
+            min_wall_offset,
+            absence_end_time,
+            is_stopping,
+        }
+    }
+
+    /// Merges the source's view with the mirror's own pauses. Returns whether the node has begun to stop.
+    pub(crate) fn adopt_node_view(&self, source: &NodeView) -> bool {
+        let view = &mut *self.state.view.borrow_mut();
+        (view.late_peers, view.absent_nodes) = (source.late_peers, source.absent_nodes);
+        view.start_time = source.start_time;
+        view.min_wall_offset = view.min_wall_offset.max(source.min_wall_offset);
+        view.absence_end_time = view.absence_end_time.max(source.absence_end_time);
+        let pauses = view.pause.last_pause.into_iter().chain(source.last_pause);
+        view.pause.last_pause = pauses.max_by_key(|&(_, end_time)| end_time);
+        source.is_stopping && !std::mem::replace(&mut view.is_stopping, true)
+    }
+}
+
 fn find_claim(claims: &Claims, group: GroupId) -> Result<usize, usize> {
     claims.binary_search_by_key(&group.0, |&(group, _)| group)
 }
@@ -105,6 +154,7 @@ impl Peers {
     /// subscribers of [`subscribe_suspicion`](Self::subscribe_suspicion).
     pub fn prepare_to_stop(&self) {
         if !std::mem::replace(&mut self.state.view.borrow_mut().is_stopping, true) {
+            self.update_mirrors(self.get_local_node());
             self.wake_suspicion_subscribers();
         }
     }
@@ -142,14 +192,14 @@ impl Peers {
     /// of a change before any frame that is sent afterwards, except those of the bulk service.
     pub fn set_leadership(&self, group: GroupId, term: Option<u64>) {
         let local_node = self.get_local_node();
-        if self.get_claimed_term(local_node, group) == term {
+        let is_new = match &self.state.mirror {
+            Some(mirror) => mirror.record_claim(group, term),
+            None => self.get_claimed_term(local_node, group) != term,
+        };
+        if !is_new {
             return;
         }
-        let mut local = self.get_peer(local_node).borrow_mut();
-        local.claims.retain(|claim| claim.0 != group.0);
-        local.claims.extend(term.map(|term| (group.0, term)));
-        local.claims.sort_unstable();
-        drop(local);
+        self.get_peer(local_node).borrow_mut().set_claim(group, term);
         self.refresh_view();
         self.iterate_remote_nodes().for_each(|node| self.send_heartbeat(node));
     }
@@ -157,7 +207,10 @@ impl Peers {
     /// Returns how long `node` may be silent before it is suspected.
     pub fn get_failure_timeout(&self, node: NodeId) -> Duration {
         let options = &self.state.detector;
-        let timeout = self.read_link(node, |link| link.round_trip.get_timeout(options));
+        let timeout = match &self.state.mirror {
+            Some(mirror) => mirror.read_link(node, |link| link.failure_timeout),
+            None => self.read_link(node, |link| link.round_trip.get_timeout(options)),
+        };
         timeout.unwrap_or(options.failure_timeout)
     }
 
@@ -227,6 +280,9 @@ impl Peers {
 
     /// Explains why `node`, which must be suspected, is so.
     pub fn describe_suspicion(&self, node: NodeId) -> String {
+        if let Some(mirror) = &self.state.mirror {
+            return mirror.describe_suspicion(node);
+        }
         match self.read_link(node, |link| link.is_local_node_silent) {
             Some(true) => "it reports that it cannot hear this node".to_owned(),
             Some(false) => format!("silent for {:.0?}", self.get_failure_timeout(node)),
@@ -241,13 +297,15 @@ impl Peers {
             return self.state.detector.get_leader_timeout();
         }
         // A closed connection is noticed at once.
-        self.read_link(node, |_| ()).map(|()| self.get_failure_timeout(node)).unwrap_or_default()
+        self.get_link(node).map(|_| self.get_failure_timeout(node)).unwrap_or_default()
     }
 
     /// Returns the last time at which the link to the remote `node` is known to have worked.
     pub fn estimate_last_contact(&self, node: NodeId) -> lotus_runtime::Time {
         if let Some(time) = self.get_peer(node).borrow().suspected_since {
             return time - self.estimate_detection_delay(node);
+        } else if let Some(mirror) = &self.state.mirror {
+            return mirror.read_link(node, |link| link.last_contact).unwrap_or(self.get_time());
         }
         let (now, mut peer) = (self.get_time(), self.get_peer(node).borrow_mut());
         peer.link.as_mut().map_or(now, |link| link.observe_last_input(now))
@@ -257,6 +315,8 @@ impl Peers {
     pub fn estimate_overdue_time(&self, node: NodeId) -> Time {
         if node == self.get_local_node() {
             return Time::MAX;
+        } else if let Some(mirror) = &self.state.mirror {
+            return mirror.read_link(node, |link| link.overdue_time).unwrap_or_default();
         }
         self.find_overdue_time(node).unwrap_or_default()
     }

@@ -1,6 +1,7 @@
 //! A wall time that a minority of wrong clocks cannot move (`journal/wall-clock-guard.md`).
 
 use super::WallTimeEstimate;
+use crate::mirror::Request;
 use crate::{NodeId, NodeSet, Peers};
 use lotus_runtime::Time;
 use smallvec::SmallVec;
@@ -105,9 +106,16 @@ impl Peers {
     pub fn record_log_time(&self, log_time: u64) {
         // The stamp can have been ahead of a right clock by `MAX_CLOCK_OFFSET_NS`.
         let min_time = log_time.saturating_sub(2 * MAX_CLOCK_OFFSET_NS);
-        let offset = i128::from(min_time) - i128::from(self.get_time().0);
+        self.raise_min_wall_offset(i128::from(min_time) - i128::from(self.get_time().0));
+    }
+
+    pub(crate) fn raise_min_wall_offset(&self, offset: i128) {
         let mut view = self.state.view.borrow_mut();
-        view.min_wall_offset = view.min_wall_offset.max(offset);
+        if offset > view.min_wall_offset {
+            view.min_wall_offset = offset;
+            let create_request = || Request::SetMinWallOffset(Box::new(offset));
+            self.state.mirror.as_ref().inspect(|mirror| mirror.send_request(create_request()));
+        }
     }
 
     /// Returns the estimated wall time of each remote node whose clock is known.
@@ -130,6 +138,7 @@ impl Peers {
             if let Some(&estimate) = wall_times.get(&node) {
                 let mut peer = self.get_peer(node).borrow_mut();
                 peer.clock.record_relayed_wall_time(estimate, query_time, now);
+                self.update_mirrors(node);
             }
         }
     }

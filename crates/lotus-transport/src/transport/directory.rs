@@ -33,6 +33,7 @@ impl Peers {
         mut placement: Placement,
         get_address: impl Fn(NodeId) -> SocketAddr,
     ) {
+        assert!(self.state.mirror.is_none(), "a mirror follows the placement of its source");
         let (old, known_nodes) = (self.get_placement(), placement.iterate_nodes());
         for node in old.iterate_nodes().skip(placement.get_node_count()) {
             placement.add_node(old.get_node(node));
@@ -45,6 +46,11 @@ impl Peers {
         self.start_link_processes();
         self.refresh_view();
         self.wake_suspicion_subscribers();
+    }
+
+    /// Gives a mirror the source's placement.
+    pub(crate) fn adopt_placement(&self, placement: Placement) {
+        self.state.directory.borrow_mut().placement = Rc::new(placement);
     }
 
     /// Returns whether the local node dials `node`. Of two founders the lower id does. A node that

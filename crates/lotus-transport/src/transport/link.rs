@@ -13,10 +13,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 /// The most unsent bytes on one connection. A write beyond it ends the link.
-pub(super) const OUTPUT_LIMIT: usize = 32 << 20;
+pub(crate) const OUTPUT_LIMIT: usize = 32 << 20;
 
 /// The unsent bytes above which no log entries are added, so that a link never overflows.
-pub(super) const CONGESTION_BYTES: usize = 8 << 20;
+pub(crate) const CONGESTION_BYTES: usize = 8 << 20;
 
 /// Why a link ended or a connection attempt failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,6 +35,10 @@ pub(crate) enum LinkError {
     BulkTimeout(Duration),
     #[error("a transport process exited")]
     ProcessExited,
+    #[error("a shard has left over {OUTPUT_LIMIT} bytes of input unread")]
+    ShardOverflow,
+    #[error("a shard has lost a frame")]
+    ShardFailed,
     #[error(transparent)]
     Handshake(#[from] HandshakeError),
     #[error(transparent)]
@@ -191,6 +195,16 @@ impl Peers {
             drop(peer);
             self.update_suspicion(node);
             self.wake_link_process(node);
+        }
+    }
+
+    /// Like [`reset_link`](Self::reset_link), also for the local node.
+    pub(crate) fn reset_any_link(&self, node: NodeId, error: LinkError) {
+        if node == self.get_local_node() {
+            self.state.loopback.end_link();
+            self.wake_link_process(node);
+        } else {
+            self.reset_link(node, error);
         }
     }
 

@@ -18,6 +18,10 @@ impl Loopback {
         self.link.get()
     }
 
+    pub fn end_link(&self) {
+        self.link.set(None);
+    }
+
     pub fn get_length(&self) -> usize {
         self.frames.borrow().len()
     }

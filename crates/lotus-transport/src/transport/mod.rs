@@ -29,7 +29,7 @@ pub(crate) mod removal;
 pub mod wire;
 
 pub(crate) use bulk::BulkProcess;
-pub(crate) use link::LinkError;
+pub(crate) use link::{CONGESTION_BYTES, LinkError, OUTPUT_LIMIT};
 pub(crate) use link_process::LinkProcess;
 pub(crate) use listener::ListenerProcess;
 pub(crate) use loopback::LoopbackProcess;

@@ -10,6 +10,7 @@ use super::loopback::Loopback;
 use super::recoveries::Recoveries;
 use super::wire::{self, Claims, FrameKind, GroupIds};
 use crate::membership::{LinkSpeed, RemoteClock, SilentTicks, View};
+use crate::mirror::{Mirror, MirrorSource, Request};
 use crate::{ClusterOptions, DetectorOptions, GroupId, MAX_NODE_COUNT, NodeId, NodeSet};
 use lotus_runtime::{Supervisor, System, Time, Waker};
 use serde::{Deserialize, Serialize};
@@ -81,11 +82,20 @@ pub(crate) struct Peer {
     pub direct_path_expiry: Time,
 }
 
+impl Peer {
+    pub fn set_claim(&mut self, group: GroupId, term: Option<u64>) {
+        self.claims.retain(|claim| claim.0 != group.0);
+        self.claims.extend(term.map(|term| (group.0, term)));
+        self.claims.sort_unstable();
+    }
+}
+
 /// The wakers of the transport's processes.
 pub(crate) struct Wakers {
     pub loopback: Waker,
     pub bulk: Waker,
     pub relay: Waker,
+    pub source: Waker,
 }
 
 pub(crate) struct State {
@@ -98,6 +108,9 @@ pub(crate) struct State {
     pub(super) recoveries: RefCell<Recoveries>,
     pub view: RefCell<View>,
     pub loopback: Loopback,
+    /// `Some` on a shard without sockets, whose `peers` have no links.
+    pub mirror: Option<Mirror>,
+    pub source: MirrorSource,
     /// Indexed by node id. The local node's entry has no link and is never suspected.
     peers: Vec<RefCell<Peer>>,
     /// For each node, the link that the handlers know.
@@ -115,7 +128,12 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub(crate) fn new(supervisor: &Supervisor, options: ClusterOptions, wakers: Wakers) -> Self {
+    pub(crate) fn new(
+        supervisor: &Supervisor,
+        options: ClusterOptions,
+        wakers: Wakers,
+        mirror: Option<Mirror>,
+    ) -> Self {
         let ClusterOptions {
             node,
             cluster_id,
@@ -158,6 +176,8 @@ impl Peers {
             recoveries: RefCell::default(),
             view: RefCell::new(View::new(&detector, now)),
             loopback: Loopback::default(),
+            mirror,
+            source: MirrorSource::default(),
             peers: (0..MAX_NODE_COUNT as u16)
                 .map(NodeId)
                 .map(create_peer)
@@ -198,6 +218,9 @@ impl Peers {
         service: Service,
         write_payload: impl FnOnce(&mut Vec<u8>),
     ) -> Result<(), LinkDown> {
+        if let Some(mirror) = &self.state.mirror {
+            return mirror.send_frame(self, node, service, write_payload);
+        }
         let write_frame = |output: &mut Vec<u8>| {
             wire::encode_frame(output, FrameKind::Data(service), write_payload)
         };
@@ -212,7 +235,9 @@ impl Peers {
 
     /// Returns the current link to `node`. It can exist while `node` is suspected.
     pub fn get_link(&self, node: NodeId) -> Option<LinkId> {
-        if node == self.state.local_node {
+        if let Some(mirror) = &self.state.mirror {
+            return mirror.read_link(node, |link| link.id);
+        } else if node == self.state.local_node {
             return self.state.loopback.get_link();
         }
         self.read_link(node, |link| link.id)
@@ -220,8 +245,12 @@ impl Peers {
 
     /// Returns the unsent bytes on the main connection to `node`. Above 32 MiB the link resets.
     pub fn get_output_length(&self, node: NodeId) -> usize {
-        if node == self.state.local_node {
-            return self.state.loopback.get_length();
+        if let Some(mirror) = &self.state.mirror {
+            return mirror
+                .read_link(node, |link| link.output_length + mirror.get_backlog())
+                .unwrap_or(0);
+        } else if node == self.state.local_node {
+            return self.state.loopback.get_length() + self.state.source.get_max_backlog();
         }
         self.read_link(node, |link| link.socket.get_output_length()).unwrap_or(0)
     }
@@ -240,11 +269,18 @@ impl Peers {
 
     pub(crate) fn record_view_change(&self) {
         self.state.view_version.update(|version| version + 1);
+        if self.state.source.is_used() {
+            self.state.wakers.source.wake();
+        }
     }
 
     /// Like [`get_output_length`](Self::get_output_length), for [`Service::Bulk`].
     pub fn get_bulk_output_length(&self, node: NodeId) -> usize {
-        if node == self.state.local_node {
+        if let Some(mirror) = &self.state.mirror {
+            return mirror
+                .read_link(node, |link| link.bulk_output_length + mirror.get_backlog())
+                .unwrap_or(0);
+        } else if node == self.state.local_node {
             return self.state.loopback.get_length();
         }
         self.read_link(node, Link::get_bulk_output_length).unwrap_or(0)
@@ -261,7 +297,9 @@ impl Peers {
 
     /// Returns the smoothed round trip to `node`, if there is a link.
     pub fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
-        if node == self.state.local_node {
+        if let Some(mirror) = &self.state.mirror {
+            return mirror.read_link(node, |link| link.round_trip);
+        } else if node == self.state.local_node {
             return Some(Duration::ZERO);
         }
         self.read_link(node, |link| link.round_trip.get_mean())
@@ -270,7 +308,11 @@ impl Peers {
     /// Returns an upper bound on the age of the frames that now arrive from `node`, unless it is
     /// suspected.
     pub fn get_input_delay(&self, node: NodeId) -> Option<Duration> {
-        if node == self.state.local_node {
+        if let Some(mirror) = &self.state.mirror {
+            return mirror
+                .read_link(node, |link| link.input_delay)
+                .filter(|_| !self.is_suspected(node));
+        } else if node == self.state.local_node {
             return Some(Duration::ZERO);
         }
         self.read_link(node, |link| link.input_delay).filter(|_| !self.is_suspected(node))
@@ -279,7 +321,10 @@ impl Peers {
     /// States in the following heartbeats that the local node can publish the output of `groups`.
     pub fn set_published_groups(&self, groups: impl Iterator<Item = GroupId>) {
         let ids = groups.map(|group| group.0).collect();
-        self.get_peer(self.state.local_node).borrow_mut().published_groups = ids;
+        match &self.state.mirror {
+            Some(mirror) => mirror.send_request(Request::SetPublishedGroups(Box::new(ids))),
+            None => self.set_own_published_groups(ids),
+        }
     }
 
     /// Returns whether `node` is unsuspected, and has stated that it can publish the output of `group`.
@@ -320,7 +365,15 @@ impl Peers {
         }
     }
 
-    pub(super) fn deliver_frame(&self, from: NodeId, service: Service, frame: &[u8]) {
+    pub(crate) fn deliver_frame(&self, from: NodeId, service: Service, frame: &[u8]) {
+        if !self.state.source.is_used() || self.route_frame(from, service, frame) {
+            self.call_handler(from, service, frame);
+        } else {
+            lotus_types::charge_reductions(1 + (frame.len() >> 12));
+        }
+    }
+
+    pub(crate) fn call_handler(&self, from: NodeId, service: Service, frame: &[u8]) {
         lotus_types::charge_reductions(1 + (frame.len() >> 10));
         let handler = self.state.handlers.borrow()[service as usize].clone();
         if let Some(handler) = handler {
@@ -329,13 +382,14 @@ impl Peers {
     }
 
     /// Tells the handlers about the link to `node` if it has changed since they were last told.
-    pub(super) fn announce_link(&self, node: NodeId) {
+    pub(crate) fn announce_link(&self, node: NodeId) {
         let (link, announced) =
             (self.get_link(node), &self.state.announced_links[node.get_index()]);
         if announced.get() != link {
             // No link has id 0, so after a panic in one handler the restarted process tells all.
             announced.set(Some(LinkId(0)));
             self.state.wakers.relay.wake();
+            self.update_mirrors(node);
             let handlers = self.state.handlers.borrow().clone();
             handlers.iter().flatten().for_each(|handler| handler.handle_link_change(node));
             announced.set(link);
@@ -344,5 +398,6 @@ impl Peers {
 
     pub(crate) fn remove_handlers(&self) {
         drop(self.state.handlers.take());
+        self.state.source.remove_mirrors();
     }
 }

@@ -127,6 +127,9 @@ impl Peers {
 
     /// Sends the list on every link, if it has grown. This must precede any use of its last recovery.
     pub fn announce_recoveries(&self) {
+        if let Some(mirror) = &self.state.mirror {
+            return mirror.send_request(crate::mirror::Request::AnnounceRecoveries);
+        }
         let has_grown = {
             let state = &mut *self.state.recoveries.borrow_mut();
             std::mem::replace(&mut state.announced_count, state.list.0.len()) < state.list.0.len()

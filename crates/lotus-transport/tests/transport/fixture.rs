@@ -40,6 +40,15 @@ pub struct Recorder {
     pub events: RefCell<Vec<Event>>,
 }
 
+impl Recorder {
+    /// Returns a new handler of `service`.
+    pub fn register(peers: &Peers, service: Service) -> Rc<Self> {
+        let recorder = Rc::new(Recorder { peers: peers.clone(), events: RefCell::default() });
+        peers.register(service, recorder.clone());
+        recorder
+    }
+}
+
 impl PeerHandler for Recorder {
     fn handle_frame(&self, from: NodeId, frame: &[u8]) {
         assert_ne!(frame, POISON_FRAME);
@@ -110,11 +119,8 @@ impl Fixture {
         options.random_seed[..8].copy_from_slice(&self.start_count.to_le_bytes());
         let supervisor = self.harness.get_supervisor(index);
         let peers = Cluster::start(supervisor.get_system(), &supervisor, options);
-        let [application, bulk] = [Service::Application, Service::Bulk].map(|service| {
-            let recorder = Rc::new(Recorder { peers: peers.clone(), events: RefCell::default() });
-            peers.register(service, recorder.clone());
-            recorder
-        });
+        let [application, bulk] = [Service::Application, Service::Bulk]
+            .map(|service| Recorder::register(&peers, service));
         Node { peers, application, bulk }
     }
 

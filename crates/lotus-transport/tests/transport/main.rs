@@ -5,5 +5,6 @@ mod delivery;
 mod detection;
 mod fixture;
 mod idle_links;
+mod mirrors;
 mod random_faults;
 mod relay;
