@@ -19,12 +19,20 @@ impl CpuReservation {
     pub fn get_cpus(&self) -> &[usize] {
         &self.cpus
     }
+
+    /// Moves the CPUs from `index` on into a reservation of their own.
+    pub fn split_off(&mut self, index: usize) -> Self {
+        Self { cpus: self.cpus.split_off(index), _locks: self._locks.split_off(index) }
+    }
 }
 
 /// A pinned thread cannot escape another process, and can then wait 100 ms for its CPU. Other
 /// processes keep away only while they find idle CPUs.
 #[cfg(target_os = "linux")]
 const MIN_IDLE_SHARE: f64 = 0.75;
+/// Measurements of the idle share. An earlier run's files and sockets take seconds to disappear.
+#[cfg(target_os = "linux")]
+const MAX_IDLE_ATTEMPT_COUNT: usize = 30;
 
 /// Returns the share of the host's CPU time that is idle during the next 100 ms.
 #[cfg(target_os = "linux")]
@@ -42,20 +50,24 @@ fn measure_idle_share() -> Option<f64> {
     Some((idle - idle_before) / (total - total_before).max(1.0))
 }
 
-/// Reserves `count` of this process's CPUs, or returns `None` if too few are free or the host is
-/// busy. The last two stay unreserved, for disk interrupts and background threads.
+/// Reserves `count` of this process's CPUs, or says why it cannot. The last two stay unreserved, for
+/// disk interrupts and background threads.
 #[cfg(target_os = "linux")]
-pub fn reserve_cpus(count: usize) -> Option<CpuReservation> {
-    if measure_idle_share()? < MIN_IDLE_SHARE {
-        return None;
-    }
-    let allowed = sched_getaffinity(None).ok()?;
+pub fn reserve_cpus(count: usize) -> Result<CpuReservation> {
+    let allowed = sched_getaffinity(None)?;
     // A container's quota can be far below the size of its affinity mask.
-    let usable_count = std::thread::available_parallelism().ok()?.get().saturating_sub(2);
+    let usable_count = std::thread::available_parallelism()?.get().saturating_sub(2);
     let lock_cpu = |cpu| Some((cpu, UnixDatagram::bind_addr(&create_lock_name(cpu)).ok()?));
     let candidates = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).take(usable_count);
     let (cpus, _locks): (Vec<_>, _) = candidates.filter_map(lock_cpu).take(count).unzip();
-    (cpus.len() == count).then_some(CpuReservation { cpus, _locks })
+    anyhow::ensure!(cpus.len() == count, "they need {count} CPUs, but {} are free", cpus.len());
+    let mut idle_shares = (0..MAX_IDLE_ATTEMPT_COUNT).map_while(|_| measure_idle_share());
+    anyhow::ensure!(
+        idle_shares.any(|share| share >= MIN_IDLE_SHARE),
+        "the host stays less than {}% idle",
+        MIN_IDLE_SHARE * 100.0
+    );
+    Ok(CpuReservation { cpus, _locks })
 }
 
 #[cfg(target_os = "linux")]
@@ -128,8 +140,8 @@ pub fn pin_thread(cpu: usize) -> Result<()> {
 
 /// Only Linux can pin threads.
 #[cfg(not(target_os = "linux"))]
-pub fn reserve_cpus(_count: usize) -> Option<CpuReservation> {
-    None
+pub fn reserve_cpus(_count: usize) -> Result<CpuReservation> {
+    anyhow::bail!("pinning needs Linux")
 }
 
 /// Only Linux can pin threads.
@@ -174,7 +186,7 @@ mod tests {
 
         let allowed = sched_getaffinity(None).unwrap();
         assert_eq!((allowed.count(), allowed.is_set(cpu)), (1, true));
-        assert!(reserve_cpus(1).is_none(), "the last CPUs must stay unreserved");
+        assert!(reserve_cpus(1).is_err(), "the last CPUs must stay unreserved");
         assert!(pin_thread(CpuSet::MAX_CPU).is_err());
     }
 }

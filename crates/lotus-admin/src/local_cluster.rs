@@ -46,7 +46,7 @@ pub fn load_cluster_config(directory: &Path) -> Result<ClusterConfig> {
 pub struct LocalCluster {
     config: ClusterConfig,
     executable: PathBuf,
-    /// One CPU for each node, if they are pinned.
+    /// One CPU for each scheduler thread, if they are pinned.
     cpus: Option<crate::CpuReservation>,
     processes: Vec<Mutex<NodeProcess>>,
     watchdog: Mutex<Option<Watchdog>>,
@@ -106,9 +106,9 @@ impl LocalCluster {
         self
     }
 
-    /// Gives each node that starts from now on its own CPU, if the host has enough free ones.
-    pub fn with_pinned_nodes(mut self) -> Self {
-        self.cpus = crate::reserve_cpus(self.config.nodes.len());
+    /// Gives each node that starts from now on an equal part of `cpus`, with one thread for each.
+    pub fn with_pinned_nodes(mut self, cpus: crate::CpuReservation) -> Self {
+        self.cpus = Some(cpus);
         self
     }
 
@@ -199,7 +199,11 @@ impl LocalCluster {
         let mut command = Command::new(&self.executable);
         command.args(["node", "--config"]).arg(get_node_file(self.get_directory(), node));
         if let Some(reservation) = &self.cpus {
-            command.arg("--cpu").arg(reservation.get_cpus()[usize::from(node)].to_string());
+            let cpus = reservation.get_cpus();
+            let own_cpus = cpus.chunks(cpus.len() / self.config.nodes.len()).nth(node.into());
+            for cpu in own_cpus.unwrap_or_default() {
+                command.arg("--cpu").arg(cpu.to_string());
+            }
         }
         command.process_group(watchdog.get_process_group());
         self.lock_process(node).spawn(command).with_context(|| format!("cannot start node {node}"))

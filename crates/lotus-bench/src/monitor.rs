@@ -2,7 +2,7 @@
 
 use crate::{
     map_concurrently,
-    resources::{CpuTimes, measure_data_bytes},
+    resources::{CpuTimes, NodeCpuMeter, measure_data_bytes},
     status::{FETCH_TIMEOUT, fetch_status, is_caught_up},
 };
 use lotus_admin::{ClusterStatus, LocalCluster};
@@ -16,6 +16,11 @@ use std::{
 /// A status request takes scheduler time, so polling is fast only while a catch-up is being timed.
 const NORMAL_INTERVAL: Duration = Duration::from_millis(500);
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Background work has ended once the nodes use at most this share of a core each, beyond what they
+/// used before the load.
+const MAX_BACKGROUND_CORE_SHARE: f64 = 0.05;
+const BACKGROUND_WORK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the coordinator tells the monitor. It stops when the channel closes.
 pub(crate) enum MonitorEvent {
@@ -32,6 +37,8 @@ pub(crate) struct Observations {
     /// Highest resident memory of any node in each second of the run.
     pub rss_bytes: BTreeMap<u64, u64>,
     pub steal_share: Option<f64>,
+    /// The CPU time of all nodes less their idle polling, until their background work has ended.
+    pub node_cpu_us: u64,
     /// The most that a node's data directory grew during the load.
     pub disk_growth_bytes: u64,
     /// `None` if no node answered.
@@ -51,6 +58,29 @@ impl Observations {
     }
 }
 
+/// Polls until the nodes use no more than `idle_core_count` cores, plus a margin.
+fn wait_for_background_work(
+    cluster: &LocalCluster,
+    meter: &mut NodeCpuMeter,
+    idle_core_count: f64,
+) {
+    let node_count = cluster.get_config().nodes.len() as f64;
+    let max_core_count = idle_core_count + node_count * MAX_BACKGROUND_CORE_SHARE;
+    let deadline = Instant::now() + BACKGROUND_WORK_TIMEOUT;
+    while measure_core_count(cluster, meter, Instant::now() + 2 * CATCH_UP_INTERVAL)
+        > max_core_count
+        && Instant::now() < deadline
+    {}
+}
+
+/// Returns how many cores the nodes keep busy from now, when `meter` was last read, until `end`.
+fn measure_core_count(cluster: &LocalCluster, meter: &mut NodeCpuMeter, end: Instant) -> f64 {
+    let start = Instant::now();
+    std::thread::sleep(end.saturating_duration_since(start));
+    let busy_us = meter.record_status(&fetch_status(cluster, |_| true));
+    busy_us as f64 / start.elapsed().as_micros().max(1) as f64
+}
+
 /// Polls every node until `events` closes. `previous` is the status before the load.
 pub(crate) fn monitor_cluster(
     cluster: &LocalCluster,
@@ -65,7 +95,9 @@ pub(crate) fn monitor_cluster(
     let mut longest_catch_up = Duration::ZERO;
     let (mut is_loaded, mut is_last_poll) = (true, false);
     let (cpu_times, data_bytes) = (CpuTimes::read(), measure_data_bytes(cluster.get_config()));
-    let mut window_start = start;
+    let (mut window_start, mut meter) = (start, NodeCpuMeter::start(&previous));
+    let idle_core_count = measure_core_count(cluster, &mut meter, start - CATCH_UP_INTERVAL / 2);
+    meter.total_us = 0;
     while !is_last_poll {
         let is_counting = is_loaded;
         match events.recv_timeout(if restart_times.is_empty() {
@@ -97,6 +129,7 @@ pub(crate) fn monitor_cluster(
             window_start = time - NORMAL_INTERVAL;
         }
         let status = fetch_status(cluster, |_| true);
+        meter.record_status(&status);
         let rss_bytes = observations
             .rss_bytes
             .entry(time.saturating_duration_since(start).as_secs())
@@ -116,5 +149,7 @@ pub(crate) fn monitor_cluster(
         }
         previous = status;
     }
+    wait_for_background_work(cluster, &mut meter, idle_core_count);
+    observations.node_cpu_us = meter.total_us;
     Observations { catch_up: restart_times.is_empty().then_some(longest_catch_up), ..observations }
 }

@@ -145,9 +145,11 @@ pub struct BenchOptions {
     /// Leaves the choice of CPUs to the kernel [default: one each, if the host has enough]
     #[arg(long)]
     pub no_pin: bool,
-    /// Enters 2 million resting orders, 37,000 of them on S0000, before the load
-    #[arg(long, conflicts_with = "script")]
-    pub preload: bool,
+    /// Enters resting orders before the load: 2 million, or COUNT
+    #[arg(long, value_name = "COUNT", conflicts_with = "script", num_args = 0..=1)]
+    #[arg(require_equals = true, default_missing_value = "2000000")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=16_000_000))]
+    pub preload: Option<u32>,
     /// Requests per second of the flooding firm in the overload scenario
     #[arg(long, value_name = "R", default_value_t = 4e6, value_parser = parse_positive)]
     pub flood_rate: f64,

@@ -20,6 +20,8 @@ pub struct BenchReport {
     pub(crate) max_rss_mb: f64,
     pub(crate) disk_growth_mb: f64,
     pub(crate) steal_share: Option<f64>,
+    pub(crate) cpu_us_per_request: Option<f64>,
+    pub(crate) is_pinned: bool,
     pub(crate) longest_activations: Option<LongestActivations>,
     pub(crate) faults: Vec<FaultReport>,
     pub(crate) heavy_member: Option<HeavyMemberReport>,
@@ -52,6 +54,8 @@ pub(crate) struct HeavyMemberReport {
     pub journaled: u64,
     pub refused: u64,
     pub unanswered: u64,
+    /// From one of its requests to the final outcome, or `None` if one got none.
+    pub longest_request_ms: Option<f64>,
     /// Logins without a position.
     pub replays: u64,
     /// False if the delivery of the three firms' reports stalled after the load.
@@ -72,14 +76,16 @@ pub(crate) struct BystanderReport {
 
 impl fmt::Display for HeavyMemberReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { journaled, refused, unanswered, replays, has_every_report, bystander } = *self;
+        let Self { journaled, refused, unanswered, replays, has_every_report, bystander, .. } =
+            *self;
+        let longest_ms = format_number(self.longest_request_ms);
         let delivery = if has_every_report { "complete" } else { "incomplete" };
         let BystanderReport { cancels, cancel_max_ms, kill_switches, kill_switch_max_ms, failed } =
             bystander;
         write!(
             formatter,
             "Heavy member: {journaled} journaled, {refused} refused, {unanswered} unanswered, \
-             {replays} replays; reports {delivery}\n\
+             {replays} replays; longest request {longest_ms} ms; reports {delivery}\n\
              Bystander: {cancels} cancels within {cancel_max_ms:.3} ms, {kill_switches} kill switches \
              within {kill_switch_max_ms:.3} ms, {failed} failed"
         )
@@ -168,6 +174,12 @@ impl fmt::Display for BenchReport {
             self.max_rss_mb,
             self.disk_growth_mb,
             format_number(self.steal_share),
+        )?;
+        writeln!(
+            formatter,
+            "CPU: {} µs of the nodes per request; threads {}",
+            format_number(self.cpu_us_per_request),
+            if self.is_pinned { "pinned" } else { "not pinned" },
         )?;
         if let Some(LongestActivations { by_reductions, by_duration }) = &self.longest_activations {
             writeln!(

@@ -133,8 +133,14 @@ pub(crate) fn collect_results(
         requests,
         max_rss_mb: observations.rss_bytes.get(&second).copied().map(convert_to_mb),
     };
+    let requests = statistics.summarize();
+    let answered_count = requests.all.counts.accepted + requests.all.counts.rejected;
     let report = BenchReport {
-        requests: statistics.summarize(),
+        requests,
+        cpu_us_per_request: (observations.node_cpu_us * 1_000)
+            .checked_div(answered_count)
+            .map(|duration_ns| duration_ns as f64 / 1e3),
+        is_pinned: false,
         longest_outage_ms: faults
             .iter()
             .try_fold(0.0, |longest, fault| Some(fault.outage_ms?.max(longest))),

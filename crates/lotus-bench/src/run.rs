@@ -100,7 +100,7 @@ impl Benchmark {
         let recording_file = options.recording_file.as_ref().map(create_file).transpose()?;
         // Declared before the cluster, so that it is removed after the nodes have exited.
         let mut temporary_directory = None;
-        let cluster = match target {
+        let mut cluster = match target {
             Target::Running(cluster) => *cluster,
             Target::New(mut cluster_options) => {
                 let directory = match &options.directory {
@@ -109,17 +109,17 @@ impl Benchmark {
                 };
                 eprintln!("Starting {} nodes in {}", options.nodes, directory.display());
                 cluster_options.reference_data = std::mem::take(&mut plan.reference_data);
-                let mut cluster = LocalCluster::create(directory, &cluster_options)?;
-                if should_pin(&options, &plan) {
-                    cluster = cluster.with_pinned_nodes();
-                }
-                cluster
+                LocalCluster::create(directory, &cluster_options)?
             }
         };
         // A node that starts keeps its background threads off the CPUs that are reserved by then.
-        let subscriber_count = count_subscribers(&options, &plan, cluster.get_config());
-        let pinned_count = subscriber_count + plan.load.generators.len();
-        let cpus = should_pin(&options, &plan).then(|| reserve_cpus(pinned_count)).flatten();
+        let mut cpus = reserve_run_cpus(&options, &plan, cluster.get_config());
+        if let Some(cpus) = cpus.as_mut().filter(|_| is_new_cluster) {
+            let node_cpus =
+                cpus.split_off(count_pinned_workers(&options, &plan, cluster.get_config()));
+            cluster = cluster.with_pinned_nodes(node_cpus);
+        }
+        let is_pinned = cpus.is_some();
         if is_new_cluster {
             cluster.start()?;
         }
@@ -152,6 +152,7 @@ impl Benchmark {
             interrupt,
         )?;
         let (mut report, recordings) = results;
+        report.is_pinned = is_pinned;
         report.violations.append(&mut outcome.violations);
         if let Some(file) = recording_file {
             write_recordings(file, config.cluster_id, &recordings)
@@ -224,8 +225,24 @@ fn check_memory(plan: &Plan) -> Result<()> {
     Ok(())
 }
 
-fn should_pin(options: &BenchOptions, plan: &Plan) -> bool {
-    !options.no_pin && plan.load.peak_rate >= MIN_SPINNING_RATE
+fn count_pinned_workers(options: &BenchOptions, plan: &Plan, config: &ClusterConfig) -> usize {
+    count_subscribers(options, plan, config) + plan.load.generators.len()
+}
+
+/// Reserves a CPU for each subscriber and generator, and then for each thread of a new cluster.
+fn reserve_run_cpus(
+    options: &BenchOptions,
+    plan: &Plan,
+    config: &ClusterConfig,
+) -> Option<CpuReservation> {
+    if options.no_pin || plan.load.peak_rate < MIN_SPINNING_RATE {
+        return None;
+    }
+    let worker_count = count_pinned_workers(options, plan, config);
+    let node_count = if options.cluster.is_none() { config.nodes.len() } else { 0 };
+    reserve_cpus(worker_count + node_count)
+        .inspect_err(|error| eprintln!("warning: the threads are not pinned: {error}"))
+        .ok()
 }
 
 fn list_feed_partitions(options: &BenchOptions, config: &ClusterConfig) -> Vec<u16> {
@@ -266,7 +283,8 @@ fn start_workers(
         partition_count: config.partition_count,
         symbols: load.symbols,
         reserved_symbols,
-        is_spinning: process_count < count_cores() && load.peak_rate >= MIN_SPINNING_RATE,
+        is_spinning: cpus.is_some()
+            || process_count < count_cores() && load.peak_rate >= MIN_SPINNING_RATE,
         cpu: None,
     };
     let session_count: usize = load.generators.iter().map(|plan| plan.sessions.len()).sum();

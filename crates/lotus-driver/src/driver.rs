@@ -13,6 +13,7 @@ use mio::{Events, Interest, Poll, Token};
 
 use crate::PeerFaults;
 use crate::clock::OsClock;
+use crate::cpu_time::IdlePolling;
 use crate::descriptors::prepare_descriptor_table;
 use crate::jobs::JobThreads;
 use crate::network::{ConnectionBudget, Handshakes, ListenerTable, NodeTls, OsNetwork};
@@ -116,6 +117,7 @@ pub struct Driver {
     jobs: JobThreads,
     log_backend: Option<OsLogBackend>,
     spin_policy: SpinPolicy,
+    idle_polling: IdlePolling,
     sleeper: Sleeper,
     /// From the poll to the last write, in the iterations that run a turn.
     iteration_latency: Histogram,
@@ -180,6 +182,7 @@ impl Driver {
             events: Events::with_capacity(EVENT_CAPACITY),
             network,
             log_backend: None,
+            idle_polling: IdlePolling::default(),
             spin_policy: SpinPolicy::new(options.busy_poll),
             options,
         })
@@ -213,6 +216,7 @@ impl Driver {
     pub fn run_iteration(&mut self) -> io::Result<()> {
         // The clock is read first: a pause before the poll then makes input older, never newer.
         let now = self.runtime.get_system().get_time();
+        self.idle_polling.begin_iteration(now);
         let was_woken = self.poll_events(now)?;
         let mut activity_count = self.network.read_input(now);
         activity_count += u32::from(self.runtime.get_doorbell().is_raised());
@@ -234,7 +238,7 @@ impl Driver {
         self.submit_background_work()?;
         if is_idle && !self.runtime.has_work() {
             return match self.is_secondary {
-                false => self.wait_for_event(deadline),
+                false => self.wait_for_event(now, deadline),
                 // The poll has consumed a wakeup, whose cause the caller must check first.
                 true if was_woken => Ok(()),
                 true => self
@@ -302,9 +306,10 @@ impl Driver {
         Ok(())
     }
 
-    fn wait_for_event(&mut self, deadline: Time) -> io::Result<()> {
+    fn wait_for_event(&mut self, iteration_start: Time, deadline: Time) -> io::Result<()> {
         let now = self.runtime.get_system().get_time();
         if self.spin_policy.should_spin(now, || self.sleeper.get_run_delay()) {
+            self.idle_polling.record_idle_iteration(iteration_start);
             return Ok(());
         }
         self.sleep(|driver| {

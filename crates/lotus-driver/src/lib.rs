@@ -6,6 +6,7 @@
 
 mod clock;
 mod connection_groups;
+mod cpu_time;
 mod descriptors;
 mod driver;
 mod heap;
@@ -16,6 +17,7 @@ mod slow_disk;
 mod spin;
 
 pub use connection_groups::{ConnectionGroups, get_source_host};
+pub use cpu_time::read_busy_cpu_time;
 pub use descriptors::count_reserved_descriptors;
 pub use driver::{Driver, DriverOptions, SecondaryDriver, ShardDriver};
 pub use heap::Heap;

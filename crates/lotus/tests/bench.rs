@@ -179,6 +179,17 @@ fn open_has_one_second_at_five_times_the_rate() {
 }
 
 #[test]
+fn preloads_the_given_count_and_reports_the_cpu_time() {
+    let arguments = "--scenario throughput --rate 500 --seconds 1 --preload=1234";
+    let report = Workspace::new().run_bench(arguments);
+
+    let [_, accepted, rejected, _] = get_counts(&report);
+    assert_eq!(report["journaled_requests"], accepted + rejected + 1_234, "{report}");
+    assert!(report["cpu_us_per_request"].as_f64() > Some(0.0), "{report}");
+    assert_eq!(report["is_pinned"], false);
+}
+
+#[test]
 fn overload_reports_the_flooder_separately() {
     let report = Workspace::new().run_bench("--scenario overload --scale 0.002 --seconds 1");
 

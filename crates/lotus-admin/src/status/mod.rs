@@ -86,6 +86,9 @@ pub struct StatusResponse {
     pub pid: u32,
     /// Its resident memory, or `None` where `/proc` is unavailable.
     pub rss_bytes: Option<u64>,
+    /// The CPU time of the process, less its idle polling.
+    #[serde(default)]
+    pub busy_cpu_us: u64,
     /// How its configuration files differ from what is in effect.
     pub files: FileReport,
     /// Everything that its scheduler knows.

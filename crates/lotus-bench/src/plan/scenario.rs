@@ -24,7 +24,7 @@ const OPEN_SECOND: u64 = 5;
 const OPEN_RATE_FACTOR: f64 = 5.0;
 /// With this Zipf exponent the first of 4,000 symbols takes 1/15: 40,000 of 600,000 requests.
 const RATE_EXPONENT: f64 = 0.877;
-const PRELOAD_ORDER_COUNT: f64 = 2_000_000.0;
+/// Without `--preload`, no book holds more orders.
 const MAX_DEPTH: f64 = 37_000.0;
 /// With this Zipf exponent the first of 4,000 books holds 37,000 of 2 million orders.
 const DEPTH_EXPONENT: f64 = 0.636;
@@ -192,12 +192,20 @@ impl Traffic<'_> {
         let mut rate_shares = compute_shares(self.instruments.len(), RATE_EXPONENT);
         concentrate_shares(&mut rate_shares, &self.hot_indexes);
         let depth_shares = compute_shares(self.instruments.len(), DEPTH_EXPONENT);
+        let mut preloaded_depth = 0.0_f64;
         let plan_symbol = |(index, instrument): (usize, &Instrument)| {
-            let depth = match options.preload && !self.is_flood {
-                true => (PRELOAD_ORDER_COUNT * depth_shares[index]).min(MAX_DEPTH) * options.scale,
-                false => (self.rates.rate * rate_shares[index] * DEPTH_PER_RATE).min(MAX_DEPTH),
+            let depth = match options.preload.filter(|_| !self.is_flood) {
+                Some(count) => {
+                    // Rounding the running sum keeps the total, however small the books are.
+                    let start = preloaded_depth;
+                    preloaded_depth += f64::from(count) * depth_shares[index] * options.scale;
+                    preloaded_depth.round() - start.round()
+                }
+                None => (self.rates.rate * rate_shares[index] * DEPTH_PER_RATE).min(MAX_DEPTH),
             };
-            let own_depth = (depth.round() as usize + generator_index) / self.generator_count;
+            let own_depth = (depth.round() as usize
+                + (generator_index + index) % self.generator_count)
+                / self.generator_count;
             let Instrument { tick_size, lot_size, .. } = *instrument;
             SymbolPlan { weight: rate_shares[index], depth: own_depth as u32, tick_size, lot_size }
         };
@@ -226,7 +234,7 @@ impl Traffic<'_> {
                 symbols: self.plan_symbols(options, index),
                 busy_sessions,
                 other_sessions,
-                is_preloaded: options.preload && !self.is_flood,
+                is_preloaded: options.preload.is_some() && !self.is_flood,
                 first_order_serial,
                 auction_end_ns,
                 shape,
@@ -256,7 +264,7 @@ mod tests {
     fn busiest_symbol_has_the_required_rate_and_depth() {
         let rate =
             compute_shares(SYMBOL_COUNT, RATE_EXPONENT)[0] * REQUIRED_RATE * OPEN_RATE_FACTOR;
-        let depth = compute_shares(SYMBOL_COUNT, DEPTH_EXPONENT)[0] * PRELOAD_ORDER_COUNT;
+        let depth = compute_shares(SYMBOL_COUNT, DEPTH_EXPONENT)[0] * 2_000_000.0;
         assert!((rate / 40_000.0 - 1.0).abs() < 0.005, "rate {rate}");
         assert!((depth / MAX_DEPTH - 1.0).abs() < 0.005, "depth {depth}");
     }

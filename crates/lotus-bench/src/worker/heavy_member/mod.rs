@@ -38,7 +38,8 @@ const BARRIERS: [Action; 2] =
 enum Tag {
     /// The request with this index in the current stage.
     Preparation(u64),
-    Heavy,
+    /// A request of the load, with its send time.
+    Heavy(u64),
     Bystander,
     /// The last request of the session at `index`. Its report follows all others.
     Barrier {
@@ -64,6 +65,7 @@ pub(super) struct HeavyMember {
     /// The sessions that have yet to send a barrier that is not refused, with their attempts so far.
     barrier_sessions: Vec<(usize, usize)>,
     scheduled_count: u64,
+    longest_request_ns: u64,
     /// For each heavy session, the logins without a position that it has started.
     replay_counts: [u64; 2],
     replay_check: ReplayCheck,
@@ -86,6 +88,7 @@ impl HeavyMember {
             drain_deadline: None,
             barrier_sessions: Vec::new(),
             scheduled_count: 0,
+            longest_request_ns: 0,
             replay_counts: [0; 2],
             replay_check: ReplayCheck::default(),
             report: HeavyMemberReport::default(),
@@ -124,7 +127,7 @@ impl HeavyMember {
             let HeavyMemberReport { journaled, unanswered, .. } = self.report;
             if journaled + unanswered < request_limit
                 && unanswered < MAX_OUTSTANDING_COUNT
-                && self.sessions.send(HEAVY_SESSIONS[0], now, symbol, action, Tag::Heavy)
+                && self.sessions.send(HEAVY_SESSIONS[0], now, symbol, action, Tag::Heavy(now))
             {
                 self.report.unanswered += 1;
             }
@@ -167,7 +170,8 @@ impl HeavyMember {
                 (Some(Tag::Barrier { index, attempt }), _) => {
                     self.barrier_sessions.push((index, attempt + 1))
                 }
-                (Some(Tag::Heavy), _) => {
+                (Some(Tag::Heavy(send_time)), _) => {
+                    self.longest_request_ns = self.longest_request_ns.max(time - send_time);
                     self.report.unanswered -= 1;
                     match event {
                         SessionEvent::Report { .. } => self.report.journaled += 1,
@@ -277,8 +281,15 @@ impl Worker for HeavyMember {
         let has_every_report = self.has_every_report();
         let (replays, bystander) = (self.replay_counts.iter().sum(), self.bystander.into_report());
         let mut summary = self.sessions.send_results(is_settled && has_every_report, output)?;
-        summary.heavy_member =
-            Some(HeavyMemberReport { replays, has_every_report, bystander, ..self.report });
+        let longest_request_ms =
+            (self.report.unanswered == 0).then(|| (self.longest_request_ns / 1_000) as f64 / 1e3);
+        summary.heavy_member = Some(HeavyMemberReport {
+            longest_request_ms,
+            replays,
+            has_every_report,
+            bystander,
+            ..self.report
+        });
         summary.violations.extend(self.replay_check.first_violation);
         Ok(summary)
     }

@@ -21,7 +21,9 @@ pub(super) fn create_routes() -> Router<Api> {
 async fn get_status(State(api): State<Api>) -> Answer<StatusResponse> {
     let status = api.execute(|running| running.node.get_status()).await?;
     let files = api.file_report.borrow().clone();
-    Ok(Json(StatusResponse { pid: std::process::id(), rss_bytes: read_rss_bytes(), files, status }))
+    let (pid, busy_cpu_us) = (std::process::id(), lotus_driver::read_busy_cpu_time().as_micros());
+    let (rss_bytes, busy_cpu_us) = (read_rss_bytes(), busy_cpu_us as u64);
+    Ok(Json(StatusResponse { pid, rss_bytes, busy_cpu_us, files, status }))
 }
 
 pub(super) fn read_rss_bytes() -> Option<u64> {
