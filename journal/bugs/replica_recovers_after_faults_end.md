@@ -1,8 +1,12 @@
-# Replica recovers after faults end
+# A replica was still recovering 20 s after the faults had ended
 
-Status: open
+Status: fixed
 
-- **Found by** the cluster seeds 7021709 at `45682ad7`.
-- **Symptom.** A replica can still be recovering 20 s after all faults have ended. Only the simulator has shown it.
-- **Cause.** Unknown.
-- **Test.** `tests/known-issues/seeds/replica_recovers_after_faults_end.py`.
+- **Found by** the cluster seed 7021709.
+- **Symptom.** After two disks of a group had been wiped, their nodes were not ready within the simulator's 20 s.
+- **Cause.** The check, not the replicas. Both had finished Recovery within 0.2 s, and backfilled without a pause or a repeated request: about 80 chunks per second each.
+  The seed has chunks of 3.7 kB, jobs of up to 10 ms, and a snapshot of 24 kB for every 80 entries. At the timeout, 495 and 1,410 of about 12,000 entries remained.
+  A backfill's duration grows with the history, and this seed had traded for 20 s.
+- **Wrong guess.** That the two incomplete replicas asked each other forever. Every request went to the complete one.
+- **Fix.** A wait gets another period only if the last has fetched a quarter of the missing entries. A stall, or a replica that waits for anything else, fails at 20 s as before.
+- **Test.** `outlasts_a_timeout_only_while_a_backfill_advances`.

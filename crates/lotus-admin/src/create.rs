@@ -78,7 +78,11 @@ pub fn compute_placement(config: &ClusterConfig) -> Placement {
     let nodes: Vec<_> = config.nodes.iter().map(convert_node).collect();
     let (founders, joined_nodes) =
         nodes.split_at(config.nodes.partition_point(|node| !node.joined));
-    let placement = Placement::new(founders, config.partition_count);
+    let placement = Placement::with_replica_count(
+        founders,
+        config.partition_count,
+        config.initial_replica_count.into(),
+    );
     let mut placement = placement.expect("the configuration was validated");
     joined_nodes.iter().for_each(|&node| placement.add_node(node));
     placement

@@ -80,6 +80,9 @@ pub struct BenchOptions {
     #[arg(long, value_name = "N", conflicts_with = "cluster")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_PARTITION_COUNT)))]
     pub partitions: Option<u16>,
+    /// Voters of each partition [default: 3]
+    #[arg(long, value_name = "3|5", conflicts_with = "cluster")]
+    pub replicas: Option<u8>,
     /// Multiplies a scenario's rates (also --rate) and session counts
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = parse_positive)]
     pub scale: f64,

@@ -184,6 +184,7 @@ fn create_cluster_options(options: &BenchOptions) -> Result<LocalClusterOptions>
     settings.disable_protection();
     options.feed.inspect(|feed| feed.configure_lines(&mut settings));
     settings.apply_overrides(&options.settings)?;
+    settings.replicas = options.replicas.unwrap_or(settings.replicas);
     Ok(LocalClusterOptions {
         node_count: options.nodes,
         partition_count: options.partitions,

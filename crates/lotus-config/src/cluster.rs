@@ -82,6 +82,7 @@ impl NodeConfig {
 struct ClusterFile {
     cluster_id: Spanned<String>,
     partition_count: Spanned<u16>,
+    initial_replicas: Option<Spanned<u8>>,
     peer_secret_file: Spanned<PathBuf>,
     admin_secret_file: Spanned<PathBuf>,
     instruments_file: PathBuf,
@@ -110,6 +111,8 @@ pub struct ClusterConfig {
     pub cluster_id: [u8; 16],
     /// Number of partitions, fixed at creation.
     pub partition_count: u16,
+    /// The setting `replicas` at creation, which gives the first layout.
+    pub initial_replica_count: u8,
     /// Authenticates nodes to each other.
     pub peer_secret: Secret,
     /// Bearer token of the admin API.
@@ -240,6 +243,10 @@ impl ClusterConfig {
             };
             create_error(span.map_or(0, |span| span.start), &cause)
         })?;
+        if let Some(count) = &file.initial_replicas {
+            crate::check_replica_count(*count.get_ref(), nodes.iter().filter(|node| !node.joined))
+                .map_err(|cause| create_error(count.span().start, &cause))?;
+        }
         let load_secret = |value: &Spanned<PathBuf>| {
             // The error for a missing file would print the value.
             if value.get_ref().to_string_lossy().trim().parse::<Secret>().is_ok() {
@@ -253,6 +260,7 @@ impl ClusterConfig {
         Ok(Self {
             cluster_id,
             partition_count,
+            initial_replica_count: file.initial_replicas.map_or(3, Spanned::into_inner),
             peer_secret: load_secret(&file.peer_secret_file)?,
             admin_secret: load_secret(&file.admin_secret_file)?,
             instruments_file: path.with_file_name(file.instruments_file),

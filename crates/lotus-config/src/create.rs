@@ -80,6 +80,8 @@ pub fn create_cluster_files<E: From<ConfigError>>(
     let path = directory.join(CLUSTER_FILE_NAME);
     validate_cluster(partition_count, &nodes, settings)
         .map_err(|(_, cause)| ConfigError::new(&path, cause))?;
+    crate::check_replica_count(settings.replicas, &nodes)
+        .map_err(|cause| ConfigError::new(&path, cause))?;
     crate::reference::check_instruments(
         &reference_data.instruments,
         &reference_data.reference_prices,
@@ -92,6 +94,9 @@ pub fn create_cluster_files<E: From<ConfigError>>(
     let cluster_id = hex::encode(generate_bytes::<16>());
     let mut text = format!("cluster_id = \"{cluster_id}\"\npartition_count = {partition_count}\n");
     text += concat!("created_by = \"", env!("CARGO_PKG_VERSION"), "\"\n");
+    if settings.replicas != Settings::default().replicas {
+        text += &format!("initial_replicas = {}\n", settings.replicas);
+    }
     let mut files = Vec::new();
     for (key, name, contents) in [
         ("peer_secret_file", "peer.secret", format_secret()),

@@ -49,3 +49,4 @@ pub use settings::{Durability, Settings};
 pub use table::{Row, TableReader};
 pub use transaction::Transaction;
 pub use validation::MAX_NODE_COUNT;
+pub use validation::check_replica_count;

@@ -149,6 +149,14 @@ pub struct SettingOverride {
 }
 
 impl SettingOverride {
+    /// Parses the value of the option `--replicas`, which stands for the setting.
+    pub fn parse_replicas(value: &str) -> Result<Self, SettingError> {
+        match value {
+            "3" | "5" => format!("replicas={value}").parse(),
+            _ => Err(SettingError("expected 3 or 5".to_owned())),
+        }
+    }
+
     /// Returns whether the control group stores this setting.
     pub fn is_venue_setting(&self) -> bool {
         !NODE_KEYS.contains(&self.get_root_key())

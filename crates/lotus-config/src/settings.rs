@@ -124,6 +124,8 @@ pub struct Settings {
     /// How long a partition's preferred leader must be healthy before leadership returns to it.
     #[serde(with = "duration_text")]
     pub leader_return_delay: Duration,
+    /// The voters of each partition: 3 or 5.
+    pub replicas: u8,
     /// How long a node must be down before its replicas are rebuilt on other nodes.
     #[serde(with = "duration_text")]
     pub heal_delay: Duration,
@@ -206,6 +208,7 @@ impl Default for Settings {
             failure_timeout: Duration::from_millis(60),
             election_timeout: Duration::from_millis(500),
             leader_return_delay: Duration::from_secs(10),
+            replicas: 3,
             heal_delay: Duration::from_secs(10),
             balance_threshold: 10_000,
             journal_segment_size: 16 << 20,

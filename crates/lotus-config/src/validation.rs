@@ -39,7 +39,34 @@ pub fn validate_cluster(
     validate_lines(partition_count, nodes, settings).map_err(|cause| (Location::Settings, cause))
 }
 
+/// Fails unless the matching ones of `nodes` can hold `replica_count` replicas of a partition, of which
+/// no zone has a majority. Three always pass, because [`validate_topology`] covers them.
+pub fn check_replica_count<'a>(
+    replica_count: u8,
+    nodes: impl IntoIterator<Item = &'a NodeConfig>,
+) -> Result<(), String> {
+    validate_replica_count(replica_count)?;
+    let mut zone_sizes = BTreeMap::<u16, u8>::new();
+    for node in nodes.into_iter().filter(|node| node.has_role(Role::Matching)) {
+        let size = zone_sizes.entry(node.zone).or_default();
+        *size = (*size + 1).min(2);
+    }
+    let usable_count: u8 = zone_sizes.values().sum();
+    if replica_count > 3 && usable_count < replica_count {
+        return Err(format!(
+            "{replica_count} replicas need {replica_count} matching nodes, counting at most 2 in a \
+             zone, but there are {usable_count}"
+        ));
+    }
+    Ok(())
+}
+
+fn validate_replica_count(count: u8) -> Result<(), String> {
+    [3, 5].contains(&count).then_some(()).ok_or(format!("replicas must be 3 or 5, not {count}"))
+}
+
 fn validate_settings(settings: &Settings) -> Result<(), String> {
+    validate_replica_count(settings.replicas)?;
     let Settings { peer_heartbeat_interval, journal_segment_size, .. } = *settings;
     for (key, timeout) in [
         ("failure_timeout", settings.failure_timeout),

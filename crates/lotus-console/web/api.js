@@ -21,6 +21,7 @@
  * @property {number | null} leader
  * @property {boolean} is_trading
  * @property {boolean} is_unknown
+ * @property {number} tolerated_failure_count
  * @property {number} term
  * @property {number} commit_index
  * @property {Replica[]} replicas

@@ -166,9 +166,10 @@ function createReplicaBadge(replica) {
  * @param {string} name
  * @param {Partition} partition
  */
-function createPartitionRow(name, { leader, replicas, term, commit_index }) {
+function createPartitionRow(name, partition) {
+  const { leader, replicas, tolerated_failure_count, term, commit_index } = partition;
   const lags = replicas.flatMap((replica) => replica.lag ?? []);
-  const numbers = [term, commit_index, Math.max(...lags)];
+  const numbers = [tolerated_failure_count, term, commit_index, Math.max(...lags)];
   return [
     createElement(leader === null ? "b.bad" : "b", name),
     replicas.map(createReplicaBadge),
@@ -191,6 +192,6 @@ export function renderCluster(overview) {
   );
   const rows = partitions.map((partition) => createPartitionRow(String(partition.id), partition));
   rows.push(createPartitionRow("Control", overview.control));
-  const headings = ["Partition", "Replicas on nodes", ">Term", ">Commit", ">Lag"];
+  const headings = ["Partition", "Replicas on nodes", ">Survives", ">Term", ">Commit", ">Lag"];
   renderChildren("partitions", [createTable(headings, rows)]);
 }

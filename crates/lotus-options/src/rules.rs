@@ -16,6 +16,8 @@ pub struct VenueRules {
     pub protection: ProtectionOptions,
     /// When closed days expire.
     pub retention: RetentionPolicy,
+    /// The voters of each partition. With `None` it keeps those that it has.
+    pub replica_count: Option<usize>,
 }
 
 /// When closed days expire. By default none does.
@@ -23,7 +25,7 @@ pub struct VenueRules {
 pub struct RetentionPolicy {
     /// The closed days that stay in the data directories, or `None` for all.
     pub retained_day_count: Option<u32>,
-    /// Whether a day may expire although fewer than two replicas have an archive directory.
+    /// Whether a day may expire although fewer than a majority of the replicas have an archive directory.
     pub discards_unarchived_days: bool,
 }
 

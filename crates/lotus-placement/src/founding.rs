@@ -21,23 +21,39 @@ pub struct FoundingError(String);
 struct FoundingRecord {
     partition_count: usize,
     founders: Vec<PlacementNode>,
+    /// Whether the groups had more than three voters. It is stored as a further byte, only if true.
+    #[serde(skip)]
+    has_five_replicas: bool,
 }
 
 impl FoundingRecord {
     fn new(placement: &Placement) -> Self {
         let founders = placement.iterate_nodes().filter(|&node| placement.is_founder(node));
         let founders = founders.map(|node| placement.get_node(node)).collect();
-        Self { partition_count: placement.get_group_count(), founders }
+        let has_five_replicas =
+            placement.iterate_groups().any(|group| placement.get_voters(group).len() == 5);
+        Self { partition_count: placement.get_group_count(), founders, has_five_replicas }
     }
 
     /// A damaged record counts as absent, which leaves the evidence of format 1.
     fn read(file: &StateFile) -> Option<Self> {
-        decode_value(&file.read_founding_record().ok()??)
+        let bytes = file.read_founding_record().ok()??;
+        let extended = decode_value::<(Self, bool)>(&bytes);
+        let extended =
+            extended.map(|(record, has_five_replicas)| Self { has_five_replicas, ..record });
+        extended.or_else(|| decode_value(&bytes))
+    }
+
+    fn encode(&self) -> bytes::Bytes {
+        if self.has_five_replicas { encode_value(&(self, true)) } else { encode_value(self) }
     }
 
     fn compare_configured(&self, configured: &Placement) -> Result<(), FoundingError> {
         let actual = Self::new(configured);
         compare_value("partition_count", actual.partition_count, self.partition_count)?;
+        let [actual_count, count] =
+            [&actual, self].map(|it| if it.has_five_replicas { 5 } else { 3 });
+        compare_value("initial_replicas", actual_count, count)?;
         let name = "the number of nodes without joined = true";
         compare_value(name, actual.founders.len(), self.founders.len())?;
         for (id, (actual, expected)) in actual.founders.iter().zip(&self.founders).enumerate() {
@@ -70,8 +86,12 @@ pub fn check_founding(
     if groups.is_empty() {
         return Ok(());
     }
-    let record = FoundingRecord::read(&store.get_state_file())
-        .or_else(|| Some(FoundingRecord::new(&Layout::read_newest([store])?.placement)));
+    let record = FoundingRecord::read(&store.get_state_file()).or_else(|| {
+        // A layout has the current number of replicas, not the initial one.
+        let FoundingRecord { has_five_replicas, .. } = FoundingRecord::new(configured);
+        let record = FoundingRecord::new(&Layout::read_newest([store])?.placement);
+        Some(FoundingRecord { has_five_replicas, ..record })
+    });
     if let Some(record) = record {
         return record.compare_configured(configured);
     }
@@ -106,7 +126,7 @@ pub fn record_founding(file: &StateFile, configured: &Placement) -> lotus_journa
         file.write_changes(&[])?;
     }
     if FoundingRecord::read(file).as_ref() != Some(&record) {
-        file.write_founding_record(&encode_value(&record))?;
+        file.write_founding_record(&record.encode())?;
     }
     Ok(())
 }

@@ -86,6 +86,7 @@ pub(super) enum Startup {
 pub(super) struct ControlState {
     pub startup: Cell<Startup>,
     pub history: Cell<History>,
+    pub replica_count: Cell<Option<usize>>,
     pub system: System,
     pub peers: Peers,
     pub options: ControlOptions,
@@ -118,6 +119,7 @@ impl ControlState {
         Self {
             startup: Cell::new(Startup::Fetching),
             history: Cell::new(History::Valid),
+            replica_count: Cell::default(),
             system: system.clone(),
             peers: peers.clone(),
             options,
@@ -172,6 +174,17 @@ impl Control {
         supervisor
             .start_child(&address, Restart::Permanent, move || ControlProcess::new(shared.clone()));
         control
+    }
+
+    /// Sets the number of voters that this node, as the control leader, gives each of the
+    /// application's groups. With `None` they keep theirs.
+    pub fn set_replica_count(&self, count: Option<usize>) {
+        self.0.replica_count.set(count);
+    }
+
+    /// Returns the value of [`set_replica_count`](Self::set_replica_count).
+    pub fn get_replica_count(&self) -> Option<usize> {
+        self.0.replica_count.get()
     }
 
     /// Starts the process `placement` as a permanent child of `supervisor`. Before it returns, that

@@ -68,7 +68,8 @@ impl PlacementProcess {
         {
             let (layout, options) = (self.control.get_layout(), self.control.0.options);
             let observation = observer.create_observation(context.get_time(), &layout);
-            let plan = move || plan_change(&layout, &observation, options.balance_threshold);
+            let count = self.control.0.replica_count.get();
+            let plan = move || plan_change(&layout, &observation, options.balance_threshold, count);
             self.planning =
                 Some(context.get_system().spawn_job(JobQueue::Plan, context.get_waker(), plan));
         }

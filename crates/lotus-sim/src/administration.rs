@@ -92,15 +92,22 @@ impl Simulation {
         self.administration.goals.get(&node).or(initial) == Some(&NodeState::Active)
     }
 
-    /// Returns whether `node` is active, and three matching zones and two gateway zones remain
-    /// without it.
+    /// Returns whether `node` is active, and three matching zones, two gateway zones and room for
+    /// every replica remain without it.
     fn can_spare_node(&self, node: HostIndex) -> bool {
         let count_zones = |has_role: fn(&NodePlan) -> bool| {
             let others = (0..self.nodes.len()).filter(|&host| host != node && self.is_active(host));
             let plans = others.map(|host| self.plan.nodes[host]).filter(has_role);
             BTreeSet::from_iter(plans.map(|plan| plan.zone)).len()
         };
+        let count_usable_nodes = |zone| {
+            let hosts = (0..self.nodes.len()).filter(|&host| host != node && self.is_active(host));
+            let plans = hosts.map(|host| self.plan.nodes[host]);
+            plans.filter(|plan| plan.is_matching && plan.zone == zone).count().min(2)
+        };
         self.is_active(node)
+            && (!self.plan.replica_counts.contains(&5)
+                || (0..3).map(count_usable_nodes).sum::<usize>() >= 5)
             && count_zones(|plan| plan.is_matching) == 3
             && count_zones(|plan| plan.is_gateway) >= 2
     }
@@ -259,11 +266,16 @@ impl Simulation {
             return Err(format!("the control group is not healthy: {groups:?}"));
         }
         let layout = controls[0].get_layout();
+        let is_resized = |group| {
+            let count = layout.placement.get_voters(group).len();
+            count < 3 || controls[0].get_replica_count().is_none_or(|expected| count == expected)
+        };
         let is_absent_host = |node: NodeId| {
             self.nodes[node.get_index()].is_absent && layout.iterate_hosted_groups(node).count() > 0
         };
         if layout.placement.iterate_nodes().any(is_absent_host)
             || !layout.retiring_replicas.is_empty()
+            || !layout.placement.iterate_groups().all(is_resized)
         {
             return Err(format!("replicas have yet to move: {layout:?}"));
         }

@@ -29,12 +29,43 @@ impl Simulation {
             })?;
             self.replace_disk(node);
         }
-        self.poll_until(TIMEOUT, POLL_INTERVAL, |simulation| {
+        self.poll_during_backfill(TIMEOUT, POLL_INTERVAL, |simulation| {
             let mut nodes = simulation.nodes.iter().filter(|node| !node.is_absent);
             Ok(nodes.try_for_each(|node| node.check_readiness())?)
         })?;
         self.replace_disk(third);
         Ok(())
+    }
+
+    /// Like [`poll_until`](Self::poll_until). A backfill's duration grows with the history, so `timeout`
+    /// starts again if entries are still missing after it, but a quarter fewer than during it.
+    pub fn poll_during_backfill(
+        &mut self,
+        timeout: u64,
+        interval: u64,
+        mut condition: impl FnMut(&mut Self) -> Result<(), String>,
+    ) -> Verdict {
+        loop {
+            let (start, mut sample_time, mut max_count) = (self.now, self.now + SECOND, 0);
+            let mut is_overdue = false;
+            let result = self.poll_until(timeout, interval, |simulation| {
+                if simulation.now >= sample_time {
+                    sample_time += SECOND;
+                    max_count = simulation.count_missing_entries().max(max_count);
+                }
+                is_overdue = simulation.now >= start + timeout;
+                condition(simulation)
+            });
+            let has_advanced = || (1..max_count * 3 / 4).contains(&self.count_missing_entries());
+            if result.is_ok() || !is_overdue || !has_advanced() {
+                return result;
+            }
+        }
+    }
+
+    fn count_missing_entries(&self) -> u64 {
+        let replicas = (0..self.nodes.len()).flat_map(|node| self.list_replicas(node));
+        replicas.map(|(_, replica)| replica.history.missing_entry_count).sum()
     }
 
     fn replace_disk(&mut self, node: HostIndex) {

@@ -190,12 +190,19 @@ impl FaultGenerator {
     }
 }
 
-/// Returns a fault that affects at most one replica of each group, so trading must resume in 1 s.
+/// Returns a fault that affects only a minority of each group, so trading must resume in 1 s.
 pub(crate) fn generate_tolerated_fault(simulation: &Simulation, random: &mut Random) -> Fault {
     let plan = &simulation.plan;
     let partition = PartitionId(random.draw_index(plan.partition_count.into()) as u16);
     let node = draw_node(simulation, partition, random);
-    let nodes = if random.draw_chance(25) { plan.list_zone_nodes(node) } else { vec![node] };
+    let mut nodes = if random.draw_chance(25) { plan.list_zone_nodes(node) } else { vec![node] };
+    let placement = &simulation.layout.placement;
+    if placement.iterate_all_groups().all(|group| placement.get_voters(group).len() == 5)
+        && random.draw_chance(60)
+    {
+        let mut voters = placement.get_voters(lotus_transport::GroupId(partition.0)).to_vec();
+        nodes = [2, 4].map(|count| voters.remove(random.draw_index(count)).get_index()).into();
+    }
     let others = Vec::from_iter((0..plan.nodes.len()).filter(|other| !nodes.contains(other)));
     match random.draw_uniform(0..=9) {
         0 | 1 => {

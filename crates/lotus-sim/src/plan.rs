@@ -47,6 +47,8 @@ pub(crate) struct Plan {
     pub has_administration: bool,
     pub control: ControlOptions,
     pub partition_count: u16,
+    /// The voters of each partition at first, and under the [other](Self::other_calendar) settings.
+    pub replica_counts: [usize; 2],
     /// The instruments that members trade, the busiest first.
     pub instruments: Vec<Instrument>,
     /// One reserved symbol per partition.
@@ -110,6 +112,7 @@ impl Plan {
             has_administration: false,
             control: ControlOptions { snapshot_interval: 3, ..ControlOptions::default() },
             partition_count,
+            replica_counts: [3; 2],
             instruments: (0..random.draw_uniform(1..=6)).map(create_instrument).collect(),
             probe_symbols: Symbol::list_probes(partition_count),
             member_count: random.draw_uniform(1..=4) as usize,
@@ -175,6 +178,21 @@ impl Plan {
         self.instruments = (0..instrument_count).map(create_instrument).collect();
     }
 
+    /// Gives the partitions five voters, at first or after a change of the settings. It must precede
+    /// the addition of spare nodes.
+    pub fn enable_five_replicas(&mut self, random: &mut Random) {
+        self.replica_counts = random.choose(&[[5, 5], [5, 5], [5, 3], [3, 5]]);
+        let (matching_count, drift_ppm) = (random.choose(&[5, 5, 6, 7]), self.nodes[0].drift_ppm);
+        self.nodes.retain(|node| !node.is_matching);
+        let create_node = |index: u16| NodePlan {
+            zone: index % 3,
+            is_matching: true,
+            is_gateway: true,
+            drift_ppm,
+        };
+        self.nodes.splice(..0, (0..matching_count).map(create_node));
+    }
+
     /// Makes members trade rarely in many partitions and log in often, so that first requests in a
     /// partition coincide with faults and logins.
     pub fn enable_sparse_traffic(&mut self, random: &mut Random) {
@@ -234,7 +252,8 @@ impl Plan {
     pub fn compute_placement(&self) -> Placement {
         let nodes =
             Vec::from_iter(self.nodes[..self.get_founder_count()].iter().map(|&node| node.into()));
-        Placement::new(&nodes, self.partition_count).expect("a plan has three matching zones")
+        Placement::with_replica_count(&nodes, self.partition_count, self.replica_counts[0])
+            .expect("a plan has enough matching nodes in three zones")
     }
 
     pub fn list_hosted_groups(

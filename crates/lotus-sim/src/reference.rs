@@ -26,10 +26,12 @@ impl Plan {
             market: self.market.clone(),
             protection: self.protection,
             retention: self.retention,
+            replica_count: Some(self.replica_counts[0]),
         };
         let edited_rules = self.edited_rules.clone();
         let mut rescheduled_rules = rules.clone();
         rescheduled_rules.market.calendar = self.other_calendar.clone();
+        rescheduled_rules.replica_count = Some(self.replica_counts[1]);
         RulesParser::new(move |text| {
             Ok(match text.trim_end() {
                 EDITED_SETTINGS => edited_rules.clone(),

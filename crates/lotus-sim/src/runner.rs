@@ -17,6 +17,8 @@ use std::time::Duration;
 
 /// One seed in this many also runs a steady flow beside an impaired node.
 const IMPAIRMENT_SEED_INTERVAL: u64 = 25;
+/// One seed in this many has five replicas.
+const FIVE_REPLICA_SEED_INTERVAL: u64 = 8;
 
 /// The result of one seed. Every run of a seed on the same build gives the same result.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -53,6 +55,9 @@ pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
 fn simulate_overlapping_faults(seed: u64) -> SeedResult {
     let adjust_plan = |plan: &mut Plan| {
         let mut random = Random::new(!seed);
+        if seed.is_multiple_of(FIVE_REPLICA_SEED_INTERVAL) {
+            plan.enable_five_replicas(&mut random.fork());
+        }
         if random.draw_chance(50) {
             plan.enable_protection(&mut random);
         }

@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// How often a condition is evaluated while waiting for it.
-const POLL_INTERVAL: u64 = 10 * MILLISECOND;
+pub(crate) const POLL_INTERVAL: u64 = 10 * MILLISECOND;
 
 /// The violations that ended a simulation, if any.
 pub(crate) type Verdict = Result<(), Vec<String>>;

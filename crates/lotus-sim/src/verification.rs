@@ -49,7 +49,12 @@ impl Simulation {
     }
 
     fn wait_until_trading(&mut self) -> Verdict {
-        self.wait_until(RECOVERY_TIMEOUT, |simulation| simulation.check_cluster(false))?;
+        let check_cluster = |simulation: &mut Self| simulation.check_cluster(false);
+        self.poll_during_backfill(
+            RECOVERY_TIMEOUT,
+            crate::simulation::POLL_INTERVAL,
+            check_cluster,
+        )?;
         let last_request_id = Some(self.members[self.plan.member_count].get_last_request_id());
         self.wait_until(RECOVERY_TIMEOUT, |simulation| {
             let mut result = simulation.check_cluster(false);

@@ -3,8 +3,9 @@
 //! That assignment is a pure function of the founding nodes and the group count, so every node
 //! computes the same one. It has these properties:
 //!
-//! - A group has three voters on distinct matching nodes (or all of them, if there are fewer), in
-//!   distinct zones. With fewer than three zones they are spread as widely as possible.
+//! - A group has three or five voters on distinct matching nodes (or all of them, if there are
+//!   fewer), of which no zone has a majority. With fewer than three zones they are spread as widely
+//!   as possible.
 //! - Replica counts are as even as the zones allow, and leader counts as even as the replicas allow.
 //! - A node holds a contiguous range of groups, so it replicates with few other nodes.
 //! - The groups that one node leads alternate between successors, which splits its load on failure.
@@ -13,7 +14,7 @@ use crate::{GroupId, MAX_NODE_COUNT, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
-/// The number of voters in a group, given enough matching nodes.
+/// The least number of voters in a group, given enough matching nodes.
 pub const REPLICATION_FACTOR: usize = 3;
 
 /// The id of the control group. The application's groups count from 0.
@@ -49,6 +50,9 @@ pub enum PlacementError {
     /// The node count exceeds [`MAX_NODE_COUNT`].
     #[error("node count {0} exceeds the limit of {MAX_NODE_COUNT}")]
     TooManyNodes(usize),
+    /// The zones have too few nodes for an even spread of this many replicas.
+    #[error("the matching nodes of the zones cannot hold {0} replicas evenly")]
+    UnevenZones(usize),
 }
 
 /// The voters of every group, in preference order: preferred leader, designated successor, third.
@@ -63,6 +67,15 @@ pub struct Placement {
 impl Placement {
     /// Places `group_count` groups on `nodes`, where `nodes[i]` describes `NodeId(i)`.
     pub fn new(nodes: &[PlacementNode], group_count: u16) -> Result<Self, PlacementError> {
+        Self::with_replica_count(nodes, group_count, REPLICATION_FACTOR)
+    }
+
+    /// Like [`new`](Self::new), with `replica_count` voters in each of the application's groups.
+    pub fn with_replica_count(
+        nodes: &[PlacementNode],
+        group_count: u16,
+        replica_count: usize,
+    ) -> Result<Self, PlacementError> {
         if nodes.len() > MAX_NODE_COUNT {
             return Err(PlacementError::TooManyNodes(nodes.len()));
         }
@@ -74,7 +87,8 @@ impl Placement {
             return Err(PlacementError::NoMatchingNode);
         }
         let zones: Vec<_> = zones.into_values().collect();
-        let mut voters = assign_replicas(&zones, nodes.len(), group_count.into());
+        let mut voters = assign_replicas(&zones, nodes.len(), group_count.into(), replica_count)
+            .ok_or(PlacementError::UnevenZones(replica_count))?;
         assign_leaders(&mut voters, nodes.len());
         assign_successors(&mut voters, nodes.len());
         let founder_count = nodes.len();
@@ -219,8 +233,9 @@ fn assign_replicas(
     zones: &[Vec<NodeId>],
     node_count: usize,
     group_count: usize,
-) -> Vec<Vec<NodeId>> {
-    let voter_count = zones.iter().map(Vec::len).sum::<usize>().min(REPLICATION_FACTOR);
+    replica_count: usize,
+) -> Option<Vec<Vec<NodeId>>> {
+    let voter_count = zones.iter().map(Vec::len).sum::<usize>().min(replica_count);
     let zone_limit = voter_count.div_ceil(zones.len()) * group_count;
     let mut node_totals = vec![0; node_count];
     let mut zone_totals = vec![0; zones.len()];
@@ -229,8 +244,7 @@ fn assign_replicas(
             .filter(|&(zone, _)| zone_totals[zone] < zone_limit)
             .flat_map(|(zone, nodes)| nodes.iter().map(move |node| (zone, node.get_index())))
             .filter(|&(_, node)| node_totals[node] < group_count)
-            .min_by_key(|&(zone, node)| (node_totals[node], zone_totals[zone]))
-            .expect("the limits leave room for voter_count replicas of every group");
+            .min_by_key(|&(zone, node)| (node_totals[node], zone_totals[zone]))?;
         node_totals[node] += 1;
         zone_totals[zone] += 1;
     }
@@ -242,7 +256,7 @@ fn assign_replicas(
             voters[group].push(node);
         }
     }
-    voters
+    Some(voters)
 }
 
 /// Moves each group's leader to index 0. This is an optimal semi-matching: each new group adds one
@@ -358,6 +372,25 @@ mod tests {
                 assert!(count_peers(&placement, node) <= 5, "node {node} of {node_count}");
             }
         }
+    }
+
+    #[test]
+    fn gives_no_zone_a_majority_of_five_voters_and_balances_the_leaders() {
+        for (node_count, zone_count) in (5..=32).flat_map(|n| (3..=6).map(move |z| (n, z))) {
+            let nodes = create_nodes(node_count, zone_count);
+            let placement = Placement::with_replica_count(&nodes, 2 * node_count, 5).unwrap();
+            for voters in placement.iterate_groups().map(|group| placement.get_voters(group)) {
+                assert_eq!(BTreeSet::from_iter(voters).len(), 5, "{voters:?}");
+                assert!(voters.iter().all(|&node| placement.count_in_zone(voters, node) <= 2));
+            }
+            let count_led_groups = |node| collect_led_groups(&placement, node).len();
+            assert_eq!(placement.iterate_nodes().map(count_led_groups).max(), Some(2));
+        }
+        let nodes = [0, 0, 0, 1, 2].map(|zone| PlacementNode { zone, is_matching: true });
+        assert_eq!(
+            Placement::with_replica_count(&nodes, 1, 5),
+            Err(PlacementError::UnevenZones(5))
+        );
     }
 
     #[test]

@@ -247,7 +247,9 @@ impl Reference {
             }
             ReferenceRecord::MissingRow(_) => {}
             ReferenceRecord::Settings(ref text) => {
-                let protection = self.parser.parse_rules(text)?.protection;
+                let rules = self.parser.parse_rules(text)?;
+                self.control.set_replica_count(rules.replica_count);
+                let protection = rules.protection;
                 let previous = self.protection.replace(protection);
                 affected.has_all_firms |= !is_new && previous.rate_limits != protection.rate_limits;
                 self.logins.is_imported.set(true);

@@ -105,6 +105,14 @@ impl Directory {
     ) -> Result<ReferenceChange> {
         let current = self.resolve_settings(&config.settings)?;
         settings.check_time_zone(&current).map_err(anyhow::Error::msg)?;
+        if settings.replicas > current.replicas {
+            let nodes = crate::discover_nodes(config);
+            lotus_config::check_replica_count(
+                settings.replicas,
+                nodes.iter().filter(|node| !node.removed),
+            )
+            .map_err(anyhow::Error::msg)?;
+        }
         ClusterConfig { settings: current, ..config.clone() }.check_settings(settings)?;
         let previous = self.get_settings_text()?.to_owned();
         let pending = PendingRetention::parse(&previous).apply_change(settings, overrides);

@@ -30,6 +30,10 @@ use std::time::Duration;
 pub struct ClusterStatus {
     /// Whether every partition [is trading](PartitionSummary::is_trading).
     pub is_trading: bool,
+    /// The least [`PartitionSummary::tolerated_failure_count`] of the partitions and the control group.
+    pub tolerated_failure_count: usize,
+    /// The running nodes of which any one can stop, with a quorum left in each of its groups.
+    pub stoppable_nodes: Vec<u16>,
     /// Indexed by node id.
     pub nodes: Vec<NodeReport>,
     /// Indexed by partition id.
@@ -165,7 +169,23 @@ impl ClusterStatus {
         let summarize = |group| summarize_group(group, &layout, &nodes);
         let partitions: Vec<_> = layout.placement.iterate_groups().map(summarize).collect();
         let is_trading = partitions.iter().all(|partition| partition.is_trading);
-        Self { is_trading, partitions, control: summarize(CONTROL_GROUP), nodes, layout }
+        let control = summarize(CONTROL_GROUP);
+        let groups = || partitions.iter().chain([&control]);
+        let tolerated_failure_count =
+            groups().map(|group| group.tolerated_failure_count).min().unwrap_or(0);
+        let is_stoppable = |node: &&NodeReport| {
+            node.error.is_none() && groups().all(|group| group.can_spare_node(node.id))
+        };
+        let stoppable_nodes = nodes.iter().filter(is_stoppable).map(|node| node.id).collect();
+        Self {
+            is_trading,
+            tolerated_failure_count,
+            stoppable_nodes,
+            partitions,
+            control,
+            nodes,
+            layout,
+        }
     }
 
     /// Iterates over the nodes that answered.

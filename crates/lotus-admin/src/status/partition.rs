@@ -35,6 +35,8 @@ pub struct PartitionSummary {
     pub commit_index: u64,
     /// Whether the leader has committed that the target voters are the only members.
     pub is_settled: bool,
+    /// How many more of its voters can fail at once, whichever they are. It is 0 without a leader.
+    pub tolerated_failure_count: usize,
     /// In order of preference as leader.
     pub replicas: Vec<ReplicaSummary>,
 }
@@ -89,6 +91,11 @@ impl PartitionSummary {
         };
         self.leader.is_none()
             && (self.replicas.iter().any(is_waiting) || self.find_node_awaiting_choice().is_some())
+    }
+
+    /// Returns whether the group keeps a quorum of ready voters without `node`.
+    pub fn can_spare_node(&self, node: u16) -> bool {
+        self.tolerated_failure_count > 0 || self.replicas.iter().all(|replica| replica.node != node)
     }
 
     /// Returns the elected replica's node if it awaits a choice about unconfirmed requests.
@@ -246,6 +253,16 @@ pub fn has_working_disks(leader: &GroupStatus) -> bool {
     !is_impaired(leader.readiness) && (has_quorum || !is_affected)
 }
 
+/// Two paired voters share a vote, which the failure of either removes.
+fn count_tolerated_failures(leader: &GroupStatus, ready_nodes: &[NodeId]) -> usize {
+    let is_ready = |node: &NodeId| ready_nodes.contains(node);
+    let single_voters = leader.voters.iter().filter(|node| !leader.paired_voters.contains(node));
+    let pair =
+        (!leader.paired_voters.is_empty()).then(|| leader.paired_voters.iter().all(is_ready));
+    let votes = Vec::from_iter(single_voters.map(is_ready).chain(pair));
+    votes.iter().filter(|&&is_ready| is_ready).count().saturating_sub(votes.len() / 2 + 1)
+}
+
 /// `nodes` is indexed by node id.
 pub(super) fn summarize_group(
     group: GroupId,
@@ -323,7 +340,8 @@ pub(super) fn summarize_group(
     });
     let is_unknown = leader.is_none()
         && 2 * possible_followers.count() > layout.placement.get_voters(group).len();
-    let replicas = voters.iter().map(summarize_replica).collect();
+    let replicas = Vec::from_iter(voters.iter().map(summarize_replica));
+    let ready_nodes = replicas.iter().filter(|it| it.is_ready()).map(|it| NodeId(it.node));
     PartitionSummary {
         id: PartitionId(group.0),
         leader,
@@ -341,6 +359,8 @@ pub(super) fn summarize_group(
         term,
         commit_index,
         is_settled,
+        tolerated_failure_count: leader_view
+            .map_or(0, |leader| count_tolerated_failures(leader, &Vec::from_iter(ready_nodes))),
         replicas,
     }
 }
@@ -372,6 +392,7 @@ mod tests {
             term: 1,
             commit_index: 1,
             is_settled: false,
+            tolerated_failure_count: 0,
             replicas: states.map(create_replica).into(),
         }
     }
@@ -395,6 +416,26 @@ mod tests {
         let text = partition.describe_wait();
 
         assert_eq!(text, "nodes [1], without which a command that panics cannot be skipped");
+    }
+
+    #[test]
+    fn counts_the_failures_that_leave_a_quorum_of_ready_voters() {
+        let convert = |ids: &[u16]| Vec::from_iter(ids.iter().copied().map(NodeId));
+        for (voter_count, paired_ids, ready_ids, expected) in [
+            (3, &[][..], &[0, 1, 2, 7][..], 1),
+            (3, &[], &[0, 1], 0),
+            (4, &[], &[0, 1, 2, 3], 1),
+            (5, &[], &[0, 1, 2, 3, 4], 2),
+            (5, &[], &[0, 1, 2, 3], 1),
+            (4, &[2, 3], &[0, 1, 2, 3], 1),
+            (4, &[2, 3], &[0, 1, 2], 0),
+        ] {
+            let voters = (0..voter_count).map(NodeId).collect();
+            let leader =
+                GroupStatus { voters, paired_voters: convert(paired_ids), ..Default::default() };
+
+            assert_eq!(count_tolerated_failures(&leader, &convert(ready_ids)), expected);
+        }
     }
 
     #[test]

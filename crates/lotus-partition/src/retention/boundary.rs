@@ -4,9 +4,6 @@
 
 use lotus_frames::RetentionReport;
 
-/// The replicas that must have verified a day before it expires.
-const REQUIRED_COPY_COUNT: usize = 2;
-
 /// What one replica knows about all replicas of its partition.
 pub(super) struct ReplicaReports {
     /// The last report of each voter, target voter and retiring replica that has sent one.
@@ -19,8 +16,9 @@ pub(super) struct ReplicaReports {
 }
 
 impl ReplicaReports {
+    /// A majority must have verified a day, so that its copies survive what its entries did.
     fn count_required_replicas(&self) -> usize {
-        REQUIRED_COPY_COUNT.min(self.target_voter_count)
+        self.target_voter_count / 2 + 1
     }
 
     fn count_archiving_replicas(&self) -> usize {

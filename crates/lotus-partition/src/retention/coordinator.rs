@@ -108,7 +108,7 @@ impl RetentionCoordinator {
         }
         self.goal.peer_first_index = reports.find_earlier_start(first_index);
         if due_boundary > boundary && !may_discard && reports.lacks_archive_directories() {
-            self.error = Some("no day expires until two replicas have an archive_directory, or discard_unarchived_days is set".to_owned());
+            self.error = Some("no day expires until most replicas have an archive_directory, or discard_unarchived_days is set".to_owned());
         } else if first_index > boundary
             && let Some(node) = silent_nodes.iter().find(|&node| partition.peers.is_suspected(node))
         {

@@ -6,6 +6,7 @@
 mod balance;
 mod observer;
 mod repair;
+mod resize;
 #[cfg(test)]
 mod tests;
 
@@ -25,11 +26,12 @@ pub(super) fn plan_change(
     layout: &Layout,
     observation: &Observation,
     balance_threshold: u64,
+    replica_count: Option<usize>,
 ) -> Option<LayoutChange> {
     let mut draft = Draft::new(layout, observation);
     draft.repair_groups();
     draft.repair_control_group();
-    if draft.targets.is_empty() {
+    if draft.targets.is_empty() && !replica_count.is_some_and(|count| draft.resize_groups(count)) {
         draft.balance_groups(balance_threshold);
     }
     let Draft { targets, settled_groups, .. } = draft;
@@ -81,7 +83,9 @@ impl<'a> Draft<'a> {
             for &node in layout.placement.get_voters(group) {
                 let is_ready = view.is_none_or(|view| view.ready_nodes.contains(node));
                 replica_counts[node.get_index()] += usize::from(group != CONTROL_GROUP);
-                build_counts[node.get_index()] += usize::from(is_moving && !is_ready);
+                // A group that grows has no retiring replica.
+                let is_changing = is_moving || view.is_some_and(|view| !view.is_settled);
+                build_counts[node.get_index()] += usize::from(is_changing && !is_ready);
             }
         }
         let (layout, targets) = (layout.clone(), Vec::new());

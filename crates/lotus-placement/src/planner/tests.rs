@@ -23,6 +23,7 @@ struct Model {
     builds: BTreeMap<(GroupId, NodeId), Time>,
     build_count: usize,
     leader_change_count: usize,
+    replica_count: usize,
 }
 
 impl Model {
@@ -45,6 +46,7 @@ impl Model {
             builds: BTreeMap::new(),
             build_count: 0,
             leader_change_count: 0,
+            replica_count: 3,
         }
     }
 
@@ -86,7 +88,9 @@ impl Model {
                 }
             }
             let observation = self.observer.create_observation(self.now, &self.layout);
-            if let Some(change) = plan_change(&self.layout, &observation, 10_000) {
+            if let Some(change) =
+                plan_change(&self.layout, &observation, 10_000, Some(self.replica_count))
+            {
                 self.apply_change(change);
             }
         }
@@ -151,6 +155,43 @@ fn leaves_every_new_cluster_unchanged() {
             assert_eq!(model.layout.version, 0, "{node_count} nodes in {zone_count} zones");
         }
     }
+}
+
+#[test]
+fn grows_to_five_voters_heals_them_and_shrinks_to_one_per_zone() {
+    for node_count in [5, 6, 7, 16] {
+        let mut model = Model::with_group_count(node_count, 3, 2 * node_count);
+        model.run_for(4);
+        for (replica_count, down_node) in [(5, None), (5, Some(1)), (3, None)] {
+            model.replica_count = replica_count;
+            model.down_nodes = down_node.filter(|_| node_count > 5).into_iter().collect();
+
+            model.run_for(60);
+
+            let placement = &model.layout.placement;
+            for voters in placement.iterate_groups().map(|group| placement.get_voters(group)) {
+                let is_valid = |&node: &NodeId| {
+                    placement.count_in_zone(voters, node) <= replica_count / 2
+                        && !model.down_nodes.contains(&node.0)
+                };
+                assert_eq!(voters.len(), replica_count, "{node_count} nodes");
+                assert!(voters.iter().all(is_valid), "{voters:?} of {node_count} nodes");
+            }
+            assert!(model.layout.retiring_replicas.is_empty());
+        }
+    }
+}
+
+#[test]
+fn keeps_three_voters_while_five_would_give_a_zone_a_majority() {
+    let mut model = Model::new(4, 3);
+    model.add_node(0);
+    model.replica_count = 5;
+
+    model.run_for(30);
+
+    let placement = &model.layout.placement;
+    assert!(placement.iterate_groups().all(|group| placement.get_voters(group).len() == 3));
 }
 
 #[test]

@@ -57,7 +57,15 @@ fn plan_step(core: &Core, transfers: &Transfers) -> Option<(NodeSet, NodeSet)> {
     if !core.peers.get_paired_voters().is_empty() {
         return None;
     }
-    let node = core.peers.iter().find(|peer| may_join(core, transfers, peer))?.node.into();
+    let mut learners = core.peers.iter().filter(|peer| may_join(core, transfers, peer));
+    let node = learners.next()?.node.into();
+    // Four voters in three zones do not survive a zone's loss, so the fifth must follow at once.
+    let awaits_fifth_voter = (voters.len(), core.peers.get_target_set().len()) == (3, 5)
+        && (voters - core.peers.select_nodes(Peer::is_available)).is_empty()
+        && learners.next().is_none();
+    if awaits_fifth_voter {
+        return None;
+    }
     Some((voters, node))
 }
 

@@ -372,7 +372,7 @@ fn keeps_a_day_that_only_one_zone_archives_through_the_drain_of_every_replica() 
             assert!(
                 get_retention_error(simulation, node)
                     .unwrap()
-                    .contains("two replicas have an archive_directory")
+                    .contains("most replicas have an archive_directory")
             );
         }
         Ok(())
@@ -476,6 +476,28 @@ fn releases_a_dead_replica_during_the_backfill_if_an_operator_discards_it() {
         let has_gap = |voter| get_status(simulation, voter).history.missing_entry_count > 0;
         assert!(get_voters(simulation).into_iter().any(has_gap));
         simulation.end_fault(&stop);
+        Ok(())
+    });
+}
+
+#[test]
+fn outlasts_a_timeout_only_while_a_backfill_advances() {
+    run_cluster((3, 1), set_slow_backfill, |simulation| {
+        let voters = get_voters(simulation);
+        wipe_two_voters(simulation, voters)?;
+        let check_readiness =
+            |simulation: &mut Simulation| Ok(simulation.nodes[voters[2]].check_readiness()?);
+        let (start, timeout) = (simulation.now, 5 * SECOND);
+        let pause = Fault::Pause { nodes: voters[..2].to_vec() };
+        simulation.start_fault(&pause);
+
+        let violations =
+            simulation.poll_during_backfill(timeout, MILLISECOND, check_readiness).unwrap_err();
+
+        assert_eq!(simulation.now, start + timeout, "{violations:?}");
+        simulation.end_fault(&pause);
+        simulation.poll_during_backfill(timeout, MILLISECOND, check_readiness)?;
+        assert!(simulation.now > start + 2 * timeout, "the backfill was too short");
         Ok(())
     });
 }

@@ -23,9 +23,12 @@ pub struct CreationArguments {
     /// Number of partitions [default: 4 per node, or 2 with more than 8 nodes]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub partitions: Option<u16>,
+    /// Voters of each partition: 3 survive one failure at a time, and 5 two [default: 3]
+    #[arg(long, value_name = "3|5", value_parser = SettingOverride::parse_replicas)]
+    replicas: Option<SettingOverride>,
     /// Change a setting, such as order_deadline=20ms; may be repeated
     #[arg(long = "set", value_name = "KEY=VALUE")]
-    pub settings: Vec<SettingOverride>,
+    settings: Vec<SettingOverride>,
     /// Let the admin API inject faults, for `lotus fault`
     #[arg(long)]
     enable_faults: bool,
@@ -77,10 +80,14 @@ impl CreationArguments {
         [&self.instruments, &self.firms, &self.logins].map(Option::is_none)
     }
 
+    pub fn list_overrides(&self) -> Vec<SettingOverride> {
+        self.settings.iter().chain(&self.replicas).cloned().collect()
+    }
+
     pub fn apply_settings(&self, mut settings: Settings) -> Result<Settings> {
         let previous = settings.clone();
         settings.fault_injection |= self.enable_faults;
-        settings.apply_overrides(&self.settings)?;
+        settings.apply_overrides(&self.list_overrides())?;
         settings.check_time_zone(&previous).map_err(anyhow::Error::msg)?;
         Ok(settings)
     }

@@ -62,11 +62,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
                         true => "known to be ready",
                         false => "ready",
                     };
-                writeln!(
-                    output,
-                    "Not every replica is {state}: restart no node and replace no disk."
-                )?;
+                writeln!(output, "Not every replica is {state}.")?;
             }
+            write_tolerance(&mut output, &status)?;
             write_waits(&mut output, status.partitions.iter())?;
             missing_restrictions.iter().try_for_each(|it| write_restriction(&mut output, it))?;
             if status.iterate_groups().any(PartitionSummary::can_force_recovery) {
@@ -132,15 +130,16 @@ fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()
 }
 
 fn write_partitions(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
-    writeln!(output, "\npartition  leader  term   committed  lag  replicas")?;
+    writeln!(output, "\npartition  leader  term   committed  lag  survives  replicas")?;
     for partition in &status.partitions {
         let PartitionSummary { id, term, commit_index, replicas, .. } = partition;
         let leader = format_optional(partition.leader);
         let lag = format_optional(replicas.iter().filter_map(|replica| replica.lag).max());
-        let replicas = partition.describe_replicas();
+        let (replicas, failure_count) =
+            (partition.describe_replicas(), partition.tolerated_failure_count);
         writeln!(
             output,
-            "{id:>9}  {leader:>6}  {term:>4}  {commit_index:>10}  {lag:>3}  {replicas}"
+            "{id:>9}  {leader:>6}  {term:>4}  {commit_index:>10}  {lag:>3}  {failure_count:>8}  {replicas}"
         )?;
     }
     let (control, version) = (status.control.describe_replicas(), status.layout.protocol_version);
@@ -151,6 +150,18 @@ fn write_partitions(output: &mut impl Write, status: &ClusterStatus) -> io::Resu
         false => "trading",
     };
     writeln!(output, "\n{trading_count} of {} partitions are {state}.", status.partitions.len())
+}
+
+fn write_tolerance(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
+    match status.tolerated_failure_count {
+        0 => write!(output, "One more failure can stop a group.")?,
+        1 => write!(output, "Every group survives 1 more failure.")?,
+        count => write!(output, "Every group survives {count} more failures.")?,
+    }
+    match &status.stoppable_nodes[..] {
+        [] => writeln!(output, " Stop no node and replace no disk."),
+        nodes => writeln!(output, " Any one of nodes {nodes:?} can be stopped safely."),
+    }
 }
 
 /// Writes one line for each cause for which some of `partitions` are not trading.

@@ -122,11 +122,12 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
 
 /// Nodes take the venue settings from the control group, so they change once the cluster runs.
 fn change_venue_settings(config: &ClusterConfig, creation: &CreationArguments) -> Result<()> {
-    if creation.settings.iter().any(SettingOverride::is_venue_setting) {
+    let overrides = creation.list_overrides();
+    if overrides.iter().any(SettingOverride::is_venue_setting) {
         let lock = ReferenceFiles::lock_directory(config, START_TIMEOUT)?;
         let config = &ClusterConfig::load(&config.path)?;
         let venue = lotus_admin::Directory::fetch_with_timeout(config, START_TIMEOUT)?;
-        let (change, _) = venue.prepare_settings_change(config, &creation.settings)?;
+        let (change, _) = venue.prepare_settings_change(config, &overrides)?;
         let (version, _) = lotus_admin::commit_reference_changes(config, &[change], START_TIMEOUT)?;
         lotus_config::update_settings(config, &creation.apply_settings(config.settings.clone())?)?;
         drop(lock);

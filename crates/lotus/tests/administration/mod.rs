@@ -189,3 +189,52 @@ fn restarts_every_node_in_turn_but_none_while_another_is_down() {
     cluster.open_cluster().stop_nodes(&[2]).unwrap();
     cluster.assert_failure(restart, 1, "refusing to restart node 0");
 }
+
+fn has_replica_count(status: &ClusterStatus, count: usize) -> bool {
+    status.is_replicated()
+        && status.partitions.iter().all(|it| it.is_settled && it.replicas.len() == count)
+}
+
+#[test]
+fn survives_two_failures_with_five_replicas_and_changes_their_number_under_load() {
+    let cluster = Cluster::start("--nodes 5 --replicas 5");
+    cluster.wait_until(|status| status.tolerated_failure_count == 2);
+
+    cluster.run_under_load(&format_load(6), || {
+        cluster.run_command("fault --dir cluster cut:node=0");
+        cluster.wait_until(|status| status.tolerated_failure_count == 1);
+        cluster.run_command("fault --dir cluster cut:node=0 cut:node=1");
+        cluster.wait_until(|status| {
+            status.iterate_groups().all(|group| group.leader >= Some(2))
+                && status.stoppable_nodes.is_empty()
+        });
+        cluster.run_command("fault --dir cluster --clear");
+        for count in [3, 5] {
+            cluster.run_command(&format!("admin set --dir cluster replicas={count}"));
+            cluster.wait_until(|status| has_replica_count(status, count));
+        }
+    });
+
+    cluster.run_command("down --dir cluster");
+    cluster.run_command("up --dir cluster --detach --replicas 3");
+    cluster.wait_until(|status| has_replica_count(status, 3));
+    cluster.run_command("down --dir cluster");
+    let path = cluster.get_path("cluster/cluster.toml");
+    let text = std::fs::read_to_string(&path).unwrap().replace("initial_replicas = 5", "");
+    std::fs::write(path, text).unwrap();
+    cluster.assert_failure("up --dir cluster --detach", 1, "initial_replicas is 3");
+}
+
+#[test]
+fn refuses_five_replicas_without_five_nodes() {
+    let cluster = Cluster::start("--nodes 4");
+
+    for (command, status, expected) in [
+        ("admin set --dir cluster replicas=5", 1, "5 replicas need 5 matching nodes"),
+        ("admin set --dir cluster replicas=4", 1, "replicas must be 3 or 5"),
+        ("up --dir other --nodes 4 --replicas 5", 1, "5 replicas need 5 matching nodes"),
+        ("up --dir other --replicas 4", 2, "expected 3 or 5"),
+    ] {
+        cluster.assert_failure(command, status, expected);
+    }
+}

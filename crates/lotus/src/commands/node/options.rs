@@ -110,6 +110,7 @@ fn parse_rules(text: &str) -> Result<VenueRules, String> {
     let settings =
         Settings::default().with_venue_settings(text).map_err(|error| error.to_string())?;
     Ok(VenueRules {
+        replica_count: Some(settings.replicas.into()),
         retention: lotus_options::RetentionPolicy {
             retained_day_count: settings.retained_days,
             discards_unarchived_days: settings.discard_unarchived_days,
