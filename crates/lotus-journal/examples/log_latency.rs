@@ -15,7 +15,7 @@ use clap::Parser;
 use hdrhistogram::Histogram;
 use lotus_journal::*;
 use lotus_runtime::testing::ManualClock;
-use lotus_runtime::{Job, JobQueue, JobTask, Runtime, RuntimeOptions, Waker};
+use lotus_runtime::{Job, JobCompletion, JobQueue, JobTask, Runtime, RuntimeOptions, Waker};
 use mio::{Events, Interest, Poll, Token, unix::SourceFd};
 
 /// Each node appends one entry at this interval.
@@ -37,7 +37,7 @@ struct Arguments {
     rate: usize,
     #[arg(long, default_value_t = 1)]
     write_depth: usize,
-    #[arg(long, default_value_t = 8)]
+    #[arg(long, default_value_t = 16)]
     segment_mebibytes: u64,
     /// Use the writer thread instead of `io_uring`.
     #[arg(long)]
@@ -55,6 +55,30 @@ struct Replica {
     last_index: u64,
     entries: Vec<Entry>,
     archiving: Option<Job<lotus_journal::Result<()>>>,
+}
+
+struct Worker {
+    tasks: mpsc::Sender<JobTask>,
+    finished: mpsc::Receiver<()>,
+    completions: VecDeque<JobCompletion>,
+}
+
+impl Worker {
+    fn spawn() -> Self {
+        let ((tasks, receiver), (sender, finished)) = (mpsc::channel::<JobTask>(), mpsc::channel());
+        thread::spawn(move || {
+            receiver.iter().try_for_each(|task| {
+                task.run();
+                sender.send(())
+            })
+        });
+        Self { tasks, finished, completions: VecDeque::new() }
+    }
+
+    fn complete_jobs(&mut self) {
+        let finished_count = self.finished.try_iter().count();
+        self.completions.drain(..finished_count).for_each(JobCompletion::complete);
+    }
 }
 
 /// Microseconds from append to durable, and inside `submit_writes`.
@@ -87,26 +111,18 @@ fn run_node(
         false => OsLogBackend::new(store.get_log_device())?,
     };
     poll.registry().register(&mut SourceFd(&backend.as_raw_fd()), Token(1), Interest::READABLE)?;
-    let (task_sender, tasks) = mpsc::channel::<JobTask>();
-    let (done_sender, done) = mpsc::channel();
-    let worker = thread::spawn(move || {
-        tasks.iter().try_for_each(|task| {
-            task.run();
-            done_sender.send(())
-        })
-    });
+    // As in a node, archiving and the log's own jobs have a thread each.
+    let mut workers = [JobQueue::Write, JobQueue::Log].map(|_| Worker::spawn());
 
     let data =
         Bytes::from(vec![7; arguments.rate * COMMAND_SIZE * TICK.as_micros() as usize / 1_000_000]);
     let mut replicas: Vec<Replica> = (0..GROUP_COUNT).map(|_| Replica::default()).collect();
-    let (mut pending, mut completions) = (VecDeque::new(), VecDeque::new());
+    let mut pending = VecDeque::new();
     let [mut latencies, mut submit_times] = [Histogram::new(3)?, Histogram::new(3)?];
     let (start, mut append_count, mut events) = (Instant::now(), 0, Events::with_capacity(2));
     while start.elapsed().as_secs() < arguments.seconds || !pending.is_empty() {
         backend.poll_completions();
-        done.try_iter().for_each(|()| {
-            completions.pop_front().map_or((), lotus_runtime::JobCompletion::complete)
-        });
+        workers.iter_mut().for_each(Worker::complete_jobs);
         while TICK * append_count < start.elapsed().min(Duration::from_secs(arguments.seconds)) {
             let group = GroupId((append_count % u32::from(GROUP_COUNT)) as u16);
             let replica = &mut replicas[group.0 as usize];
@@ -156,8 +172,9 @@ fn run_node(
         // A call that takes less than a microsecond had nothing to submit.
         submit_times.record_n(submit_time, submit_time.min(1))?;
         while let Some(job) = runtime.pop_job() {
-            task_sender.send(job.task).expect("the worker is running");
-            completions.push_back(job.completion);
+            let worker = &mut workers[usize::from(job.queue == JobQueue::Log)];
+            worker.tasks.send(job.task).expect("the worker is running");
+            worker.completions.push_back(job.completion);
         }
         if !has_completed {
             match poll.poll(&mut events, Some(Duration::from_millis(1))) {
@@ -167,8 +184,11 @@ fn run_node(
         }
     }
 
-    drop((task_sender, backend));
-    worker.join().expect("the worker does not panic")?;
+    drop(backend);
+    for Worker { tasks, finished, .. } in workers {
+        drop(tasks);
+        finished.iter().for_each(drop);
+    }
     let contents = read_store(Arc::new(OsFileSystem), directory, Identity::default())?;
     for (group, replica) in (0..).map(GroupId).zip(&replicas) {
         ensure!(

@@ -24,7 +24,8 @@ use crate::format::{
 use crate::open_file::OpenFile;
 use crate::{Durability, Error, GroupId, Result, StoreOptions, Ticket};
 
-const MAX_WRITE_SIZE: usize = 256 << 10;
+/// After a stall, the backlog drains at this size per write latency.
+const MAX_WRITE_SIZE: usize = 1 << 20;
 /// Capacity that the queue of unwritten records starts with and shrinks back to.
 const QUEUE_CAPACITY: usize = 2 << 20;
 
@@ -183,7 +184,8 @@ impl LogWriter {
         }
         let mut buffer = self.free_buffers.pop()?;
         let offset = self.write_offset;
-        let capacity = buffer.get_capacity().min((segment_size - offset) as usize);
+        let block_offset = offset as usize % block_size;
+        let capacity = (buffer.get_capacity() - block_offset).min((segment_size - offset) as usize);
         let payload_length =
             self.get_queued_length().min(compute_payload_capacity(offset, capacity));
         // Unsynced blocks may be shared, so `Written` does not pad each write to a block.
@@ -198,8 +200,11 @@ impl LogWriter {
             replay_position: self.schedule.get_replay_position(),
         };
         let active = self.used_segments.back_mut().expect("a segment is active");
-        let sector_end = (offset + write_length as u64).next_multiple_of(SECTOR_SIZE as u64);
-        let output = buffer.resize((sector_end - offset) as usize);
+        // The file system would first read a block that is not cached and only partly overwritten.
+        let starts_block = block_offset == 0 || block_offset + write_length > block_size;
+        let padding_unit = if starts_block { block_size } else { SECTOR_SIZE };
+        let end_offset = (offset + write_length as u64).next_multiple_of(padding_unit as u64);
+        let output = buffer.resize((end_offset - offset) as usize);
         let payload = &self.queue[self.queue_offset..][..payload_length];
         active.segment.codec.encode_sectors(output, offset, header, payload);
 
