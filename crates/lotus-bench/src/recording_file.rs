@@ -11,7 +11,7 @@ use std::{
 };
 
 /// The last byte is the format version.
-const SIGNATURE: &[u8] = b"LOTUSREC\x01";
+const SIGNATURE: &[u8] = b"LOTUSREC\x02";
 
 type ClusterId = [u8; 16];
 
@@ -39,7 +39,7 @@ pub(crate) fn append_recordings(
 ) -> Result<()> {
     let bytes = fs::read(path)?;
     let body =
-        bytes.strip_prefix(SIGNATURE).context("it is not a recording of format version 1")?;
+        bytes.strip_prefix(SIGNATURE).context("it is not a recording of format version 2")?;
     let (cluster_id, recordings): (ClusterId, Vec<&[u8]>) =
         postcard::from_bytes(body).context("it is truncated or malformed")?;
     ensure!(

@@ -21,6 +21,7 @@ pub struct BenchReport {
     pub(crate) disk_growth_mb: f64,
     pub(crate) steal_share: Option<f64>,
     pub(crate) cpu_us_per_request: Option<f64>,
+    pub(crate) generator_us_per_request: Option<f64>,
     pub(crate) is_pinned: bool,
     pub(crate) longest_activations: Option<LongestActivations>,
     pub(crate) faults: Vec<FaultReport>,
@@ -177,8 +178,9 @@ impl fmt::Display for BenchReport {
         )?;
         writeln!(
             formatter,
-            "CPU: {} µs of the nodes per request; threads {}",
+            "CPU per request: nodes {}, generators {} µs; threads {}",
             format_number(self.cpu_us_per_request),
+            format_number(self.generator_us_per_request),
             if self.is_pinned { "pinned" } else { "not pinned" },
         )?;
         if let Some(LongestActivations { by_reductions, by_duration }) = &self.longest_activations {

@@ -7,7 +7,7 @@ use crate::{
     report::{FaultReport, SecondReport},
     sample::FeedArrivals,
     statistics::{Classification, Statistics},
-    worker::{Notice, WorkerProcess, WorkerSummary},
+    worker::{Notice, WorkerProcess, WorkerSummary, decode_measurements},
 };
 use anyhow::Result;
 use lotus_check::PartitionRecording;
@@ -27,14 +27,21 @@ impl Collector<'_> {
         mut worker: WorkerProcess,
         mut consume: impl FnMut(Notice),
     ) -> Result<WorkerSummary> {
+        // A worker's events depend on its earlier ones, so they must stay together.
+        let mut chunks = Vec::new();
         loop {
             self.interrupt.check()?;
             match worker.receive()? {
-                Notice::Recording(partition, bytes) => {
-                    let recording = &self.recordings[usize::from(partition.0)];
-                    recording.lock().expect("no reader panics").extend_from_slice(&bytes);
+                Notice::Recording(partition, bytes) => chunks.push((partition, bytes)),
+                Notice::Summary(summary) => {
+                    chunks.sort_by_key(|chunk| chunk.0);
+                    for chunks in chunks.chunk_by(|first, second| first.0 == second.0) {
+                        let recording = &self.recordings[usize::from(chunks[0].0.0)];
+                        let mut recording = recording.lock().expect("no reader panics");
+                        chunks.iter().for_each(|chunk| recording.extend_from_slice(&chunk.1));
+                    }
+                    return Ok(summary);
                 }
-                Notice::Summary(summary) => return Ok(summary),
                 notice => consume(notice),
             }
         }
@@ -69,7 +76,7 @@ pub(crate) fn collect_results(
         collector.read_worker(worker, |notice| {
             if let Notice::FeedArrivals(arrivals) = notice {
                 let mut feed = feed.lock().expect("no reader panics");
-                arrivals.into_iter().for_each(|arrival| feed.push(arrival));
+                decode_measurements(&arrivals).for_each(|arrival| feed.push(arrival));
             }
         })
     };
@@ -106,9 +113,8 @@ pub(crate) fn collect_results(
         let (mut statistics, is_flooder) = (Statistics::new(duration), worker.is_flooder);
         let summary = collector.read_worker(worker, |notice| {
             if let Notice::Samples(samples) = notice {
-                samples
-                    .iter()
-                    .for_each(|sample| statistics.record(sample, is_flooder, &classification));
+                decode_measurements(&samples)
+                    .for_each(|sample| statistics.record(&sample, is_flooder, &classification));
             }
         });
         summary.map(|summary| (summary, statistics))
@@ -134,11 +140,14 @@ pub(crate) fn collect_results(
         max_rss_mb: observations.rss_bytes.get(&second).copied().map(convert_to_mb),
     };
     let requests = statistics.summarize();
+    let offered_count = requests.all.counts.offered;
     let answered_count = requests.all.counts.accepted + requests.all.counts.rejected;
     let report = BenchReport {
         requests,
         cpu_us_per_request: (observations.node_cpu_us * 1_000)
             .checked_div(answered_count)
+            .map(|duration_ns| duration_ns as f64 / 1e3),
+        generator_us_per_request: (summary.generator_busy_ns.checked_div(offered_count))
             .map(|duration_ns| duration_ns as f64 / 1e3),
         is_pinned: false,
         longest_outage_ms: faults

@@ -20,7 +20,7 @@ use lotus_types::PartitionId;
 use std::{fs::File, path::PathBuf, time::Duration};
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
-const RATE_PER_SUBSCRIBER: f64 = 750_000.0;
+const RATE_PER_SUBSCRIBER: f64 = 1_500_000.0;
 /// Below this rate, spinning generators would take cores for little gain.
 const MIN_SPINNING_RATE: f64 = 20_000.0;
 /// No instrument accepts more, so the feed of a flood needs no more memory than this rate does.

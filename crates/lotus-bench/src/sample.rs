@@ -54,14 +54,10 @@ pub(crate) struct Sample {
     pub outcome: Outcome,
 }
 
-// A run keeps every sample in memory.
-const _: () = assert!(size_of::<Sample>() == 32);
-
-impl Sample {
-    /// Returns the delay from the scheduled time to `time_ns`, rounded up, and at least 1.
-    pub fn compute_delay_us(&self, time_ns: u64) -> u32 {
-        time_ns.saturating_sub(self.time_ns).div_ceil(1_000).clamp(1, u32::MAX.into()) as u32
-    }
+/// Returns the delay from `scheduled_time_ns` to `time_ns`, rounded up, and at least 1.
+#[inline]
+pub(crate) fn compute_delay_us(scheduled_time_ns: u64, time_ns: u64) -> u32 {
+    time_ns.saturating_sub(scheduled_time_ns).div_ceil(1_000).clamp(1, u32::MAX.into()) as u32
 }
 
 /// The arrival of one feed message at a subscriber.

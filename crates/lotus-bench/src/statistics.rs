@@ -263,7 +263,11 @@ impl Statistics {
             Outcome::Accepted => {
                 let arrival_time = feed.find_time(sample);
                 if arrival_time != Some(FeedArrival::NO_MESSAGE) {
-                    record(Series::Feed, arrival_time.map(|time| sample.compute_delay_us(time)));
+                    record(
+                        Series::Feed,
+                        arrival_time
+                            .map(|time| crate::sample::compute_delay_us(sample.time_ns, time)),
+                    );
                 }
                 if sample.kind == RequestKind::New {
                     record(Series::AcceptedOrder, Some(sample.outcome_us));

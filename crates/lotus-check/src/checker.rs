@@ -2,7 +2,7 @@
 
 use crate::drop_copy::DropCopies;
 use crate::journal::JournalModel;
-use crate::recording::{Event, PartitionRecording};
+use crate::recording::{DecodedEvent, Event, PartitionRecording};
 use crate::session::SessionHistory;
 use crate::subscriber::Subscribers;
 use crate::violations::{Violations, add_violation};
@@ -72,11 +72,18 @@ impl PartitionChecker {
         let mut drop_copies = DropCopies::default();
         let mut model = JournalModel::default();
         let result = recording.visit_events(|event| match event {
-            Event::Session(session, event) => sessions
+            DecodedEvent::Report(session, report, request_id) => sessions
+                .entry(session)
+                .or_insert_with(|| SessionHistory::new(session))
+                .load_report(report, request_id, &mut violations),
+            DecodedEvent::FeedMessage(subscriber, message) => {
+                subscribers.load_message(subscriber, message, &mut violations)
+            }
+            DecodedEvent::Complete(Event::Session(session, event)) => sessions
                 .entry(session)
                 .or_insert_with(|| SessionHistory::new(session))
                 .load_event(event, &mut violations),
-            Event::Offline(session, node, interval) => {
+            DecodedEvent::Complete(Event::Offline(session, node, interval)) => {
                 model
                     .protection
                     .offline_intervals
@@ -84,8 +91,10 @@ impl PartitionChecker {
                     .or_default()
                     .push(interval);
             }
-            Event::DropCopy(firm, copy) => drop_copies.load_copy(firm, copy),
-            Event::Subscriber(subscriber, event) => {
+            DecodedEvent::Complete(Event::DropCopy(firm, copy)) => {
+                drop_copies.load_copy(firm, copy)
+            }
+            DecodedEvent::Complete(Event::Subscriber(subscriber, event)) => {
                 subscribers.load_event(subscriber, event, &mut violations);
             }
         });

@@ -37,7 +37,7 @@ mod violations;
 
 pub use checker::{CheckOptions, CheckResult, PartitionChecker};
 pub use recording::{
-    InstrumentSnapshot, PartitionRecording, Recording, SentRequest, SessionEvent, Snapshot,
-    SubscriberEvent, SubscriberId, VisibleOrder,
+    CompactEncoder, InstrumentSnapshot, PartitionRecording, Recording, SentRequest, SessionEvent,
+    Snapshot, SubscriberEvent, SubscriberId, VisibleOrder,
 };
 pub use reference_book::{ReferenceBook, ReferenceEvent, ReferenceOrder};

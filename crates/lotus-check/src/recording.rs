@@ -3,9 +3,14 @@
 //! Only the order of the events of one session, or of one subscriber, within one partition matters.
 //! Recordings of different clients can therefore be concatenated in any order.
 
+mod compact;
+
+pub use compact::CompactEncoder;
+pub(crate) use compact::Received;
+
 use lotus_types::{
     DropCopy, FeedMessage, FirmId, NodeId, PartitionId, Price, Quantity, Report, Request,
-    RequestId, Sequence, SessionId, Side, Symbol, Timestamp, TradingPhase,
+    RequestId, Sequence, SessionId, Side, Symbol, Timestamp, TradingPhase, append_encoded,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -109,7 +114,26 @@ pub(crate) enum Event {
     Offline(SessionId, NodeId, Range<Timestamp>),
 }
 
-/// The events of any number of clients in one partition, about 90 bytes per answered request.
+/// An event as it is stored.
+#[derive(Serialize, Deserialize)]
+enum StoredEvent {
+    Complete(Event),
+    /// The events of another [`CompactEncoder`] follow.
+    EncoderStart,
+    Request(compact::RequestDelta),
+    Report(compact::ReportDigest),
+    FeedMessage(compact::FeedDigest),
+}
+
+/// An event as it is read.
+pub(crate) enum DecodedEvent {
+    Complete(Event),
+    /// With the request of which it is the outcome, if any.
+    Report(SessionId, Received<Report>, Option<RequestId>),
+    FeedMessage(SubscriberId, Received<FeedMessage>),
+}
+
+/// The events of any number of clients in one partition.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PartitionRecording {
     bytes: Vec<u8>,
@@ -126,33 +150,43 @@ impl PartitionRecording {
         &self.bytes
     }
 
-    /// Removes all events and keeps the allocation, for use after appending them to a file.
-    pub fn clear(&mut self) {
-        self.bytes.clear();
+    /// Returns the encoded events, with their allocation.
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.bytes
+    }
+
+    fn record_event(&mut self, event: Event) {
+        append_encoded(&mut self.bytes, &StoredEvent::Complete(event));
     }
 
     /// Appends an event of a session.
     pub fn record_session_event(&mut self, session: SessionId, event: SessionEvent) {
-        encode_value(&Event::Session(session, event), &mut self.bytes);
+        self.record_event(Event::Session(session, event));
     }
 
     /// Appends an event of a subscriber.
     pub fn record_subscriber_event(&mut self, subscriber: SubscriberId, event: SubscriberEvent) {
-        encode_value(&Event::Subscriber(subscriber, event), &mut self.bytes);
+        self.record_event(Event::Subscriber(subscriber, event));
     }
 
     /// Appends a drop copy that a subscriber of `firm` received.
     pub fn record_drop_copy(&mut self, firm: FirmId, copy: DropCopy) {
-        encode_value(&Event::DropCopy(firm, copy), &mut self.bytes);
+        self.record_event(Event::DropCopy(firm, copy));
     }
 
     /// Passes each event to `visit`, in order, up to the first that is malformed.
-    pub(crate) fn visit_events(&self, mut visit: impl FnMut(Event)) -> postcard::Result<()> {
-        let mut remainder = self.bytes.as_slice();
+    pub(crate) fn visit_events(&self, mut visit: impl FnMut(DecodedEvent)) -> postcard::Result<()> {
+        let (mut remainder, mut context) = (self.bytes.as_slice(), compact::Context::default());
         while !remainder.is_empty() {
             let event;
             (event, remainder) = postcard::take_from_bytes(remainder)?;
-            visit(event);
+            match event {
+                StoredEvent::Complete(event) => visit(DecodedEvent::Complete(event)),
+                StoredEvent::EncoderStart => context = compact::Context::default(),
+                StoredEvent::Request(delta) => visit(context.decode_request(delta)),
+                StoredEvent::Report(digest) => visit(context.decode_report(digest)),
+                StoredEvent::FeedMessage(digest) => visit(context.decode_feed_message(digest)),
+            }
         }
         Ok(())
     }
@@ -189,7 +223,7 @@ impl Recording {
         interval: Range<Timestamp>,
     ) {
         for partition in &mut self.partitions {
-            encode_value(&Event::Offline(session, node, interval.clone()), &mut partition.bytes);
+            partition.record_event(Event::Offline(session, node, interval.clone()));
         }
     }
 
@@ -199,10 +233,6 @@ impl Recording {
             partition.record_session_event(session, SessionEvent::CaughtUp);
         }
     }
-}
-
-fn encode_value(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    postcard::to_io(value, bytes).expect("writing to a vector cannot fail");
 }
 
 /// A first-in, first-out queue that stores its items encoded, at about a third of their size.
@@ -222,7 +252,7 @@ impl<T: Serialize + DeserializeOwned> CompactQueue<T> {
     pub(crate) fn push_back(&mut self, item: T) {
         match self.front {
             None => self.front = Some(item),
-            Some(_) => encode_value(&item, &mut self.bytes),
+            Some(_) => append_encoded(&mut self.bytes, &item),
         }
     }
 

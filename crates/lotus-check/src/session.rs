@@ -6,7 +6,7 @@
 mod cancels;
 
 use crate::checker::CheckOptions;
-use crate::recording::{CompactQueue, SentRequest, SessionEvent};
+use crate::recording::{CompactQueue, Received, SentRequest, SessionEvent};
 use crate::reference_book::ReferenceBook;
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
@@ -62,7 +62,7 @@ pub(crate) struct SessionHistory {
     /// The index after the last result of [`find_request`](Self::find_request).
     next_index: usize,
     /// Received reports that the journal has not shown yet.
-    reports: CompactQueue<Report>,
+    reports: CompactQueue<Received<Report>>,
     received_numbers: Option<(u64, u64)>,
     pub(crate) gaps: crate::gaps::Gaps,
     is_caught_up: bool,
@@ -103,15 +103,24 @@ impl SessionHistory {
                 return self.load_event(SessionEvent::Report(report), violations);
             }
             SessionEvent::Report(report) => {
-                self.load_report(report, violations);
-                let Some(request_id) = report.kind.get_request_id() else { return };
-                (request_id, Some(Outcome::Reported))
+                let received = Received::Complete { number: report.number, message: report };
+                return self.load_report(received, report.kind.get_request_id(), violations);
             }
             SessionEvent::Refused(request_id) => (request_id, Some(Outcome::Refused)),
             SessionEvent::Invalid(request_id) => (request_id, Some(Outcome::Invalid)),
             SessionEvent::Voided(request_id) => (request_id, Some(Outcome::Voided)),
             SessionEvent::Pending(request_id) => (request_id, None),
         };
+        self.load_response(request_id, outcome, &event, violations);
+    }
+
+    fn load_response(
+        &mut self,
+        request_id: RequestId,
+        outcome: Option<Outcome>,
+        event: &impl std::fmt::Debug,
+        violations: &mut Violations,
+    ) {
         let session = self.session;
         match self.find_request(request_id).map(|index| &mut self.requests[index]) {
             Some(TrackedRequest { outcome: Some(first), .. }) => add_violation!(
@@ -155,18 +164,31 @@ impl SessionHistory {
         });
     }
 
-    fn load_report(&mut self, report: Report, violations: &mut Violations) {
-        let (first, last) =
-            self.received_numbers.unwrap_or((report.number, report.number.wrapping_sub(1)));
-        if report.number != last.wrapping_add(1) {
+    /// Loads a report, which is the outcome of any `request_id`.
+    pub(crate) fn load_report(
+        &mut self,
+        report: Received<Report>,
+        request_id: Option<RequestId>,
+        violations: &mut Violations,
+    ) {
+        self.queue_report(report, violations);
+        if let Some(id) = request_id {
+            self.load_response(id, Some(Outcome::Reported), &(report, id), violations);
+        }
+    }
+
+    fn queue_report(&mut self, report: Received<Report>, violations: &mut Violations) {
+        let number = report.get_number();
+        let (first, last) = self.received_numbers.unwrap_or((number, number.wrapping_sub(1)));
+        if number != last.wrapping_add(1) {
             let session = self.session;
             let description = format!("session {session} received {report:?} after number {last}");
-            if report.number <= last {
+            if number <= last {
                 return add_violation!(violations, "{description}");
             }
-            self.gaps.add_gap(last, report.number, description);
+            self.gaps.add_gap(last, number, description);
         }
-        self.received_numbers = Some((first, report.number));
+        self.received_numbers = Some((first, number));
         self.reports.push_back(report);
     }
 
@@ -260,11 +282,11 @@ impl SessionHistory {
     ) {
         let session = self.session;
         self.id_changes.record_report(expected, &self.requests);
-        if self.reports.get_front().is_some_and(|front| front.number <= expected.number) {
+        if self.reports.get_front().is_some_and(|front| front.get_number() <= expected.number) {
             let actual = self.reports.pop_front();
             let mut truncated = *expected;
             truncated.timestamp.0 -= expected.timestamp.0 % self.timestamp_resolution;
-            if actual != Some(truncated) {
+            if !actual.is_some_and(|actual| actual.is_equal_to(&truncated)) {
                 add_violation!(
                     violations,
                     "session {session} received {actual:?}, but the journal has {expected:?}"

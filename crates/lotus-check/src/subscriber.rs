@@ -2,7 +2,8 @@
 
 use crate::journal::JournalModel;
 use crate::recording::{
-    CompactQueue, InstrumentSnapshot, Snapshot, SubscriberEvent, SubscriberId, VisibleOrder,
+    CompactQueue, InstrumentSnapshot, Received, Snapshot, SubscriberEvent, SubscriberId,
+    VisibleOrder,
 };
 use crate::reference_book::ReferenceBook;
 use crate::violations::{Violations, add_violation};
@@ -12,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Default)]
 struct Stream {
     /// Received messages that the journal has not shown yet.
-    messages: CompactQueue<FeedMessage>,
+    messages: CompactQueue<Received<FeedMessage>>,
     /// The number after the last received one.
     next_number: Option<u64>,
     is_caught_up: bool,
@@ -48,24 +49,31 @@ impl Subscribers {
                 self.snapshots.entry(snapshot.next_number).or_default().push((subscriber, snapshot))
             }
             SubscriberEvent::Message(message) => {
-                let expected = stream.next_number.unwrap_or(message.number);
-                if message.number != expected {
-                    let description =
-                        format!("{subscriber:?} received {message:?} instead of number {expected}");
-                    match message.number < expected {
-                        true => add_violation!(violations, "{description}"),
-                        false => self.gaps.add_gap(
-                            expected.saturating_sub(1),
-                            message.number,
-                            description,
-                        ),
-                    }
-                }
-                if message.number >= expected {
-                    stream.next_number = Some(message.number.saturating_add(1));
-                    stream.messages.push_back(message);
-                }
+                let received = Received::Complete { number: message.number, message };
+                self.load_message(subscriber, received, violations)
             }
+        }
+    }
+
+    pub(crate) fn load_message(
+        &mut self,
+        subscriber: SubscriberId,
+        message: Received<FeedMessage>,
+        violations: &mut Violations,
+    ) {
+        let (stream, number) = (self.streams.entry(subscriber).or_default(), message.get_number());
+        let expected = stream.next_number.unwrap_or(number);
+        if number != expected {
+            let description =
+                format!("{subscriber:?} received {message:?} instead of number {expected}");
+            match number < expected {
+                true => add_violation!(violations, "{description}"),
+                false => self.gaps.add_gap(expected.saturating_sub(1), number, description),
+            }
+        }
+        if number >= expected {
+            stream.next_number = Some(number.saturating_add(1));
+            stream.messages.push_back(message);
         }
     }
 
@@ -91,9 +99,9 @@ impl Subscribers {
     pub(crate) fn check_message(&mut self, expected: &FeedMessage, violations: &mut Violations) {
         self.check_listings(violations);
         for (subscriber, Stream { messages, .. }) in &mut self.streams {
-            if messages.get_front().is_some_and(|front| front.number <= expected.number) {
+            if messages.get_front().is_some_and(|front| front.get_number() <= expected.number) {
                 let actual = messages.pop_front();
-                if actual != Some(*expected) {
+                if !actual.is_some_and(|actual| actual.is_equal_to(expected)) {
                     add_violation!(
                         violations,
                         "{subscriber:?} received {actual:?}, but the journal has {expected:?}"

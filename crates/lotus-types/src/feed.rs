@@ -4,7 +4,7 @@ use crate::{Auction, Price, Quantity, Sequence, Side, Symbol, Timestamp, Trading
 use serde::{Deserialize, Serialize};
 
 /// The public view of one instrument event. Every event has exactly one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FeedMessage {
     /// Position in the channel of the symbol's partition: gap-free, starting at 1.
     pub number: u64,
@@ -34,7 +34,7 @@ impl FeedMessage {
 /// A resting order's public `reference` is the sequence number of the [`Added`](Self::Added) or
 /// [`Replaced`](Self::Replaced) event that gave it its queue position. Quantities of orders are
 /// displayed quantities: each displayed part of an iceberg order looks like a new order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FeedEvent {
     /// An order joined the back of its price level.
     Added {

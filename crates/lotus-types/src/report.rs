@@ -7,7 +7,7 @@ use crate::{
 use serde::{Deserialize, Serialize};
 
 /// A committed, replayable message to one session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
     /// Position in the session's reports from the symbol's partition: gap-free, starting at 1.
     pub number: u64,
@@ -20,7 +20,7 @@ pub struct Report {
 }
 
 /// Content of a [`Report`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ReportKind {
     /// A new order entered the book. Its executions follow.
     Accepted {
@@ -155,7 +155,7 @@ pub enum ReportKind {
 }
 
 /// One side of a broken trade, and the present state of its order. It is part of the journal format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BrokenExecution {
     /// The `sequence` of the trade's `Executed` report.
     pub trade_sequence: Sequence,
@@ -197,7 +197,7 @@ impl ReportKind {
 }
 
 /// Role of an order in a trade.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Liquidity {
     /// The order was resting.
     Maker,
@@ -208,7 +208,7 @@ pub enum Liquidity {
 }
 
 /// Why an order left the book without trading.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum CancelReason {
     /// The member canceled it, or replaced it with a total at or below the executed quantity.
     Requested,
@@ -232,7 +232,7 @@ pub enum CancelReason {
 }
 
 /// Why a request is invalid. Sending it again gives the same result.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum RejectReason {
     /// The price check failed.
     #[error(

@@ -63,7 +63,7 @@ impl Side {
 }
 
 /// How long an order stays live.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TimeInForce {
     /// The remainder of a limit order rests in the book until the end of the trading day.
     Day,
@@ -83,7 +83,7 @@ impl TimeInForce {
 }
 
 /// What happens when an incoming order would trade with a resting order of the same firm.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum SelfTradePrevention {
     /// They trade.
@@ -104,7 +104,7 @@ impl std::fmt::Display for SelfTradePrevention {
 }
 
 /// Optional instructions of a new order. A replace keeps them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OrderOptions {
     /// Makes an iceberg order, which shows at most this quantity at a time. 0 shows all of it.
     pub display_quantity: u32,

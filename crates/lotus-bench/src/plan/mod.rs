@@ -25,11 +25,13 @@ use std::time::Duration;
 /// A process may open 20,000 files on common systems.
 const MAX_SESSIONS_PER_GENERATOR: usize = 15_000;
 const MAX_SESSIONS_PER_NODE: usize = 19_000;
-/// A generator can send 700,000 requests per second in batches. At this rate it also keeps its
-/// schedule in a microburst, where each of the many idle sessions costs a system call.
+/// At this rate a generator keeps its schedule in a microburst, where
+/// each of the many idle sessions costs a system call.
 const RATE_PER_GENERATOR: f64 = 15_000.0;
-/// A generator needs up to 1.5 µs per request, so above this rate it could fall behind.
-const MAX_RATE_PER_GENERATOR: f64 = 350_000.0;
+/// Above this rate a generator is over half busy, and its delays show in the latencies.
+const MAX_RATE_PER_GENERATOR: f64 = 600_000.0;
+/// With at most this many sessions, every system call carries many requests.
+const MAX_BATCHING_SESSION_COUNT: usize = 100;
 const STORM_SESSION_COUNT: usize = 30_000;
 const STORM_DURATION_NS: u64 = 2_000_000_000;
 
@@ -167,9 +169,11 @@ pub(crate) fn count_cores() -> usize {
 
 /// Leaves three quarters of the cores to the cluster, unless the sessions need more processes, or
 /// the rate does and the nodes have two cores each. With feed readers it takes half as many, because
-/// all feed threads share the cores that no scheduler or generator has.
+/// all feed threads share the cores that no scheduler or generator has. So it does with few sessions.
 fn count_generators(options: &BenchOptions, session_count: usize, peak_rate: f64) -> usize {
-    let max_count = count_cores() / if options.feed_load.count_logins() > 0 { 8 } else { 4 };
+    let needs_few =
+        options.feed_load.count_logins() > 0 || session_count <= MAX_BATCHING_SESSION_COUNT;
+    let max_count = count_cores() / if needs_few { 8 } else { 4 };
     let for_rate = ((peak_rate / RATE_PER_GENERATOR).ceil() as usize).min(max_count);
     let spare_count = count_cores().saturating_sub(2 * usize::from(options.nodes));
     let for_rate =

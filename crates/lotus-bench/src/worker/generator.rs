@@ -1,13 +1,13 @@
 //! Sends a workload on its schedule and measures every request.
 
 use super::{
-    DRAIN_TIMEOUT, Environment, GeneratorPlan, IDLE_TIMEOUT, LastSequences, Notice, Output,
-    RECORDING_BYTES_PER_REQUEST, Worker, WorkerSummary, WorkloadPlan,
+    BYTES_PER_SAMPLE, DRAIN_TIMEOUT, Environment, GeneratorPlan, IDLE_TIMEOUT, LastSequences,
+    Notice, Output, RECORDING_BYTES_PER_REQUEST, Worker, WorkerSummary, WorkloadPlan,
     sessions::{Observation, Sessions},
-    storage::{ChunkedLog, Recorder},
+    storage::{MeasurementLog, Recorder},
 };
 use crate::{
-    sample::{Outcome, Refusal, RequestKind, Sample},
+    sample::{Outcome, Refusal, RequestKind, Sample, compute_delay_us},
     workload::{Operation, Step, SyntheticWorkload, Workload},
 };
 use anyhow::Result;
@@ -26,10 +26,59 @@ const SLEEP_DURATION: Duration = Duration::from_micros(20);
 
 #[derive(Clone, Copy)]
 struct Tag {
-    /// `None` for a preload order.
-    sample_index: Option<usize>,
     order_id: OrderId,
+    time_ns: u64,
+    lag_us: u32,
     symbol_index: u32,
+    gateway_index: u16,
+    /// `None` for a preload order.
+    kind: Option<RequestKind>,
+}
+
+/// Turns the responses to requests into samples.
+struct Sampler {
+    samples: MeasurementLog<Sample>,
+    /// The delay of `Pending`, for the requests that have had no other response yet.
+    pending_delays_us: FxHashMap<(u64, OrderId), u32>,
+}
+
+impl Sampler {
+    /// `response` is the time from the start of the load, the outcome and the sequence number.
+    #[inline]
+    fn record_response(&mut self, tag: Tag, response: Option<(u64, Outcome, u64)>) {
+        let Tag { time_ns, lag_us, symbol_index, gateway_index, .. } = tag;
+        let (Some(kind), key) = (tag.kind, (time_ns, tag.order_id)) else { return };
+        let mut sample =
+            Sample { time_ns, lag_us, symbol_index, gateway_index, kind, ..Sample::default() };
+        if let Some((response_time_ns, outcome, sequence)) = response {
+            sample.outcome_us = compute_delay_us(time_ns, response_time_ns);
+            (sample.outcome, sample.sequence) = (outcome, sequence as u32);
+            if outcome == Outcome::Unanswered {
+                self.pending_delays_us.entry(key).or_insert(sample.outcome_us);
+                return;
+            }
+        }
+        let has_pending = !self.pending_delays_us.is_empty();
+        let pending_us = has_pending.then(|| self.pending_delays_us.remove(&key)).flatten();
+        self.samples
+            .push(Sample { response_us: pending_us.unwrap_or(sample.outcome_us), ..sample });
+    }
+
+    fn record_unsent_request(&mut self, tag: Tag) {
+        let Tag { time_ns, lag_us, symbol_index, gateway_index, kind: Some(kind), .. } = tag else {
+            return;
+        };
+        let (outcome, sample) = (Outcome::Refused(Refusal::Disconnected), Sample::default());
+        self.samples.push(Sample {
+            time_ns,
+            lag_us,
+            symbol_index,
+            gateway_index,
+            kind,
+            outcome,
+            ..sample
+        });
+    }
 }
 
 pub(super) struct Generator {
@@ -37,7 +86,8 @@ pub(super) struct Generator {
     sessions: Sessions<Tag>,
     session_indexes: FxHashMap<SessionId, usize>,
     workload: Box<dyn Workload>,
-    samples: ChunkedLog<Sample>,
+    sampler: Sampler,
+    busy_ns: u64,
     last_sequences: LastSequences,
     start_time: Option<u64>,
     /// A response after this time is recorded for the checker but not measured.
@@ -47,7 +97,7 @@ pub(super) struct Generator {
 impl Generator {
     pub fn new(environment: Environment, plan: GeneratorPlan) -> Result<Self> {
         let request_count = plan.estimate_request_count();
-        let samples = ChunkedLog::new((request_count + request_count / 50) as usize);
+        let samples = MeasurementLog::new(request_count * BYTES_PER_SAMPLE);
         let recorded_count = request_count + plan.count_preload_orders();
         let recorder = Recorder::new(
             environment.partition_count,
@@ -71,7 +121,8 @@ impl Generator {
                 WorkloadPlan::Synthetic(plan) => Box::new(SyntheticWorkload::new(plan)),
                 WorkloadPlan::Steps(steps) => Box::new(steps.into_iter()),
             },
-            samples,
+            sampler: Sampler { samples, pending_delays_us: FxHashMap::default() },
+            busy_ns: 0,
             last_sequences: vec![0; environment.symbols.len()],
             start_time: None,
             drain_deadline: u64::MAX,
@@ -90,30 +141,23 @@ impl Generator {
             Operation::Disconnect => return self.sessions.disconnect(index),
             Operation::Send { symbol_index, action } => (symbol_index, action),
         };
-        let sample_index = self.start_time.map(|start_time| {
-            let kind = match action {
-                Action::New { .. } => RequestKind::New,
-                Action::Cancel { .. } | Action::Protection(_) => RequestKind::Cancel,
-                Action::Replace { .. } => RequestKind::Replace,
-            };
-            let sample = Sample {
-                time_ns: step.time_ns,
-                symbol_index,
-                gateway_index: self.sessions.get_gateway_index(index),
-                kind,
-                ..Sample::default()
-            };
-            self.samples
-                .push(Sample { lag_us: sample.compute_delay_us(now - start_time), ..sample })
-        });
-        let tag = Tag { sample_index, order_id: action.get_order_id(), symbol_index };
+        let kind = match action {
+            Action::New { .. } => RequestKind::New,
+            Action::Cancel { .. } | Action::Protection(_) => RequestKind::Cancel,
+            Action::Replace { .. } => RequestKind::Replace,
+        };
+        let tag = Tag {
+            order_id: action.get_order_id(),
+            time_ns: step.time_ns,
+            lag_us: compute_delay_us(step.time_ns, now - self.start_time.unwrap_or(now)),
+            symbol_index,
+            gateway_index: self.sessions.get_gateway_index(index),
+            kind: self.start_time.map(|_| kind),
+        };
         let symbol = self.environment.symbols[symbol_index as usize];
         if !self.sessions.send(index, now, symbol, action, tag) {
             self.workload.handle_completion(tag.order_id);
-            if let Some(sample_index) = sample_index {
-                self.samples.get_mut(sample_index).outcome =
-                    Outcome::Refused(Refusal::Disconnected);
-            }
+            self.sampler.record_unsent_request(tag);
         }
     }
 
@@ -132,20 +176,11 @@ impl Generator {
             }
             let last_sequence = &mut self.last_sequences[tag.symbol_index as usize];
             *last_sequence = sequence.max(*last_sequence);
-            if let Some((sample_index, start_time)) = tag.sample_index.zip(self.start_time)
-                && time <= self.drain_deadline
-            {
-                let sample = self.samples.get_mut(sample_index);
-                let outcome_us = sample.compute_delay_us(time - start_time);
-                let response_us =
-                    if sample.response_us == 0 { outcome_us } else { sample.response_us };
-                *sample = Sample {
-                    response_us,
-                    outcome_us,
-                    sequence: sequence as u32,
-                    outcome,
-                    ..*sample
-                };
+            let load_time = time.saturating_sub(self.start_time.unwrap_or(time));
+            if time <= self.drain_deadline {
+                self.sampler.record_response(tag, Some((load_time, outcome, sequence)));
+            } else if outcome != Outcome::Unanswered {
+                self.sampler.record_response(tag, None);
             }
         })?;
         Ok(has_event)
@@ -196,6 +231,9 @@ impl Worker for Generator {
         let timeout_ms =
             if step_count > 0 { 0 } else { wait.saturating_sub(SLEEP_DURATION * 10).as_millis() };
         let has_event = self.poll_sessions(Duration::from_millis(timeout_ms as u64))?;
+        if self.start_time.is_some() && timeout_ms == 0 && (step_count > 0 || has_event) {
+            self.busy_ns += self.sessions.get_time() - now;
+        }
         if step_count == 0 && timeout_ms == 0 && !has_event && !self.environment.is_spinning {
             std::thread::sleep(wait.min(SLEEP_DURATION));
         }
@@ -240,9 +278,11 @@ impl Worker for Generator {
             .then(|| self.last_sequences.clone())
     }
 
-    fn send_results(self, is_settled: bool, output: &mut Output) -> Result<WorkerSummary> {
+    fn send_results(mut self, is_settled: bool, output: &mut Output) -> Result<WorkerSummary> {
+        self.sessions.iterate_open_tags().for_each(|tag| self.sampler.record_response(tag, None));
         let summary = self.sessions.send_results(is_settled, output)?;
-        self.samples.drain(|samples| output.send(&Notice::Samples(samples.to_vec())))?;
-        Ok(summary)
+        let mut chunks = self.sampler.samples.into_chunks();
+        chunks.try_for_each(|chunk| output.send(&Notice::Samples(chunk)))?;
+        Ok(WorkerSummary { generator_busy_ns: self.busy_ns, ..summary })
     }
 }

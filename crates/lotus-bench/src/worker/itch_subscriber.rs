@@ -3,7 +3,7 @@
 
 use super::{
     DRAIN_TIMEOUT, Environment, LastSequences, Notice, Output, SubscriberPlan, Worker,
-    WorkerSummary, storage::ChunkedLog,
+    WorkerSummary, storage::MeasurementLog,
 };
 use crate::feed::FeedPlan;
 use crate::sample::FeedArrival;
@@ -101,7 +101,7 @@ pub(super) struct ItchSubscriber {
     symbol_indexes: FxHashMap<Symbol, u32>,
     /// The symbol index and the last sequence number, by channel and locate.
     instruments: FxHashMap<(PartitionId, u16), (u32, u32)>,
-    arrivals: ChunkedLog<FeedArrival>,
+    arrivals: MeasurementLog<FeedArrival>,
     acknowledged_sequences: LastSequences,
     start_time: u64,
     /// When the drain last made progress.
@@ -118,7 +118,9 @@ impl ItchSubscriber {
             channels: BTreeMap::new(),
             symbol_indexes: environment.symbols.into_iter().zip(0..).collect(),
             instruments: FxHashMap::default(),
-            arrivals: ChunkedLog::new(plan.estimated_message_count as usize),
+            arrivals: MeasurementLog::new(
+                plan.estimated_message_count * super::BYTES_PER_FEED_ARRIVAL,
+            ),
             acknowledged_sequences: Vec::new(),
             start_time: u64::MAX,
             progress_time: None,
@@ -255,7 +257,9 @@ impl Worker for ItchSubscriber {
                 });
             }
         }
-        self.arrivals.drain(|arrivals| output.send(&Notice::FeedArrivals(arrivals.to_vec())))?;
+        self.arrivals
+            .into_chunks()
+            .try_for_each(|chunk| output.send(&Notice::FeedArrivals(chunk)))?;
         Ok(summary)
     }
 }

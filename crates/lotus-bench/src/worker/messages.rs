@@ -5,7 +5,6 @@
 use crate::{
     HeavyMemberKind,
     report::HeavyMemberReport,
-    sample::{FeedArrival, Sample},
     workload::{Step, SyntheticPlan},
 };
 use anyhow::Result;
@@ -157,8 +156,10 @@ pub(crate) enum Notice {
     Drained(LastSequences),
     /// The next part of the worker's recording of a partition.
     Recording(PartitionId, Bytes),
-    Samples(Vec<Sample>),
-    FeedArrivals(Vec<FeedArrival>),
+    /// A chunk of [`Sample`](crate::sample::Sample)s, in any order.
+    Samples(Bytes),
+    /// The next chunk of [`FeedArrival`](crate::sample::FeedArrival)s.
+    FeedArrivals(Bytes),
     Summary(WorkerSummary),
 }
 
@@ -172,6 +173,8 @@ pub(crate) struct WorkerSummary {
     /// Longest time between two accepted probes of one partition, since the first fault.
     pub longest_probe_gap_ns: u64,
     pub heavy_member: Option<HeavyMemberReport>,
+    /// The duration of the iterations of the load that sent or received anything.
+    pub generator_busy_ns: u64,
 }
 
 impl WorkerSummary {
@@ -193,6 +196,7 @@ impl WorkerSummary {
         self.violations.extend(other.violations);
         other.counters.iter().for_each(|(name, count)| self.add_count(name, *count));
         self.heavy_member = self.heavy_member.or(other.heavy_member);
+        self.generator_busy_ns += other.generator_busy_ns;
         self.recovery_times.extend(other.recovery_times);
         self.longest_probe_gap_ns = self.longest_probe_gap_ns.max(other.longest_probe_gap_ns);
     }

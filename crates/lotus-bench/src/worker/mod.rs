@@ -22,6 +22,7 @@ mod subscriber;
 pub(crate) use feed_readers::{ReaderBehavior, ReaderPlan};
 pub(crate) use messages::*;
 pub(crate) use process::{WorkerProcess, wait_for_notices};
+pub(crate) use storage::decode_measurements;
 
 use anyhow::Result;
 use std::{
@@ -42,15 +43,16 @@ pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_TIMEOUT: Duration = Duration::from_millis(5);
 
 /// Upper estimates of the recorded bytes, for allocating before the load.
-const RECORDING_BYTES_PER_REQUEST: u64 = 115;
-const RECORDING_BYTES_PER_FEED_MESSAGE: u64 = 34;
+const RECORDING_BYTES_PER_REQUEST: u64 = 50;
+const RECORDING_BYTES_PER_FEED_MESSAGE: u64 = 11;
+const BYTES_PER_SAMPLE: u64 = 18;
+const BYTES_PER_FEED_ARRIVAL: u64 = 10;
 
 /// Returns the memory that all workers together need for `request_count` requests.
 pub(crate) fn estimate_memory_bytes(request_count: u64) -> u64 {
-    let request_bytes = RECORDING_BYTES_PER_REQUEST + size_of::<crate::sample::Sample>() as u64;
-    let feed_bytes =
-        RECORDING_BYTES_PER_FEED_MESSAGE + size_of::<crate::sample::FeedArrival>() as u64;
-    request_count * request_bytes + estimate_feed_message_count(request_count) * feed_bytes
+    let feed_bytes = RECORDING_BYTES_PER_FEED_MESSAGE + BYTES_PER_FEED_ARRIVAL;
+    request_count * (RECORDING_BYTES_PER_REQUEST + BYTES_PER_SAMPLE)
+        + estimate_feed_message_count(request_count) * feed_bytes
 }
 
 /// Trades and canceled remainders add to the one event of each accepted request.

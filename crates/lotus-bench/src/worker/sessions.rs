@@ -26,11 +26,6 @@ struct Session<Tag> {
 }
 
 impl<Tag: Copy> Session<Tag> {
-    fn has_recorded(&self, event: &SessionEvent) -> bool {
-        let SessionEvent::Report { partition, report, .. } = event else { return false };
-        self.recorded_numbers.get(usize::from(partition.0)) >= Some(&report.number)
-    }
-
     fn find_tag(&mut self, request_id: RequestId, is_outcome: bool) -> Option<Tag> {
         // Native ids are consecutive, and those of FIX have gaps.
         let distance = request_id.0.checked_sub(self.requests.front()?.0.0)? as usize;
@@ -157,6 +152,11 @@ impl<Tag: Copy> Sessions<Tag> {
         self.outstanding_count
     }
 
+    /// Iterates over the tags of the requests without an outcome.
+    pub fn iterate_open_tags(&self) -> impl Iterator<Item = Tag> {
+        self.sessions.iter().flat_map(|session| &session.requests).filter_map(|entry| entry.1)
+    }
+
     pub fn connect(&mut self, index: usize) {
         let now = self.get_time();
         self.poller.get_mut(index).connect(now);
@@ -236,13 +236,13 @@ impl<Tag: Copy> Sessions<Tag> {
         session.has_sent = true;
         session.requests.push_back((sent.request_id, Some(tag)));
         self.outstanding_count += 1;
-        let event = RecordedEvent::Sent(SentRequest {
+        let recorded = SentRequest {
             request: Request { request_id: sent.request_id, symbol, action },
             connection: sent.connection,
             sent_at: Timestamp(now),
             expiry: sent.latest_expiry.map(Timestamp),
-        });
-        self.recorder.get_partition(sent.partition).record_session_event(session.id, event);
+        };
+        self.recorder.get_partition(sent.partition).record_request(session.id, &recorded);
         true
     }
 
@@ -255,10 +255,19 @@ impl<Tag: Copy> Sessions<Tag> {
         self.poller.poll(timeout, |index, time, event| {
             let session = &mut self.sessions[index];
             let id = session.id;
-            if let Some((partition, recorded)) = convert_event(&event, self.is_fix)
-                && !session.has_recorded(&event)
-            {
-                self.recorder.get_partition(partition).record_session_event(id, recorded);
+            match event {
+                SessionEvent::Report { partition, ref report, .. }
+                    if session.recorded_numbers.get(usize::from(partition.0))
+                        >= Some(&report.number) => {}
+                SessionEvent::Report { partition, ref report, .. } if !self.is_fix => {
+                    self.recorder.get_partition(partition).record_report(id, report)
+                }
+                _ => {
+                    if let Some((partition, recorded)) = convert_event(&event) {
+                        let recording = &mut self.recorder.get_partition(partition).recording;
+                        recording.record_session_event(id, recorded);
+                    }
+                }
             }
             let mut tag = None;
             match &event {
@@ -299,7 +308,7 @@ impl<Tag: Copy> Sessions<Tag> {
                 self.poller.get(index).is_replay_complete() && session.requests.is_empty();
             if is_settled && session.has_sent && is_complete {
                 for partition in (0..self.partition_count).map(PartitionId) {
-                    let recording = self.recorder.get_partition(partition);
+                    let recording = &mut self.recorder.get_partition(partition).recording;
                     recording.record_session_event(session.id, RecordedEvent::CaughtUp);
                 }
             }
@@ -325,13 +334,11 @@ fn create_options(
     }
 }
 
-fn convert_event(event: &SessionEvent, is_fix: bool) -> Option<(PartitionId, RecordedEvent)> {
+/// Converts anything but a native report.
+fn convert_event(event: &SessionEvent) -> Option<(PartitionId, RecordedEvent)> {
     Some(match *event {
-        SessionEvent::Report { partition, report, .. } if is_fix => {
-            (partition, RecordedEvent::FixReport(report))
-        }
         SessionEvent::Report { partition, report, .. } => {
-            (partition, RecordedEvent::Report(report))
+            (partition, RecordedEvent::FixReport(report))
         }
         SessionEvent::Invalid { partition, request_id, .. } => {
             (partition, RecordedEvent::Invalid(request_id))

@@ -6,114 +6,110 @@
 use super::{Notice, Output};
 use anyhow::Result;
 use bytes::Bytes;
-use lotus_check::PartitionRecording;
+use lotus_check::{CompactEncoder, PartitionRecording};
 use lotus_types::PartitionId;
+use serde::{Serialize, de::DeserializeOwned};
+use std::marker::PhantomData;
 
-const CHUNK_BYTES: usize = 30 << 20;
-const BLOCK_BYTES: usize = 4092;
-/// Longer than any one session event or feed message in a recording.
-const MAX_EVENT_BYTES: usize = 128;
-const ITEMS_PER_MESSAGE: usize = 4096;
+const CHUNK_BYTES: usize = 32 << 10;
+/// A chunk is full above this length. No event or measurement is longer than the rest.
+const MAX_OPEN_LENGTH: usize = CHUNK_BYTES - 256;
 
-/// An append-only array in fixed chunks.
-pub(super) struct ChunkedLog<T> {
-    chunks: Vec<Vec<T>>,
-    length: usize,
-}
+/// Empty chunks.
+struct ChunkPool(Vec<Vec<u8>>);
 
-impl<T: Copy + Default> ChunkedLog<T> {
-    const CHUNK_LENGTH: usize = CHUNK_BYTES / size_of::<T>();
-
-    /// Touches the memory for `expected_length` items. More can be pushed.
-    pub fn new(expected_length: usize) -> Self {
-        let create_chunk = |start: usize| {
-            let mut chunk = Vec::with_capacity(Self::CHUNK_LENGTH);
-            // `black_box` keeps the writes from becoming a request for untouched zero pages.
-            let item = std::hint::black_box(T::default());
-            chunk.resize((expected_length - start).min(Self::CHUNK_LENGTH), item);
+impl ChunkPool {
+    fn new(expected_bytes: u64) -> Self {
+        let create_chunk = |_| {
+            // A non-zero byte, because zeros would be a request for untouched pages.
+            let mut chunk = vec![1; CHUNK_BYTES];
             std::hint::black_box(&mut chunk).clear();
             chunk
         };
-        let chunks = (0..expected_length).step_by(Self::CHUNK_LENGTH).map(create_chunk).collect();
-        Self { chunks, length: 0 }
+        Self((0..expected_bytes as usize / MAX_OPEN_LENGTH).map(create_chunk).collect())
     }
 
-    /// Appends `item` and returns its index.
-    pub fn push(&mut self, item: T) -> usize {
-        let chunk_index = self.length / Self::CHUNK_LENGTH;
-        if chunk_index == self.chunks.len() {
-            self.chunks.push(Vec::with_capacity(Self::CHUNK_LENGTH));
+    fn take_chunk(&mut self) -> Vec<u8> {
+        self.0.pop().unwrap_or_else(|| Vec::with_capacity(CHUNK_BYTES))
+    }
+}
+
+/// An append-only list that stores its items encoded.
+pub(super) struct MeasurementLog<T> {
+    open_chunk: Vec<u8>,
+    full_chunks: Vec<Vec<u8>>,
+    pool: ChunkPool,
+    _item: PhantomData<T>,
+}
+
+impl<T: Serialize> MeasurementLog<T> {
+    /// Touches `expected_bytes` of memory. More can be pushed.
+    pub fn new(expected_bytes: u64) -> Self {
+        let mut pool = ChunkPool::new(expected_bytes);
+        let full_chunks = Vec::with_capacity(pool.0.len());
+        Self { open_chunk: pool.take_chunk(), full_chunks, pool, _item: PhantomData }
+    }
+
+    #[inline]
+    pub fn push(&mut self, item: T) {
+        if self.open_chunk.len() > MAX_OPEN_LENGTH {
+            self.full_chunks.push(std::mem::replace(&mut self.open_chunk, self.pool.take_chunk()));
         }
-        self.chunks[chunk_index].push(item);
-        self.length += 1;
-        self.length - 1
+        lotus_types::append_encoded(&mut self.open_chunk, &item);
     }
 
-    pub fn get_mut(&mut self, index: usize) -> &mut T {
-        &mut self.chunks[index / Self::CHUNK_LENGTH][index % Self::CHUNK_LENGTH]
-    }
-
-    /// Passes the items to `consume` in batches, freeing each chunk afterwards.
-    pub fn drain(mut self, mut consume: impl FnMut(&[T]) -> Result<()>) -> Result<()> {
-        self.chunks.retain(|chunk| !chunk.is_empty());
-        (self.chunks.into_iter())
-            .try_for_each(|chunk| chunk.chunks(ITEMS_PER_MESSAGE).try_for_each(&mut consume))
+    /// Returns the chunks, for [`decode_measurements`].
+    pub fn into_chunks(self) -> impl Iterator<Item = Bytes> {
+        self.full_chunks.into_iter().chain([self.open_chunk]).map(Bytes::from)
     }
 }
 
-/// Whole events of one partition.
-#[derive(Clone, Copy)]
-struct Block {
-    partition: PartitionId,
-    length: u16,
-    bytes: [u8; BLOCK_BYTES],
+/// Iterates over the items in one chunk of a [`MeasurementLog`].
+pub(crate) fn decode_measurements<T: DeserializeOwned>(
+    mut chunk: &[u8],
+) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        (!chunk.is_empty()).then(|| {
+            let item;
+            (item, chunk) = postcard::take_from_bytes(chunk).expect("a chunk has whole items");
+            item
+        })
+    })
 }
 
-impl Default for Block {
-    fn default() -> Self {
-        Self { partition: PartitionId(0), length: 0, bytes: [0; BLOCK_BYTES] }
-    }
-}
-
-/// A recording for the history checker that moves each partition's events into blocks.
+/// A recording for the history checker, in chunks of one partition each.
 pub(super) struct Recorder {
-    partitions: Vec<PartitionRecording>,
-    blocks: ChunkedLog<Block>,
+    partitions: Vec<CompactEncoder>,
+    full_chunks: Vec<(PartitionId, PartitionRecording)>,
+    pool: ChunkPool,
 }
 
 impl Recorder {
     pub fn new(partition_count: u16, expected_bytes: u64) -> Self {
-        let create_recording = |_| PartitionRecording::from_bytes(Vec::with_capacity(BLOCK_BYTES));
-        Self {
-            partitions: (0..partition_count).map(create_recording).collect(),
-            blocks: ChunkedLog::new(expected_bytes as usize / BLOCK_BYTES),
-        }
+        let mut pool = ChunkPool::new(expected_bytes);
+        let create_encoder =
+            |_| CompactEncoder::new(PartitionRecording::from_bytes(pool.take_chunk()));
+        let partitions = (0..partition_count).map(create_encoder).collect();
+        Self { partitions, full_chunks: Vec::with_capacity(pool.0.len()), pool }
     }
 
-    /// Returns the recording of `partition`, with capacity for one more event.
-    pub fn get_partition(&mut self, partition: PartitionId) -> &mut PartitionRecording {
-        let recording = &mut self.partitions[usize::from(partition.0)];
-        let length = recording.get_bytes().len();
-        if length > BLOCK_BYTES - MAX_EVENT_BYTES {
-            let mut block = Block { partition, length: length as u16, ..Block::default() };
-            block.bytes[..length].copy_from_slice(recording.get_bytes());
-            self.blocks.push(block);
-            recording.clear();
+    /// Returns the encoder of `partition`, with capacity for one more event.
+    #[inline]
+    pub fn get_partition(&mut self, partition: PartitionId) -> &mut CompactEncoder {
+        let encoder = &mut self.partitions[usize::from(partition.0)];
+        if encoder.recording.get_bytes().len() > MAX_OPEN_LENGTH {
+            let empty = PartitionRecording::from_bytes(self.pool.take_chunk());
+            self.full_chunks.push((partition, std::mem::replace(&mut encoder.recording, empty)));
         }
-        recording
+        encoder
     }
 
     pub fn send(self, output: &mut Output) -> Result<()> {
-        let mut send_bytes = |partition, bytes: &[u8]| {
-            output.send(&Notice::Recording(partition, Bytes::copy_from_slice(bytes)))
-        };
-        self.blocks.drain(|blocks| {
-            (blocks.iter()).try_for_each(|block| {
-                send_bytes(block.partition, &block.bytes[..block.length.into()])
-            })
-        })?;
-        (self.partitions.iter().zip(0..)).try_for_each(|(recording, index)| {
-            send_bytes(PartitionId(index), recording.get_bytes())
+        drop(self.pool);
+        let open_chunks = self.partitions.into_iter().map(|encoder| encoder.recording);
+        let open_chunks = (0..).map(PartitionId).zip(open_chunks);
+        self.full_chunks.into_iter().chain(open_chunks).try_for_each(|(partition, chunk)| {
+            output.send(&Notice::Recording(partition, chunk.into_bytes().into()))
         })
     }
 }
@@ -124,20 +120,12 @@ mod tests {
 
     #[test]
     fn keeps_order_across_chunks_and_beyond_the_expected_length() {
-        let length = ChunkedLog::<[u64; 32]>::CHUNK_LENGTH + 10;
-        let mut log = ChunkedLog::new(100);
-        for index in 0..length {
-            assert_eq!(log.push([index as u64; 32]), index);
-        }
-        assert_eq!(log.get_mut(length - 1)[0], length as u64 - 1);
+        let mut log = MeasurementLog::new(2 * CHUNK_BYTES as u64);
+        (0..100_000_u64).for_each(|index| log.push(index));
 
-        let mut actual = Vec::new();
-        log.drain(|items| {
-            actual.extend(items.iter().map(|item| item[0]));
-            Ok(())
-        })
-        .unwrap();
+        let chunks = Vec::from_iter(log.into_chunks());
 
-        assert!(actual.into_iter().eq(0..length as u64));
+        assert!(chunks.iter().all(|chunk| chunk.len() <= CHUNK_BYTES));
+        assert!(chunks.iter().flat_map(|chunk| decode_measurements::<u64>(chunk)).eq(0..100_000));
     }
 }

@@ -4,7 +4,7 @@ use super::{
     DRAIN_TIMEOUT, Environment, LastSequences, Notice, Output, RECORDING_BYTES_PER_FEED_MESSAGE,
     SubscriberPlan, Worker, WorkerSummary,
     feed_source::FeedSource,
-    storage::{ChunkedLog, Recorder},
+    storage::{MeasurementLog, Recorder},
 };
 use crate::sample::FeedArrival;
 use anyhow::{Result, bail};
@@ -23,7 +23,7 @@ pub(super) struct Subscriber {
     id: SubscriberId,
     source: FeedSource,
     recorder: Recorder,
-    arrivals: ChunkedLog<FeedArrival>,
+    arrivals: MeasurementLog<FeedArrival>,
     symbol_indexes: FxHashMap<Symbol, u32>,
     /// The channels that have not started.
     waiting_partitions: BTreeSet<PartitionId>,
@@ -43,7 +43,8 @@ impl Subscriber {
     pub fn new(environment: Environment, plan: SubscriberPlan) -> Result<Self> {
         let recorded_bytes = plan.estimated_message_count * RECORDING_BYTES_PER_FEED_MESSAGE;
         let recorder = Recorder::new(environment.partition_count, recorded_bytes);
-        let arrivals = ChunkedLog::new(plan.estimated_message_count as usize);
+        let arrivals =
+            MeasurementLog::new(plan.estimated_message_count * super::BYTES_PER_FEED_ARRIVAL);
         let source = FeedSource::new(&environment, &plan)?;
         Ok(Self {
             id: SubscriberId(plan.login.session.0),
@@ -72,12 +73,14 @@ impl Worker for Subscriber {
             SubscriberEvent::Subscribed { partition, next_number, .. } => {
                 if self.waiting_partitions.remove(&partition) {
                     let event = RecordedEvent::Started(next_number);
-                    self.recorder.get_partition(partition).record_subscriber_event(self.id, event);
+                    self.recorder
+                        .get_partition(partition)
+                        .recording
+                        .record_subscriber_event(self.id, event);
                 }
             }
             SubscriberEvent::Message { partition, message } => {
-                let event = RecordedEvent::Message(message);
-                self.recorder.get_partition(partition).record_subscriber_event(self.id, event);
+                self.recorder.get_partition(partition).record_feed_message(self.id, &message);
                 if let Some(&symbol_index) = self.symbol_indexes.get(&message.symbol) {
                     self.last_sequences[symbol_index as usize] = message.sequence.0;
                     self.progress_time = time;
@@ -145,12 +148,14 @@ impl Worker for Subscriber {
         drop(self.source);
         if is_settled {
             for &partition in &self.plan.partitions {
-                let recording = self.recorder.get_partition(partition);
+                let recording = &mut self.recorder.get_partition(partition).recording;
                 recording.record_subscriber_event(self.id, RecordedEvent::CaughtUp);
             }
         }
         self.recorder.send(output)?;
-        self.arrivals.drain(|arrivals| output.send(&Notice::FeedArrivals(arrivals.to_vec())))?;
+        self.arrivals
+            .into_chunks()
+            .try_for_each(|chunk| output.send(&Notice::FeedArrivals(chunk)))?;
         self.summary.add_count("subscriber_disconnects", self.disconnect_count);
         Ok(self.summary)
     }

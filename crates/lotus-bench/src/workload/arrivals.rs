@@ -115,7 +115,7 @@ impl Iterator for Arrivals {
 
     fn next(&mut self) -> Option<u64> {
         while (self.time_ns as u64) < self.plan.duration_ns {
-            self.time_ns -= (1.0 - self.random.random::<f64>()).ln() / self.segment_rate;
+            self.time_ns += self.random.sample::<f64, _>(rand_distr::Exp1) / self.segment_rate;
             if self.time_ns < self.segment_end_ns as f64 {
                 return Some(self.time_ns as u64).filter(|&time| time < self.plan.duration_ns);
             }

@@ -10,13 +10,16 @@ use super::{
     orders::{Order, OrderTable},
 };
 use lotus_types::{
-    Action, OrderId, OrderOptions, Price, Quantity, Report, SessionId, Side, TimeInForce,
+    Action, OrderId, OrderOptions, Price, Quantity, Report, SessionId, Side, TimeInForce, prefetch,
 };
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_distr::{Distribution, weighted::WeightedAliasIndex};
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+};
 
 /// Share of all requests that cancel an order within 5 ms of its entry: 13% of the cancels.
 const FAST_CANCEL_SHARE: f64 = 0.13 * 0.43;
@@ -32,6 +35,19 @@ const STUB_QUOTE_SHARE: f64 = 0.01;
 const ROUND_LOT: u64 = 100;
 /// Distance of the middle of every book from zero, in ticks, plus the symbol's index.
 const MIDDLE_TICKS: u64 = 2_000;
+
+/// Arrivals that are drawn ahead. Choosing an order misses the cache three times in a row, and each
+/// third of this distance hides one of those misses.
+const LOOK_AHEAD_COUNT: usize = 12;
+
+/// The random choices of one arrival that determine which memory it needs.
+#[derive(Clone, Copy)]
+struct Draw {
+    time_ns: u64,
+    symbol_index: u32,
+    /// Which of the symbol's idle orders it would cancel or replace, once that is chosen.
+    idle_index: Option<u32>,
+}
 
 /// One symbol's part of a generator's traffic.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -68,7 +84,8 @@ pub(crate) struct SyntheticWorkload {
     random: Pcg64Mcg,
     symbol_distribution: WeightedAliasIndex<f64>,
     arrivals: Arrivals,
-    next_arrival_ns: Option<u64>,
+    /// The next arrivals.
+    draws: VecDeque<Draw>,
     /// Time, order and symbol index of each scheduled fast cancel.
     fast_cancels: BinaryHeap<Reverse<(u64, OrderId, u32)>>,
     orders: OrderTable,
@@ -80,21 +97,53 @@ pub(crate) struct SyntheticWorkload {
 impl SyntheticWorkload {
     pub fn new(plan: SyntheticPlan) -> Self {
         let mut random = Pcg64Mcg::seed_from_u64(plan.seed);
-        let mut arrivals =
-            Arrivals::new(plan.rates.multiply(1.0 - FAST_CANCEL_SHARE), random.random());
+        let arrivals = Arrivals::new(plan.rates.multiply(1.0 - FAST_CANCEL_SHARE), random.random());
         let weights = plan.symbols.iter().map(|symbol| symbol.weight).collect();
         let depths = plan.symbols.iter().map(|symbol| symbol.depth);
-        Self {
+        let mut workload = Self {
             random,
             symbol_distribution: WeightedAliasIndex::new(weights).expect("weights are positive"),
-            next_arrival_ns: arrivals.next(),
+            draws: VecDeque::with_capacity(LOOK_AHEAD_COUNT),
             arrivals,
             fast_cancels: BinaryHeap::with_capacity(1 << 12),
             orders: OrderTable::new(depths, plan.first_order_serial),
             preload_queue: Vec::new(),
             in_flight_count: 0,
             plan,
+        };
+        (0..LOOK_AHEAD_COUNT).for_each(|_| workload.draw_arrival());
+        workload
+    }
+
+    fn get_next_arrival_ns(&self) -> Option<u64> {
+        self.draws.front().map(|draw| draw.time_ns)
+    }
+
+    fn draw_arrival(&mut self) {
+        if let Some(time_ns) = self.arrivals.next() {
+            let symbol_index = self.choose_symbol(time_ns);
+            self.orders.prefetch_list(symbol_index);
+            prefetch(&self.plan.symbols[symbol_index as usize]);
+            self.draws.push_back(Draw { time_ns, symbol_index, idle_index: None });
         }
+    }
+
+    /// Removes the next arrival, and advances the prefetching for the later ones.
+    fn take_draw(&mut self) -> Draw {
+        let draw = self.draws.pop_front().expect("an arrival is due");
+        self.draw_arrival();
+        if let Some(later) = self.draws.get_mut(LOOK_AHEAD_COUNT * 2 / 3) {
+            let idle_count = self.orders.count_idle(later.symbol_index) as u64;
+            let idle_index = (u64::from(self.random.random::<u32>()) * idle_count) >> 32;
+            later.idle_index = Some(idle_index as u32);
+            self.orders.prefetch_idle_slot(later.symbol_index, idle_index as usize);
+        }
+        if let Some(&Draw { symbol_index, idle_index: Some(index), .. }) =
+            self.draws.get(LOOK_AHEAD_COUNT / 3)
+        {
+            self.orders.prefetch_idle_order(symbol_index, index as usize);
+        }
+        draw
     }
 
     fn choose_session(&mut self) -> SessionId {
@@ -131,7 +180,8 @@ impl SyntheticWorkload {
         };
         let lot_size = self.plan.symbols[symbol_index as usize].lot_size;
         let quantity = Quantity(lot_count * ROUND_LOT.next_multiple_of(lot_size.0));
-        let is_auction = self.next_arrival_ns.is_some_and(|time| time < self.plan.auction_end_ns);
+        let is_auction =
+            self.get_next_arrival_ns().is_some_and(|time| time < self.plan.auction_end_ns);
         let (limit, time_in_force) = match is_taker.then(|| self.random.random_range(0..10)) {
             None => (Some(price), TimeInForce::Day),
             Some(_) if is_auction => (Some(price), TimeInForce::Day),
@@ -156,12 +206,16 @@ impl SyntheticWorkload {
     }
 
     /// Cancels or replaces a random resting order. Adds one if the symbol has none.
-    fn change_order(&mut self, symbol_index: u32, is_replace: bool) -> (Order, Action) {
+    fn change_order(&mut self, draw: Draw, is_replace: bool) -> (Order, Action) {
+        let Draw { symbol_index, idle_index, .. } = draw;
         let idle_count = self.orders.count_idle(symbol_index);
         if idle_count == 0 {
             return self.create_order(symbol_index, false);
         }
-        let order = self.orders.claim_idle(symbol_index, self.random.random_range(0..idle_count));
+        let idle_index =
+            (idle_index.map(|index| index as usize).filter(|&index| index < idle_count))
+                .unwrap_or_else(|| self.random.random_range(0..idle_count));
+        let order = self.orders.claim_idle(symbol_index, idle_index);
         let Order { order_id, side, quantity, .. } = order;
         if !is_replace {
             return (order, Action::Cancel { order_id, side });
@@ -178,13 +232,14 @@ impl SyntheticWorkload {
         (order, Action::Replace { order_id, new_order_id, side, price, quantity })
     }
 
-    fn add_or_cancel_order(&mut self, symbol_index: u32) -> (Order, Action) {
+    fn add_or_cancel_order(&mut self, draw: Draw) -> (Order, Action) {
+        let symbol_index = draw.symbol_index;
         let depth = self.plan.symbols[symbol_index as usize].depth as usize;
         let is_shallow = self.orders.count_idle(symbol_index) < depth;
         if self.random.random_bool(if is_shallow { 0.6 } else { 0.25 }) {
             self.create_order(symbol_index, false)
         } else {
-            self.change_order(symbol_index, false)
+            self.change_order(draw, false)
         }
     }
 
@@ -199,13 +254,13 @@ impl SyntheticWorkload {
         }
     }
 
-    fn choose_request(&mut self, time_ns: u64) -> (Order, Action) {
-        let symbol_index = self.choose_symbol(time_ns);
+    fn choose_request(&mut self, draw: Draw) -> (Order, Action) {
+        let Draw { time_ns, symbol_index, .. } = draw;
         let quantile: f64 = self.random.random();
         if quantile < TAKER_SHARE {
             self.create_order(symbol_index, true)
         } else if quantile < TAKER_SHARE + REPLACE_SHARE {
-            self.change_order(symbol_index, true)
+            self.change_order(draw, true)
         } else if quantile < TAKER_SHARE + REPLACE_SHARE + SHORT_LIVED_SHARE {
             let (order, action) = self.create_order(symbol_index, false);
             let cancel_ns = time_ns + self.random.random_range(FAST_CANCEL_DELAY_NS);
@@ -214,7 +269,7 @@ impl SyntheticWorkload {
             }
             (order, action)
         } else {
-            self.add_or_cancel_order(symbol_index)
+            self.add_or_cancel_order(draw)
         }
     }
 
@@ -228,19 +283,20 @@ impl SyntheticWorkload {
 impl Workload for SyntheticWorkload {
     fn get_next_time(&self) -> Option<u64> {
         let cancel_ns = self.fast_cancels.peek().map(|Reverse(cancel)| cancel.0);
-        cancel_ns.into_iter().chain(self.next_arrival_ns).min()
+        cancel_ns.into_iter().chain(self.get_next_arrival_ns()).min()
     }
 
     fn take_step(&mut self) -> Step {
+        self.orders.apply_changes();
         let time_ns = self.get_next_time().expect("get_next_time announced a step");
-        let request = if self.next_arrival_ns == Some(time_ns) {
-            self.next_arrival_ns = self.arrivals.next();
-            self.choose_request(time_ns)
+        let request = if self.get_next_arrival_ns() == Some(time_ns) {
+            let draw = self.take_draw();
+            self.choose_request(draw)
         } else {
             let Reverse((_, order_id, symbol_index)) = self.fast_cancels.pop().expect("it is due");
             match self.orders.claim(order_id) {
                 Some(order) => (order, Action::Cancel { order_id, side: order.side }),
-                None => self.add_or_cancel_order(symbol_index),
+                None => self.add_or_cancel_order(Draw { time_ns, symbol_index, idle_index: None }),
             }
         };
         self.create_step(time_ns, request)
@@ -248,6 +304,7 @@ impl Workload for SyntheticWorkload {
 
     /// Sends the missing orders in passes. A pass starts when the previous one is fully answered.
     fn take_preload_step(&mut self) -> Option<Step> {
+        self.orders.apply_changes();
         if self.plan.is_preloaded && self.preload_queue.is_empty() && self.in_flight_count == 0 {
             for (symbol, symbol_index) in self.plan.symbols.iter().zip(0..) {
                 let idle_count = self.orders.count_idle(symbol_index);

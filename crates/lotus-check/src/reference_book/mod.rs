@@ -185,6 +185,11 @@ impl ReferenceBook {
         Some(self.get_side(*side)[priority])
     }
 
+    /// Returns whether `session` has a live order `order_id`.
+    pub(crate) fn has_order(&self, session: SessionId, order_id: OrderId) -> bool {
+        self.locations.contains_key(&(session, order_id))
+    }
+
     /// Returns the bids, then the offers, each in priority order.
     pub fn iterate_orders(&self) -> impl Iterator<Item = &ReferenceOrder> {
         self.bids.values().chain(self.offers.values())

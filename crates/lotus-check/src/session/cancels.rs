@@ -128,7 +128,7 @@ impl SessionHistory {
         violations: &mut Violations,
     ) -> OrderId {
         let session = self.session;
-        let is_live = |id| book.is_some_and(|book| book.get_order(session, id).is_some());
+        let is_live = |id| book.is_some_and(|book| book.has_order(session, id));
         let named_id = self.requests[index].sent.request.action.get_order_id();
         let Some((order_id, is_required)) = self.find_target(index, is_live) else {
             return named_id;

@@ -191,14 +191,34 @@ impl History {
         Snapshot { symbol: None, next_number: last_sequence.0 + 1, instruments: vec![instrument] }
     }
 
+    /// Also asserts that the compact form of the events has as many violations.
     fn find_violations(&self) -> Vec<String> {
         let mut recording = PartitionRecording::default();
-        for (session, event) in &self.session_events {
-            recording.record_session_event(*session, *event);
+        let mut encoder = CompactEncoder::new(PartitionRecording::default());
+        for &(session, event) in &self.session_events {
+            recording.record_session_event(session, event);
+            match &event {
+                SessionEvent::Sent(sent) => encoder.record_request(session, sent),
+                SessionEvent::Report(report) => encoder.record_report(session, report),
+                _ => encoder.recording.record_session_event(session, event),
+            }
         }
+        // As if the subscriber were another worker.
+        let mut encoder = CompactEncoder::new(encoder.recording);
         for event in &self.subscriber_events {
             recording.record_subscriber_event(SubscriberId(0), event.clone());
+            match event {
+                SubscriberEvent::Message(it) => encoder.record_feed_message(SubscriberId(0), it),
+                _ => encoder.recording.record_subscriber_event(SubscriberId(0), event.clone()),
+            }
         }
+        let (violations, compact_violations) =
+            (self.check_recording(recording), self.check_recording(encoder.recording));
+        assert_eq!(compact_violations.len(), violations.len(), "{compact_violations:?}");
+        violations
+    }
+
+    fn check_recording(&self, mut recording: PartitionRecording) -> Vec<String> {
         for (firm, copy) in self.drop_copies.iter().cloned() {
             recording.record_drop_copy(firm, copy);
         }

@@ -11,16 +11,16 @@ impl SessionState {
     fn handle_message(
         &mut self,
         now: u64,
-        message: ServerMessage,
+        message: &ServerMessage,
         events: &mut Vec<SessionEvent>,
     ) -> Result<(), DisconnectReason> {
-        let is_expected = match (&mut self.phase, &message) {
+        let is_expected = match (&mut self.phase, message) {
             (_, ServerMessage::Logout { reason, value, text }) => {
                 let (reason, value, text) = (*reason, *value, text.clone());
                 return Err(DisconnectReason::Logout { reason, value, text });
             }
             (&mut Phase::LoggingIn { connection, send_time, .. }, _) => {
-                self.accept_login(now, connection, send_time, &message, events)
+                self.accept_login(now, connection, send_time, message, events)
             }
             (
                 Phase::LoggedIn { liveness, .. },
@@ -45,7 +45,7 @@ impl SessionState {
                 true
             }
             _ => {
-                self.ledger.handle_message(&message, events)?;
+                self.ledger.handle_message(message, events)?;
                 self.record_outcome(now, events.last());
                 true
             }
@@ -97,7 +97,15 @@ impl StateMachine for SessionState {
         while self.get_connection() == Some(connection) {
             let result = match ServerMessage::decode(&bytes[consumed_length..]) {
                 Ok(None) => return consumed_length,
-                Ok(Some((message, length))) => {
+                // Reports are nearly all of the input, and moving one costs as much as decoding it.
+                Ok(Some((ServerMessage::Report(ref report), length)))
+                    if !matches!(self.phase, Phase::LoggingIn { .. }) =>
+                {
+                    consumed_length += length;
+                    let result = self.ledger.handle_report(report, events);
+                    result.map(|()| self.record_outcome(now, events.last()))
+                }
+                Ok(Some((ref message, length))) => {
                     consumed_length += length;
                     self.handle_message(now, message, events)
                 }

@@ -115,7 +115,7 @@ impl Ledger {
         Some((self.position.last_request_id, self.get_partition(symbol)))
     }
 
-    /// Handles a report, a `ReplayComplete` or an unnumbered response.
+    /// Handles a `ReplayComplete` or an unnumbered response.
     pub fn handle_message(
         &mut self,
         message: &ServerMessage,
@@ -123,8 +123,7 @@ impl Ledger {
     ) -> Result<(), DisconnectReason> {
         self.has_attached |= matches!(
             message,
-            ServerMessage::Report(_)
-                | ServerMessage::ReplayComplete { .. }
+            ServerMessage::ReplayComplete { .. }
                 | ServerMessage::ReportsExpired { .. }
                 | ServerMessage::GenerationStarted { .. }
         );
@@ -148,9 +147,6 @@ impl Ledger {
                 .map(|partition| SessionEvent::Invalid { partition, request_id, reason }),
             ServerMessage::Pending { request_id } => update(request_id, Status::Pending)
                 .map(|partition| SessionEvent::Pending { partition, request_id }),
-            ServerMessage::Report(report) => {
-                return self.handle_report(report, message.get_name(), events);
-            }
             ServerMessage::ReplayComplete { partition, last_report_number, generation_id }
                 if self.is_replayed.get(usize::from(partition.0)) == Some(&false) =>
             {
@@ -201,16 +197,17 @@ impl Ledger {
         ids[usize::from(partition.0)] = generation_id;
     }
 
-    fn handle_report(
+    #[inline]
+    pub fn handle_report(
         &mut self,
-        report: Report,
-        message: &'static str,
+        report: &Report,
         events: &mut Vec<SessionEvent>,
     ) -> Result<(), DisconnectReason> {
+        self.has_attached = true;
         let partition = self.get_partition(report.symbol);
         let last_number = &mut self.position.last_report_numbers[usize::from(partition.0)];
         if report.number <= *last_number {
-            let anomaly = SessionAnomaly::DuplicateReport { partition, report };
+            let anomaly = SessionAnomaly::DuplicateReport { partition, report: *report };
             events.push(SessionEvent::Anomaly(anomaly));
             return Ok(());
         }
@@ -228,11 +225,12 @@ impl Ledger {
             };
             is_outcome = self.outstanding.update(request_id, Status::Resolved, is_match).is_some();
             if !is_outcome && (is_replayed || self.has_outcome(request_id)) {
+                let message = ServerMessage::Report(*report).get_name();
                 let anomaly = SessionAnomaly::UnexpectedResponse { message, request_id };
                 events.push(SessionEvent::Anomaly(anomaly));
             }
         }
-        events.push(SessionEvent::Report { partition, report, is_outcome });
+        events.push(SessionEvent::Report { partition, report: *report, is_outcome });
         Ok(())
     }
 

@@ -90,7 +90,9 @@ impl Liveness {
 
     pub fn record_request(&mut self, now: u64, request_id: RequestId) {
         self.await_if_idle(now, Awaited::Request(request_id));
-        self.watch_for_silence(now);
+        if self.silence.get_deadline() == u64::MAX {
+            self.watch_for_silence(now);
+        }
     }
 
     /// Covers requests that were in doubt before this connection.
