@@ -3,6 +3,9 @@
 //! Requests queue in its mailbox, cancels in the urgent lane. That is the only queue that reorders
 //! a session's requests for an instrument, and the one where deadlines expire. Committed changes
 //! arrive as [`BookCommand`]s, ahead of the mailbox, each with a loan of the partition's pool.
+//!
+//! A process takes about 600 bytes. In a large partition, an instrument therefore gets its owner with
+//! its first request, and until then the applier changes the phase of its empty book itself.
 
 use super::Partition;
 use super::leader::admission::Submission;
@@ -13,11 +16,14 @@ use lotus_runtime::{
     Address, Context, ExitReason, Outcome, Process, ProcessId, ProcessOptions, Restart, Supervisor,
 };
 use lotus_types::{Action, Instrument, Origin, RejectReason, Symbol, charge_reductions};
-use std::cell::{Ref, RefCell};
+use std::cell::{OnceCell, Ref, RefCell};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
 /// The cost of starting an owner.
 const START_REDUCTIONS: usize = 16;
+/// The instruments of a partition whose owners start at once, so that their first orders start none.
+const EAGER_OWNER_COUNT: usize = 1024;
 
 pub(crate) struct InstrumentOwner {
     partition: Rc<Partition>,
@@ -92,20 +98,21 @@ impl Process for InstrumentOwner {
     }
 }
 
-/// The addresses of a partition's owners, by [`InstrumentIndex`].
+/// A partition's owners, and the books that have none yet, by [`InstrumentIndex`].
 pub(crate) struct Owners {
     supervisor: Supervisor,
-    addresses: RefCell<Vec<Address<InstrumentOwner>>>,
+    addresses: RefCell<Vec<OnceCell<Address<InstrumentOwner>>>>,
+    idle_books: RefCell<Vec<Option<Box<BookHead>>>>,
 }
 
 impl Owners {
     pub(super) fn new(supervisor: Supervisor) -> Self {
-        Self { supervisor, addresses: RefCell::default() }
+        Self { supervisor, addresses: RefCell::default(), idle_books: RefCell::default() }
     }
 
     #[inline(always)]
-    pub(super) fn get(&self, index: InstrumentIndex) -> Ref<'_, Address<InstrumentOwner>> {
-        Ref::map(self.addresses.borrow(), |addresses| &addresses[index as usize])
+    fn find_address(&self, index: InstrumentIndex) -> Option<Ref<'_, Address<InstrumentOwner>>> {
+        Ref::filter_map(self.addresses.borrow(), |addresses| addresses[index as usize].get()).ok()
     }
 
     /// Reads a book of the installed `pool`. A panic in `read` does not reach the owner.
@@ -115,7 +122,22 @@ impl Owners {
         index: InstrumentIndex,
         read: impl FnOnce(BookRef) -> R,
     ) -> Option<R> {
-        self.addresses.borrow().get(index as usize)?.borrow_state()?.open_book(pool).map(read)
+        match self.addresses.borrow().get(index as usize)?.get() {
+            Some(address) => address.borrow_state()?.open_book(pool).map(read),
+            None => self.access_idle_book(index, |book| read(Book::open(&*book, pool))),
+        }
+    }
+
+    /// Returns `None` if `access` panics.
+    #[cold]
+    fn access_idle_book<R>(
+        &self,
+        index: InstrumentIndex,
+        access: impl FnOnce(&mut BookHead) -> R,
+    ) -> Option<R> {
+        let mut books = self.idle_books.borrow_mut();
+        let book = books[index as usize].as_deref_mut()?;
+        catch_unwind(AssertUnwindSafe(|| access(book))).ok()
     }
 }
 
@@ -135,33 +157,58 @@ impl OwnerSlot {
 
 impl Drop for OwnerSlot {
     fn drop(&mut self) {
-        self.partition.owners.addresses.borrow_mut().truncate(self.index as usize);
+        self.partition.owners.addresses.borrow_mut()[self.index as usize].take();
     }
 }
 
 impl Partition {
-    /// Gives `book` to its owner, and starts that owner if it is the next new one.
-    pub(super) fn install_book(self: &Rc<Self>, book: BookHead) {
-        let (Self { owners, system, options, .. }, index) = (&**self, book.get_index());
+    /// Gives `book` to its owner, unless that starts later. A new book must have the next index.
+    pub(super) fn install_book(self: &Rc<Self>, book: BookHead, pool: &OrderPool) {
+        let (owners, index) = (&self.owners, book.get_index());
         charge_reductions(3);
         if owners.addresses.borrow().len() == index as usize {
-            charge_reductions(START_REDUCTIONS);
-            let address = system.create_address(
-                format!("instrument-{}", book.get_symbol()),
-                ProcessOptions {
-                    normal_capacity: options.mailbox_capacity,
-                    urgent_capacity: options.mailbox_capacity * CANCEL_CAPACITY_FACTOR as usize,
-                    ..ProcessOptions::default()
-                },
-            );
-            let slot = OwnerSlot { partition: self.clone(), index };
-            owners
-                .supervisor
-                .start_child(&address, Restart::Permanent, move || slot.create_owner());
-            owners.addresses.borrow_mut().push(address);
+            owners.addresses.borrow_mut().push(OnceCell::new());
+            owners.idle_books.borrow_mut().push(None);
         }
-        // If the owner is down, the applier is about to restart.
-        let _ = owners.get(index).call(|owner, context| owner.handle_install(book, context));
+        if let Some(address) = owners.find_address(index) {
+            // If the owner is down, the applier is about to restart.
+            let _ = address.call(|owner, context| owner.handle_install(book, context));
+            return;
+        }
+        let has_orders = Book::open(&book, pool).get_order_count() > 0;
+        owners.idle_books.borrow_mut()[index as usize] = Some(Box::new(book));
+        if has_orders || (index as usize) < EAGER_OWNER_COUNT {
+            self.start_owner(index);
+        }
+    }
+
+    /// Returns the owner of an instrument, which it starts if necessary.
+    #[inline(always)]
+    pub(super) fn get_owner(
+        self: &Rc<Self>,
+        index: InstrumentIndex,
+    ) -> Ref<'_, Address<InstrumentOwner>> {
+        self.owners.find_address(index).unwrap_or_else(|| self.start_owner(index))
+    }
+
+    #[cold]
+    fn start_owner(self: &Rc<Self>, index: InstrumentIndex) -> Ref<'_, Address<InstrumentOwner>> {
+        let Self { owners, system, options, .. } = &**self;
+        let book = owners.idle_books.borrow_mut()[index as usize].take();
+        let book = *book.expect("a book without an owner is idle");
+        charge_reductions(START_REDUCTIONS);
+        let address = system.create_address(
+            format!("instrument-{}", book.get_symbol()),
+            ProcessOptions {
+                normal_capacity: options.mailbox_capacity,
+                urgent_capacity: options.mailbox_capacity * CANCEL_CAPACITY_FACTOR as usize,
+                ..ProcessOptions::default()
+            },
+        );
+        let slot = OwnerSlot { partition: self.clone(), index };
+        owners.supervisor.start_child(&address, Restart::Permanent, move || slot.create_owner());
+        let _ = address.call(|owner, context| owner.handle_install(book, context));
+        Ref::map(owners.addresses.borrow(), |all| all[index as usize].get_or_init(|| address))
     }
 }
 
@@ -173,7 +220,8 @@ pub(super) struct OwnedBooks<'a> {
 
 impl Books for OwnedBooks<'_> {
     fn add_book(&mut self, instrument: Instrument) {
-        self.partition.install_book(BookHead::new(instrument, self.pool));
+        let book = BookHead::new(instrument, self.pool);
+        self.partition.install_book(book, self.pool);
     }
 
     #[inline]
@@ -183,17 +231,21 @@ impl Books for OwnedBooks<'_> {
 
     #[inline]
     fn prefetch_address(&self, index: InstrumentIndex) {
-        lotus_types::prefetch(&*self.partition.owners.get(index));
+        lotus_types::prefetch(&self.partition.owners.addresses.borrow()[index as usize]);
     }
 
     #[inline]
     fn prefetch_book(&self, index: InstrumentIndex) {
-        self.partition.owners.get(index).prefetch_state();
+        if let Some(address) = self.partition.owners.find_address(index) {
+            address.prefetch_state();
+        }
     }
 
     #[inline]
     fn read_book<R>(&self, index: InstrumentIndex, read: impl FnOnce(BookRef) -> R) -> Option<R> {
-        let owner = self.partition.owners.get(index);
+        let Some(owner) = self.partition.owners.find_address(index) else {
+            return self.partition.owners.read_book(self.pool, index, read);
+        };
         owner.call(|owner, _| owner.open_book(self.pool).map(read)).ok()?
     }
 
@@ -204,7 +256,11 @@ impl Books for OwnedBooks<'_> {
         command: BookCommand,
         events: &mut Vec<Event>,
     ) -> Option<BookReply> {
-        let owner = self.partition.owners.get(index);
+        let Some(owner) = self.partition.owners.find_address(index) else {
+            let handle =
+                |book: &mut _| Book::open(book, &mut *self.pool).handle_command(command, events);
+            return self.partition.owners.access_idle_book(index, handle);
+        };
         owner.call(|owner, _| owner.handle_command(command, self.pool, events)).ok()?
     }
 
@@ -216,7 +272,7 @@ impl Books for OwnedBooks<'_> {
         action: &Action,
         events: &mut Vec<Event>,
     ) -> Option<(Symbol, Result<(), RejectReason>)> {
-        let owner = self.partition.owners.get(index);
+        let owner = self.partition.get_owner(index);
         let mut symbol = None;
         let result = owner.call(|owner, _| {
             symbol = owner.book.as_ref().map(BookHead::get_symbol);

@@ -356,7 +356,7 @@ impl Applier {
             let Some(book) = books.next() else {
                 return self.phase = Phase::Running(Box::new(PartitionState::new(*rebuilt)));
             };
-            self.partition.install_book(book);
+            self.partition.install_book(book, &rebuilt.replay.books.pool);
         }
         self.phase = Phase::Installing(rebuilt, books);
         context.set_timer(context.get_time());

@@ -213,7 +213,7 @@ impl Sequencer {
 
     fn enqueue_order(&mut self, submission: Submission, order_id: OrderId, now: Time) {
         let options = &self.partition.options;
-        let owner = self.partition.owners.get(submission.command.instrument).clone();
+        let owner = self.partition.get_owner(submission.command.instrument).clone();
         if !self.queued.has_share(submission.firm, options.mailbox_capacity)
             || owner.get_depth(Lane::Normal) >= options.mailbox_capacity
         {
@@ -257,7 +257,7 @@ impl Sequencer {
         self.queued.track_cancel(&cancel);
         let rejected = match self.queued.find_target(&cancel) {
             None => {
-                let owner = self.partition.owners.get(cancel.command.instrument);
+                let owner = self.partition.get_owner(cancel.command.instrument);
                 let result = owner.send(Lane::Urgent, cancel);
                 self.mailbox_request_count += usize::from(result.is_ok());
                 result.err().map(|error| error.into_message())

@@ -50,7 +50,7 @@ fn rebuilds_a_partition_of_10_000_instruments_within_the_activation_budget() {
         simulation.wait_until_healthy()?;
         simulation.set_trading(true);
         let leader = simulation.find_leader(PartitionId(0)).expect("the cluster is healthy");
-        let crash = Fault::CrashProcess { node: leader, name: "instrument-S7".to_owned() };
+        let crash = Fault::CrashProcess { node: leader, name: "instrument-S0".to_owned() };
         let stop = Fault::Stop { nodes: vec![leader], is_power_loss: false, damage: None };
         for fault in [crash, stop] {
             simulation.start_fault(&fault);
