@@ -11,6 +11,7 @@ from enum import Enum
 
 from lotus_exchange.codec import encode_message, take_message
 from lotus_exchange.fields import Layout
+from lotus_exchange.symbols import encode_symbol
 
 
 def list_wire_values(block):
@@ -19,6 +20,8 @@ def list_wire_values(block):
         match getattr(block, field.name):
             case None:
                 yield field.name, field.scalar.null_value
+            case str(value) if field.name == "symbol":
+                yield field.name, list(encode_symbol(value))
             case str(value):
                 yield field.name, list(struct.pack(field.scalar.format, value.encode("latin-1")))
             case bytes(value):

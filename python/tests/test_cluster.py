@@ -34,6 +34,7 @@ from lotus_exchange import (
     channels,
     get_partition,
     parse_price,
+    symbols,
 )
 from lotus_exchange.messages import (
     Accepted,
@@ -122,6 +123,24 @@ async def test_trades_with_every_kind_of_request(venue):
         assert (await enter_order(maker, Side.BUY, 1, PRICE)).reason is RejectReason.KILL_SWITCH
         await maker.set_kill_switch(False)
         assert isinstance(await enter_order(maker, Side.BUY, 1, PRICE), Accepted)
+
+
+async def test_names_the_long_symbols_that_the_program_has_never_used(venue):
+    names = [f"MSFT  270115C0015000{index}" for index in range(3)]
+    for name in names:
+        venue.run_command("admin", "list-instrument", name, "--tick-size=1", "--lot-size=1")
+        venue.run_command("order", "new", "buy", name, "1", "5", "--session=1", "--retries=100")
+
+    async with FeedSubscriber(venue.create_options(1, "feed")) as feed:
+        while not feed.books.keys() >= set(names):
+            await feed.receive_event()
+    symbols._long_names.clear()
+    async with Session(venue.create_options(1)) as session:
+        orders = await session.fetch_open_orders()
+        canceled = await session.cancel_order(names[0], Side.BUY, 1)
+
+    assert sorted(order.symbol for order in orders) == names
+    assert (canceled.symbol, canceled.reason) == (names[0], RejectReason.UNKNOWN_ORDER)
 
 
 async def test_cancels_after_a_chosen_grace_period_while_an_auxiliary_login_watches(venue):

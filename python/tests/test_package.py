@@ -53,7 +53,8 @@ def test_pip_installs_a_typed_package_that_needs_only_the_standard_library(tmp_p
 @pytest.mark.parametrize(
     ("name", "value"),
     [
-        ("symbol", "TOOLONGSYMBOL"),
+        ("symbol", "S" * 33),
+        ("symbol", "LONG,WITH,COMMAS"),
         ("order_id", -1),
         ("order_id", 1.5),
         ("order_id", None),

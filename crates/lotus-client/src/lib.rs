@@ -49,6 +49,7 @@ mod book;
 mod fix;
 mod gateways;
 mod machine;
+mod names;
 mod order_session;
 mod poller;
 mod retry;
@@ -66,6 +67,7 @@ pub use lotus_tls::{TlsOptions, TlsScope};
 pub use machine::{
     Command, ConnectionId, Credentials, DisconnectReason, ReconnectPriority, StateMachine,
 };
+pub use names::NameLookup;
 pub use order_session::OrderSession;
 pub use poller::Poller;
 pub use session::{

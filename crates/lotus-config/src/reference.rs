@@ -81,7 +81,8 @@ pub fn check_totals_row(
 ) -> Result<(), ConfigError> {
     let mut lot_size_sum = 0_u64;
     for (index, &Instrument { symbol, lot_size, .. }) in instruments.iter().enumerate() {
-        let is_sum = lot_size.0 == lot_size_sum && symbol.to_string().eq_ignore_ascii_case("total");
+        let is_total = |word: &str| word.trim_end_matches(':').eq_ignore_ascii_case("total");
+        let is_sum = lot_size.0 == lot_size_sum && symbol.get_text().split(' ').any(is_total);
         if is_sum && !is_known(symbol) {
             let cause = "the row is the sum of the rows above; remove it, or move it to the top if \
                          it is an instrument";
@@ -273,6 +274,18 @@ pub(crate) fn format_table<Value, const COLUMN_COUNT: usize>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rejects_a_row_of_totals_whose_label_is_a_valid_long_name() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "symbol,tick_size,lot_size\nA,1,2\nB,1,3\nGrand Total,2,5\n")
+            .unwrap();
+        let (instruments, _) = read_instruments(file.path()).unwrap();
+
+        let error = check_totals_row(file.path(), &instruments, |_| false).unwrap_err().to_string();
+
+        assert!(error.contains(":4: the row is the sum of the rows above"), "{error}");
+    }
 
     #[test]
     fn escapes_a_formula_at_the_start_and_after_each_semicolon_reversibly() {

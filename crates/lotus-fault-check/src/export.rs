@@ -47,7 +47,7 @@ fn export_rows<const COUNT: usize>(
         let mut row = ByteRecord::new();
         while reader.read_byte_record(&mut row)? {
             let fields = std::array::from_fn(|index| &row[indexes[index]]);
-            let symbol = Symbol::parse(fields[0]).context("a symbol exceeds 8 bytes")?;
+            let symbol = Symbol::parse(fields[0]).context("a symbol exceeds 32 bytes")?;
             let parsed =
                 parse_row(symbol, fields).with_context(|| format!("unexpected row {row:?}"))?;
             recorder.push(recorder.get_partition(symbol), Record::Journal(parsed));

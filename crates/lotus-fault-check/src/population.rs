@@ -42,7 +42,10 @@ impl Population {
     /// At a `rate` of 120,000 there are 48 busy sessions and 4,000 instruments.
     pub fn new(rate: u32) -> Self {
         let indexes = 0..(rate / 30).clamp(100, 4000);
-        let create_symbol = |index| Symbol::parse(format!("S{index:04}").as_bytes());
+        let create_symbol = |index| {
+            let series = if index % 5 == 4 { "270115C00150000" } else { "" };
+            Symbol::parse(format!("S{index:04}{series}").as_bytes())
+        };
         let zipf_weights = indexes.clone().map(|index| 1.0 / f64::from(index + 2));
         Self {
             rate: rate.into(),

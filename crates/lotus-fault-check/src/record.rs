@@ -21,6 +21,16 @@ pub(crate) fn compute_hash(value: impl Hash) -> u64 {
     foldhash::quality::FixedState::default().hash_one(value)
 }
 
+fn compute_fnv_hash(bytes: &[u8]) -> u64 {
+    bytes.iter().fold(0xCBF2_9CE4_8422_2325_u64, |hash, &byte| {
+        (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01B3)
+    })
+}
+
+/// The names of over eight characters, by key.
+static LONG_NAMES: std::sync::Mutex<std::collections::BTreeMap<[u8; 8], String>> =
+    std::sync::Mutex::new(std::collections::BTreeMap::new());
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Symbol(pub [u8; 8]);
 
@@ -31,8 +41,20 @@ impl Symbol {
     pub(crate) fn parse(text: &[u8]) -> Option<Self> {
         let text = text.trim_ascii_end();
         let mut bytes = [0; 8];
-        bytes.get_mut(..text.len())?.copy_from_slice(text);
+        if let Some(prefix) = bytes.get_mut(..text.len()) {
+            prefix.copy_from_slice(text);
+            return Some(Self(bytes));
+        }
+        bytes = compute_fnv_hash(text).to_le_bytes();
+        bytes[0] = bytes[0] & 0x3f | 0x80;
+        let name = str::from_utf8(text).ok().filter(|name| name.len() <= 32)?;
+        LONG_NAMES.lock().unwrap().entry(bytes).or_insert_with(|| name.to_owned());
         Some(Self(bytes))
+    }
+
+    /// ITCH omits such an instrument.
+    pub(crate) fn has_long_name(self) -> bool {
+        self.0[0] >= 0x80
     }
 
     pub(crate) fn create_wildcard(partition: usize) -> Self {
@@ -47,15 +69,18 @@ impl Symbol {
         if self.is_wildcard() {
             return format!("{self:?}")[1..].parse().unwrap_or(0) % partition_count;
         }
-        let hash = self.0.iter().fold(0xCBF2_9CE4_8422_2325_u64, |hash, &byte| {
-            (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01B3)
-        });
+        let hash = compute_fnv_hash(&self.0);
         (hash ^ hash >> 32) as u32 as usize % partition_count
     }
 }
 
 impl fmt::Debug for Symbol {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        if self.has_long_name()
+            && let Some(name) = LONG_NAMES.lock().unwrap().get(&self.0)
+        {
+            return formatter.write_str(name);
+        }
         formatter.write_str(String::from_utf8_lossy(&self.0).trim_end_matches('\0'))
     }
 }

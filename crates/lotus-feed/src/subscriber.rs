@@ -121,6 +121,9 @@ impl Subscriber {
                 self.connection
                     .send(&ServerMessage::Heartbeat { client_time, gateway_time: now.0 });
             }
+            (true, ClientMessage::NameRequest { symbol }) => {
+                self.connection.send(&ServerMessage::describe_symbol(symbol));
+            }
             (true, ClientMessage::Subscribe { partition, from_number, count, generation_id }) => {
                 self.subscriptions.remove(&partition);
                 self.pending_subscription = self.find_current_channel(partition).map(|channel| {

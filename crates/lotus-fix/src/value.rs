@@ -83,13 +83,16 @@ impl<const CAPACITY: usize> ParseValue<'_> for ArrayString<CAPACITY> {
 
 impl ParseValue<'_> for Symbol {
     fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
-        <&str>::parse_value(bytes)?.parse().map_err(|_| FieldProblem::OutOfRange)
+        Symbol::parse_untrusted(<&str>::parse_value(bytes)?).map_err(|_| FieldProblem::OutOfRange)
     }
 }
 
 impl FormatValue for Symbol {
     fn format_value(&self, buffer: &mut ValueBuffer) {
-        buffer.extend(self.0.into_iter().take_while(|&byte| byte != 0));
+        match self.has_long_name() {
+            true => buffer.extend(self.get_text().bytes()),
+            false => buffer.extend(self.0.into_iter().take_while(|&byte| byte != 0)),
+        }
     }
 }
 

@@ -110,6 +110,7 @@ pub fn list_order_requests() -> Vec<ClientMessage> {
         ClientMessage::Heartbeat { client_time: 1 },
         ClientMessage::Logout,
         ClientMessage::Probe,
+        ClientMessage::NameRequest { symbol: Symbol([0x80; 8]) },
     ]);
     messages
 }
@@ -167,6 +168,7 @@ pub fn list_order_responses() -> Vec<ServerMessage> {
         ServerMessage::Invalid { request_id: RequestId(10), reason: RejectReason::UnknownSymbol },
         ServerMessage::Pending { request_id: RequestId(11) },
         ServerMessage::Heartbeat { client_time: 0, gateway_time: 2 },
+        ServerMessage::InstrumentName { symbol: Symbol([0x80; 8]), name: "BAJAJ-AUTO".to_owned() },
         ServerMessage::Logout { reason: LogoutReason::Move, value: 0, text: "€".to_owned() },
     ]);
     messages

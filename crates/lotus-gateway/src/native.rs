@@ -49,6 +49,9 @@ impl Session {
                 member.send(&ServerMessage::Heartbeat { client_time, gateway_time });
                 member.update_gateway_list();
             }
+            (Some(member), ClientMessage::NameRequest { symbol }) => {
+                member.send(&ServerMessage::describe_symbol(symbol));
+            }
             (None, ClientMessage::Probe) if !self.has_answered_probe => {
                 if !self.gateway.is_ready_for_sessions() {
                     return Err(LogoutReason::Move.into());

@@ -22,7 +22,7 @@
       <type name="length" primitiveType="uint16" maxValue="512"/>
       <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
     </composite>
-    <type name="Symbol" primitiveType="char" length="8" description="ASCII, padded with NUL"/>
+    <type name="Symbol" primitiveType="char" length="8" description="ASCII, padded with NUL, or the binary key of a longer name"/>
     <type name="OptionalSymbol" primitiveType="char" length="8" description="Eight NULs mean all symbols"/>
     <type name="ClientOrderId" primitiveType="char" length="40" description="FIX's ClOrdID, padded with NUL"/>
     <type name="Account" primitiveType="char" length="32" description="FIX's Account, padded with NUL"/>
@@ -236,6 +236,10 @@
     <field name="request_id" id="9" type="uint64" offset="0"/>
     <field name="symbol" id="10" type="Symbol" offset="8"/>
     <field name="expiry" id="11" type="uint64" offset="16"/>
+  </sbe:message>
+
+  <sbe:message name="NameRequest" id="13" blockLength="8" sinceVersion="3" description="Asks for the long name of a key, on either port">
+    <field name="symbol" id="10" type="Symbol" offset="0"/>
   </sbe:message>
 
   <sbe:message name="FeedLogin" id="21" blockLength="38" description="First message on the feed port">
@@ -488,6 +492,11 @@
     <field name="next_number" id="46" type="uint64" offset="0"/>
     <field name="partition" id="6" type="uint16" offset="8"/>
     <field name="generation_id" id="222" type="uint64" offset="10" sinceVersion="3"/>
+  </sbe:message>
+
+  <sbe:message name="InstrumentName" id="129" blockLength="8" sinceVersion="3" description="Reply to NameRequest; the name is empty if the node knows none">
+    <field name="symbol" id="10" type="Symbol" offset="0"/>
+    <data name="name" id="340" type="Text"/>
   </sbe:message>
 
   <sbe:message name="KillSwitchState" id="130" blockLength="42" sinceVersion="3" description="The firm's kill switches after a KillSwitch or KillSwitchStatusRequest">

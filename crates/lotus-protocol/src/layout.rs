@@ -229,6 +229,8 @@ define_codec! { ClientMessage:
         request_id, symbol, action: Action::Protection(ProtectionAction::KillSwitchStatus),
     } }]
 
+    13 NameRequest { symbol: Symbol } = [Self::NameRequest { symbol }]
+
     21 FeedLogin { protocol_version: u16, session: SessionId, secret: Secret }
     = [Self::FeedLogin { protocol_version, session, secret }]
 
@@ -390,6 +392,8 @@ define_codec! { ServerMessage:
     128 SnapshotComplete { next_number: u64, partition: PartitionId,
         generation_id: GenerationId = GenerationId::NONE }
     = [Self::SnapshotComplete { partition, next_number, generation_id }]
+
+    129 InstrumentName { symbol: Symbol } + { name: String } = [Self::InstrumentName { symbol, name }]
 
     130 KillSwitchState {
         number: u64, timestamp: Timestamp, symbol: Symbol, request_id: RequestId,

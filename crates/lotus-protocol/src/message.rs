@@ -52,6 +52,11 @@ pub enum ClientMessage {
     },
     /// Asks for a logout with [`LogoutReason::Requested`]. Valid on both ports.
     Logout,
+    /// Asks for the long name of `symbol`. Valid on both ports.
+    NameRequest {
+        /// The key.
+        symbol: Symbol,
+    },
     /// Allowed once before `Login`. A gateway that is ready for the session answers with a
     /// heartbeat of zeros, and any other with [`LogoutReason::Move`].
     Probe,
@@ -188,6 +193,13 @@ pub enum ServerMessage {
         client_time: u64,
         /// The clock of [`LoginAccepted`](Self::LoginAccepted).
         gateway_time: u64,
+    },
+    /// The reply to [`ClientMessage::NameRequest`].
+    InstrumentName {
+        /// The key.
+        symbol: Symbol,
+        /// Empty if the node knows no long name with that key.
+        name: String,
     },
     /// The last message of a connection, on both ports.
     Logout {
@@ -335,4 +347,15 @@ pub enum SubscribeRejectReason {
     /// Discard what was received, and start again.
     #[error("the position is in a history that a restore or a forced recovery has discarded")]
     HistoryLost,
+}
+
+impl ServerMessage {
+    /// Returns the reply to a [`ClientMessage::NameRequest`].
+    pub fn describe_symbol(symbol: Symbol) -> Self {
+        let is_known = symbol.has_long_name() && !symbol.lacks_name();
+        Self::InstrumentName {
+            symbol,
+            name: if is_known { symbol.to_string() } else { String::new() },
+        }
+    }
 }

@@ -89,6 +89,7 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
             ClientMessage::Heartbeat { client_time: numbers[0] },
             ClientMessage::Logout,
             ClientMessage::Probe,
+            ClientMessage::NameRequest { symbol },
             create_request(Action::Protection(ProtectionAction::MassCancel {
                 scope: CancelScope::Firm,
                 side: is_set.then_some(side),
@@ -261,6 +262,7 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
             Pending { request_id },
             Invalid { request_id, reason: RejectReason::UnknownSymbol },
             Heartbeat { client_time: numbers[0], gateway_time },
+            InstrumentName { symbol, name: text.clone() },
             Logout { reason: LogoutReason::Move, value: numbers[0], text },
             ServerMessage::DropCopy {
                 number: numbers[0],

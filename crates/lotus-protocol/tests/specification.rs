@@ -79,7 +79,7 @@ fn encodes_the_worked_example() {
 
 #[test]
 fn assigns_the_listed_partitions() {
-    for text in ["A", "AAPL", "BTC/USD", "S0000", "ZZZZZZZZ"] {
+    for text in ["A", "AAPL", "BTC/USD", "S0000", "ZZZZZZZZ", "AAPL  270115C00150000"] {
         let symbol: Symbol = text.parse().unwrap();
         let [small, medium, large] = [12, 64, 1000].map(|count| symbol.get_partition(count));
         let row = format!("| {small} | {medium} | {large} |");

@@ -25,7 +25,8 @@ include!(concat!(env!("OUT_DIR"), "/templates.rs"));
 
 /// Returns the `Debug` text of every part of `frame`, unless bytes are missing or left over.
 fn describe_frame(frame: &[u8]) -> Option<String> {
-    use generated::{channel_info, gateway_list, login, logout, message_header::MessageHeader};
+    use generated::message_header::MessageHeader;
+    use generated::{channel_info, gateway_list, instrument_name, login, logout};
     let (header, body) = MessageHeader::parse_prefix(frame.get(2..)?)?;
     let (mut text, mut tail) = describe_block(header.template_id.get(), body)?;
     (body.len() - tail.len() == usize::from(header.block_length.get())).then_some(())?;
@@ -48,6 +49,12 @@ fn describe_frame(frame: &[u8]) -> Option<String> {
             let data;
             (data, tail) = logout::Logout::parse_prefix(body)?.0.parse_text(tail)?;
             text += &format!(" text: {:?}", data.bytes);
+        }
+        instrument_name::InstrumentName::TEMPLATE_ID => {
+            let data;
+            (data, tail) =
+                instrument_name::InstrumentName::parse_prefix(body)?.0.parse_name(tail)?;
+            text += &format!(" name: {:?}", data.bytes);
         }
         _ => {}
     }

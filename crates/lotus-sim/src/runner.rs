@@ -20,6 +20,8 @@ const IMPAIRMENT_SEED_INTERVAL: u64 = 25;
 /// One seed in this many has five replicas.
 const FIVE_REPLICA_SEED_INTERVAL: u64 = 8;
 
+const LONG_NAME: &str = "S0    270115C00150000";
+
 /// The result of one seed. Every run of a seed on the same build gives the same result.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SeedResult {
@@ -85,6 +87,10 @@ fn simulate_overlapping_faults(seed: u64) -> SeedResult {
         if plan.has_market_features && random.draw_chance(60) {
             (plan.has_archive_directory, plan.retention.retained_day_count) =
                 (true, Some(random.choose(&[0, 0, 1])));
+        }
+        if random.draw_chance(25) {
+            let index = random.draw_uniform(0..=plan.instruments.len() as u64 - 1) as usize;
+            plan.instruments[index].symbol = LONG_NAME.parse().expect("the name is valid");
         }
     };
     run_simulation(seed, adjust_plan, run_schedule)

@@ -65,6 +65,7 @@ pub use secret::{LoginVersion, ParseSecretError, Secret};
 pub use send_limiter::SendLimiter;
 pub use shard_layout::ShardLayout;
 pub use symbol::{
-    MAX_INSTRUMENT_COUNT, MAX_PARTITION_COUNT, PROBE_ORDER, ParseSymbolError, Symbol,
+    MAX_INSTRUMENT_COUNT, MAX_NAME_LENGTH, MAX_PARTITION_COUNT, PROBE_ORDER, ParseSymbolError,
+    Symbol,
 };
 pub use trade_break::{BreakAttempt, BreakCommand, BrokenSide, CrossTrade, OrderChange};

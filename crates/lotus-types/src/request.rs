@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Instrument {
     /// Name of the instrument.
+    #[serde(with = "crate::symbol::with_name")]
     pub symbol: Symbol,
     /// Every price is a positive multiple of this.
     pub tick_size: Price,

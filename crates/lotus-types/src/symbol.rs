@@ -1,15 +1,26 @@
-//! Instrument names and their assignment to partitions.
+//! Instrument names, their keys and their assignment to partitions.
+
+mod names;
+mod serialization;
+
+pub(crate) use serialization::with_name;
 
 use crate::{Action, OrderId, OrderOptions, PartitionId, Price, Quantity, Side, TimeInForce};
-use serde::{Deserialize, Serialize};
+use names::Name;
+use std::fmt::{self, Write};
 use std::hash::{Hash, Hasher};
-use std::{fmt, str::FromStr};
+use std::str::FromStr;
 
 /// Most partitions that a venue can have. A login with one entry for each fits in one frame.
 pub const MAX_PARTITION_COUNT: u16 = 1024;
 
 /// Most instruments that a listing file can have.
 pub const MAX_INSTRUMENT_COUNT: usize = 2_000_000;
+
+/// Most characters of an instrument's name.
+pub const MAX_NAME_LENGTH: usize = 32;
+/// What a name can contain besides letters and digits. None needs quotes in a CSV file.
+const NAME_PUNCTUATION: &[u8] = b" !#$%&()*+-./:=^_~";
 
 /// An order that neither rests nor trades in a reserved symbol. Its id is therefore always free.
 pub const PROBE_ORDER: Action = Action::New {
@@ -21,17 +32,35 @@ pub const PROBE_ORDER: Action = Action::New {
     options: OrderOptions::NONE,
 };
 
-/// One to eight printable ASCII characters, padded on the right with NUL. Case is significant.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The key of an instrument, which [`FromStr`] derives from its name. Case is significant.
+///
+/// A name of up to eight characters is its own key, padded on the right with NUL. The key of a longer
+/// one is its 64-bit FNV-1a hash in little-endian order, with the top bits of the first byte set to `10`.
+/// Such a key displays as its name once the process has parsed or received that, and until then as `#`
+/// and 16 hexadecimal digits, which parses too.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Symbol(pub [u8; 8]);
 
 /// Text that is not a valid [`Symbol`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "{0:?} is not a symbol: expected 1 to 8 ASCII letters, digits or the characters . - _ / : \
-     starting with a letter, a digit or _"
-)]
-pub struct ParseSymbolError(String);
+pub enum ParseSymbolError {
+    /// The text is too long, or has an invalid character.
+    #[error(
+        "{0:?} is not a symbol: expected 1 to 32 ASCII letters, digits, inner spaces or the characters \
+         ! # $ % & ( ) * + - . / : = ^ _ ~ starting with a letter or a digit"
+    )]
+    Invalid(String),
+    /// Two names have the same hash.
+    #[error("the symbol {0:?} has the same key as {1:?}; choose another name")]
+    Collision(String, String),
+}
+
+#[inline(always)]
+fn compute_hash(bytes: &[u8]) -> u64 {
+    bytes.iter().fold(0xcbf2_9ce4_8422_2325_u64, |hash, &byte| {
+        (hash ^ u64::from(byte)).wrapping_mul(0x0000_0100_0000_01b3)
+    })
+}
 
 impl Symbol {
     /// Returns the partition that holds this symbol: the 64-bit FNV-1a hash of its eight bytes,
@@ -42,10 +71,95 @@ impl Symbol {
         if let Some(PartitionId(number)) = self.get_wildcard_partition() {
             return PartitionId(number % partition_count);
         }
-        let hash = self.0.iter().fold(0xcbf2_9ce4_8422_2325_u64, |hash, &byte| {
-            (hash ^ u64::from(byte)).wrapping_mul(0x0000_0100_0000_01b3)
-        });
+        let hash = compute_hash(&self.0);
         PartitionId(((hash ^ (hash >> 32)) as u32 % u32::from(partition_count)) as u16)
+    }
+
+    /// Returns whether this is the hash of a name of over eight characters.
+    #[inline(always)]
+    pub fn has_long_name(self) -> bool {
+        self.0[0] & 0xc0 == 0x80
+    }
+
+    /// Returns whether ITCH has messages about the instrument, if it has a locate code.
+    #[inline(always)]
+    pub fn is_on_itch(self) -> bool {
+        !self.is_reserved() & self.0[0].is_ascii()
+    }
+
+    /// Returns whether this has a long name that the process does not know.
+    #[inline]
+    pub fn lacks_name(self) -> bool {
+        self.has_long_name() && names::find_name(self).is_none()
+    }
+
+    /// Remembers `name` for the life of the process. Returns false unless it is this key's long name.
+    pub fn record_name(self, name: &str) -> bool {
+        let name = Name::from(name).ok().filter(|name| Self::compute_long_key(name) == Some(self));
+        name.map(|name| names::insert_name(self, name)).is_some()
+    }
+
+    /// Like [`FromStr`], but remembers a new long name only briefly, so that input cannot fill the memory.
+    pub fn parse_untrusted(text: &str) -> Result<Self, ParseSymbolError> {
+        Self::parse_name(text, names::insert_recent_name)
+    }
+
+    /// Returns the key as `#` and 16 hexadecimal digits.
+    pub fn format_key(self) -> Name {
+        let mut text = Name::new();
+        write!(text, "#{:016x}", u64::from_be_bytes(self.0)).expect("17 characters fit");
+        text
+    }
+
+    /// Returns what [`Display`](fmt::Display) writes.
+    pub fn get_text(self) -> Name {
+        if self.has_long_name() {
+            let name = names::find_name(self).or_else(|| names::find_recent_name(self));
+            return name.unwrap_or_else(|| self.format_key());
+        }
+        let length = self.0.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
+        let mut text = Name::new();
+        write!(text, "{}", self.0[..length].escape_ascii())
+            .expect("a byte takes at most 4 characters");
+        text
+    }
+
+    fn is_valid_name(text: &str) -> bool {
+        let is_initial = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_' && text.len() <= 8;
+        text.len() <= MAX_NAME_LENGTH
+            && text.bytes().next().is_some_and(is_initial)
+            && !text.ends_with(' ')
+            && text
+                .bytes()
+                .all(|byte| byte.is_ascii_alphanumeric() || NAME_PUNCTUATION.contains(&byte))
+    }
+
+    fn compute_long_key(name: &str) -> Option<Self> {
+        (name.len() > 8 && Self::is_valid_name(name))
+            .then(|| Self((compute_hash(name.as_bytes()) & !0xc0 | 0x80).to_le_bytes()))
+    }
+
+    fn parse_name(text: &str, remember: fn(Self, Name)) -> Result<Self, ParseSymbolError> {
+        let mut bytes = [0; 8];
+        if text.len() <= 8 && Self::is_valid_name(text) {
+            bytes[..text.len()].copy_from_slice(text.as_bytes());
+            return Ok(Self(bytes));
+        } else if let Some(digits) = text.strip_prefix('#')
+            && hex::decode_to_slice(digits, &mut bytes).is_ok()
+            && Self(bytes).has_long_name()
+        {
+            return Ok(Self(bytes));
+        }
+        let key = Self::compute_long_key(text)
+            .ok_or_else(|| ParseSymbolError::Invalid(text.to_owned()))?;
+        match names::find_name(key) {
+            None => remember(key, Name::from(text).expect("a valid name fits")),
+            Some(known) if known.as_str() == text => {}
+            Some(known) => {
+                return Err(ParseSymbolError::Collision(text.to_owned(), known.to_string()));
+            }
+        }
+        Ok(key)
     }
 
     /// Returns the symbol that stands for every instrument of `partition` in a mass cancel: `*`
@@ -118,23 +232,13 @@ impl FromStr for Symbol {
     type Err = ParseSymbolError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let is_initial = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_';
-        let is_valid = text.len() <= 8
-            && text.bytes().next().is_some_and(is_initial)
-            && text.bytes().all(|byte| is_initial(byte) || b".-/:".contains(&byte));
-        if !is_valid {
-            return Err(ParseSymbolError(text.to_owned()));
-        }
-        let mut bytes = [0; 8];
-        bytes[..text.len()].copy_from_slice(text.as_bytes());
-        Ok(Self(bytes))
+        Self::parse_name(text, names::insert_name)
     }
 }
 
 impl fmt::Display for Symbol {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let length = self.0.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
-        formatter.pad(&self.0[..length].escape_ascii().to_string())
+        formatter.pad(&self.get_text())
     }
 }
 
@@ -150,10 +254,75 @@ mod tests {
 
     #[test]
     fn rejects_symbols_that_a_spreadsheet_would_evaluate() {
-        for text in ["", "=A1", "-A", "+A", "@A", "A B", "TOOLONGXX", "Ä"] {
+        for text in [
+            "",
+            "=A1",
+            "-A",
+            "+A",
+            "@A",
+            "A ",
+            "A,B",
+            "A;B",
+            "A\"",
+            "_LONGPROBE",
+            "#41",
+            "Ä",
+            &"A".repeat(33),
+        ] {
             assert!(text.parse::<Symbol>().is_err(), "{text:?} was accepted");
         }
         assert_eq!("BTC/USD".parse::<Symbol>().unwrap().to_string(), "BTC/USD");
+    }
+
+    #[test]
+    fn displays_each_name_as_it_was_parsed() {
+        for name in [
+            "AACT+",
+            "ABR$D",
+            "M&M",
+            "BRK B",
+            "BAJAJ-AUTO",
+            "AAPL  270115C00150000",
+            &"9".repeat(32),
+        ] {
+            let symbol: Symbol = name.parse().unwrap();
+
+            assert_eq!(
+                (symbol.to_string().as_str(), symbol.has_long_name()),
+                (name, name.len() > 8)
+            );
+        }
+    }
+
+    #[test]
+    fn displays_a_key_until_a_stored_instrument_supplies_its_name() {
+        let name = "ONLY-IN-THIS-TEST";
+        let key = Symbol::compute_long_key(name).unwrap();
+        let stored = postcard::to_stdvec(&(key, name, Price(1), Quantity(1))).unwrap();
+        assert_eq!((key.to_string().parse(), key.to_string().len()), (Ok(key), 17));
+        assert!(key.lacks_name() && !key.record_name("ANOTHER-LONG-NAME"));
+
+        let instrument: crate::Instrument = postcard::from_bytes(&stored).unwrap();
+
+        assert_eq!(key.to_string(), name);
+        assert_eq!(postcard::to_stdvec(&instrument).unwrap(), stored);
+    }
+
+    #[test]
+    fn rejects_a_name_whose_key_belongs_to_another() {
+        let key = Symbol::compute_long_key("COLLIDING-NAME").unwrap();
+        names::insert_name(key, Name::from("EARLIER-NAME").unwrap());
+
+        let error = "COLLIDING-NAME".parse::<Symbol>().unwrap_err();
+
+        assert!(error.to_string().contains("same key as \"EARLIER-NAME\""), "{error}");
+    }
+
+    #[test]
+    fn keeps_an_untrusted_name_out_of_the_permanent_table() {
+        let key = Symbol::parse_untrusted("UNTRUSTED-NAME").unwrap();
+
+        assert_eq!((key.lacks_name(), key.to_string().as_str()), (true, "UNTRUSTED-NAME"));
     }
 
     #[test]

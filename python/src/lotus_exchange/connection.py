@@ -31,6 +31,7 @@ from .messages import (
     LogoutReason,
     MoveRequest,
 )
+from .names import NameResolver
 from .stream import Stream
 
 ExpectedMessage = TypeVar("ExpectedMessage")
@@ -150,6 +151,7 @@ class Connection:
     def __init__(self, stream: Stream) -> None:
         self._stream = stream
         self._input = bytearray()
+        self._names = NameResolver(self.send_message)
         self._deferred_frames = bytearray()
         self._has_discarded_frames = False
         self._remaining_batch_length = 0
@@ -194,6 +196,7 @@ class Connection:
         return (
             bool(self._deferred_frames)
             or self._has_discarded_frames
+            or self._names.has_messages()
             or not self._is_reading
             or self._stream.has_unread_input()
         )
@@ -210,6 +213,20 @@ class Connection:
         Reading never pauses, because unread input would hide a failure. A temporary failure drops
         the deferred messages, so the caller must log in again from its own position.
         """
+        while (message := self._names.take_message()) is None:
+            try:
+                message = await self._receive_next(should_defer)
+            except LoggedOutError as error:
+                if is_temporary(error) or (message := self._names.take_message(True)) is None:
+                    raise
+                break
+            if message.TEMPLATE_ID in _CONTROL_TEMPLATE_IDS or not self._names.hold_message(
+                message
+            ):
+                break
+        return message
+
+    async def _receive_next(self, should_defer: Callable[[], bool]) -> Message:
         while True:
             if (frame := take_frame(self._input)) is not None:
                 is_deferred = self._deferred_frames or self._has_discarded_frames or should_defer()

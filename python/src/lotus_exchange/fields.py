@@ -5,6 +5,8 @@ from dataclasses import dataclass, fields
 from enum import Enum
 from typing import Annotated, Any, get_args, get_origin
 
+from .symbols import decode_symbol, encode_symbol
+
 
 @dataclass(frozen=True)
 class Scalar:
@@ -22,10 +24,13 @@ class Field:
         is_scalar = get_origin(annotation) is Annotated
         self._type, self.scalar = get_args(annotation) if is_scalar else (annotation, Scalar("B"))
         self._is_enum = not is_scalar and issubclass(annotation, Enum)
+        self._is_symbol = name == "symbol"
         self._struct = struct.Struct("<" + self.scalar.format)
 
     def encode_value(self, value: Any) -> bytes:
         """Returns the bytes of `value`. Raises `ValueError` unless they represent it exactly."""
+        if self._is_symbol and isinstance(value, str) and not value.endswith("\0"):
+            return encode_symbol(value)
         wire_value = value.encode("latin-1") if isinstance(value, str) else value
         if value is None:
             wire_value = self.scalar.null_value
@@ -44,6 +49,8 @@ class Field:
         """Converts what `struct` unpacked. Raises `ValueError` for an undefined value."""
         if self._is_enum:
             return self._type(wire_value)
+        if self._is_symbol:
+            return decode_symbol(wire_value)
         if self._type is str:
             return wire_value.rstrip(b"\0").decode("latin-1")
         if self._type is bool:

@@ -14,7 +14,7 @@ Uint16 = Annotated[int, Scalar("H")]
 Uint32 = Annotated[int, Scalar("I")]
 Uint64 = Annotated[int, Scalar("Q")]
 Symbol = Annotated[str, Scalar("8s")]
-"""ASCII, padded with NUL."""
+"""ASCII, padded with NUL, or the binary key of a longer name."""
 OptionalSymbol = Annotated[str, Scalar("8s")]
 """Eight NULs mean all symbols."""
 ClientOrderId = Annotated[str, Scalar("40s")]
@@ -301,6 +301,14 @@ class KillSwitchStatusRequest:
     request_id: Uint64
     symbol: Symbol
     expiry: Uint64
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class NameRequest:
+    """Asks for the long name of a key, on either port."""
+
+    TEMPLATE_ID: ClassVar[int] = 13
+    symbol: Symbol
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -691,6 +699,15 @@ class SnapshotComplete:
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
+class InstrumentName:
+    """Reply to NameRequest; the name is empty if the node knows none."""
+
+    TEMPLATE_ID: ClassVar[int] = 129
+    symbol: Symbol
+    name: str
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
 class KillSwitchState(MassCanceled):
     """The firm's kill switches after a KillSwitch or KillSwitchStatusRequest."""
 
@@ -877,6 +894,7 @@ ClientMessage = (
     | Probe
     | MassStatusRequest
     | KillSwitchStatusRequest
+    | NameRequest
     | FeedLogin
     | Subscribe
     | SnapshotRequest
@@ -911,6 +929,7 @@ ServerMessage = (
     | SnapshotInstrument
     | SnapshotOrder
     | SnapshotComplete
+    | InstrumentName
     | KillSwitchState
     | FeedAdded
     | FeedExecuted

@@ -2,6 +2,8 @@
 
 import re
 
+from .symbols import compute_hash, encode_symbol
+
 
 def parse_price(text: str) -> int:
     """Converts decimal text such as "101.25" to a price, which is in units of 0.0001."""
@@ -21,7 +23,5 @@ def get_partition(symbol: str, partition_count: int) -> int:
     """Returns the partition of `symbol`, which can be the wildcard `*N` of partition N."""
     if re.fullmatch(r"\*(0|[1-9][0-9]*)", symbol):
         return int(symbol[1:]) % partition_count
-    fnv_hash = 0xCBF29CE484222325
-    for byte in symbol.encode("latin-1").ljust(8, b"\0"):
-        fnv_hash = (fnv_hash ^ byte) * 0x100000001B3 % 2**64
+    fnv_hash = compute_hash(encode_symbol(symbol))
     return (fnv_hash ^ fnv_hash >> 32) % 2**32 % partition_count

@@ -283,7 +283,7 @@ impl Reference {
             ReferenceRecord::Instrument(instrument)
             | ReferenceRecord::Listing(ListingRecord { instrument, .. }) => {
                 let symbol = instrument.symbol;
-                if symbol.to_string().parse() != Ok(symbol) {
+                if symbol.lacks_name() || symbol.get_text().parse() != Ok(symbol) {
                     return Err(format!("\"{symbol}\" is not a symbol"));
                 }
                 instrument.check_sizes()?;

@@ -4,6 +4,7 @@
 //! can miss a state entirely. Each event therefore has a record of its own, whose version is that
 //! of its last occurrence.
 
+use super::record::format_symbol;
 use super::{Reference, ReferenceRecord};
 use lotus_placement::RecordWrite;
 use lotus_types::{FirmId, SessionId, Symbol};
@@ -52,7 +53,9 @@ impl ReferenceEvent {
             Self::LoginRevoked(session) => format!("{EVENT_KEY_PREFIX}login/{session}"),
             Self::SecretReplaced(session) => format!("{EVENT_KEY_PREFIX}secret/{session}"),
             Self::FirmRevoked(firm) => format!("{EVENT_KEY_PREFIX}firm/{firm}"),
-            Self::Delisted(symbol) => format!("{EVENT_KEY_PREFIX}instrument/{symbol}"),
+            Self::Delisted(symbol) => {
+                format!("{EVENT_KEY_PREFIX}instrument/{}", format_symbol(symbol))
+            }
         }
     }
 }

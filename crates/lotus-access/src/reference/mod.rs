@@ -25,7 +25,7 @@ pub use request::ChangeRequest;
 use crate::logins::{Logins, get_page_index};
 use lotus_options::{ProtectionOptions, RulesParser};
 use lotus_placement::Control;
-use lotus_types::{FirmId, RateLimits, SessionId};
+use lotus_types::{FirmId, RateLimits, SessionId, Symbol};
 use record::{StoredValue, decode_value};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -138,6 +138,13 @@ impl Reference {
             }
             _ => self.records.borrow().get(&key).cloned(),
         }
+    }
+
+    /// Returns every applied record except the logins and the listings, and the listing of `symbol`.
+    pub fn list_summary(&self, symbol: Option<Symbol>) -> Vec<ReferenceRecord> {
+        let listing = symbol.and_then(|symbol| self.find_record(RecordKey::Instrument(symbol)));
+        lotus_types::charge_reductions(self.records.borrow().len());
+        self.records.borrow().values().cloned().chain(listing).collect()
     }
 
     /// Returns the records of the next version, which one change of bounded length has written.

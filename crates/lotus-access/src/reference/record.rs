@@ -96,6 +96,11 @@ impl ReferenceRecord {
     }
 }
 
+/// Returns the form of `symbol` in stored keys, which does not depend on knowing a long name.
+pub(super) fn format_symbol(symbol: Symbol) -> impl fmt::Display {
+    if symbol.has_long_name() { symbol.format_key() } else { symbol.get_text() }
+}
+
 /// What a [`ReferenceRecord`] describes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RecordKey {
@@ -128,9 +133,9 @@ impl RecordKey {
     /// Returns the key of the control group's record that holds it.
     pub(super) fn format_stored_key(self) -> String {
         match self {
-            Self::Instrument(symbol) => format!("{KEY_PREFIX}instrument/{symbol}"),
+            Self::Instrument(symbol) => format!("{KEY_PREFIX}instrument/{}", format_symbol(symbol)),
             Self::MissingInstrumentRow(symbol) => {
-                format!("{KEY_PREFIX}missing-instrument/{symbol}")
+                format!("{KEY_PREFIX}missing-instrument/{}", format_symbol(symbol))
             }
             Self::MissingLoginRow(session) => format!("{KEY_PREFIX}missing-login/{session}"),
             Self::Firm(firm) => format!("{KEY_PREFIX}firm/{firm}"),

@@ -1,6 +1,6 @@
 //! Commits changes of the reference data once, through any node that can reach the control group.
 
-use super::{ChangeResponse, Directory, MAX_CHANGE_COUNT, ReferenceFiles, list_reference_nodes};
+use super::{ChangeResponse, Directory, MAX_CHANGE_COUNT, list_reference_nodes};
 use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_access::{ChangeRequest, ReferenceChange, ReferenceRecord};
@@ -54,9 +54,12 @@ pub fn is_new_firm(
     name: &str,
     timeout: Duration,
 ) -> Result<bool> {
-    let rows = ReferenceFiles::load_without_logins(config).ok().and_then(|files| files.firms);
+    let rows = lotus_config::read_firms(&config.firms_file).ok();
     let is_listed = rows.iter().flatten().any(|row| row.id == firm && row.name == name);
-    Ok(!is_listed && retry_until(timeout, || Directory::fetch(config))?.find_firm(firm).is_err())
+    Ok(!is_listed
+        && retry_until(timeout, || Directory::fetch_summary(config, None))?
+            .find_firm(firm)
+            .is_err())
 }
 
 /// Fails unless every partition confirms that it has no session of the new `firm`, whose drop copy

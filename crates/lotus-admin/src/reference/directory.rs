@@ -88,8 +88,11 @@ impl Directory {
     /// Returns the only instrument whose symbol equals `symbol` apart from letter case, or else
     /// `symbol` itself.
     pub fn resolve_symbol(&self, symbol: Symbol) -> Symbol {
+        let name = symbol.get_text();
         let matches = Vec::from_iter(self.records.keys().filter_map(|key| match *key {
-            RecordKey::Instrument(other) if other.0.eq_ignore_ascii_case(&symbol.0) => Some(other),
+            RecordKey::Instrument(other) if other.get_text().eq_ignore_ascii_case(&name) => {
+                Some(other)
+            }
             _ => None,
         }));
         if let [only] = matches[..] { only } else { symbol }

@@ -1,6 +1,6 @@
 //! The CSV files of a cluster directory as records: importing, comparing and updating them.
 
-use super::Directory;
+use super::{Directory, RecordPage};
 use anyhow::{Context, Result};
 use lotus_access::{
     FirmRecord, ListingRecord, LoginRecord, RecordKey, ReferenceChange, ReferenceRecord,
@@ -213,6 +213,45 @@ impl ReferenceFiles {
         Ok(differences)
     }
 
+    /// Like [`list_differences`](Self::list_differences), for the pages that `read_page` returns. It
+    /// keeps only the listings that differ, so that a node needs little memory for a large venue.
+    pub fn compare_pages(
+        mut self,
+        config: &ClusterConfig,
+        mut read_page: impl FnMut(u64) -> Result<RecordPage>,
+    ) -> Result<Vec<Difference>> {
+        let rows = self.instruments.as_deref().unwrap_or_default();
+        let mut indexes = Vec::from_iter(0..rows.len() as u32);
+        indexes.sort_unstable_by_key(|&index| rows[index as usize].symbol);
+        let find_index = |symbol| {
+            let rank = indexes.binary_search_by_key(&symbol, |&index| rows[index as usize].symbol);
+            Some(indexes[rank.ok()?] as usize)
+        };
+        let mut is_equal = vec![false; rows.len()];
+        let directory = Directory::collect_pages(|version| {
+            let mut page = read_page(version)?;
+            page.records.retain(|record| {
+                let ReferenceRecord::Listing(listing) = record else { return true };
+                let symbol = listing.instrument.symbol;
+                let Some(index) = find_index(symbol) else { return !listing.is_delisted };
+                let price = self.reference_prices.get(&symbol).copied();
+                is_equal[index] = listing.is_delisted
+                    || (listing.instrument, listing.reference_price) == (rows[index], price);
+                !is_equal[index]
+            });
+            Ok(page)
+        })?;
+        lotus_config::check_totals_row(&config.instruments_file, rows, |symbol| {
+            find_index(symbol).is_some_and(|index| is_equal[index])
+                || directory.find_record(RecordKey::Instrument(symbol)).is_some()
+        })?;
+        let mut is_equal = is_equal.into_iter();
+        self.instruments
+            .iter_mut()
+            .for_each(|rows| rows.retain(|_| is_equal.next() == Some(false)));
+        self.list_differences(config, &directory)
+    }
+
     /// Describes each row of a delisted or revoked record. Such a row is never applied, because it
     /// may be left over from before that change.
     pub fn list_ignored_rows(&self, directory: &Directory) -> Vec<String> {
@@ -248,7 +287,7 @@ impl ReferenceFiles {
             }
             _ => {}
         });
-        merge_rows(&mut self.instruments, instruments, |instrument| instrument.symbol);
+        merge_rows(&mut self.instruments, instruments, |instrument| instrument.symbol.get_text());
         merge_rows(&mut self.firms, firms, |firm| firm.id);
         merge_rows(&mut self.logins, logins, |row| row.session);
     }
@@ -392,7 +431,7 @@ impl ReferenceFiles {
         files.update_rows(records.iter());
         let missing_firms = files.list_missing_firms();
         if files.firms.is_some() && !missing_firms.is_empty() {
-            let directory = Directory::fetch(config)?;
+            let directory = Directory::fetch_summary(config, None)?;
             let keys = missing_firms.into_iter().map(RecordKey::Firm);
             files.update_rows(keys.filter_map(|key| directory.find_record(key)));
         }

@@ -102,11 +102,29 @@ impl Directory {
     }
 
     fn fetch_pages(config: &ClusterConfig, resource: &str) -> Result<Self> {
-        let fetch_from = |client: &AdminClient| {
+        Self::fetch_newest(config, |client| {
             Self::collect_pages(|version| {
                 client.get_json(&format!("/reference/{resource}/{version}"))
             })
-        };
+        })
+    }
+
+    /// Like [`fetch`](Self::fetch), with no instrument but `symbol`. Its time does not grow with those.
+    pub fn fetch_summary(config: &ClusterConfig, symbol: Option<Symbol>) -> Result<Self> {
+        Self::fetch_newest(config, |client| {
+            let RecordPage { records, version } =
+                client.post_json("/reference/summary", &symbol)?;
+            let mut directory = Self::default();
+            directory.extend(records);
+            directory.version = version;
+            Ok(directory)
+        })
+    }
+
+    fn fetch_newest(
+        config: &ClusterConfig,
+        fetch_from: impl Fn(&AdminClient) -> Result<Self>,
+    ) -> Result<Self> {
         let mut nodes = list_reference_nodes(config)?;
         // A change is confirmed without the isolated nodes.
         let newest_version = nodes[0].0.node_version;
@@ -136,7 +154,7 @@ pub fn prepare_settings_change(
     config: &ClusterConfig,
     overrides: &[SettingOverride],
 ) -> Result<(ReferenceChange, Settings)> {
-    Directory::fetch(config)?.prepare_settings_change(config, overrides)
+    Directory::fetch_summary(config, None)?.prepare_settings_change(config, overrides)
 }
 
 /// Waits until `version` is in effect in every partition and on every connected node. Returns the

@@ -212,6 +212,7 @@ impl Client {
             }
         }
         reports.reverse();
+        self.driver.fetch_names(reports.iter().map(|report| report.symbol).collect());
         Ok(reports)
     }
 
@@ -224,7 +225,7 @@ impl Client {
         let start_time = self.driver.poller.get_time();
         self.maintain_connection(start_time - self.last_receive_time)?;
         let timeout = timeout.saturating_sub(self.driver.get_elapsed_time(start_time));
-        let result = self.driver.wait_until(timeout, |_, events| events.pop_front());
+        let result = self.driver.receive_event(timeout);
         self.last_receive_time = self.driver.poller.get_time();
         result
     }

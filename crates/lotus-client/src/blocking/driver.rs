@@ -2,19 +2,36 @@
 
 use super::ClientError;
 use crate::{
-    DisconnectReason, Poller, SessionEvent, StateMachine, SubscriberEvent, TlsOptions,
+    DisconnectReason, NameLookup, Poller, SessionEvent, StateMachine, SubscriberEvent, TlsOptions,
     machine::convert_to_ns,
 };
-use std::collections::VecDeque;
+use lotus_types::Symbol;
+use std::collections::{BTreeSet, VecDeque};
 use std::{io, net::SocketAddr, time::Duration};
+
+/// The names that one round trip asks for.
+const NAME_BATCH_LENGTH: usize = 1024;
+const NAME_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const NAME_ATTEMPT_COUNT: usize = 10;
 
 /// An event that may report the end of a connection.
 pub(super) trait Event {
     /// Returns the node, or `None` for a permanent stop, and the reason.
     fn get_failure(&self) -> Option<(Option<SocketAddr>, &DisconnectReason)>;
+
+    /// Iterates over the instruments that the event names.
+    fn iterate_symbols(&self) -> impl Iterator<Item = Symbol>;
 }
 
 impl Event for SessionEvent {
+    fn iterate_symbols(&self) -> impl Iterator<Item = Symbol> {
+        match self {
+            Self::Report { report, .. } => Some(report.symbol),
+            _ => None,
+        }
+        .into_iter()
+    }
+
     fn get_failure(&self) -> Option<(Option<SocketAddr>, &DisconnectReason)> {
         match self {
             Self::Disconnected { gateway, reason } => Some((Some(*gateway), reason)),
@@ -25,6 +42,16 @@ impl Event for SessionEvent {
 }
 
 impl Event for SubscriberEvent {
+    fn iterate_symbols(&self) -> impl Iterator<Item = Symbol> {
+        let (symbol, books) = match self {
+            Self::Message { message, .. } => (Some(message.symbol), &[][..]),
+            Self::DropCopy { copy, .. } => (Some(copy.report.symbol), &[][..]),
+            Self::Snapshot(snapshot) => (None, &snapshot.instruments[..]),
+            _ => (None, &[][..]),
+        };
+        symbol.into_iter().chain(books.iter().map(|book| book.instrument.symbol))
+    }
+
     fn get_failure(&self) -> Option<(Option<SocketAddr>, &DisconnectReason)> {
         match self {
             Self::Disconnected { address, reason } => Some((Some(*address), reason)),
@@ -42,7 +69,7 @@ pub(super) struct Driver<M: StateMachine> {
     pub stop_reason: Option<DisconnectReason>,
 }
 
-impl<M: StateMachine<Event: Event>> Driver<M> {
+impl<M: StateMachine<Event: Event> + NameLookup> Driver<M> {
     pub fn new(tls: TlsOptions, create_machine: impl FnOnce(u64) -> M) -> io::Result<Self> {
         let mut poller = Poller::with_tls(&tls)?;
         poller.add(create_machine(poller.get_time()));
@@ -115,6 +142,42 @@ impl<M: StateMachine<Event: Event>> Driver<M> {
         {
             Ok(_) | Err(ClientError::Stopped(_)) => Ok(()),
             Err(error) => Err(error),
+        }
+    }
+
+    /// Like [`wait_until`](Self::wait_until) for the next event, whose names it also fetches.
+    pub fn receive_event(&mut self, timeout: Duration) -> Result<Option<M::Event>, ClientError> {
+        let event = self.wait_until(timeout, |_, events| events.pop_front())?;
+        if let Some(event) = &event
+            && event.iterate_symbols().any(|symbol| self.poller.get(0).needs_name(symbol))
+        {
+            let queued = self.events.iter().take(NAME_BATCH_LENGTH);
+            let symbols = [event].into_iter().chain(queued).flat_map(Event::iterate_symbols);
+            self.fetch_names(symbols.collect());
+        }
+        Ok(event)
+    }
+
+    /// Gives up if no node answers for 2 s. The remaining `symbols` then display as keys.
+    pub fn fetch_names(&mut self, symbols: BTreeSet<Symbol>) {
+        for batch in Vec::from_iter(symbols).chunks(NAME_BATCH_LENGTH) {
+            let find_missing = |machine: &M| {
+                Vec::from_iter(batch.iter().copied().filter(|&symbol| machine.needs_name(symbol)))
+            };
+            for attempt in 0..=NAME_ATTEMPT_COUNT {
+                let missing = find_missing(self.poller.get(0));
+                let Some(&last) = missing.last() else { break };
+                self.update(|machine, now| {
+                    missing.iter().for_each(|&it| machine.request_name(now, it))
+                });
+                let is_waiting = |machine: &M, _: &_| machine.needs_name(last);
+                // The next call of the application reports an error again.
+                if attempt == NAME_ATTEMPT_COUNT
+                    || self.poll_while(NAME_RETRY_INTERVAL, is_waiting).is_err()
+                {
+                    return;
+                }
+            }
         }
     }
 

@@ -86,9 +86,14 @@ impl Subscriber {
             })?;
         }
         let timeout = timeout.saturating_sub(self.driver.get_elapsed_time(start_time));
-        let result = self.driver.wait_until(timeout, |_, events| events.pop_front());
+        let result = self.driver.receive_event(timeout);
         self.last_receive_time = self.driver.poller.get_time();
         result
+    }
+
+    /// Makes a key from another source display as its long name, if a node answers within 2 s.
+    pub fn fetch_name(&mut self, symbol: Symbol) {
+        self.driver.fetch_names([symbol].into());
     }
 
     /// See [`SubscriberState::is_streaming`]. The result includes the events that are still queued.

@@ -7,6 +7,18 @@ use crate::{Command, ConnectionId, DisconnectReason, ReconnectPriority, StateMac
 use lotus_protocol::{ClientMessage, ServerMessage};
 use lotus_types::RefuseReason;
 
+impl crate::NameLookup for SessionState {
+    fn request_name(&mut self, _: u64, symbol: lotus_types::Symbol) {
+        if let Phase::LoggedIn { connection, .. } = self.phase {
+            self.commands.send(connection, &ClientMessage::NameRequest { symbol });
+        }
+    }
+
+    fn needs_name(&self, symbol: lotus_types::Symbol) -> bool {
+        self.unknown_keys.needs_name(symbol)
+    }
+}
+
 impl SessionState {
     fn handle_message(
         &mut self,
@@ -38,6 +50,10 @@ impl SessionState {
             ) => true,
             (_, ServerMessage::GatewayList { addresses }) => {
                 self.selector.directory.update_listing(addresses);
+                true
+            }
+            (_, ServerMessage::InstrumentName { symbol, name }) => {
+                self.unknown_keys.record_answer(*symbol, name);
                 true
             }
             (_, ServerMessage::MoveRequest) => {

@@ -66,6 +66,7 @@ pub struct SessionState {
     random: Pcg32,
     selector: GatewaySelector,
     held: HeldRequests,
+    unknown_keys: crate::names::UnknownKeys,
     /// The session has lost or left a connection, and has not logged in or stopped since.
     is_moving: bool,
     /// Unix time minus the caller's time, modulo 2^64.
@@ -107,6 +108,7 @@ impl SessionState {
                 &options,
                 GatewayDirectory::new(options.gateways.clone()),
             ),
+            unknown_keys: Default::default(),
             held: HeldRequests::default(),
             is_moving: false,
             wall_time_offset: wall_time.0.wrapping_sub(now),

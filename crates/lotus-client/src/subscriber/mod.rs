@@ -17,7 +17,7 @@ use crate::{
 use channel::{Channel, Reaction};
 use link::Link;
 use lotus_protocol::{DAY_START_NUMBER, MAX_PARTITION_COUNT, ServerMessage, SubscribeRejectReason};
-use lotus_types::PartitionId;
+use lotus_types::{PartitionId, Symbol};
 use rand::SeedableRng;
 use rand_pcg::Pcg32;
 use std::net::SocketAddr;
@@ -39,10 +39,33 @@ pub struct SubscriberState {
     channels: Vec<Channel>,
     commands: CommandQueue,
     random: Pcg32,
+    unknown_keys: crate::names::UnknownKeys,
     /// The link that is asked for the channels, until they are known.
     bootstrap_index: Option<usize>,
     /// `None` once stopped.
     next_tick_time: Option<u64>,
+}
+
+impl crate::NameLookup for SubscriberState {
+    fn request_name(&mut self, now: u64, symbol: Symbol) {
+        let Some(partition_count) = self.next_tick_time.and(self.get_partition_count()) else {
+            return;
+        };
+        // The node that has sent the key also has its name.
+        let sender =
+            self.channels[usize::from(symbol.get_partition(partition_count).0)].get_link_index();
+        let mut indexes = sender.into_iter().chain(0..self.links.len());
+        if let Some(index) = indexes.find(|&index| self.links[index].is_logged_in()) {
+            let request = lotus_protocol::ClientMessage::NameRequest { symbol };
+            self.links[index].send_request(&request, &mut self.commands);
+        } else if let Some(link) = self.links.iter_mut().find(|link| link.is_available(now)) {
+            link.connect(now, &self.options, &mut self.commands);
+        }
+    }
+
+    fn needs_name(&self, symbol: Symbol) -> bool {
+        self.unknown_keys.needs_name(symbol)
+    }
 }
 
 impl SubscriberState {
@@ -58,6 +81,7 @@ impl SubscriberState {
             channels: Vec::new(),
             commands: CommandQueue::default(),
             random: Pcg32::seed_from_u64(options.seed),
+            unknown_keys: Default::default(),
             bootstrap_index: Some(0),
             next_tick_time: None,
             options,
@@ -271,6 +295,10 @@ impl SubscriberState {
                 return Ok(());
             }
             ServerMessage::Heartbeat { .. } => return Ok(()),
+            ServerMessage::InstrumentName { symbol, name } => {
+                self.unknown_keys.record_answer(symbol, &name);
+                return Ok(());
+            }
             ServerMessage::ChannelInfo { partition, addresses }
                 if partition.0 < partition_count && !addresses.is_empty() =>
             {

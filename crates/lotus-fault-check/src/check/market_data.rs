@@ -118,6 +118,7 @@ impl MarketDataChecker {
         if stream != FeedStream::Live {
             findings.count_check(get_stream_rule(stream));
         } else if let Some(change) = convert_message(message) {
+            let changes = self.native_book.changes;
             // The matching checker reports a message that does not fit the book.
             self.native_book.apply_change(
                 message.symbol,
@@ -125,6 +126,9 @@ impl MarketDataChecker {
                 message.timestamp % DAY,
                 change,
             );
+            if message.symbol.has_long_name() {
+                self.native_book.changes = changes;
+            }
         }
     }
 

@@ -67,14 +67,14 @@ fn rejects_a_mass_request_with_a_filter() {
 #[test]
 fn rejects_a_symbol_or_an_id_that_no_order_can_have() {
     for (request, expected) in [
-        (ORDER, "150=8|11=a|55=RELIANCE.NS|103=1"),
+        (ORDER, "150=8|11=a|55=RELIANCE,NS|103=1"),
         (CANCEL, "35=9|11=a|41=o|39=8|102=1|434=1"),
         (REPLACE, "35=9|11=a|41=o|39=8|102=1|434=2"),
         (STATUS, "150=I|11=a|39=8|103=1"),
         (MASS_CANCEL, "35=r|11=a|531=0|532=1"),
         (MASS_STATUS, "35=j|379=a|380=2"),
     ] {
-        expect_rejection(request, "55=RELIANCE.NS", expected);
+        expect_rejection(request, "55=RELIANCE,NS", expected);
     }
     let name = "a".repeat(41);
     expect_rejection(ORDER, &format!("11={name}"), &format!("150=8|11={name}"));

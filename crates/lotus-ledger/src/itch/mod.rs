@@ -3,7 +3,7 @@
 //! Its numbering is replicated state, so every replica and every replay gives a message the same
 //! number. A message's *position* counts from 1 over all days, and each day is one transport
 //! session. Without a reader the ledger only counts messages and does not create them.
-//! Reserved symbols do not appear.
+//! Reserved symbols and long names do not appear.
 
 pub(crate) mod identifiers;
 mod locates;
@@ -82,7 +82,7 @@ impl ItchState {
         symbol: Symbol,
         indexes: &FxHashMap<Symbol, InstrumentIndex>,
     ) {
-        let is_visible = has_message(&event.get_feed_event()) & !symbol.is_reserved();
+        let is_visible = has_message(&event.get_feed_event()) & symbol.is_on_itch();
         if self.recorder.is_none() & !self.locates.is_exhausted
             && !event.sequence.0.is_multiple_of(BLOCK_ALIGNMENT)
         {
@@ -159,7 +159,8 @@ impl ItchState {
         timestamp: Timestamp,
     ) {
         self.identifiers.add_instrument(book.get_last_sequence(), book.get_order_count());
-        self.locates.add_instrument(index, !is_omitted);
+        self.locates
+            .add_instrument(index, !is_omitted && !book.get_instrument().symbol.has_long_name());
         self.emit_listing(index, book, phase, timestamp);
     }
 
@@ -239,7 +240,10 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         let locates = &mut self.itch.locates;
-        if locates.is_exhausted || locates.find_number(index as usize).is_some() {
+        if locates.is_exhausted
+            || locates.find_number(index as usize).is_some()
+            || self.instruments[index as usize].symbol.has_long_name()
+        {
             return Ok(());
         }
         locates.add_late_number(index as usize);

@@ -34,7 +34,7 @@ pub(super) fn reduce_native_message(message: &FeedMessage) -> Option<CommonEvent
     }
     let time_of_day = message.timestamp.0 % (24 * 3600 * 1_000_000_000);
     let common = (time_of_day, message.symbol, truncate(message.sequence), event);
-    (!message.symbol.is_reserved()).then_some(common)
+    message.symbol.is_on_itch().then_some(common)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

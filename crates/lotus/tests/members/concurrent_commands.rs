@@ -156,7 +156,7 @@ fn reverses_no_command_that_completes_during_its_first_read() {
         for node in 0..3 {
             let (has_read, stall) = (has_read.clone(), stall.clone());
             intercept_commands(&venue, node, move |line| {
-                if line.contains("/reference/records") {
+                if line.contains("/reference/summary") {
                     // Only a read that takes this long counts as stalled.
                     if !has_read.swap(true, SeqCst) {
                         std::thread::sleep(std::time::Duration::from_secs(1));
@@ -177,7 +177,7 @@ fn reverses_no_command_that_completes_during_its_first_read() {
 
         // On a busy machine, the stall can outlast the timeout of the read at every node.
         assert!(
-            output.contains(expected_error) || output.contains("/reference/records"),
+            output.contains(expected_error) || output.contains("/reference/summary"),
             "{output}"
         );
     }

@@ -17,6 +17,7 @@ mod inspection;
 mod itch;
 mod itch_limits;
 mod live_market;
+mod long_names;
 mod manual;
 mod monitoring;
 mod node_commands;

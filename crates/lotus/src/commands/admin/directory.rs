@@ -27,7 +27,8 @@ pub fn run(command: Command) -> Result<()> {
     let config = target.load_config()?;
     let directory = match command {
         Command::Logins(_) => Directory::fetch_with_logins(&config)?,
-        _ => Directory::fetch(&config)?,
+        Command::Firms(_) => Directory::fetch_summary(&config, None)?,
+        Command::Instruments(_) => Directory::fetch(&config)?,
     };
     let mut rows = Vec::new();
     let format_state = |is_revoked| if is_revoked { "revoked" } else { "active" };
@@ -48,6 +49,7 @@ pub fn run(command: Command) -> Result<()> {
                     "reference_price": price,
                 }));
             }
+            rows.sort_by(|first, second| first["symbol"].as_str().cmp(&second["symbol"].as_str()));
             match rows.iter().all(|row| row["reference_price"].is_null()) {
                 true => "symbol tick_size lot_size",
                 false => "symbol tick_size lot_size reference_price",

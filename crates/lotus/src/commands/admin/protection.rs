@@ -87,7 +87,7 @@ fn set_reference_price(symbol: Symbol, price: Price, target: &Target) -> Result<
     let action = OperatorAction::SetReferencePrice { symbol, price };
     let observed_ids = fetch_command_ids(&config, action.get_subject())?;
     // An invalid price must not supersede a valid one that is waiting.
-    let directory = Directory::fetch(&config)?;
+    let directory = Directory::fetch_summary(&config, Some(symbol))?;
     let Some(ReferenceRecord::Listing(listing)) =
         directory.find_record(RecordKey::Instrument(symbol))
     else {

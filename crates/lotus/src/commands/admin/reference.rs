@@ -161,7 +161,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::ListInstrument { symbol, tick_size, lot_size, reference_price, target } => {
             let instrument = Instrument { symbol, tick_size, lot_size: Quantity(lot_size) };
             let config = target.load_config()?;
-            let directory = Directory::fetch(&config)?;
+            let directory = Directory::fetch_summary(&config, Some(symbol))?;
             (notice, base_version) =
                 (describe_relisting(&directory, instrument), Some(directory.version));
             let is_delisted = matches!(directory.find_record(RecordKey::Instrument(symbol)), Some(ReferenceRecord::Listing(listing)) if listing.is_delisted);
@@ -200,7 +200,7 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::SetLimits { firm: FirmArguments { firm, target }, limits } => {
             let config = target.load_config()?;
-            let directory = Directory::fetch(&config)?;
+            let directory = Directory::fetch_summary(&config, None)?;
             base_version = Some(directory.version);
             let limits = limits.resolve_limits(FirmId(firm), &directory)?;
             (target, ReferenceChange::SetFirmLimits(FirmId(firm), limits))

@@ -52,7 +52,8 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Settings(target) => {
             let config = target.load_config()?;
-            let settings = Directory::fetch(&config)?.resolve_settings(&config.settings)?;
+            let settings =
+                Directory::fetch_summary(&config, None)?.resolve_settings(&config.settings)?;
             print_result(settings.format_venue_settings().trim_end(), settings.create_venue_table())
         }
         Command::Set { settings, schedule, target } => {
@@ -80,7 +81,8 @@ fn change_settings(
     let config = target.load_config()?;
     let (start_version, read_start) =
         (fetch_reference_version(&config, Duration::ZERO)?, Instant::now());
-    let start_settings = Directory::fetch(&config)?.resolve_settings(&config.settings)?;
+    let start_settings =
+        Directory::fetch_summary(&config, None)?.resolve_settings(&config.settings)?;
     let has_read_stalled = read_start.elapsed() >= READ_STALL_DURATION;
     let (lock, config) = (target.lock_directory()?, target.load_config()?);
     let (mut change, settings) = prepare_settings_change(&config, overrides)?;

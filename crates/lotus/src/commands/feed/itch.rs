@@ -220,6 +220,8 @@ struct MessageWriter<'a> {
     /// The locate code and the channel of each selected symbol.
     selected_locates: BTreeSet<(u16, PartitionId)>,
     remaining_count: u64,
+    /// `None` until the first unknown name, and `Some(None)` if no feed port has answered.
+    name_source: Option<Option<lotus_client::Subscriber>>,
     /// Only for a file, which holds one day of all channels.
     merger: Option<SystemEventMerger>,
 }
@@ -251,6 +253,7 @@ impl<'a> MessageWriter<'a> {
             output: BufWriter::new(output),
             selected_locates: BTreeSet::new(),
             remaining_count,
+            name_source: None,
             merger: arguments.itch.output.is_some().then(|| SystemEventMerger::new(channels)),
         })
     }
@@ -298,6 +301,7 @@ impl<'a> MessageWriter<'a> {
                     );
                 };
                 if self.count_message(self.is_selected(message.symbol)) {
+                    self.fetch_name(message.symbol);
                     write_feed_message(
                         &mut self.output,
                         position.session.partition,
@@ -321,6 +325,16 @@ impl<'a> MessageWriter<'a> {
             StreamEvent::Started(..) | StreamEvent::SessionEnded(_) => {}
         }
         Ok(())
+    }
+
+    /// These transports have no requests, so a long name comes from the feed port, if that is known.
+    fn fetch_name(&mut self, symbol: Symbol) {
+        let connect = || self.arguments.connection.connect_subscriber().ok();
+        if symbol.lacks_name()
+            && let Some(subscriber) = self.name_source.get_or_insert_with(connect)
+        {
+            subscriber.fetch_name(symbol);
+        }
     }
 
     fn is_selected(&self, symbol: Symbol) -> bool {

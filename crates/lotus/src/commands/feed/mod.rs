@@ -29,6 +29,11 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.itch.is_selected() {
+        if let Some(symbol) = arguments.symbols.iter().find(|symbol| symbol.has_long_name()) {
+            let text =
+                format!("{symbol} has over eight characters, so only the native feed has it");
+            return Err(UsageError(text).into());
+        }
         return itch::run(&arguments);
     }
     let mut subscriber = arguments.connection.connect_subscriber()?;

@@ -4,7 +4,7 @@
 use super::{RunningNode, SchedulerRequest};
 use anyhow::{Context, Result, anyhow};
 use lotus_access::Reference;
-use lotus_admin::{Directory, FileReport, RecordPage, ReferenceFiles};
+use lotus_admin::{FileReport, RecordPage, ReferenceFiles};
 use lotus_config::ClusterConfig;
 use std::time::{Duration, SystemTime};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -91,12 +91,11 @@ impl FileMonitor {
         let (config, _) = ClusterConfig::load_node(&self.config.path, Some(self.node_id))
             .context("this node could not start again")?;
         let files = ReferenceFiles::load(&config)?;
-        let has_logins = files.logins.is_some();
-        let directory = Directory::collect_pages(|version| {
+        let (has_logins, has_secrets) = (files.logins.is_some(), files.has_secrets());
+        let differences = files.compare_pages(&config, |version| {
             let stored = self.read_reference(move |data| data.read_records(version, has_logins))?;
             Ok(RecordPage { version: stored.version, records: stored.decode_records().collect() })
         })?;
-        let differences = files.list_differences(&config, &directory)?;
         // The nodes of a local cluster share the operator's directory.
         let is_local = config.is_local();
         Ok(FileReport {
@@ -104,7 +103,7 @@ impl FileMonitor {
             first_differences: (differences.into_iter().take(MAX_EXAMPLE_COUNT))
                 .map(|difference| difference.description)
                 .collect(),
-            has_member_secrets: !is_local && files.has_secrets(),
+            has_member_secrets: !is_local && has_secrets,
         })
     }
 }

@@ -9,7 +9,7 @@ use lotus_access::ChangeRequest;
 use lotus_admin::{ChangeResponse, MAX_CHANGE_COUNT, RecordPage, ReferenceVersions};
 use lotus_node::PrepareError;
 use lotus_placement::Change;
-use lotus_types::{FirmId, PartitionId, SessionId};
+use lotus_types::{FirmId, PartitionId, SessionId, Symbol};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +27,7 @@ pub(super) fn create_routes() -> Router<Api> {
         .route("/reference/changes", changes)
         .route("/reference/other-firm", post(find_other_firm))
         .route("/reference/has-sessions/{firm}", get(count_firm_sessions))
+        .route("/reference/summary", post(list_summary))
         .route("/reference/versions", get(get_versions))
         .route("/reference/records/{after_version}", get(list_records::<false>))
         .route("/reference/records-and-logins/{after_version}", get(list_records::<true>))
@@ -88,6 +89,17 @@ async fn get_versions(State(api): State<Api>) -> Answer<ReferenceVersions> {
         partition_versions: node.list_reference_versions(),
     };
     api.execute(get_versions).await.map(Json)
+}
+
+async fn list_summary(
+    State(api): State<Api>,
+    Json(symbol): Json<Option<Symbol>>,
+) -> Answer<RecordPage> {
+    let read = move |running: &mut RunningNode| {
+        let reference = running.node.get_reference();
+        RecordPage { version: reference.get_version(), records: reference.list_summary(symbol) }
+    };
+    api.execute(read).await.map(Json)
 }
 
 async fn list_records<const INCLUDES_LOGINS: bool>(

@@ -1,0 +1,48 @@
+//! The long names that this process has seen, by key.
+//!
+//! A key is a hash of its name, so an entry is true in every venue and never changes. The table only
+//! inverts that function for display; no order depends on it (`journal/instrument-names.md`).
+
+use super::{MAX_NAME_LENGTH, Symbol};
+use arrayvec::ArrayString;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::sync::{Mutex, PoisonError, RwLock};
+
+pub(super) type Name = ArrayString<MAX_NAME_LENGTH>;
+
+/// One table of a million names would stop its thread for milliseconds when it grows.
+const TABLE_COUNT: usize = 256;
+const RECENT_NAME_COUNT: usize = 4096;
+
+static TABLES: [RwLock<FxHashMap<Symbol, Name>>; TABLE_COUNT] =
+    [const { RwLock::new(FxHashMap::with_hasher(FxBuildHasher)) }; _];
+/// Names from untrusted input. Overflow overwrites an earlier one.
+static RECENT_NAMES: Mutex<[Option<(Symbol, Name)>; RECENT_NAME_COUNT]> = Mutex::new([None; _]);
+
+fn get_table(key: Symbol) -> &'static RwLock<FxHashMap<Symbol, Name>> {
+    &TABLES[usize::from(key.0[1]) % TABLE_COUNT]
+}
+
+fn get_recent_index(key: Symbol) -> usize {
+    usize::from(u16::from_le_bytes([key.0[1], key.0[2]])) % RECENT_NAME_COUNT
+}
+
+pub(super) fn find_name(key: Symbol) -> Option<Name> {
+    get_table(key).read().unwrap_or_else(PoisonError::into_inner).get(&key).copied()
+}
+
+pub(super) fn insert_name(key: Symbol, name: Name) {
+    if find_name(key) != Some(name) {
+        get_table(key).write().unwrap_or_else(PoisonError::into_inner).insert(key, name);
+    }
+}
+
+pub(super) fn find_recent_name(key: Symbol) -> Option<Name> {
+    let entry = RECENT_NAMES.lock().unwrap_or_else(PoisonError::into_inner)[get_recent_index(key)];
+    entry.filter(|&(other, _)| other == key).map(|(_, name)| name)
+}
+
+pub(super) fn insert_recent_name(key: Symbol, name: Name) {
+    RECENT_NAMES.lock().unwrap_or_else(PoisonError::into_inner)[get_recent_index(key)] =
+        Some((key, name));
+}

@@ -1,0 +1,50 @@
+"""Holds a connection's messages until the long names of their keys are known."""
+
+import dataclasses
+from collections import deque
+from collections.abc import Callable
+
+from .codec import Message
+from .messages import InstrumentName, NameRequest
+from .symbols import decode_symbol, encode_symbol, is_key_text
+
+
+class NameResolver:
+    """A queue that keeps the order of the messages, and asks for each unknown name once."""
+
+    def __init__(self, send_request: Callable[[NameRequest], None]) -> None:
+        self._send_request = send_request
+        self._held_messages: deque[Message] = deque()
+        # Whether the node has answered, by the text of each key that was requested.
+        self._is_answered: dict[str, bool] = {}
+
+    def has_messages(self) -> bool:
+        """Returns whether any message is held."""
+        return bool(self._held_messages)
+
+    def hold_message(self, message: Message) -> bool:
+        """Takes `message` if it is an answer or must wait for one. Returns whether it did."""
+        symbol = getattr(message, "symbol", "")
+        if isinstance(message, InstrumentName):
+            encode_symbol(message.name)  # This remembers it.
+            self._is_answered[f"#{encode_symbol(symbol).hex()}"] = True
+            return True
+        if not is_key_text(symbol) and not self._held_messages:
+            return False
+        if is_key_text(symbol) and symbol not in self._is_answered:
+            self._is_answered[symbol] = False
+            self._send_request(NameRequest(symbol=symbol))
+        self._held_messages.append(message)
+        return True
+
+    def take_message(self, is_final: bool = False) -> Message | None:
+        """Returns the next message, unless it waits for an answer that can still arrive."""
+        if not self._held_messages:
+            return None
+        symbol = getattr(self._held_messages[0], "symbol", "")
+        if not is_key_text(symbol):
+            return self._held_messages.popleft()
+        if not self._is_answered[symbol] and not is_final:
+            return None
+        changes = {"symbol": decode_symbol(encode_symbol(symbol))}
+        return dataclasses.replace(self._held_messages.popleft(), **changes)  # type: ignore[arg-type]

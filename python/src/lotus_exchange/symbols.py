@@ -1,0 +1,42 @@
+"""Converts between the names of instruments and their eight-byte keys."""
+
+import re
+
+_KEY_LENGTH = 8
+_LONG_NAME = re.compile(r"[A-Za-z0-9][-A-Za-z0-9 !#$%&()*+./:=^_~]{8,31}(?<! )")
+_KEY_TEXT = re.compile(r"#[89a-f][0-9a-f]{15}")
+# A key is a hash of its name, so an entry is true in every venue.
+_long_names: dict[bytes, str] = {}
+
+
+def compute_hash(data: bytes) -> int:
+    """Returns the 64-bit FNV-1a hash of `data`."""
+    fnv_hash = 0xCBF29CE484222325
+    for byte in data:
+        fnv_hash = (fnv_hash ^ byte) * 0x100000001B3 % 2**64
+    return fnv_hash
+
+
+def encode_symbol(symbol: str) -> bytes:
+    """Returns the key of `symbol`, and remembers a long name. Raises `ValueError` if invalid."""
+    if len(symbol) <= _KEY_LENGTH and symbol[:1].isascii():
+        return symbol.encode("latin-1").ljust(_KEY_LENGTH, b"\0")
+    if _KEY_TEXT.fullmatch(symbol):
+        return bytes.fromhex(symbol[1:])
+    if not _LONG_NAME.fullmatch(symbol):
+        raise ValueError(f"{symbol!r} is not a valid symbol")
+    key = (compute_hash(symbol.encode()) & ~0xC0 | 0x80).to_bytes(_KEY_LENGTH, "little")
+    _long_names[key] = symbol
+    return key
+
+
+def decode_symbol(key: bytes) -> str:
+    """Returns the name of `key`, or `#` and its hexadecimal digits if that is long and unknown."""
+    if key[0] & 0x80:
+        return _long_names.get(key) or f"#{key.hex()}"
+    return key.rstrip(b"\0").decode("latin-1")
+
+
+def is_key_text(symbol: str) -> bool:
+    """Returns whether `symbol` is the result of `decode_symbol` for an unknown name."""
+    return len(symbol) > _KEY_LENGTH and symbol[0] == "#"
