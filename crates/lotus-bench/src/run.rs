@@ -23,6 +23,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 const RATE_PER_SUBSCRIBER: f64 = 1_500_000.0;
 /// Below this rate, spinning generators would take cores for little gain.
 const MIN_SPINNING_RATE: f64 = 20_000.0;
+/// For the feed threads, snapshots and archives of all nodes, and for the disk.
+const MIN_BACKGROUND_CPU_COUNT: usize = 4;
 /// No instrument accepts more, so the feed of a flood needs no more memory than this rate does.
 const MAX_ACCEPTED_FLOOD_RATE: f64 = 2_000_000.0;
 /// Each of these orders has two reports.
@@ -231,6 +233,7 @@ fn count_pinned_workers(options: &BenchOptions, plan: &Plan, config: &ClusterCon
 }
 
 /// Reserves a CPU for each subscriber and generator, and then for each thread of a new cluster.
+/// Without the setting `threads`, the nodes get fewer threads if that lets all of them have a CPU.
 fn reserve_run_cpus(
     options: &BenchOptions,
     plan: &Plan,
@@ -241,7 +244,11 @@ fn reserve_run_cpus(
     }
     let worker_count = count_pinned_workers(options, plan, config);
     let node_count = if options.cluster.is_none() { config.nodes.len() } else { 0 };
-    reserve_cpus(worker_count + node_count)
+    let free_count = count_cores().saturating_sub(worker_count + MIN_BACKGROUND_CPU_COUNT);
+    let thread_count = config.settings.threads.unwrap_or_else(|| {
+        config.compute_thread_count(0, count_cores()).min(free_count / node_count.max(1)).max(1)
+    });
+    reserve_cpus(worker_count + node_count * thread_count)
         .inspect_err(|error| eprintln!("warning: the threads are not pinned: {error}"))
         .ok()
 }
@@ -269,7 +276,8 @@ fn start_workers(
     let Plan {
         load, reserved_symbols, probe_logins, feed_login, feed_readers, replay_login, ..
     } = plan;
-    let process_count = config.nodes.len() + load.generators.len() + subscriber_count;
+    let thread_count = config.nodes.len() * config.compute_thread_count(0, count_cores());
+    let process_count = thread_count + load.generators.len() + subscriber_count;
     let fix_addresses =
         (options.protocol == crate::Protocol::Fix).then(|| config.list_fix_addresses());
     anyhow::ensure!(

@@ -198,6 +198,20 @@ impl ClusterConfig {
         self.nodes.iter().all(|node| node.peer_address.ip().is_loopback())
     }
 
+    /// Returns the scheduler threads of node `node_id` on a machine with `core_count` cores. By
+    /// default the machine's nodes share two thirds of those. The rest is for background work and,
+    /// in a local cluster, for the load.
+    pub fn compute_thread_count(&self, node_id: u16, core_count: usize) -> usize {
+        /// Shard 0 carries the peer traffic and the log for all others.
+        const MAX_DEFAULT_COUNT: usize = 12;
+        let address = self.nodes[usize::from(node_id)].peer_address.ip();
+        let is_neighbor = |node: &&NodeConfig| self.is_local() || node.peer_address.ip() == address;
+        let node_count = self.iterate_members().filter(is_neighbor).count().max(1);
+        self.settings
+            .threads
+            .unwrap_or((core_count * 2 / 3 / node_count).clamp(1, MAX_DEFAULT_COUNT))
+    }
+
     /// Iterates over the nodes that were not removed.
     pub fn iterate_members(&self) -> impl Iterator<Item = &NodeConfig> {
         self.nodes.iter().filter(|node| !node.removed)

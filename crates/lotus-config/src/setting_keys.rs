@@ -36,6 +36,7 @@ const NODE_KEYS: &[&str] = &[
     "rerequest_rate",
     "rerequest_sources",
     "session_heartbeat_interval",
+    "threads",
 ];
 
 /// An unknown setting or an invalid value.

@@ -147,6 +147,12 @@ pub struct Settings {
     /// The available disk space, in bytes, that is reserved for cancels.
     #[serde(with = "size_text")]
     pub disk_reserve_size: u64,
+    /// The scheduler threads of each node. Without it, they follow the machine's cores.
+    #[serde(
+        deserialize_with = "deserialize_thread_count",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub threads: Option<usize>,
     /// Whether the scheduler spins instead of sleeping while requests are frequent and its core is
     /// uncontended. It lowers the median acknowledgement by about 0.3 ms (`journal/io-loop.md`).
     /// It is off because a loaded node then uses a whole core, which would exhaust a container's
@@ -162,6 +168,16 @@ pub struct Settings {
     /// because loopback traffic does not leave the machine and TLS costs CPU time
     /// (`journal/tls.md`); turn it on to test members' TLS or to measure that cost locally.
     pub force_tls: bool,
+}
+
+fn deserialize_thread_count<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<usize>, D::Error> {
+    const MAX_COUNT: usize = lotus_types::ShardLayout::MAX_SHARD_COUNT;
+    match usize::deserialize(deserializer)? {
+        count @ 1..=MAX_COUNT => Ok(Some(count)),
+        count => Err(serde::de::Error::custom(format!("expected 1 to {MAX_COUNT}, not {count}"))),
+    }
 }
 
 impl Default for Settings {
@@ -217,6 +233,7 @@ impl Default for Settings {
             discard_unarchived_days: false,
             disk_warning_size: 4 << 30,
             disk_reserve_size: 512 << 20,
+            threads: None,
             busy_poll: false,
             fault_injection: false,
             development: false,

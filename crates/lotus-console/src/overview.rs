@@ -26,6 +26,7 @@ pub(crate) fn create_overview(
             "is_drained": cluster.check_drained(lotus_types::NodeId(node.id)).is_ok(),
             "is_isolated": status.is_some_and(|status| status.membership.is_isolated),
             "session_count": status.and_then(|status| Some(status.gateway?.session_count)),
+            "shards": status.map(|status| Vec::from_iter(status.shards.iter().map(ToString::to_string))),
             "request_rate": history.request_rates.get(&node.id),
             "rss_bytes": node.rss_bytes,
             "disk": status.map(|status| status.disk),

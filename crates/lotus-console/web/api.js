@@ -10,6 +10,7 @@
  * @property {boolean} is_drained
  * @property {boolean} is_isolated
  * @property {number | null} session_count
+ * @property {string[] | null} shards The roles of each scheduler thread.
  * @property {number | null} request_rate
  * @property {number | null} rss_bytes
  * @property {{level: string, available_bytes: number | null} | null} disk

@@ -141,12 +141,13 @@ function renderNodes(overview) {
       formatCount(overview.partitions.filter(({ leader }) => leader === node.id).length),
       formatCount(node.session_count),
       formatCount(node.request_rate),
+      createElement("span", formatCount(node.shards?.length), { title: node.shards?.join("\n") ?? "" }),
       formatBytes(node.rss_bytes),
       createElement(`span.${diskTone}`, formatBytes(node.disk?.available_bytes)),
       createNodeButtons(node, overview),
     ];
   });
-  const numbers = [">Leads", ">Sessions", ">Req/s", ">Memory", ">Free disk"];
+  const numbers = [">Leads", ">Sessions", ">Req/s", ">Shards", ">Memory", ">Free disk"];
   renderChildren("nodes", [createTable(["Node", "Zone", "State", ...numbers, ">"], rows)]);
 }
 

@@ -22,7 +22,7 @@ mod subscription;
 #[cfg(test)]
 mod tests;
 
-pub use link::{FeedLink, FeedOptions, FeedPublisher};
+pub use link::{FeedFlags, FeedLink, FeedOptions, FeedPublisher};
 pub use mold::MoldOptions;
 pub use recent_trades::{RecentTrade, RecentTrades};
 
@@ -35,9 +35,9 @@ use lotus_runtime::{
     Class, Process, ProcessOptions, Restart, Socket, Supervisor, SupervisorOptions, System, Time,
     Waker,
 };
-use lotus_types::{PartitionId, Symbol};
+use lotus_types::{PartitionId, ShardLayout, Symbol};
 use mold::MoldServer;
-use receiver::{Inbox, Receiver};
+use receiver::{Inbox, Receiver, ShardQueues};
 use soup::SoupConnection;
 use std::cell::RefCell;
 use std::net::SocketAddr;
@@ -49,11 +49,12 @@ use subscriber::Subscriber;
 /// What the processes of a node's feed thread share.
 pub struct FeedServer {
     options: FeedOptions,
+    layout: ShardLayout,
     system: System,
     signal: Arc<FeedSignal>,
     receiver: Waker,
     inbox: RefCell<Inbox>,
-    /// The scheduler's latest.
+    /// The latest of shard 0.
     report: RefCell<Option<NodeReport>>,
     /// Indexed by partition, whether this node hosts it or not.
     channels: Vec<Rc<Channel>>,
@@ -62,17 +63,14 @@ pub struct FeedServer {
 
 impl FeedServer {
     /// Starts the feed port, and the ITCH servers if they have an address, under `parent`.
-    pub fn start(parent: &Supervisor, link: FeedLink) -> Rc<Self> {
-        let FeedLink {
-            options,
-            signal,
-            has_slow_job,
-            items,
-            reports,
-            interests,
-            requests,
-            sources,
-        } = link;
+    /// `links` is indexed by shard, and ends with the last one that has partitions.
+    pub fn start(parent: &Supervisor, links: Vec<FeedLink>, layout: ShardLayout) -> Rc<Self> {
+        let (options, FeedFlags { signal, has_slow_job }) =
+            (links[0].options.clone(), links[0].flags.clone());
+        let split_link = |FeedLink { items, reports, interests, requests, sources, .. }| {
+            (ShardQueues { items, reports, interests, is_disk_hung: false }, (requests, sources))
+        };
+        let (queues, (requests, sources)) = links.into_iter().map(split_link).unzip();
         let supervisor = parent.start_supervisor("feed", SupervisorOptions::default());
         let (system, with_class) = (parent.get_system(), ProcessOptions::with_class);
         let receiver = system.create_address("feed-receiver", with_class(Class::Control));
@@ -84,11 +82,12 @@ impl FeedServer {
             system: system.clone(),
             signal,
             receiver: receiver.get_waker(),
-            inbox: Inbox::new(items, reports, interests).into(),
+            inbox: Inbox::new(queues).into(),
             report: RefCell::new(None),
             channels: (0..options.partition_count).map(create_channel).collect(),
             history: HistoryService::new(history.get_waker(), requests, sources, has_slow_job),
             options,
+            layout,
         });
         let shared = server.clone();
         supervisor

@@ -1,4 +1,4 @@
-//! The publisher, which is the only process of this crate on the scheduler thread, and its queues.
+//! The publisher, which is the only process of this crate on a scheduler thread, and its queues.
 //!
 //! It reports the node's state at a fixed interval and serves a bounded number of requests in each,
 //! so its cost does not depend on the number or the behavior of the subscribers.
@@ -95,12 +95,25 @@ pub(crate) enum Source {
     Unavailable,
 }
 
-/// The feed thread's ends of the queues. It can move to that thread.
+/// The flags that the feed thread shares with all publishers of its node.
+#[derive(Clone)]
+pub struct FeedFlags {
+    pub(crate) signal: Arc<FeedSignal>,
+    /// Whether a job is overdue, so that the schedulers must test the disk.
+    pub(crate) has_slow_job: Arc<AtomicBool>,
+}
+
+impl FeedFlags {
+    /// `waker` interrupts the sleep of the feed thread.
+    pub fn new(partition_count: u16, waker: std::task::Waker) -> Self {
+        Self { signal: FeedSignal::new(partition_count, waker), has_slow_job: Arc::default() }
+    }
+}
+
+/// The feed thread's ends of the queues of one shard. It can move to that thread.
 pub struct FeedLink {
     pub(crate) options: FeedOptions,
-    pub(crate) signal: Arc<FeedSignal>,
-    /// Whether a job is overdue, so that the scheduler must test the disk.
-    pub(crate) has_slow_job: Arc<AtomicBool>,
+    pub(crate) flags: FeedFlags,
     pub(crate) items: Consumer<(PartitionId, FeedItem)>,
     pub(crate) reports: Consumer<NodeReport>,
     pub(crate) interests: Producer<Arc<Interests>>,
@@ -134,26 +147,24 @@ pub struct FeedPublisher {
 }
 
 impl FeedPublisher {
-    /// Starts the process under `parent`. `waker` interrupts the sleep of the feed thread.
+    /// Starts the process under `parent`.
     pub fn start(
         parent: &Supervisor,
         options: FeedOptions,
-        waker: std::task::Waker,
+        flags: FeedFlags,
         (peers, control, logins, partitions): (Peers, Control, Rc<Logins>, Partitions),
     ) -> (Rc<Self>, FeedLink) {
         let (queue, items) = FeedQueue::new(
             QUEUE_CAPACITY_FACTOR * options.venue.ring_capacity,
-            options.partition_count,
-            waker,
+            flags.signal.clone(),
         );
         let (reports, interests) =
             (RingBuffer::new(CONTROL_CAPACITY), RingBuffer::new(CONTROL_CAPACITY));
         let (requests, sources) =
             (RingBuffer::new(CONTROL_CAPACITY), RingBuffer::new(CONTROL_CAPACITY));
         let link = FeedLink {
-            has_slow_job: Arc::default(),
             options,
-            signal: queue.signal.clone(),
+            flags,
             items,
             reports: reports.1,
             interests: interests.0,
@@ -168,7 +179,7 @@ impl FeedPublisher {
             current_interests: Arc::default(),
             current_request: None,
             reported_replicas: Vec::new(),
-            has_slow_job: link.has_slow_job.clone(),
+            has_slow_job: link.flags.has_slow_job.clone(),
             line_deadlines: link.options.mold.is_enabled().then(BTreeMap::new),
         });
         let (queue, system) = (Rc::new(queue), parent.get_system().clone());

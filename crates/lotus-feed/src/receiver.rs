@@ -37,10 +37,18 @@ pub(crate) enum Topic {
 /// Keeps a [`Topic`] published.
 pub(crate) type Lease = Rc<()>;
 
+/// The queues of one publisher.
+pub(crate) struct ShardQueues {
+    pub items: Consumer<(PartitionId, FeedItem)>,
+    pub reports: Consumer<NodeReport>,
+    pub interests: Producer<Arc<Interests>>,
+    /// From its latest report.
+    pub is_disk_hung: bool,
+}
+
 pub(crate) struct Inbox {
-    items: Consumer<(PartitionId, FeedItem)>,
-    reports: Consumer<NodeReport>,
-    interests: Producer<Arc<Interests>>,
+    /// Indexed by shard.
+    shards: Vec<ShardQueues>,
     /// Each with the time at which it was last seen in use.
     leases: BTreeMap<Topic, (Lease, Time)>,
     has_unsent_interests: bool,
@@ -50,21 +58,9 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    pub fn new(
-        items: Consumer<(PartitionId, FeedItem)>,
-        reports: Consumer<NodeReport>,
-        interests: Producer<Arc<Interests>>,
-    ) -> Self {
+    pub fn new(shards: Vec<ShardQueues>) -> Self {
         let (leases, has_unsent_interests, poll_end_time, reader_count) = Default::default();
-        Self {
-            items,
-            reports,
-            interests,
-            leases,
-            has_unsent_interests,
-            poll_end_time,
-            reader_count,
-        }
+        Self { shards, leases, has_unsent_interests, poll_end_time, reader_count }
     }
 
     fn expire_leases(&mut self, now: Time) {
@@ -89,7 +85,15 @@ impl Inbox {
                 Topic::DropCopy(firm) => interests.firms.insert(firm),
             };
         }
-        self.has_unsent_interests = self.interests.push(Arc::new(interests)).is_err();
+        let interests = Arc::new(interests);
+        self.has_unsent_interests = false;
+        for shard in &mut self.shards {
+            self.has_unsent_interests |= shard.interests.push(interests.clone()).is_err();
+        }
+    }
+
+    pub fn is_disk_hung(&self) -> bool {
+        self.shards.iter().any(|shard| shard.is_disk_hung)
     }
 }
 
@@ -114,7 +118,7 @@ impl FeedServer {
 
     /// Applies the scheduler's latest report, before a heartbeat claims that a replica is current.
     pub(crate) fn receive_report(&self) {
-        if !self.inbox.borrow().reports.is_empty() {
+        if self.inbox.borrow().shards.iter().any(|shard| !shard.reports.is_empty()) {
             self.receive_output();
         }
     }
@@ -123,28 +127,40 @@ impl FeedServer {
     /// answers a request, so the answer reflects every acknowledgement that this node has sent.
     pub(crate) fn receive_output(&self) {
         let inbox = &mut *self.inbox.borrow_mut();
-        // The report is taken first, so the items that preceded it are applied before it counts.
-        let report = std::iter::from_fn(|| inbox.reports.pop().ok()).last();
-        let item_count = inbox.items.slots();
-        if item_count > 0
-            && let Ok(items) = inbox.items.read_chunk(item_count)
-        {
-            let mut changed_streams = Vec::new();
-            for (PartitionId(index), item) in items {
-                self.channels[usize::from(index)].apply_item(item, &mut changed_streams);
+        let mut changed_streams = Vec::new();
+        for (shard, queues) in inbox.shards.iter_mut().enumerate() {
+            // The report is taken first, so the items that preceded it are applied before it counts.
+            let report = std::iter::from_fn(|| queues.reports.pop().ok()).last();
+            let item_count = queues.items.slots();
+            if item_count > 0
+                && let Ok(items) = queues.items.read_chunk(item_count)
+            {
+                for (PartitionId(index), item) in items {
+                    self.channels[usize::from(index)].apply_item(item, &mut changed_streams);
+                }
             }
-            let reader_count = changed_streams.iter().map(|stream| stream.wake_readers()).sum();
-            if reader_count > 0 {
-                inbox.reader_count = reader_count;
-                inbox.poll_end_time = self.system.get_time() + POLL_DURATION;
+            if let Some(report) = report {
+                queues.is_disk_hung = report.is_disk_hung;
+                self.apply_report(shard, report);
             }
         }
-        let Some(report) = report else { return };
-        for channel in &self.channels {
+        let reader_count = changed_streams.iter().map(|stream| stream.wake_readers()).sum();
+        if reader_count > 0 {
+            inbox.reader_count = reader_count;
+            inbox.poll_end_time = self.system.get_time() + POLL_DURATION;
+        }
+    }
+
+    fn apply_report(&self, shard: usize, report: NodeReport) {
+        for channel in
+            self.channels.iter().filter(|it| self.layout.get_partition_shard(it.id) == shard)
+        {
             let replica = report.replicas.iter().find(|replica| replica.partition == channel.id);
             channel.report.set(replica.map(|&replica| (replica, report.time)));
         }
-        self.report.replace(Some(report));
+        if shard == 0 {
+            self.report.replace(Some(report));
+        }
     }
 }
 

@@ -26,7 +26,8 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let (queue, items) = FeedQueue::new(1, 1, std::task::Waker::noop().clone());
+        let flags = crate::FeedFlags::new(1, std::task::Waker::noop().clone());
+        let (_, items) = FeedQueue::new(1, flags.signal.clone());
         let (requests, sources) = (RingBuffer::new(1), RingBuffer::new(1));
         let link = FeedLink {
             options: FeedOptions {
@@ -41,8 +42,7 @@ impl Fixture {
                 itch_address: None,
                 mold: Default::default(),
             },
-            signal: queue.signal,
-            has_slow_job: Default::default(),
+            flags,
             items,
             reports: RingBuffer::new(1).1,
             interests: RingBuffer::new(1).0,
@@ -51,7 +51,11 @@ impl Fixture {
         };
         let mut harness = Harness::new(1);
         let node = harness.add_node();
-        let server = FeedServer::start(&harness.get_supervisor(node), link);
+        let server = FeedServer::start(
+            &harness.get_supervisor(node),
+            vec![link],
+            lotus_types::ShardLayout::create_single(false),
+        );
         Self { harness, server, requests: requests.1, sources: sources.0 }
     }
 

@@ -50,6 +50,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
     });
     let list_addresses = |first| (first..first + NODE_COUNT).map(get_address).collect();
     let options = NodeOptions {
+        thread_count: 1,
         rules_parser: RulesParser::new(|_| Ok(Default::default())),
         archive_directory: None,
         cluster: ClusterOptions {
@@ -80,8 +81,8 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
         load_initial_records: std::rc::Rc::new(|| Ok(Some(create_records()))),
     };
     let root = harness.get_supervisor(index);
-    let (node, link) = Node::start(&root, options, &mut store, std::task::Waker::noop().clone());
-    let feed = FeedServer::start(&root, link);
+    let (node, link, _) = Node::start(&root, options, &mut store, std::task::Waker::noop().clone());
+    let feed = FeedServer::start(&root, vec![link], node.get_shard_layout().clone());
     harness.add_poller(index, move || feed.poll_signal());
     node
 }
@@ -103,7 +104,7 @@ pub fn start_cluster() -> (Harness, Vec<Node>) {
     let mut harness = Harness::new(1);
     let nodes: Vec<_> = (0..NODE_COUNT).map(|node| start_node(&mut harness, node)).collect();
     let is_open = |node: &Node| {
-        let status = node.get_status();
+        let status = node.get_status([]);
         status.has_reference_data && status.gateway.unwrap().open_partition_count == 1
     };
     assert!(harness.run_until(TIMEOUT, || nodes.iter().all(is_open)), "the cluster did not start");

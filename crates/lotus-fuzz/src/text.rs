@@ -218,7 +218,7 @@ pub fn create_admin_json_seeds() -> Vec<Vec<u8>> {
         r#"{"add_firm":[7,"Seven"]}"#,
         r#"{"day_number":1,"firm":null,"after_index":0}"#,
     ];
-    let status = serde_json::to_vec(&crate::node::start_cluster().1[0].get_status()).unwrap();
+    let status = serde_json::to_vec(&crate::node::start_cluster().1[0].get_status([])).unwrap();
     let market_request = r#"{"type":"resume","symbol":"ACME","auction_ms":500}"#.into();
     faults.map(Vec::from).into_iter().chain([status, market_request]).collect()
 }

@@ -237,6 +237,11 @@ impl Gateway {
         gateway
     }
 
+    /// Returns the number of sessions that are logged in at this shard.
+    pub fn get_session_count(&self) -> usize {
+        self.directory.borrow().len()
+    }
+
     /// Returns whether any connection is logged in, or waits to take its session.
     pub fn has_authenticated_connections(&self) -> bool {
         self.directory.borrow().len() > 0 || !self.pending_logons.borrow().is_empty()

@@ -2,22 +2,46 @@
 
 use crate::presence::Presence;
 use lotus_access::Reference;
-use lotus_frames::FrameHeader;
+use lotus_frames::{FrameHeader, StreamId};
 use lotus_gateway::Gateway;
 use lotus_ledger::{Attach, Ledger};
 use lotus_partition::{LoginCheck, Partitions};
+use lotus_replication::route_replica_frame;
 use lotus_runtime::Address;
-use lotus_transport::PeerHandler;
+use lotus_transport::{PeerHandler, Service};
 use lotus_types::{
-    DisconnectPolicy, GatewayId, LoginVersion, NodeId, SessionId, charge_reductions,
+    DisconnectPolicy, GatewayId, LoginVersion, NodeId, SessionId, ShardLayout, charge_reductions,
 };
 use std::rc::Rc;
+
+/// Returns one bit for each shard that must get `frame`.
+pub(crate) fn route_frame(layout: &ShardLayout, service: Service, frame: &[u8]) -> u64 {
+    let header = match service {
+        Service::Replication | Service::Bulk => return route_replica_frame(layout, frame),
+        Service::Control => return 1,
+        Service::Application => FrameHeader::split_frame(frame).map(|(header, _)| header),
+    };
+    match header {
+        Ok(FrameHeader::Downstream(stream)) => {
+            layout.get_gateway_shard(stream.shard).map_or(0, |shard| 1 << shard)
+        }
+        Ok(FrameHeader::Presence) => layout.get_partition_shards().map(|shard| 1 << shard).sum(),
+        Ok(
+            FrameHeader::Upstream(StreamId { partition, .. })
+            | FrameHeader::SkipVote(partition, _)
+            | FrameHeader::PeerReplay(partition)
+            | FrameHeader::RetentionReport(partition),
+        ) => 1 << layout.get_partition_shard(partition),
+        // The dispatcher of shard 0 resets the link.
+        Err(_) => 1,
+    }
+}
 
 /// A process that is down misses its frames. It has closed its streams, so none is still valid.
 pub(crate) struct Dispatcher {
     pub partitions: Partitions,
     pub gateway: Option<Rc<Gateway>>,
-    pub presence: Address<Presence>,
+    pub presence: Option<Address<Presence>>,
     pub reference: Rc<Reference>,
 }
 
@@ -42,9 +66,9 @@ impl LoginCheck for Dispatcher {
         {
             return false;
         }
-        if let DisconnectPolicy::CancelOrders(timeouts) = policy {
-            let _ = (self.presence)
-                .call(|presence, _| presence.handle_attach(session, login, timeouts));
+        if let (DisconnectPolicy::CancelOrders(timeouts), Some(presence)) = (policy, &self.presence)
+        {
+            let _ = presence.call(|presence, _| presence.handle_attach(session, login, timeouts));
         }
         true
     }
@@ -66,7 +90,7 @@ impl Dispatcher {
                 (self.gateway.as_ref().filter(|gateway| gateway.shard == stream.shard)?.router)
                     .call(|router, _| router.handle_frame(from, stream, body))
             }
-            FrameHeader::Presence => self.presence.call(|presence, context| {
+            FrameHeader::Presence => self.presence.as_ref()?.call(|presence, context| {
                 presence.queue_frame(from, body, context);
                 Ok(())
             }),

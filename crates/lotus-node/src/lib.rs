@@ -1,6 +1,6 @@
 //! A node of Lotus Exchange, free of I/O and clocks.
 //!
-//! [`Node::start`] builds its supervision tree. An order takes this path through it:
+//! [`Node::start`] builds the supervision tree of its first shard. An order takes this path through it:
 //!
 //! 1. `lotus-gateway`: a session process gives it a deadline and forwards it to the leader.
 //! 2. `lotus-partition`: it is sequenced into a log entry, after any wait in a mailbox.
@@ -19,6 +19,8 @@ mod presence;
 mod recovery;
 mod reference;
 mod restrictions;
+mod shards;
+mod start;
 mod status;
 
 pub use lotus_feed::{FeedLink, FeedServer};
@@ -28,4 +30,5 @@ pub use operator::OperatorCommand;
 pub use options::{NodeOptions, RecordLoader};
 pub use reference::PrepareError;
 pub use restrictions::RestrictionStatus;
-pub use status::{GatewayStatus, NodeStatus};
+pub use start::ShardLink;
+pub use status::{GatewayStatus, NodeStatus, ShardReport, ShardStatus};

@@ -1,36 +1,38 @@
-//! The supervision tree of a node.
+//! One shard of a running node, and what operators ask of it.
 
-use crate::days::{DayIssuer, Days};
+use crate::days::Days;
 use crate::dispatch::Dispatcher;
-use crate::options::NodeOptions;
-use crate::presence::{Presence, PresenceOptions};
-use crate::reference::{Follower, OutageTracker, load_reference};
-use crate::status::{GatewayStatus, NodeStatus};
+use crate::reference::Follower;
+use crate::shards::ShardGroup;
 use lotus_access::Reference;
-use lotus_feed::{FeedLink, FeedOptions, FeedPublisher};
-use lotus_gateway::{Gateway, GatewayHub, GatewayOptions};
-use lotus_journal::{Journal, Store};
+use lotus_feed::FeedPublisher;
+use lotus_gateway::GatewayHub;
+use lotus_journal::Journal;
 use lotus_partition::journal_copy::Backup;
-use lotus_partition::{
-    MarketError, MarketRequest, MarketStatus, Partition, PartitionHost, PartitionOptions,
-    Partitions,
-};
+use lotus_partition::{MarketError, MarketRequest, MarketStatus, Partition};
 use lotus_placement::Control;
-use lotus_replication::Replicas;
-use lotus_runtime::{Address, ExitReason, SLICE_REDUCTIONS, Supervisor, SupervisorOptions};
-use lotus_transport::{Cluster, Peers, Service};
+use lotus_replication::{Group, Replicas};
+use lotus_runtime::{Address, SLICE_REDUCTIONS, Supervisor};
+use lotus_transport::{GroupId, Peers};
 use lotus_types::{PartitionId, Symbol, get_reduction_count};
 use std::rc::Rc;
+use std::sync::Arc;
 
-/// A running node. The real driver and the simulator both run it.
+/// One shard of a running node. The real driver and the simulator both run it. A method that
+/// concerns partitions covers only those of this shard.
 pub struct Node {
+    pub(crate) shard: usize,
+    pub(crate) group: Arc<ShardGroup>,
     pub(crate) root: Supervisor,
     pub(crate) peers: Peers,
-    journal: Journal,
-    replicas: Replicas,
-    control: Control,
-    feed_publisher: Rc<FeedPublisher>,
-    dispatcher: Rc<Dispatcher>,
+    /// Only shard 0 has it.
+    pub(crate) journal: Option<Journal>,
+    /// A shard that is only a gateway has neither these nor a publisher.
+    pub(crate) replicas: Option<Replicas>,
+    pub(crate) feed_publisher: Option<Rc<FeedPublisher>>,
+    pub(crate) control: Control,
+    pub(crate) gateway_hub: Option<GatewayHub>,
+    pub(crate) dispatcher: Rc<Dispatcher>,
     pub(crate) reference: Rc<Reference>,
     pub(crate) follower: Address<Follower>,
     pub(crate) days: Rc<Days>,
@@ -61,162 +63,9 @@ impl MarketPass {
 }
 
 impl Node {
-    /// Starts every process of the node under `root`. The caller completes the writes of the
-    /// store's log device, and then drops `store`. It also starts a
-    /// [`FeedServer`](crate::FeedServer) on the link, in a thread whose sleep `feed_waker` interrupts.
-    pub fn start(
-        root: &Supervisor,
-        options: NodeOptions,
-        store: &mut Store,
-        feed_waker: std::task::Waker,
-    ) -> (Self, FeedLink) {
-        let NodeOptions {
-            cluster,
-            control,
-            replica,
-            venue,
-            rules_parser,
-            archive_directory,
-            address_book,
-            fix_address,
-            feed_addresses,
-            mold,
-            load_initial_records,
-        } = options;
-        let system = root.get_system();
-        let cluster_id = cluster.cluster_id.0;
-        let journal = Journal::start(system, root, store);
-        let peers = Cluster::start(
-            system,
-            &root.start_supervisor("cluster", SupervisorOptions::default()),
-            cluster,
-        );
-        peers.load_recoveries(store.get_state_file());
-        let layout = lotus_types::ShardLayout::create_single(false);
-        let storage = lotus_replication::ReplicaStorage::load(store, &layout).remove(0);
-        let replicas =
-            Replicas::new(system, root, peers.clone(), journal.clone(), storage, replica);
-        let control_supervisor =
-            root.start_supervisor("control-group", SupervisorOptions::default());
-        let control = Control::start(&control_supervisor, &peers, store, control);
-
-        let supervisor = root.start_supervisor("partitions", SupervisorOptions::default());
-        let partition_count = peers.get_placement().get_group_count() as u16;
-        let reference =
-            Reference::new(control.clone(), cluster_id, partition_count, rules_parser.clone());
-        let importer = load_reference(&reference, &load_initial_records).unwrap_or_else(|cause| {
-            system.stop_node(ExitReason::Error(cause));
-            None
-        });
-        let (partitions, logins) = (Partitions::default(), reference.logins.clone());
-        let (node, addresses) = (peers.get_local_node(), feed_addresses);
-        let lotus_access::MemberAddresses { order_address, itch_address } =
-            address_book.get_addresses(&control.get_layout(), node);
-        let (feed_publisher, feed_link) = FeedPublisher::start(
-            root,
-            FeedOptions {
-                node,
-                partition_count,
-                venue,
-                addresses,
-                address_book: address_book.clone(),
-                itch_address,
-                mold,
-            },
-            feed_waker,
-            (peers.clone(), control.clone(), logins, partitions.clone()),
-        );
-        let outages = Rc::new(OutageTracker::new(peers.clone(), reference.clone()));
-        let days = Rc::new(Days::new(peers.clone(), reference.clone(), rules_parser.clone()));
-        let (shared_outages, shared_days) = (outages.clone(), days.clone());
-        let options = PartitionOptions {
-            is_reference_current: Rc::new(move |partition, term, ledger| {
-                shared_outages.check_ledger(partition, term, ledger)
-            }),
-            has_newer_days: Rc::new(move |ledger| shared_days.has_newer_register(ledger)),
-            peers: peers.clone(),
-            venue,
-            rules_parser,
-            archive_directory,
-            feed_queue: feed_publisher.queue.clone(),
-        };
-        let shared_replicas = replicas.clone();
-        let start_partition = move |supervisor: &Supervisor, id| {
-            Partition::start(supervisor, &shared_replicas, id, options.clone())
-        };
-        let host = PartitionHost { partitions: partitions.clone(), supervisor, start_partition };
-        control.start_placement(&control_supervisor, replicas.clone(), Box::new(host));
-
-        let gateway = order_address.map(|address| {
-            let options = GatewayOptions {
-                shard: 0,
-                hub: GatewayHub::default(),
-                address,
-                fix_address,
-                address_book: address_book.clone(),
-                peers: peers.clone(),
-                venue,
-                reference: reference.clone(),
-            };
-            Gateway::start(root, options)
-        });
-        let presence = Presence::start(
-            root,
-            PresenceOptions {
-                peers: peers.clone(),
-                venue,
-                reference: reference.clone(),
-                partitions: partitions.clone(),
-            },
-        );
-        let dispatcher =
-            Rc::new(Dispatcher { partitions, gateway, presence, reference: reference.clone() });
-        DayIssuer::start(root, days.clone(), dispatcher.partitions.clone());
-        let follower = Follower::start(
-            root,
-            reference.clone(),
-            dispatcher.clone(),
-            outages,
-            days.clone(),
-            importer,
-        );
-        peers.register(Service::Application, dispatcher.clone());
-        let node = Self {
-            root: root.clone(),
-            peers,
-            journal,
-            replicas,
-            control,
-            feed_publisher,
-            dispatcher,
-            reference,
-            follower,
-            days,
-        };
-        (node, feed_link)
-    }
-
-    /// Tells the feed thread the node's state now, and not only at the next interval.
+    /// Tells the feed thread the shard's state now, and not only at the next interval.
     pub fn update_feed(&self) {
-        self.feed_publisher.send_report();
-    }
-
-    /// Tells the sessions to move and then hands over every leadership. Call it after each turn
-    /// until it returns true: a stop then causes no failover and strands no held request.
-    pub fn prepare_to_stop(&self) -> bool {
-        self.peers.prepare_to_stop();
-        if self.dispatcher.gateway.iter().any(|gateway| gateway.hub.get_session_count() > 0) {
-            return false;
-        }
-        self.replicas.prepare_to_stop();
-        !self.replicas.is_handing_over()
-    }
-
-    /// Records a clean stop on disk, and blocks until it is synced. Call it only after the runtime
-    /// has shut down.
-    pub fn close(self) -> lotus_journal::Result<()> {
-        let result = self.replicas.close();
-        self.journal.close().and(result)
+        self.feed_publisher.iter().for_each(|publisher| publisher.send_report());
     }
 
     /// Returns this node's replica of partition `id`.
@@ -233,14 +82,14 @@ impl Node {
         self.dispatcher.partitions.poll_disk_hang()
     }
 
-    /// Returns the node's gateway, if it has that role.
-    pub fn get_gateway(&self) -> Option<&Gateway> {
-        self.dispatcher.gateway.as_deref()
+    /// Returns what the node's gateways share, if it has that role.
+    pub fn get_gateway_hub(&self) -> Option<&GatewayHub> {
+        self.gateway_hub.as_ref()
     }
 
-    /// Returns the node's replicas, including that of the control group.
-    pub fn get_replicas(&self) -> &Replicas {
-        &self.replicas
+    /// Returns this shard's replica of `group`, which can be the control group.
+    pub fn find_group(&self, group: GroupId) -> Option<Group> {
+        self.replicas.as_ref()?.get_group(group)
     }
 
     /// Returns the node's copy of the control state.
@@ -250,33 +99,12 @@ impl Node {
 
     /// Calls [`Journal::release_reserve`].
     pub fn release_disk_reserve(&self) {
-        self.journal.release_reserve();
-    }
-
-    /// Returns the state of the node, for operators.
-    pub fn get_status(&self) -> NodeStatus {
-        NodeStatus {
-            node: self.peers.get_local_node(),
-            membership: self.peers.get_status(),
-            control: self.control.get_status(),
-            has_reference_data: self.reference.logins.has_caught_up(),
-            disk: self.journal.get_disk_status(),
-            partitions: self
-                .list_partitions()
-                .iter()
-                .map(|partition| partition.get_status())
-                .collect(),
-            diverged_tombstones: self.replicas.list_diverged_tombstones(),
-            gateway: self.dispatcher.gateway.as_ref().map(|gateway| GatewayStatus {
-                session_count: gateway.hub.get_session_count(),
-                open_partition_count: gateway.hub.get_open_route_count(),
-            }),
-        }
+        self.journal.iter().for_each(Journal::release_reserve);
     }
 
     /// Sequences `request`, if any, in the partitions that it applies to, and adds the trading day of
     /// each partition to `pass`. It covers those that this node leads, a slice at a time, and returns
-    /// whether `pass` is complete. A change of leader can drop a request, so repeat it until
+    /// whether `pass` is complete and can continue on the next shard. A change of leader can drop a request, so repeat it until
     /// [`MarketRequest::is_complete`].
     pub fn continue_market_pass(
         &self,
@@ -326,6 +154,7 @@ impl Node {
                 ..status
             }));
         }
+        pass.next_id = 0;
         true
     }
 

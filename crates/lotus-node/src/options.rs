@@ -17,6 +17,8 @@ pub type RecordLoader = Rc<dyn Fn() -> Result<Option<Vec<ReferenceRecord>>, Stri
 pub struct NodeOptions {
     /// The node's identity, its peers and the placement of partitions.
     pub cluster: ClusterOptions,
+    /// The most scheduler threads that it uses.
+    pub thread_count: usize,
     /// The settings of healing and balancing.
     pub control: ControlOptions,
     /// The settings of its replicas.

@@ -15,15 +15,20 @@ impl Node {
         if self.peers.list_excluding_nodes().is_empty() { Ok(()) } else { Err(RecoveryConflict) }
     }
 
-    /// Overrides the replica of `group`, which can lose acknowledged orders. With `is_majority_lost`
-    /// it becomes the only voter. Returns false, and changes nothing, unless that replica is waiting
-    /// and `recovery` is the node's latest.
-    pub fn force_group(&self, group: GroupId, recovery: Recovery, is_majority_lost: bool) -> bool {
+    /// Sends the node's recoveries to its peers, and returns whether `recovery` is the last of them.
+    /// Call it on shard 0 before each override, so that no peer gets the new term without its id.
+    pub fn announce_recovery(&self, recovery: Recovery) -> bool {
         self.peers.announce_recoveries();
         self.peers.get_recoveries().get_last() == Some(recovery)
-            && self.get_replicas().get_group(group).is_some_and(|group| match is_majority_lost {
-                true => group.force_sole_voter(recovery.time_ns),
-                false => group.force_recovery(recovery.time_ns),
-            })
+    }
+
+    /// Overrides the replica of `group`, which can lose acknowledged orders. With `is_majority_lost`
+    /// it becomes the only voter. Returns false, and changes nothing, unless that replica is waiting.
+    /// The caller has just called [`announce_recovery`](Self::announce_recovery).
+    pub fn force_group(&self, group: GroupId, recovery: Recovery, is_majority_lost: bool) -> bool {
+        self.find_group(group).is_some_and(|group| match is_majority_lost {
+            true => group.force_sole_voter(recovery.time_ns),
+            false => group.force_recovery(recovery.time_ns),
+        })
     }
 }

@@ -51,3 +51,17 @@ impl Node {
         ids.into_iter().map(create_status).collect()
     }
 }
+
+impl RestrictionStatus {
+    /// Combines the lists of all shards. Each must cover the same ids.
+    pub fn merge_lists(lists: Vec<Vec<Self>>) -> Vec<Self> {
+        let mut merged = std::collections::BTreeMap::<_, Self>::new();
+        for status in lists.into_iter().flatten() {
+            let entry = merged.entry((status.scope, status.command_id));
+            let total = entry.or_insert(Self { partitions: Vec::new(), ..status });
+            total.is_released |= status.is_released;
+            total.partitions.extend(status.partitions);
+        }
+        merged.into_values().collect()
+    }
+}

@@ -1,11 +1,12 @@
 //! What a node reports to its operators.
 
+use crate::Node;
 use lotus_journal::{DiskStatus, GroupId};
 use lotus_partition::{PartitionPhase, PartitionStatus};
 use lotus_placement::ControlStatus;
 use lotus_replication::{GroupStatus, Readiness};
 use lotus_transport::{MembershipStatus, NodeState};
-use lotus_types::NodeId;
+use lotus_types::{NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
 /// The state of one node.
@@ -28,6 +29,103 @@ pub struct NodeStatus {
     pub diverged_tombstones: Vec<GroupId>,
     /// Its gateway, if it has that role.
     pub gateway: Option<GatewayStatus>,
+    /// Its scheduler threads.
+    #[serde(default)]
+    pub shards: Vec<ShardStatus>,
+}
+
+/// The roles and the load of one scheduler thread.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// Its number. Shard 0 has the peer links, the write-ahead log and the control group.
+    pub shard: usize,
+    /// The partitions whose replicas it runs.
+    pub partitions: Vec<PartitionId>,
+    /// The sessions that are logged in, if it is a gateway.
+    pub session_count: Option<usize>,
+    /// The time that it has spent on work since the node started.
+    pub busy_seconds: f64,
+}
+
+impl std::fmt::Display for ShardStatus {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let ids = Vec::from_iter(self.partitions.iter().map(|partition| partition.0));
+        let roles = [
+            (self.shard == 0).then(|| "links and log".to_owned()),
+            (!ids.is_empty()).then(|| format!("partitions {ids:?}")),
+            self.session_count.map(|count| format!("{count} sessions")),
+        ];
+        let roles = Vec::from_iter(roles.into_iter().flatten()).join(", ");
+        write!(
+            formatter,
+            "{}: {}",
+            self.shard,
+            if roles.is_empty() { "no partition" } else { &roles }
+        )
+    }
+}
+
+/// What one shard contributes to a [`NodeStatus`].
+pub struct ShardReport {
+    shard: ShardStatus,
+    control: ControlStatus,
+    has_reference_data: bool,
+    partitions: Vec<PartitionStatus>,
+    diverged_tombstones: Vec<GroupId>,
+}
+
+impl Node {
+    /// Returns the state of the node, for operators. Call it on shard 0, with the
+    /// [reports](Self::create_shard_report) of all other shards.
+    pub fn get_status(&self, reports: impl IntoIterator<Item = ShardReport>) -> NodeStatus {
+        let own_report = self.create_shard_report();
+        let mut status = NodeStatus {
+            node: self.peers.get_local_node(),
+            membership: self.peers.get_status(),
+            control: own_report.control.clone(),
+            has_reference_data: true,
+            disk: self.journal.as_ref().expect("this is shard 0").get_disk_status(),
+            partitions: Vec::new(),
+            diverged_tombstones: Vec::new(),
+            gateway: self.gateway_hub.as_ref().map(|hub| GatewayStatus {
+                session_count: hub.get_session_count(),
+                open_partition_count: hub.get_open_route_count(),
+            }),
+            shards: Vec::new(),
+        };
+        for report in [own_report].into_iter().chain(reports) {
+            let control = &mut status.control;
+            control.version = control.version.min(report.control.version);
+            control.layout_version = control.layout_version.min(report.control.layout_version);
+            control.has_synchronized_layout &= report.control.has_synchronized_layout;
+            status.has_reference_data &= report.has_reference_data;
+            status.partitions.extend(report.partitions);
+            status.diverged_tombstones.extend(report.diverged_tombstones);
+            status.shards.push(report.shard);
+        }
+        status.partitions.sort_by_key(|partition| partition.partition);
+        status
+    }
+
+    /// Returns this shard's part of the node's status.
+    pub fn create_shard_report(&self) -> ShardReport {
+        let partitions = self.list_partitions();
+        let iterations = self.root.get_system().get_metrics().register_stage("iteration");
+        ShardReport {
+            shard: ShardStatus {
+                shard: self.shard,
+                partitions: partitions.iter().map(|partition| partition.id).collect(),
+                session_count: self.dispatcher.gateway.as_ref().map(|it| it.get_session_count()),
+                busy_seconds: iterations.take_snapshot().sum_seconds,
+            },
+            control: self.control.get_status(),
+            has_reference_data: self.reference.logins.has_caught_up(),
+            partitions: partitions.iter().map(|partition| partition.get_status()).collect(),
+            diverged_tombstones: (self.replicas.iter())
+                .flat_map(|replicas| replicas.list_diverged_tombstones())
+                .collect(),
+        }
+    }
 }
 
 impl NodeStatus {

@@ -19,7 +19,7 @@ use lotus_runtime::{
     Address, Class, ExitReason, Job, JobQueue, ProcessOptions, Restart, Supervisor, System,
 };
 use lotus_transport::handshake::{SUPPORTED_VERSIONS, VersionRange};
-use lotus_transport::{CONTROL_GROUP, NodeState, Peers, Placement, Service};
+use lotus_transport::{CONTROL_GROUP, NodeSet, NodeState, Peers, Placement, Service};
 use lotus_types::NodeId;
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
@@ -90,6 +90,8 @@ pub(super) struct ControlState {
     pub system: System,
     pub peers: Peers,
     pub options: ControlOptions,
+    /// The nodes of the cluster file.
+    pub listed_nodes: NodeSet,
     pub records: RefCell<Arc<Records>>,
     /// Yields the records after a long transfer. No others are applied meanwhile.
     pub merge_job: RefCell<Option<Job<Records>>>,
@@ -112,7 +114,7 @@ impl ControlState {
     pub fn new(
         system: &System,
         peers: &Peers,
-        options: ControlOptions,
+        (options, listed_nodes): (ControlOptions, NodeSet),
         pending_values: PendingValues,
     ) -> Self {
         let process_options = ProcessOptions::with_class(Class::Normal);
@@ -123,6 +125,7 @@ impl ControlState {
             system: system.clone(),
             peers: peers.clone(),
             options,
+            listed_nodes,
             records: RefCell::default(),
             merge_job: RefCell::default(),
             storage: None,
@@ -160,10 +163,11 @@ impl Control {
         let system = supervisor.get_system();
         let (storage, records) = Storage::load(store.get_state_file());
         let pending_values = PendingValues::load(store.get_state_file());
+        let listed_nodes = peers.get_placement().iterate_nodes().collect();
         let control = Self(Rc::new(ControlState {
             records: RefCell::new(Arc::new(records)),
             storage: Some(RefCell::new(storage)),
-            ..ControlState::new(system, peers, options, pending_values)
+            ..ControlState::new(system, peers, (options, listed_nodes), pending_values)
         }));
         let address = control.0.address.clone();
         peers.set_versions(options.versions);

@@ -86,7 +86,7 @@ impl Hosting {
         let placement = self.control.0.peers.get_placement();
         let is_unknown = |node: &NodeId| {
             !placement.is_founder(*node)
-                && self.control.0.peers.has_address(*node)
+                && self.control.0.listed_nodes.contains(*node)
                 && (layout.version == 0 || node.get_index() >= layout.placement.get_node_count())
         };
         self.replicas.set_unknown_nodes(placement.iterate_nodes().filter(is_unknown).collect());

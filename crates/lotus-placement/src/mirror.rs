@@ -14,7 +14,7 @@ use lotus_runtime::{
     ChannelReceiver, ChannelSender, Class, Context, Inbox, Outbox, Outcome, Process,
     ProcessOptions, Restart, Supervisor, Time, create_channel,
 };
-use lotus_transport::{Peers, Placement};
+use lotus_transport::{NodeSet, Peers, Placement};
 use lotus_types::{NodeId, PartitionId};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -83,7 +83,7 @@ impl MainShard {
 
 /// A mirror of a [`Control`], before it has moved to its thread.
 pub struct ControlLink {
-    options: ControlOptions,
+    options: (ControlOptions, NodeSet),
     snapshot: Snapshot,
     pending_values: BTreeSet<Vec<u8>>,
     updates: ChannelReceiver<Vec<Update>>,
@@ -182,7 +182,7 @@ impl Control {
             report: None,
         });
         ControlLink {
-            options: state.options,
+            options: (state.options, state.listed_nodes),
             snapshot: self.create_snapshot(),
             pending_values: state.pending_values.borrow().values.clone(),
             updates: updates.1,

@@ -134,7 +134,7 @@ impl Simulation {
     /// Returns the days that the leader of `partition` has ended.
     pub fn list_closed_days(&mut self, partition: PartitionId) -> Option<Vec<ClosedDay>> {
         let leader = self.find_leader(partition)?;
-        self.nodes[leader].access_venue(self.now, |node| {
+        self.nodes[leader].access_partition(self.now, partition, |node| {
             node.find_partition(partition)?
                 .access_ledger(|ledger| ledger.days.get_closed_days().to_vec())
         })?
@@ -142,8 +142,8 @@ impl Simulation {
 
     /// Fails unless all partitions follow the newest days and have ended the same, each under one date.
     pub fn check_days(&mut self) -> Result<(), String> {
-        let counts = self.nodes.iter_mut().filter_map(|node| {
-            node.access_venue(self.now, |node| {
+        let counts = self.nodes.iter_mut().flat_map(|node| {
+            node.access_shards(self.now, |node| {
                 let versions = node.list_reference_versions().into_iter();
                 versions
                     .filter(|&(_, version)| version >= node.get_reference().get_version())

@@ -87,6 +87,10 @@ pub(crate) struct Plan {
     pub max_job_latency: u64,
     /// CPU time of one activation of a process.
     pub activation_cost: u64,
+    /// Each start of a node draws its number of scheduler threads from these.
+    pub thread_counts: Vec<usize>,
+    /// The longest that a batch takes from one shard to another.
+    pub max_channel_delay: u64,
     /// Whether several zones may lose unsynced data together, which can stop a group.
     pub allows_majority_power_loss: bool,
     pub detector: DetectorOptions,
@@ -145,6 +149,8 @@ impl Plan {
             },
             max_sync_latency: random.draw_logarithmic(100 * MICROSECOND..=1500 * MICROSECOND),
             max_job_latency: random.draw_logarithmic(100 * MICROSECOND..=10 * MILLISECOND),
+            thread_counts: vec![1],
+            max_channel_delay: 20 * MICROSECOND,
             activation_cost: random.draw_logarithmic(10..=2 * MICROSECOND),
             allows_majority_power_loss: random.draw_chance(50),
             store: generate_store_options(random),
@@ -191,6 +197,12 @@ impl Plan {
             drift_ppm,
         };
         self.nodes.splice(..0, (0..matching_count).map(create_node));
+    }
+
+    /// Gives most starts of a node several shards.
+    pub fn enable_shards(&mut self, random: &mut Random) {
+        self.thread_counts = vec![1, 2, 3, 4, 5, 7];
+        self.max_channel_delay = random.draw_logarithmic(MICROSECOND..=MILLISECOND);
     }
 
     /// Makes members trade rarely in many partitions and log in often, so that first requests in a
@@ -275,6 +287,10 @@ impl Plan {
         let list_addresses =
             |service| (0..node_count).map(|node| get_address(node, service)).collect();
         NodeOptions {
+            thread_count: match self.thread_counts[..] {
+                [count] => count,
+                ref counts => random.choose(counts),
+            },
             cluster: ClusterOptions {
                 node: NodeId(node as u16),
                 cluster_id: self.cluster_id,

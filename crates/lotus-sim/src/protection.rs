@@ -107,7 +107,7 @@ impl Simulation {
         let (now, nodes) = (self.now, self.nodes.iter_mut());
         let Some(subject) = subject else { return CommandIds::new() };
         nodes
-            .filter_map(|node| node.access_venue(now, |node| node.list_command_ids(subject)))
+            .flat_map(|node| node.access_shards(now, |node| node.list_command_ids(subject)))
             .flatten()
             .collect()
     }
@@ -120,10 +120,10 @@ impl Simulation {
     ) -> BTreeMap<PartitionId, u64> {
         let (now, mut counts) = (self.now, BTreeMap::new());
         for (host, node) in self.nodes.iter_mut().enumerate() {
-            let result = node.access_venue(now, |node| {
+            let results = node.access_shards(now, |node| {
                 node.poll_operator_command(command, observed_ids, |_| true)
             });
-            counts.extend(result.and_then(Result::ok).unwrap_or_default());
+            counts.extend(results.into_iter().flatten().flatten());
             self.network.wake_host(host, now);
         }
         counts

@@ -7,8 +7,9 @@ use lotus_transport::{GroupId, Recovery, RecoveryList};
 impl Simulation {
     /// Overrides the replica of `group` on `node`, and returns whether it was waiting for that.
     pub fn force_group(&mut self, node: usize, group: GroupId, is_majority_lost: bool) -> bool {
-        let status = self.nodes[node].access_venue(self.now, |node| {
-            Some(node.get_replicas().get_group(group)?.get_status())
+        let partition = lotus_types::PartitionId(group.0);
+        let status = self.nodes[node].access_partition(self.now, partition, |node| {
+            Some(node.find_group(group)?.get_status())
         });
         let can_force = status.flatten().is_some_and(|status| match is_majority_lost {
             true => status.can_force_sole_voter,
@@ -18,7 +19,9 @@ impl Simulation {
             let recovery = self.start_recovery(node);
             let force =
                 |node: &lotus_node::Node| node.force_group(group, recovery, is_majority_lost);
-            self.nodes[node].access_venue(self.now, force) == Some(true)
+            self.nodes[node].access_venue(self.now, |node| node.announce_recovery(recovery))
+                == Some(true)
+                && self.nodes[node].access_partition(self.now, partition, force) == Some(true)
         }
     }
 

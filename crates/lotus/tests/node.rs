@@ -193,3 +193,49 @@ fn exits_without_destructors_that_a_running_handshake_would_abort_on() {
 
     assert!(log.contains("calling init") && !log.contains("calling fini"), "{log}");
 }
+
+#[test]
+fn opens_its_directory_with_any_thread_count_and_exits_when_a_shard_fails() {
+    let mut node = TestNode::create(true);
+    let client = node.cluster.get_admin_client(0).with_timeout(TIMEOUT);
+    let cluster_file = node.cluster.get_config().path.clone();
+    let text = std::fs::read_to_string(&cluster_file).unwrap();
+    let start_node = |node: &mut TestNode, thread_count: usize| {
+        let settings = format!("[settings]\nthreads = {thread_count}\n");
+        std::fs::write(&cluster_file, text.replace("[settings]\n", &settings)).unwrap();
+        node.spawn_process("");
+        wait_until(|| {
+            client.get_json::<Value>("/status").is_ok_and(|status| {
+                status["partitions"][0]["phase"] == "trading"
+                    && status["shards"].as_array().unwrap().len() == thread_count
+            })
+        });
+    };
+    for thread_count in [4, 1, 2] {
+        start_node(&mut node, thread_count);
+        node.child.as_ref().unwrap().send_signal(rustix::process::Signal::TERM);
+        assert_eq!(node.wait_for_exit().0, Some(0), "{thread_count} threads");
+    }
+
+    start_node(&mut node, 3);
+    wait_until(|| {
+        let _ = client.inject_fault(&create_crash("shard-1"));
+        node.has_exited()
+    });
+
+    let (code, log) = node.wait_for_exit();
+    assert!(code == Some(1) && log.contains("error: node 0 stopped"), "{code:?}: {log}");
+}
+
+#[test]
+fn refuses_a_list_of_cpus_that_contradicts_the_thread_count() {
+    let mut node = TestNode::create(false);
+    let cluster_file = node.cluster.get_config().path.clone();
+    let text = std::fs::read_to_string(&cluster_file).unwrap();
+    std::fs::write(&cluster_file, text.replace("[settings]\n", "[settings]\nthreads = 3\n"))
+        .unwrap();
+
+    node.spawn_process("--cpu 0,1");
+
+    assert!(node.wait_for_exit().1.contains("--cpu lists 2 CPUs, but threads=3"));
+}

@@ -151,16 +151,17 @@ fn compute_output(
 pub(crate) struct HistoryService {
     process: Waker,
     tasks: RefCell<Tasks>,
-    requests: RefCell<Producer<CaptureRequest>>,
-    sources: RefCell<Consumer<(u64, Source)>>,
+    /// Both are indexed by shard.
+    requests: RefCell<Vec<Producer<CaptureRequest>>>,
+    sources: RefCell<Vec<Consumer<(u64, Source)>>>,
     has_slow_job: Arc<AtomicBool>,
 }
 
 impl HistoryService {
     pub fn new(
         process: Waker,
-        requests: Producer<CaptureRequest>,
-        sources: Consumer<(u64, Source)>,
+        requests: Vec<Producer<CaptureRequest>>,
+        sources: Vec<Consumer<(u64, Source)>>,
         has_slow_job: Arc<AtomicBool>,
     ) -> Self {
         Self {
@@ -188,7 +189,7 @@ impl HistoryService {
 
     /// Wakes the process if the scheduler has answered a request.
     pub fn poll_sources(&self) {
-        if !self.sources.borrow().is_empty() {
+        if self.sources.borrow().iter().any(|queue| !queue.is_empty()) {
             self.process.wake();
         }
     }
@@ -245,7 +246,8 @@ impl HistoryProcess {
     /// Selects the lane's next task, and asks the scheduler for its source.
     fn start_capture(&self, lane_index: usize, now: Time) -> Option<RunningTask> {
         let HistoryService { tasks, requests, .. } = &self.server.history;
-        let mut requests = Some(requests.borrow_mut()).filter(|requests| !requests.is_full())?;
+        let mut requests =
+            Some(requests.borrow_mut()).filter(|queues| !queues.iter().any(Producer::is_full))?;
         let task = tasks.borrow_mut().start_task(now, |task| self.is_eligible(task, lane_index))?;
         let search = match task.query {
             Query::Messages(MessageQuery {
@@ -260,7 +262,12 @@ impl HistoryProcess {
         };
         let (id, partition) = (self.server.system.generate_random(), task.partition);
         let needs_current_state = matches!(task.query, Query::Snapshot { .. });
-        let _ = requests.push(CaptureRequest { id, partition, search, needs_current_state });
+        let _ = requests[self.server.layout.get_partition_shard(partition)].push(CaptureRequest {
+            id,
+            partition,
+            search,
+            needs_current_state,
+        });
         let reset_count = self.get_reset_count(partition);
         Some(RunningTask { task, stage: Stage::Capturing(id), reset_count })
     }
@@ -293,11 +300,11 @@ impl HistoryProcess {
 
     /// A job cannot be interrupted, so while the disk hangs its readers are sent to other replicas.
     fn check_disk(&self, now: Time) {
-        let FeedServer { history, report, .. } = &*self.server;
+        let FeedServer { history, inbox, .. } = &*self.server;
         let has_slow_job = (self.lanes.iter().flatten())
             .any(|running| now >= running.task.start_time.get() + SLOW_JOB_DURATION);
         history.has_slow_job.store(has_slow_job, Ordering::Relaxed);
-        if has_slow_job && report.borrow().as_ref().is_some_and(|report| report.is_disk_hung) {
+        if has_slow_job && inbox.borrow().is_disk_hung() {
             history.tasks.borrow().fail_unfinished();
         }
     }
@@ -330,7 +337,8 @@ impl Process for HistoryProcess {
 
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         let (server, now) = (self.server.clone(), context.get_time());
-        let pop_source = || server.history.sources.borrow_mut().pop().ok();
+        let pop_source =
+            || server.history.sources.borrow_mut().iter_mut().find_map(|queue| queue.pop().ok());
         while let Some((id, source)) = pop_source() {
             self.start_job(id, source, context);
         }

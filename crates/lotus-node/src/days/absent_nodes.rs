@@ -2,9 +2,10 @@
 //! started, and those that were unreachable when an operator declared a group's majority lost.
 
 use super::{Days, create_write};
+use crate::shards::ShardGroup;
 use lotus_partition::Partitions;
 use lotus_placement::RecordWrite;
-use lotus_transport::{CONTROL_GROUP, GroupId, NodeSet};
+use lotus_transport::{CONTROL_GROUP, GroupId, NodeSet, Peers};
 
 /// The lost nodes, and the joined nodes that have started.
 const NODES_KEY: &str = "clock-nodes";
@@ -13,16 +14,21 @@ const NODES_KEY: &str = "clock-nodes";
 pub(super) struct AbsentNodes {
     /// The groups of which this node was one of several voters at the last update.
     shared_groups: Vec<GroupId>,
-    /// The lost nodes that the control group may not have recorded.
-    unrecorded_nodes: NodeSet,
+}
+
+fn list_suspected_nodes(peers: &Peers) -> NodeSet {
+    peers.iterate_remote_nodes().filter(|&node| peers.is_suspected(node)).collect()
 }
 
 impl AbsentNodes {
-    /// Passes the lost nodes to the node's clock. Returns the write that their record needs.
-    pub fn update_nodes(&mut self, days: &Days, partitions: &Partitions) -> Option<RecordWrite> {
+    /// Notes the suspected nodes as lost if an operator has just forced a group of this shard.
+    pub fn detect_forced_groups(
+        &mut self,
+        days: &Days,
+        partitions: &Partitions,
+        shards: &ShardGroup,
+    ) {
         let (peers, placement) = (&days.peers, days.peers.get_placement());
-        let suspected_nodes: NodeSet =
-            peers.iterate_remote_nodes().filter(|&node| peers.is_suspected(node)).collect();
         let (partitions, control_group) =
             (partitions.list_partitions(), days.reference.control.get_group());
         let groups = partitions.iter().map(|partition| (GroupId(partition.id.0), &partition.group));
@@ -31,12 +37,20 @@ impl AbsentNodes {
             if group.get_voters() != [peers.get_local_node()] {
                 self.shared_groups.push(id);
             } else if previous_groups.contains(&id) && placement.get_voters(id).len() > 1 {
-                self.unrecorded_nodes = suspected_nodes;
+                *shards.lock_lost_nodes() = list_suspected_nodes(peers);
             }
         }
+    }
+
+    /// Passes the lost nodes to the node's clock. Returns the write that their record needs.
+    pub fn update_nodes(days: &Days, shards: &ShardGroup) -> Option<RecordWrite> {
+        let (peers, placement) = (&days.peers, days.peers.get_placement());
+        let (suspected_nodes, control_group) =
+            (list_suspected_nodes(peers), days.reference.control.get_group());
         let recorded: (NodeSet, NodeSet) = days.read_value(NODES_KEY).unwrap_or_default();
-        self.unrecorded_nodes = (self.unrecorded_nodes & suspected_nodes) - recorded.0;
-        let (mut lost_nodes, mut started_nodes) = (recorded.0 | self.unrecorded_nodes, recorded.1);
+        let mut unrecorded_nodes = shards.lock_lost_nodes();
+        *unrecorded_nodes = (*unrecorded_nodes & suspected_nodes) - recorded.0;
+        let (mut lost_nodes, mut started_nodes) = (recorded.0 | *unrecorded_nodes, recorded.1);
         let joined_nodes: NodeSet =
             days.reference.control.get_layout().joined_nodes.keys().copied().collect();
         let known_nodes = NodeSet::from_iter(placement.iterate_nodes());

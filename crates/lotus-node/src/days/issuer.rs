@@ -1,15 +1,17 @@
-//! The process that reports for this node's partitions and, on the control group's leader, issues
-//! the days.
+//! The process that reports for a shard's partitions and, on shard 0 of the control group's leader,
+//! issues the days.
 
 use super::absent_nodes::AbsentNodes;
 use super::recall::format_answer_key;
 use super::{Days, create_write};
+use crate::shards::ShardGroup;
 use lotus_days::{DayRegister, Recall, RecallPurpose};
 use lotus_partition::Partitions;
 use lotus_runtime::{Class, Context, Outcome, Process, ProcessOptions, Restart, Supervisor, Time};
 use lotus_transport::CONTROL_GROUP;
 use std::convert::Infallible;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -23,18 +25,28 @@ const ANSWER_BATCH_LENGTH: usize = 12;
 pub(crate) struct DayIssuer {
     days: Rc<Days>,
     partitions: Partitions,
+    shards: Arc<ShardGroup>,
+    is_main_shard: bool,
     absent_nodes: AbsentNodes,
     /// The last recall that this node has seen, and when it aborts that.
     recall_deadline: Option<(Recall, Time)>,
 }
 
 impl DayIssuer {
-    pub fn start(parent: &Supervisor, days: Rc<Days>, partitions: Partitions) {
+    pub fn start(
+        parent: &Supervisor,
+        days: Rc<Days>,
+        partitions: Partitions,
+        shards: Arc<ShardGroup>,
+        shard: usize,
+    ) {
         let options = ProcessOptions::with_class(Class::Background);
         let address = parent.get_system().create_address("days", options);
         parent.start_child(&address, Restart::Permanent, move || Self {
             days: days.clone(),
             partitions: partitions.clone(),
+            shards: shards.clone(),
+            is_main_shard: shard == 0,
             absent_nodes: AbsentNodes::default(),
             recall_deadline: None,
         });
@@ -94,7 +106,9 @@ impl DayIssuer {
     /// Returns the delay until the next call.
     fn advance_days(&mut self, now: Time) -> Duration {
         let days = self.days.clone();
-        let absent_nodes_write = self.absent_nodes.update_nodes(&days, &self.partitions);
+        self.absent_nodes.detect_forced_groups(&days, &self.partitions, &self.shards);
+        let absent_nodes_write =
+            self.is_main_shard.then(|| AbsentNodes::update_nodes(&days, &self.shards)).flatten();
         let Some((leader, _)) = days.peers.get_leader(CONTROL_GROUP) else { return POLL_INTERVAL };
         if !days.reference.is_imported() {
             return POLL_INTERVAL;
@@ -104,7 +118,10 @@ impl DayIssuer {
         days.submit_writes(Vec::from_iter(absent_nodes_write));
         let mut register = days.read_register();
         self.report_partitions(&mut register);
-        if leader == days.peers.get_local_node() && self.issue_days(&mut register, now).is_some() {
+        if self.is_main_shard
+            && leader == days.peers.get_local_node()
+            && self.issue_days(&mut register, now).is_some()
+        {
             days.submit_register(&register);
         }
         if register.recall.is_some() { RECALL_POLL_INTERVAL } else { POLL_INTERVAL }

@@ -56,7 +56,9 @@ impl Presence {
         requester_complete_since: Milliseconds,
         now: Milliseconds,
     ) {
-        if self.availability.complete_since + LONG_OUTAGE_MS > requester_complete_since {
+        if !self.options.serves_copies
+            || self.availability.complete_since + LONG_OUTAGE_MS > requester_complete_since
+        {
             return;
         }
         let mut leases = Vec::new();

@@ -50,6 +50,8 @@ pub(crate) struct PresenceOptions {
     pub venue: VenueOptions,
     pub reference: Rc<Reference>,
     pub partitions: Partitions,
+    /// Each shard with partitions holds every lease, and one of them answers for the node.
+    pub serves_copies: bool,
 }
 
 struct ReceivedFrame {

@@ -79,6 +79,12 @@ pub struct FeedSignal {
 }
 
 impl FeedSignal {
+    /// Creates the signal of all queues of a node. `waker` interrupts the sleep of the feed thread.
+    pub fn new(partition_count: u16, waker: std::task::Waker) -> Arc<Self> {
+        let watched_partitions = (0..partition_count).map(|_| false.into()).collect();
+        Arc::new(Self { is_armed: true.into(), is_raised: false.into(), watched_partitions, waker })
+    }
+
     /// Sets whether the next item raises the signal. An item that is appended at the same moment
     /// may not, so the caller must poll once more.
     pub fn set_armed(&self, is_armed: bool) {
@@ -118,7 +124,7 @@ impl FeedSignal {
     }
 }
 
-/// The producing end of the queue, which all replicas of a node share.
+/// The producing end of the queue, which all replicas of a shard share.
 pub struct FeedQueue {
     producer: RefCell<Producer<(PartitionId, FeedItem)>>,
     /// Empty between slices. The replicas share it, so it stays in the cache.
@@ -131,29 +137,21 @@ pub struct FeedQueue {
 }
 
 impl FeedQueue {
-    /// Creates a queue of `capacity` items. `waker` interrupts the sleep of the consumer's thread.
+    /// Creates a queue of `capacity` items.
     pub fn new(
         capacity: usize,
-        partition_count: u16,
-        waker: std::task::Waker,
+        signal: Arc<FeedSignal>,
     ) -> (Self, Consumer<(PartitionId, FeedItem)>) {
         let (mut producer, mut consumer) = RingBuffer::new(capacity);
         // Touches all slots, so that appending causes no page fault.
         while producer.push((PartitionId(0), FeedItem::ItchStopped)).is_ok() {}
         while consumer.pop().is_ok() {}
-        let watched_partitions = (0..partition_count).map(|_| false.into()).collect();
-        let signal = FeedSignal {
-            is_armed: true.into(),
-            is_raised: false.into(),
-            watched_partitions,
-            waker,
-        };
         let queue = Self {
             producer: producer.into(),
             message_buffer: Cell::default(),
             unsignaled_count: Cell::new(0),
             max_unsignaled_count: capacity / UNWATCHED_DIVISOR,
-            signal: Arc::new(signal),
+            signal,
         };
         (queue, consumer)
     }

@@ -24,9 +24,14 @@ pub(super) struct FeedThread {
 }
 
 impl FeedThread {
-    pub fn start(link: FeedLink, clock: MachineClock, options: RuntimeOptions) -> Self {
+    pub fn start(
+        links: Vec<FeedLink>,
+        layout: lotus_types::ShardLayout,
+        clock: MachineClock,
+        options: RuntimeOptions,
+    ) -> Self {
         let runtime = Runtime::new(clock.clone(), options);
-        let server = FeedServer::start(runtime.get_root_supervisor(), link);
+        let server = FeedServer::start(runtime.get_root_supervisor(), links, layout);
         Self {
             server,
             runtime,

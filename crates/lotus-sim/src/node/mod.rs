@@ -6,6 +6,7 @@
 mod disk;
 mod feed;
 mod jobs;
+mod shards;
 mod sockets;
 
 pub(crate) use disk::Damage;
@@ -27,6 +28,7 @@ use lotus_runtime::{
     Time,
 };
 use lotus_types::{PartitionId, Symbol};
+use shards::{Channels, ShardThread};
 use sockets::{Sockets, Thread};
 use std::path::Path;
 use std::sync::Arc;
@@ -50,10 +52,12 @@ pub(crate) struct NodeFaults {
     pub wall_offset: i64,
 }
 
-/// One run of the node's OS process.
+/// One run of the node's OS process. `node`, `runtime`, `clock` and `jobs` are those of shard 0.
 struct Incarnation {
     node: Node,
     runtime: Runtime,
+    shards: Vec<ShardThread>,
+    channels: Channels,
     feed: FeedThread,
     clock: MachineClock,
     sockets: Sockets,
@@ -131,9 +135,13 @@ impl SimulatedNode {
         }
         let ready_time = (self.incarnation.as_ref())
             .map_or(self.earliest_start_time, |incarnation| incarnation.clock.get_true_time());
-        if now < ready_time {
+        let is_waiting = self.incarnation.as_mut().is_some_and(|it| it.prepare_turns(now));
+        if now < ready_time || is_waiting {
+            self.run_shard_turns(plan, network, now);
             self.run_feed_turn(plan, network, now);
-            network.wake_host(self.host, ready_time);
+            if now < ready_time {
+                network.wake_host(self.host, ready_time);
+            }
             return Ok(());
         }
         let (failure, is_planned) = match self.incarnation.take() {
@@ -143,7 +151,10 @@ impl SimulatedNode {
             }
             Some(mut incarnation) => {
                 self.run_turn(&mut incarnation, plan, network, now);
-                let (name, reduction_count) = incarnation.runtime.get_longest_activation();
+                let (name, reduction_count) = (incarnation.iterate_shards())
+                    .map(|(_, runtime, _)| runtime.get_longest_activation())
+                    .max_by_key(|&(_, count)| count)
+                    .unwrap_or_default();
                 if reduction_count > MAX_ACTIVATION_REDUCTIONS {
                     return Err(format!(
                         "an activation of {name} used {reduction_count} reductions, \
@@ -153,14 +164,14 @@ impl SimulatedNode {
                 // A supervisor may exit after repeated crashes, but not after one.
                 let is_planned =
                     incarnation.has_seen_disk_fault || incarnation.injected_crash_count > 2;
-                let runtimes = [&incarnation.runtime, &incarnation.feed.runtime];
-                let reason = runtimes.into_iter().find_map(Runtime::get_exit_reason);
+                let reason = incarnation.iterate_runtimes().find_map(Runtime::get_exit_reason);
                 self.incarnation = Some(incarnation);
                 self.is_absent = reason == Some(ExitReason::Shutdown);
                 (reason.map(|reason| reason.to_string()), is_planned || self.is_absent)
             }
         };
         let Some(failure) = failure else {
+            self.run_shard_turns(plan, network, now);
             self.run_feed_turn(plan, network, now);
             return Ok(());
         };
@@ -183,23 +194,36 @@ impl SimulatedNode {
         network.power_on(self.host, now);
         let mut store = self.disk.open_store(plan.get_identity(self.host), plan.store)?;
         let log_backend = SimulatedLogBackend::new(store.get_log_device());
-        let [clock, feed_clock] = [(); 2].map(|()| {
-            let clock = MachineClock::new(self.clock_origin, plan.nodes[self.host].drift_ppm);
+        let (clock_origin, drift_ppm) = (self.clock_origin, plan.nodes[self.host].drift_ppm);
+        let create_clock = |wall_offset| {
+            let clock = MachineClock::new(clock_origin, drift_ppm);
             clock.advance_to(now);
+            clock.set_wall_offset(wall_offset);
             clock
-        });
-        clock.set_wall_offset(self.faults.wall_offset);
+        };
+        let clock = create_clock(self.faults.wall_offset);
         let options = RuntimeOptions { seed: self.random.generate_seed(), ..Default::default() };
         let runtime = Runtime::new(clock.clone(), options);
         let node_options = plan.create_node_options(self.host, &mut self.random);
         let waker = std::task::Waker::noop().clone();
-        let (node, link) =
+        let (node, link, shard_links) =
             Node::start(runtime.get_root_supervisor(), node_options, &mut store, waker);
+        let (mut shards, mut feed_links) = (Vec::new(), vec![link]);
+        for link in shard_links {
+            let (clock, seed) =
+                (create_clock(self.faults.wall_offset), self.random.generate_seed());
+            let (shard, feed_link) = ShardThread::start(link, plan, clock, seed);
+            shards.push(shard);
+            feed_links.extend(feed_link);
+        }
+        let layout = node.get_shard_layout().clone();
         self.slow_write_end_time = 0;
         self.incarnation = Some(Incarnation {
             node,
             runtime,
-            feed: FeedThread::start(link, feed_clock, options),
+            shards,
+            channels: Channels::default(),
+            feed: FeedThread::start(feed_links, layout, create_clock(0), options),
             clock,
             sockets: Sockets::default(),
             jobs: Jobs::default(),
@@ -239,7 +263,9 @@ impl SimulatedNode {
         self.turn_count += 1;
         if let Some(choice) = self.unconfirmed_choice.filter(|_| self.is_operator_present) {
             let ids = (0..plan.partition_count).map(lotus_types::PartitionId);
-            for partition in ids.filter_map(|id| incarnation.node.find_partition(id)) {
+            let find_partition =
+                |id| incarnation.iterate_shards().find_map(|(node, ..)| node.find_partition(id));
+            for partition in ids.filter_map(find_partition) {
                 if let Some(unconfirmed) = partition.list_unconfirmed_requests() {
                     partition.resolve_unconfirmed_requests(unconfirmed.term, choice);
                 }
@@ -276,6 +302,7 @@ impl SimulatedNode {
             incarnation.runtime.get_system(),
             now,
         );
+        incarnation.channels.send_batches((0, &incarnation.runtime), plan, random, now);
         incarnation.log_backend.submit_writes(Time(now), || {
             let latency = random.draw_uniform(plan.max_sync_latency / 4..=plan.max_sync_latency);
             Duration::from_nanos(latency + faults.disk_delay)
@@ -412,16 +439,21 @@ impl SimulatedNode {
         self.is_disk_full || self.is_disk_failing
     }
 
+    /// Pauses a random shard.
     pub fn schedule_pause(&mut self, reading_count: u64, duration: u64) {
-        if let Some(incarnation) = &self.incarnation {
-            incarnation.clock.schedule_pause(reading_count, duration);
-        }
+        let Some(incarnation) = &self.incarnation else { return };
+        let clocks = Vec::from_iter(incarnation.iterate_shards().map(|(_, _, clock)| clock));
+        let index = if clocks.len() > 1 { self.random.draw_index(clocks.len()) } else { 0 };
+        clocks[index].schedule_pause(reading_count, duration);
     }
 
     /// Returns whether the OS process is running, with no pause in progress or ahead.
     pub fn is_running(&self, now: u64) -> bool {
-        self.incarnation.as_ref().is_some_and(|Incarnation { clock, .. }| {
-            !clock.has_pending_pause() && clock.get_true_time() <= now + MAX_ATOMIC_TURN_DURATION
+        self.incarnation.as_ref().is_some_and(|incarnation| {
+            incarnation.iterate_shards().all(|(_, _, clock)| {
+                !clock.has_pending_pause()
+                    && clock.get_true_time() <= now + MAX_ATOMIC_TURN_DURATION
+            })
         })
     }
 
@@ -434,16 +466,21 @@ impl SimulatedNode {
     fn get_responsive_incarnation(&mut self, now: u64) -> Option<&mut Incarnation> {
         let is_responsive = self.is_running(now) && self.faults.pause_count == 0;
         let incarnation = self.incarnation.as_mut().filter(|_| is_responsive)?;
-        incarnation.clock.advance_to(now);
-        incarnation.runtime.get_system().refresh_time();
+        for (_, runtime, clock) in incarnation.iterate_shards() {
+            clock.advance_to(now);
+            runtime.get_system().refresh_time();
+        }
         Some(incarnation)
     }
 
     /// Returns whether the process was running.
     pub fn crash_process(&mut self, name: &str, now: u64) -> bool {
         let Some(incarnation) = self.get_responsive_incarnation(now) else { return false };
-        let is_crashed = incarnation.node.crash_process(name)
-            || incarnation.feed.runtime.get_system().crash_process(name);
+        let mut systems = Vec::from_iter(incarnation.iterate_runtimes().map(Runtime::get_system));
+        // Several shards can have a process of this name.
+        let first_index = (now / MICROSECOND) as usize % (incarnation.shards.len() + 1);
+        systems.rotate_left(first_index);
+        let is_crashed = systems.into_iter().any(|system| system.crash_process(name));
         incarnation.injected_crash_count += u32::from(is_crashed);
         is_crashed
     }
@@ -457,8 +494,8 @@ impl SimulatedNode {
     /// Returns the running processes named `name`.
     pub fn list_processes(&self, name: &str) -> Vec<ProcessHandle> {
         let Some(incarnation) = &self.incarnation else { return Vec::new() };
-        let mut processes = incarnation.runtime.get_system().list_processes(name);
-        processes.extend(incarnation.feed.runtime.get_system().list_processes(name));
+        let systems = incarnation.iterate_runtimes().map(Runtime::get_system);
+        let mut processes = Vec::from_iter(systems.flat_map(|system| system.list_processes(name)));
         processes.retain(ProcessHandle::is_running);
         processes
     }
@@ -475,15 +512,14 @@ impl SimulatedNode {
         true
     }
 
-    /// Runs an operator's call, unless the node is stopped or paused.
+    /// Runs an operator's call on shard 0, unless the node is stopped or paused.
     pub fn access_venue<R>(&mut self, now: u64, call: impl FnOnce(&Node) -> R) -> Option<R> {
         self.get_responsive_incarnation(now).map(|incarnation| call(&incarnation.node))
     }
 
     /// Returns whether the command was sequenced.
     pub fn poison_instrument(&mut self, symbol: Symbol, now: u64) -> bool {
-        let incarnation = self.get_responsive_incarnation(now);
-        incarnation.is_some_and(|incarnation| incarnation.node.poison_instrument(symbol))
+        self.access_shards(now, |node| node.poison_instrument(symbol)).contains(&true)
     }
 
     pub fn submit_market_request(&mut self, request: MarketRequest, now: u64) {
@@ -493,21 +529,25 @@ impl SimulatedNode {
                 matches!(request, MarketRequest::HaltAll | MarketRequest::ResumeAll { .. });
             let command_id = 2 * now + u64::from(request == MarketRequest::HaltAll);
             let mut pass = lotus_node::MarketPass::new(has_id.then_some(command_id));
-            while !incarnation.node.continue_market_pass(&mut pass, Some(request)) {}
+            for (node, ..) in incarnation.iterate_shards() {
+                while !node.continue_market_pass(&mut pass, Some(request)) {}
+            }
         }
     }
 
     pub fn get_market_status(&self) -> Vec<MarketStatus> {
         self.incarnation
             .iter()
-            .flat_map(|incarnation| run_market_pass(&incarnation.node, None))
+            .flat_map(Incarnation::iterate_shards)
+            .flat_map(|(node, ..)| run_market_pass(node, None))
             .collect()
     }
 
     pub fn get_process_tree(&self) -> Option<ProcessTree> {
-        let Incarnation { runtime, feed, .. } = self.incarnation.as_ref()?;
-        let mut tree = runtime.get_root_supervisor().get_tree();
-        tree.children.extend(feed.runtime.get_root_supervisor().get_tree().children);
+        let runtimes = self.incarnation.as_ref()?.iterate_runtimes();
+        let mut trees = runtimes.map(|runtime| runtime.get_root_supervisor().get_tree());
+        let mut tree = trees.next()?;
+        tree.children.extend(trees.flat_map(|tree| tree.children));
         Some(tree)
     }
 
@@ -516,7 +556,7 @@ impl SimulatedNode {
     }
 
     pub fn get_status(&self) -> Option<NodeStatus> {
-        Some(self.incarnation.as_ref()?.node.get_status())
+        Some(self.incarnation.as_ref()?.get_status())
     }
 
     pub fn get_group_status(&self, partition: PartitionId) -> Option<GroupStatus> {

@@ -3,21 +3,25 @@
 use crate::clock::MachineClock;
 use crate::network::{EndpointId, HostIndex, Network, Segment};
 use lotus_runtime::{DatagramPort, ExitReason, ListenerPort, NetworkCommand, SocketPort, System};
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 
 /// The owner of a socket. Each numbers its sockets on its own.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Thread {
+    /// Shard 0.
     Scheduler,
+    Shard(usize),
     Feed,
 }
 
 /// The open sockets of one run of a node's OS process.
 #[derive(Default)]
 pub(super) struct Sockets {
-    /// Both are indexed by [`Thread`].
-    listeners: [Vec<ListenerPort>; 2],
-    connections: [Vec<(EndpointId, SocketPort)>; 2],
+    /// Several shards can listen on one address.
+    listeners: Vec<(Thread, ListenerPort)>,
+    connections: BTreeMap<Thread, Vec<(EndpointId, SocketPort)>>,
+    accepted_count: usize,
     datagram_ports: Vec<DatagramPort>,
 }
 
@@ -31,15 +35,13 @@ impl Sockets {
         now: u64,
     ) {
         while let Some((endpoint, address)) = network.accept(host, now) {
-            let listener = self.listeners.iter().zip(&mut self.connections).find_map(
-                |(ports, connections)| {
-                    Some((ports.iter().find(|port| port.get_address() == address)?, connections))
-                },
-            );
-            let (listener, connections) =
-                listener.expect("closing a listener closes its queued connections");
+            // Closing the last listener closes the queued connections, so there is one.
+            let listeners =
+                Vec::from_iter(self.listeners.iter().filter(|it| it.1.get_address() == address));
+            self.accepted_count += 1;
+            let (thread, listener) = listeners[self.accepted_count % listeners.len()];
             let port = listener.deliver_connection(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
-            connections.push((endpoint, port));
+            self.connections.entry(*thread).or_default().push((endpoint, port));
         }
         while let Some(datagram) = network.receive_datagram(host, now) {
             let mut ports = self.datagram_ports.iter();
@@ -58,7 +60,7 @@ impl Sockets {
         clock: &MachineClock,
         now: u64,
     ) {
-        for (endpoint, port) in &self.connections[thread as usize] {
+        for (endpoint, port) in self.connections.get(&thread).into_iter().flatten() {
             while let Some((time, segment)) =
                 network.receive(*endpoint, now, || port.get_input_capacity())
             {
@@ -83,7 +85,10 @@ impl Sockets {
         now: u64,
     ) {
         let (listeners, connections) =
-            (&mut self.listeners[thread as usize], &mut self.connections[thread as usize]);
+            (&mut self.listeners, self.connections.entry(thread).or_default());
+        let is_shared = |listeners: &[(Thread, ListenerPort)], address| {
+            listeners.iter().any(|(other, port)| *other != thread && port.get_address() == address)
+        };
         let send_output = |network: &mut Network, (endpoint, port): &(EndpointId, SocketPort)| {
             if port.get_output_length() > 0 {
                 port.drain_output(|bytes| network.send(*endpoint, bytes, now));
@@ -91,16 +96,25 @@ impl Sockets {
         };
         while let Some(command) = system.get_network().pop_command() {
             match command {
-                NetworkCommand::Listen(port) if network.listen(port.get_address()) => {
-                    listeners.push(port);
+                NetworkCommand::Listen(port)
+                    if network.listen(port.get_address())
+                        || is_shared(listeners, port.get_address()) =>
+                {
+                    listeners.push((thread, port));
                 }
                 NetworkCommand::Listen(port) => {
                     system
                         .stop_node(ExitReason::Error(format!("{} is in use", port.get_address())));
                 }
                 NetworkCommand::CloseListener(port) => {
-                    for open in listeners.extract_if(.., |open| open.get_id() == port.get_id()) {
-                        network.close_listener(open.get_address(), now);
+                    let is_match = |open: &(Thread, ListenerPort)| {
+                        open.0 == thread && open.1.get_id() == port.get_id()
+                    };
+                    if let Some(index) = listeners.iter().position(is_match) {
+                        listeners.remove(index);
+                        if !is_shared(listeners, port.get_address()) {
+                            network.close_listener(port.get_address(), now);
+                        }
                     }
                 }
                 NetworkCommand::Connect(port) => {

@@ -13,7 +13,7 @@ use lotus_node::Node;
 use lotus_types::PartitionId;
 use std::time::Duration;
 
-fn run_flow(
+pub(super) fn run_flow(
     node_count: u16,
     adjust_plan: impl FnOnce(&mut Plan),
     script: impl FnOnce(&mut Simulation, &mut SteadyFlow) -> Verdict,

@@ -402,8 +402,7 @@ fn discards_the_requests_of_a_deposed_leader_that_entries_of_an_earlier_term_hav
             ];
             simulation.start_fault(&isolations[0]);
             simulation.nodes[leader].access_venue(simulation.now, |node| {
-                let (group, mut entry) =
-                    (node.get_replicas().get_group(GroupId(0)).unwrap(), Vec::new());
+                let (group, mut entry) = (node.find_group(GroupId(0)).unwrap(), Vec::new());
                 append_encoded(&mut entry, &EntryHeader::Commands { timestamp: Timestamp(0) });
                 (0..8).for_each(|_| _ = group.propose(&entry).unwrap());
             });

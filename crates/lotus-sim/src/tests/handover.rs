@@ -91,7 +91,7 @@ fn moves_leadership_in_under_five_milliseconds_without_a_refusal() {
             let nodes: [HostIndex; 3] = [third, successor, leader];
             for node in nodes {
                 simulation.nodes[node].access_venue(simulation.now, |venue| {
-                    let group = venue.get_replicas().get_group(GroupId(PARTITION.0)).unwrap();
+                    let group = venue.find_group(GroupId(PARTITION.0)).unwrap();
                     group.set_target_voters(&nodes.map(|node| NodeId(node as u16)));
                 });
             }

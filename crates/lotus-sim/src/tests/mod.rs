@@ -32,6 +32,7 @@ mod retention;
 mod scale;
 mod scenarios;
 mod seeds;
+mod shards;
 mod stale_feed;
 mod stalls;
 mod storage;

@@ -13,6 +13,8 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
+/// A healthy shard can take this long to wake up and to end its turn, whatever `order_deadline` is.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(2);
 /// A mirror learns of an output length that has changed by about this much.
 const LENGTH_RESOLUTION: usize = 16 << 10;
 
@@ -300,13 +302,17 @@ impl SourceProcess {
         let has_output = self.update_lengths();
         let (peers, options) = (&self.peers, &self.peers.state.detector);
         let is_busy = peers.has_busy_link();
-        let timeout = if is_busy { options.get_leader_timeout() } else { options.failure_timeout };
+        let timeout = if is_busy {
+            options.get_leader_timeout().max(MIN_STALL_TIMEOUT)
+        } else {
+            options.failure_timeout
+        };
         for port in peers.state.source.ports.borrow().iter() {
             port.check_progress(peers, self.next_check.1, timeout.min(options.failure_timeout));
         }
         let mut interval = options.heartbeat_interval;
         if is_busy || has_output {
-            interval = interval.min(options.order_deadline / CHECK_COUNT);
+            interval = interval.min(options.order_deadline.max(MIN_STALL_TIMEOUT) / CHECK_COUNT);
         }
         self.next_check = (now + interval, interval);
     }

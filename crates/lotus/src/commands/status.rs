@@ -47,6 +47,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     } else {
         write_nodes(&mut output, &status)?;
         if is_running {
+            write_shards(&mut output, &status)?;
             write_partitions(&mut output, &status)?;
             for NodeReport { id, warnings, .. } in &status.nodes {
                 warnings
@@ -125,6 +126,19 @@ fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()
             output,
             "{id:>4}  {zone:>4}  {state:<5} {pid:>8} {memory:>7}  {led_count:>5}  {order_address:<21}  {feed_address:<21}  {fix_address:<21}  {itch_address}"
         )?;
+    }
+    Ok(())
+}
+
+/// Writes one line for each node that has several shards.
+fn write_shards(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
+    let nodes = status.iterate_answers().filter(|(_, node)| node.shards.len() > 1);
+    for (index, (report, node)) in nodes.enumerate() {
+        if index == 0 {
+            writeln!(output, "\nnode  shards")?;
+        }
+        let shards = Vec::from_iter(node.shards.iter().map(ToString::to_string));
+        writeln!(output, "{:>4}  {}", report.id, shards.join("; "))?;
     }
     Ok(())
 }

@@ -204,20 +204,21 @@ fn drops_a_trade_whose_break_is_no_longer_in_a_nodes_memory() {
 #[test]
 fn crashes_the_selected_one_of_two_processes_with_the_same_name() {
     let venue = Venue::start_with(&[SYMBOL], |settings| {
-        settings.fault_injection = true;
+        (settings.fault_injection, settings.threads) = (true, Some(4));
         settings.session_heartbeat_interval = std::time::Duration::from_secs(30);
     });
     let _clients = [0, 1].map(|session| venue.connect_client(session, 0));
     let console = Console::start(&venue);
-    let gateway = console.list_children(&[], "gateway")[0];
-    let sessions = console.list_children(&[gateway], "sessions")[0];
-    let keys = console.list_children(&[gateway, sessions], "session");
+    let shard = console.list_children(&[], "shard-3")[0];
+    let gateway = console.list_children(&[shard], "gateway")[0];
+    let sessions = console.list_children(&[shard, gateway], "sessions")[0];
+    let keys = console.list_children(&[shard, gateway, sessions], "session");
     assert_eq!(keys.len(), 2);
 
-    let action = json!({ "type": "crash_process", "node": 0, "path": [gateway, sessions, keys[0]], "name": "session" });
+    let action = json!({ "type": "crash_process", "node": 0, "path": [shard, gateway, sessions, keys[0]], "name": "session" });
     retry_until_ok(|| console.call_api("action", action.clone()));
 
-    wait_until(|| console.list_children(&[gateway, sessions], "session") == keys[1..]);
+    wait_until(|| console.list_children(&[shard, gateway, sessions], "session") == keys[1..]);
 }
 
 #[test]

@@ -2,15 +2,15 @@
 
 mod admin;
 mod exit_timer;
-mod feed_thread;
 pub(super) mod logging;
 mod options;
 mod removal_timer;
 mod restart;
+mod threads;
 mod upgrade;
+mod worker_thread;
 
 use anyhow::{Context, Result, bail, ensure};
-use feed_thread::FeedThread;
 use lotus_admin::{Interrupt, compute_placement};
 use lotus_config::ClusterConfig;
 use lotus_driver::{Driver, DriverOptions, SlowFileSystem};
@@ -24,9 +24,13 @@ use lotus_types::NodeId;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use threads::Threads;
+use worker_thread::WorkerThread;
 
 /// How long a stopping node waits for other nodes to take over its sessions and groups.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(8);
+/// How often shard 0 looks whether a stalled shard has continued.
+const STALL_POLL_INTERVAL: Duration = Duration::from_micros(500);
 
 /// Run one node in the foreground, until SIGTERM or SIGINT
 #[derive(clap::Args)]
@@ -37,9 +41,10 @@ pub struct Arguments {
     /// The id of the node in the cluster file
     #[arg(long, value_name = "N")]
     node: Option<u16>,
-    /// Give the scheduler thread this CPU, on which it polls instead of sleeping while under load
-    #[arg(long, value_name = "CPU")]
-    cpu: Option<usize>,
+    /// Give each scheduler thread one of these CPUs, on which it polls instead of sleeping while
+    /// under load. Without the setting `threads`, the node runs one thread for each
+    #[arg(long = "cpu", value_name = "CPU,...", value_delimiter = ',')]
+    cpus: Vec<usize>,
     /// The least severe level logged to standard error: error, warn, info, debug or trace
     #[arg(long, value_name = "LEVEL", env = "LOTUS_LOG_LEVEL", default_value = "info")]
     log_level: tracing::Level,
@@ -51,13 +56,14 @@ pub struct Arguments {
     is_check_only: bool,
 }
 
-/// Everything that the scheduler thread owns.
+/// Everything that the thread of shard 0 owns.
 struct RunningNode {
     driver: Driver,
     node: Node,
-    feed: FeedThread,
+    threads: Threads,
     log_device: LogDevice,
     file_system: Arc<SlowFileSystem>,
+    stalled_shard: Option<usize>,
     is_restart_requested: bool,
     restart_lease: lotus_admin::RestartLease,
 }
@@ -66,6 +72,23 @@ impl RunningNode {
     fn get_system(&self) -> &System {
         self.driver.get_runtime().get_system()
     }
+
+    /// Runs one iteration, unless another shard has stalled. Returns whether it did.
+    fn run_iteration(&mut self) -> Result<bool> {
+        let has_shards = !self.threads.shards.is_empty();
+        if has_shards
+            && let Some(shard) = self.node.find_stalled_shard(self.get_system().get_time())
+        {
+            if self.stalled_shard.replace(shard).is_none() {
+                tracing::warn!(shard, "pausing the node, because a shard has stalled");
+            }
+            std::thread::sleep(STALL_POLL_INTERVAL);
+            return Ok(false);
+        }
+        self.stalled_shard = None;
+        self.driver.run_iteration().context("cannot poll for I/O")?;
+        Ok(true)
+    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -73,33 +96,39 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if arguments.is_check_only {
         return check_start(&config, node_id);
     }
-    arguments.cpu.map(lotus_admin::avoid_pinned_cpus).transpose()?;
+    let cpus = arguments.cpus;
+    let thread_count = select_thread_count(&config, node_id, &cpus)?;
+    cpus.iter().try_for_each(|&cpu| lotus_admin::avoid_pinned_cpus(cpu))?;
     lotus_driver::Heap::start_populating().context("cannot start the heap's thread")?;
     let interrupt = Interrupt::install()?;
-    config.settings.busy_poll |= arguments.cpu.is_some();
+    config.settings.busy_poll |= !cpus.is_empty();
     let log_guard = logging::start_logging(arguments.log_level, arguments.log_format);
     if !upgrade::wait_for_majority(&config, node_id, &interrupt)? {
         return Ok(());
     }
     let driver_options = options::create_driver_options(&config, node_id)?;
     let mut requests = admin::start_server(&config, node_id, driver_options.tls.as_ref())?;
-    let mut running = start_node(&config, node_id, driver_options)?;
+    let mut running = start_node(&config, node_id, driver_options, (thread_count, &cpus))?;
     let request_latency = running.get_system().get_metrics().register_stage("admin_request");
     let restart_process = restart::prepare_restart()?;
     // An early return drops it before `running`.
     let exit_timer = exit_timer::ExitTimer::new()?;
     let mut removal_timer = removal_timer::RemovalTimer::new();
     // After the background threads have started, because they would inherit the CPU.
-    arguments.cpu.map(lotus_admin::pin_thread).transpose()?;
+    cpus.first().copied().map(lotus_admin::pin_thread).transpose()?;
     while interrupt.check().is_ok() && !running.is_restart_requested {
-        running.driver.run_iteration().context("cannot poll for I/O")?;
+        let is_running = running.run_iteration()?;
         match running.driver.get_runtime().get_exit_reason() {
             // The node was removed from the cluster.
             Some(ExitReason::Shutdown) => return Ok(()),
             Some(reason) => bail!("node {node_id} stopped: {reason}"),
-            None if running.feed.has_failed() => {
-                return running.feed.stop().with_context(|| format!("node {node_id} stopped"));
+            None if running.threads.has_failed() => {
+                return running
+                    .threads
+                    .into_failure()
+                    .with_context(|| format!("node {node_id} stopped"));
             }
+            None if !is_running => continue,
             None => {}
         }
         if removal_timer.poll_expiry(running.node.get_control(), running.get_system().get_time()) {
@@ -123,24 +152,39 @@ pub fn run(arguments: Arguments) -> Result<()> {
     );
     hand_over_groups(&mut running)?;
     drop(exit_timer);
+    running.threads.shards.iter().for_each(WorkerThread::request_stop);
     running.driver.shut_down();
+    running.threads.shards.into_iter().try_for_each(WorkerThread::stop)?;
     running.node.close().context("cannot record a clean stop")?;
-    running.feed.stop()?;
+    running.threads.feed.stop()?;
     drop(log_guard);
     // A signal during the stop cancels the restart.
     if interrupt.check().is_ok() { restart_process() } else { Ok(()) }
 }
 
+/// Must precede any change of the thread's CPUs.
+fn select_thread_count(config: &ClusterConfig, node_id: u16, cpus: &[usize]) -> Result<usize> {
+    let cpu_count = cpus.len();
+    if cpu_count == 0 {
+        return Ok(
+            config.compute_thread_count(node_id, std::thread::available_parallelism()?.get())
+        );
+    }
+    let thread_count = config.settings.threads.unwrap_or(cpu_count);
+    ensure!(thread_count == cpu_count, "--cpu lists {cpu_count} CPUs, but threads={thread_count}");
+    Ok(thread_count)
+}
+
 /// Moves every session and leadership to another node, so that the stop causes no failover.
-fn hand_over_groups(RunningNode { driver, node, .. }: &mut RunningNode) -> Result<()> {
+fn hand_over_groups(running: &mut RunningNode) -> Result<()> {
     let start = Instant::now();
-    while !node.prepare_to_stop() {
+    while !running.node.prepare_to_stop() && !running.threads.has_failed() {
         if start.elapsed() > HANDOVER_TIMEOUT {
             tracing::warn!("stopping with a hand-over incomplete after {HANDOVER_TIMEOUT:?}");
             break;
         }
-        driver.run_iteration().context("cannot poll for I/O")?;
-        if let Some(reason) = driver.get_runtime().get_exit_reason() {
+        running.run_iteration()?;
+        if let Some(reason) = running.driver.get_runtime().get_exit_reason() {
             bail!("the node failed during its hand-over: {reason}");
         }
     }
@@ -151,7 +195,7 @@ fn hand_over_groups(RunningNode { driver, node, .. }: &mut RunningNode) -> Resul
 fn check_start(config: &ClusterConfig, node_id: u16) -> Result<()> {
     upgrade::check_rolling_upgrade(config, node_id)?;
     options::create_driver_options(config, node_id)?;
-    options::create_node_options(config, node_id)?;
+    options::create_node_options(config, node_id, 1)?;
     let directory = &config.nodes[usize::from(node_id)].data_directory;
     let identity = Identity { cluster_id: ClusterId(config.cluster_id), node_id };
     let file_system = Arc::new(OsFileSystem);
@@ -173,8 +217,9 @@ fn start_node(
     config: &ClusterConfig,
     node_id: u16,
     driver_options: DriverOptions,
+    (thread_count, cpus): (usize, &[usize]),
 ) -> Result<RunningNode> {
-    let node_options = options::create_node_options(config, node_id)?;
+    let node_options = options::create_node_options(config, node_id, thread_count)?;
     let directory = &config.nodes[usize::from(node_id)].data_directory;
     let file_system = Arc::new(SlowFileSystem::new(Arc::new(OsFileSystem)));
     let identity = Identity { cluster_id: ClusterId(config.cluster_id), node_id };
@@ -196,15 +241,20 @@ fn start_node(
     driver.attach_log_device(log_device.clone()).context("cannot start the log writer")?;
     let feed_driver = driver.create_secondary().context("cannot create the feed's I/O driver")?;
     let root = driver.get_runtime().get_root_supervisor();
-    let (node, feed_link) = Node::start(root, node_options, &mut store, feed_driver.get_waker());
-    let feed = FeedThread::spawn(feed_driver, feed_link).context("cannot start the feed thread")?;
-    tracing::info!(pid = std::process::id(), "started {identity}");
+    let (node, feed_link, shard_links) =
+        Node::start(root, node_options, &mut store, feed_driver.get_waker());
+    let shards = (shard_links, node.get_shard_layout().clone());
+    let threads = Threads::spawn(&driver, (feed_driver, feed_link), shards, cpus)
+        .with_context(|| format!("node {node_id} stopped"))?;
+    let shard_count = threads.shards.len() + 1;
+    tracing::info!(pid = std::process::id(), shard_count, "started {identity}");
     Ok(RunningNode {
         driver,
         node,
-        feed,
+        threads,
         log_device,
         file_system,
+        stalled_shard: None,
         is_restart_requested: false,
         restart_lease: Default::default(),
     })

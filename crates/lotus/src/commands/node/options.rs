@@ -28,11 +28,16 @@ fn generate_seed<const N: usize>() -> Result<[u8; N]> {
     Ok(seed)
 }
 
-pub fn create_node_options(config: &ClusterConfig, node_id: u16) -> Result<NodeOptions> {
+pub fn create_node_options(
+    config: &ClusterConfig,
+    node_id: u16,
+    thread_count: usize,
+) -> Result<NodeOptions> {
     let (settings, node) = (&config.settings, &config.nodes[usize::from(node_id)]);
     let loader_config = config.clone();
     settings.describe_removed_settings().iter().for_each(|message| tracing::warn!("{message}"));
     Ok(NodeOptions {
+        thread_count,
         cluster: ClusterOptions {
             node: NodeId(node_id),
             cluster_id: ClusterId(config.cluster_id),
@@ -106,7 +111,7 @@ fn get_member_addresses(node: &lotus_config::NodeConfig) -> MemberAddresses {
 }
 
 /// Venue settings come from `text`, which the control group stores, and never from the node's file.
-fn parse_rules(text: &str) -> Result<VenueRules, String> {
+pub fn parse_rules(text: &str) -> Result<VenueRules, String> {
     let settings =
         Settings::default().with_venue_settings(text).map_err(|error| error.to_string())?;
     Ok(VenueRules {

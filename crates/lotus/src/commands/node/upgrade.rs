@@ -67,7 +67,7 @@ pub fn wait_for_majority(
     interrupt: &Interrupt,
 ) -> Result<bool> {
     let Some((directory, identity)) = find_old_directory(config, node_id) else { return Ok(true) };
-    let options = create_node_options(config, node_id)?.cluster;
+    let options = create_node_options(config, node_id, 1)?.cluster;
     if let Ok(store) = lotus_journal::read_store(Arc::new(OsFileSystem), directory, identity) {
         check_founding(&store, NodeId(node_id), &options.placement)?;
     }

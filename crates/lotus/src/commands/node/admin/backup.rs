@@ -86,7 +86,7 @@ async fn write_backup(
 async fn capture_backup(api: &Api, partition: u16, min_index: u64) -> Result<Backup, ApiError> {
     let (id, mut previous) = (PartitionId(partition), None);
     let backup = loop {
-        let backup = api.execute(move |running| running.node.capture_backup(id, previous));
+        let backup = api.execute_on_partition(id, move |node| node.capture_backup(id, previous));
         let backup = (backup.await?).ok_or((
             StatusCode::NOT_FOUND,
             format!("this node has no replica of partition {partition}"),

@@ -1,6 +1,6 @@
 //! `POST /faults`.
 
-use super::inspection::FEED_KEY_OFFSET;
+use super::threads::split_thread;
 use super::{Api, ApiError, RunningNode};
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -24,31 +24,46 @@ async fn inject_fault(
         return Err((StatusCode::FORBIDDEN, message.to_owned()));
     }
     tracing::warn!(?fault, "injecting a fault");
-    if let NodeFault::CrashProcess { target } = fault.clone()
-        && api
-            .execute_on_feed(move |feed| crash_feed_process(feed.driver.get_runtime(), target))
-            .await?
-    {
-        return Ok(StatusCode::NO_CONTENT);
+    match fault {
+        NodeFault::CrashProcess { target } => crash_process(&api, target).await?,
+        NodeFault::PoisonInstrument { symbol } => {
+            let key = parse_symbol(&symbol)?;
+            let results = api.execute_on_shards(move |_, node| node.poison_instrument(key)).await?;
+            if !results.contains(&true) {
+                let message = format!("this node is not trading the instrument {symbol:?}");
+                return Err((StatusCode::NOT_FOUND, message));
+            }
+        }
+        fault => api.execute(|running| running.inject_io_fault(fault)).await?,
     }
-    api.execute(|running| running.inject_fault(fault)).await??;
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Returns whether `target` was a running process of the feed thread.
-fn crash_feed_process(runtime: &lotus_runtime::Runtime, target: CrashTarget) -> bool {
-    match target {
-        CrashTarget::Name(name) => runtime.get_system().crash_process(&name),
-        CrashTarget::Child { mut path, name } if path.first() >= Some(&FEED_KEY_OFFSET) => {
-            path[0] -= FEED_KEY_OFFSET;
-            runtime.get_root_supervisor().crash_descendant(&path, &name)
+/// Of several processes with one name, it crashes that of the first thread that has one.
+async fn crash_process(api: &Api, target: CrashTarget) -> Result<(), ApiError> {
+    let (name, mut path) = match target {
+        CrashTarget::Instrument(text) => (format!("instrument-{}", parse_symbol(&text)?), None),
+        CrashTarget::Name(name) => (name, None),
+        CrashTarget::Child { path, name } => (name, Some(path)),
+    };
+    let own_thread = path.as_deref_mut().map(split_thread);
+    for thread in
+        (0..api.count_threads().await?).filter(|&it| own_thread.is_none_or(|own| own == it))
+    {
+        let (name, path) = (name.clone(), path.clone());
+        let crash = api.execute_on_thread(thread, move |runtime| match path {
+            Some(path) => runtime.get_root_supervisor().crash_descendant(&path, &name),
+            None => runtime.get_system().crash_process(&name),
+        });
+        if crash.await? {
+            return Ok(());
         }
-        _ => false,
     }
+    Err((StatusCode::NOT_FOUND, format!("no process named {name:?} is running on this node")))
 }
 
 impl RunningNode {
-    fn inject_fault(&mut self, fault: NodeFault) -> Result<(), ApiError> {
+    fn inject_io_fault(&mut self, fault: NodeFault) {
         match fault {
             NodeFault::SetBlockedPeers { inbound, outbound } => {
                 self.driver.update_peer_faults(|faults| {
@@ -68,32 +83,8 @@ impl RunningNode {
                 self.driver.update_peer_faults(|faults| *faults = PeerFaults::default());
                 self.set_sync_delay(Duration::ZERO);
             }
-            NodeFault::CrashProcess { target } => {
-                let name = match &target {
-                    CrashTarget::Instrument(text) => format!("instrument-{}", parse_symbol(text)?),
-                    CrashTarget::Name(name) | CrashTarget::Child { name, .. } => name.clone(),
-                };
-                let was_running = match &target {
-                    CrashTarget::Child { path, .. } => self
-                        .driver
-                        .get_runtime()
-                        .get_root_supervisor()
-                        .crash_descendant(path, &name),
-                    _ => self.node.crash_process(&name),
-                };
-                if !was_running {
-                    let message = format!("no process named {name:?} is running on this node");
-                    return Err((StatusCode::NOT_FOUND, message));
-                }
-            }
-            NodeFault::PoisonInstrument { symbol } => {
-                if !self.node.poison_instrument(parse_symbol(&symbol)?) {
-                    let message = format!("this node is not trading the instrument {symbol:?}");
-                    return Err((StatusCode::NOT_FOUND, message));
-                }
-            }
+            NodeFault::CrashProcess { .. } | NodeFault::PoisonInstrument { .. } => {}
         }
-        Ok(())
     }
 
     fn set_sync_delay(&self, delay: Duration) {

@@ -47,7 +47,7 @@ async fn fetch_answer(api: Api, Extension(last_answer): LastAnswer) -> Answer {
     }
     // A separate task stores the answer even if this caller disconnects.
     let refresh = tokio::spawn(async move {
-        let status = api.execute(|running| running.node.get_status()).await;
+        let status = api.fetch_status().await;
         let status = status.as_ref().map_err(|_| "the node is starting or stalled");
         let (health, readiness) = (status.map(drop), status.and_then(NodeStatus::check_readiness));
         *last_answer.insert(Answer { time: Instant::now(), health, readiness })

@@ -41,7 +41,9 @@ impl Api {
         &self,
         partition: PartitionId,
     ) -> Result<History, ApiError> {
-        let history = self.execute(move |running| running.node.capture_history(partition)).await?;
+        let history = self
+            .execute_on_partition(partition, move |node| node.capture_history(partition))
+            .await?;
         let message = format!("the node has no current replica of partition {partition}");
         history.ok_or((StatusCode::SERVICE_UNAVAILABLE, message))
     }
@@ -87,7 +89,7 @@ async fn get_applied_index(
     State(api): State<Api>,
     Path(partition): Path<PartitionId>,
 ) -> Answer<u64> {
-    if api.execute(|running| running.node.poll_disk_hang()).await? {
+    if api.execute_on_partition(partition, |node| node.poll_disk_hang()).await? {
         return Err((StatusCode::SERVICE_UNAVAILABLE, "the node's disk hangs".to_owned()));
     }
     Ok(Json(api.capture_history(partition).await?.get_last_index()))
@@ -208,7 +210,11 @@ async fn break_trade(
             Some(TradeState::Standing(command)) => command,
         };
         attempt_count += 1;
-        if !api.execute(move |running| running.node.propose_trade_break(partition, command)).await?
+        if !api
+            .execute_on_partition(partition, move |node| {
+                node.propose_trade_break(partition, command)
+            })
+            .await?
         {
             return Err((
                 StatusCode::SERVICE_UNAVAILABLE,

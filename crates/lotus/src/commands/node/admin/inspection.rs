@@ -1,6 +1,7 @@
 //! What the web console reads from each node.
 
 use super::status::EVENT_PAGE_LENGTH;
+use super::threads::{THREAD_KEY_STRIDE, split_thread};
 use super::{Answer, Api, ApiError, RunningNode};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -16,9 +17,6 @@ use lotus_types::{PartitionId, Price};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
-
-/// Added to the keys of the feed thread's root, whose children are listed among the scheduler's.
-pub(super) const FEED_KEY_OFFSET: u64 = 1 << 40;
 
 pub(super) fn create_routes(partition_count: u16) -> Router<Api> {
     let start_id = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
@@ -43,9 +41,10 @@ async fn take_sample(
     let copy_values = move |running: &mut RunningNode| {
         let system = running.get_system();
         let events = system.list_events(after_number, EVENT_PAGE_LENGTH);
-        (system.get_time(), system.get_metrics().take_snapshot(), events)
+        (system.get_time(), events)
     };
-    let (time, metrics, events) = api.execute(copy_values).await?;
+    let (time, events) = api.execute(copy_values).await?;
+    let metrics = api.fetch_metrics().await?;
     let mut counters = BTreeMap::<String, BTreeMap<_, _>>::new();
     for (family, label_value, count) in metrics.counters {
         counters.entry(family.name.into()).or_default().insert(label_value.into(), count);
@@ -65,36 +64,27 @@ async fn list_children(
     State(api): State<Api>,
     Json(mut query): Json<ChildQuery>,
 ) -> Answer<ChildPage> {
-    let read_feed_page = |query| {
-        api.execute_on_feed(move |feed| {
-            feed.driver.get_runtime().get_root_supervisor().read_child_page(&query)
+    let read_page = |thread, query: ChildQuery| {
+        api.execute_on_thread(thread, move |runtime| {
+            runtime.get_root_supervisor().read_child_page(&query)
         })
     };
-    if let Some(key) = query.path.first_mut().filter(|key| **key >= FEED_KEY_OFFSET) {
-        *key -= FEED_KEY_OFFSET;
-        return read_feed_page(query)
-            .await?
-            .map(Json)
-            .ok_or_else(|| create_not_found("supervisor"));
-    }
-    let is_root = query.path.is_empty() && query.after_key < FEED_KEY_OFFSET;
-    let read_page = move |running: &mut RunningNode| {
-        running.driver.get_runtime().get_root_supervisor().read_child_page(&query)
-    };
-    let mut page = api.execute(read_page).await?.ok_or_else(|| create_not_found("supervisor"))?;
-    if is_root
-        && !page.has_more
-        && let Some(feed_page) = read_feed_page(ChildQuery::default()).await?
-    {
-        for child in feed_page.children {
-            page.children.push_mut(child).key += FEED_KEY_OFFSET;
+    let is_root = query.path.is_empty() && query.after_key < THREAD_KEY_STRIDE;
+    let page = read_page(split_thread(&mut query.path), query).await?;
+    let mut page = page.ok_or_else(|| create_not_found("supervisor"))?;
+    if is_root && !page.has_more {
+        for thread in 1..api.count_threads().await? {
+            let other_page = read_page(thread, ChildQuery::default()).await?;
+            for child in other_page.into_iter().flat_map(|page| page.children) {
+                page.children.push_mut(child).key += thread * THREAD_KEY_STRIDE;
+            }
         }
     }
     Ok(Json(page))
 }
 
 async fn list_connections(State(api): State<Api>) -> Answer<Vec<ConnectionView>> {
-    let hub = api.execute(|running| Some(running.node.get_gateway()?.hub.clone())).await?;
+    let hub = api.execute(|running| running.node.get_gateway_hub().cloned()).await?;
     Ok(Json(hub.map(|hub| hub.list_connections()).unwrap_or_default()))
 }
 
@@ -102,7 +92,9 @@ async fn list_symbols(State(api): State<Api>, Path(id): Path<u16>) -> Answer<Vec
     let mut symbols = Vec::new();
     loop {
         let offset = symbols.len();
-        let page = api.execute(move |running| running.node.list_symbols(PartitionId(id), offset));
+        let page = api.execute_on_partition(PartitionId(id), move |node| {
+            node.list_symbols(PartitionId(id), offset)
+        });
         let page = page.await?.ok_or_else(|| create_not_found("replica"))?;
         if page.is_empty() {
             return Ok(Json(symbols));
@@ -122,7 +114,7 @@ async fn read_instrument(
 ) -> Answer<InstrumentView> {
     let symbol = super::faults::parse_symbol(&symbol)?;
     let id = symbol.get_partition(partition_count);
-    let depth = api.execute(move |running| running.node.read_depth(id, symbol)).await?;
+    let depth = api.execute_on_partition(id, move |node| node.read_depth(id, symbol)).await?;
     let depth = depth.ok_or_else(|| create_not_found("book"))?;
     let (start, end) = (after_feed_number.saturating_add(1), depth.feed_number);
     let recent_start = start.max(end.saturating_sub(RECENT_MESSAGE_COUNT));
@@ -134,8 +126,8 @@ async fn read_instrument(
             RecentTrades::from_messages(messages.into_iter().rev(), MAX_RECENT_TRADE_COUNT);
         RecentTrades { first_number: Some(first_number), ..trades }
     } else {
-        api.execute_on_feed(move |feed| {
-            feed.server.list_trades(symbol, start..=end, MAX_RECENT_TRADE_COUNT)
+        api.execute_on_feed(move |_, server| {
+            server.list_trades(symbol, start..=end, MAX_RECENT_TRADE_COUNT)
         })
         .await?
     };

@@ -54,12 +54,17 @@ pub(super) async fn run_market_pass(
     request: Option<MarketRequest>,
     mut pass: MarketPass,
 ) -> Result<MarketResponse, ApiError> {
-    let mut is_complete = false;
-    while !is_complete {
-        let step = api
-            .execute(move |running| (running.node.continue_market_pass(&mut pass, request), pass));
-        (is_complete, pass) = step.await?;
+    let layout = api.fetch_layout().await?;
+    for shard in layout.get_partition_shards() {
+        let mut is_complete = false;
+        while !is_complete {
+            let step = api.execute_on_shard(shard, move |_, node| {
+                (node.continue_market_pass(&mut pass, request), pass)
+            });
+            (is_complete, pass) = step.await?;
+        }
     }
+    pass.statuses.sort_by_key(|status| status.partition);
     let rejection = pass.rejection.map(|error| error.to_string());
     Ok(MarketResponse { partitions: pass.statuses, rejection })
 }

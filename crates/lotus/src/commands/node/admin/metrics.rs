@@ -1,7 +1,7 @@
 //! `GET /metrics`, in the OpenMetrics text format, and `POST /activations`.
 
 use super::status::read_rss_bytes;
-use super::{Answer, Api, ApiError, RunningNode};
+use super::{Answer, Api, ApiError};
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
@@ -9,7 +9,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use lotus_admin::has_working_disks;
 use lotus_config::ClusterConfig;
-use lotus_node::NodeStatus;
+use lotus_node::{NodeStatus, ShardStatus};
 use lotus_partition::{MarketStatus, PartitionPhase, PartitionStatus};
 use lotus_runtime::{ACTIVATION_HISTORY, LongestActivations, MetricsSnapshot};
 use lotus_types::TradingPhase;
@@ -106,10 +106,27 @@ async fn find_activations(
     State(api): State<Api>,
     Json(window_ms): Json<u64>,
 ) -> Answer<LongestActivations> {
-    let window = Duration::from_millis(window_ms);
-    api.execute(move |running| running.driver.get_runtime().find_longest_activations(window))
-        .await
-        .map(Json)
+    api.fetch_activations(Duration::from_millis(window_ms)).await.map(Json)
+}
+
+impl Api {
+    /// Returns the sums over all shards.
+    pub(super) async fn fetch_metrics(&self) -> Result<MetricsSnapshot, ApiError> {
+        let snapshots =
+            self.execute_on_shards(|runtime, _| runtime.get_system().get_metrics().take_snapshot());
+        let mut snapshots = snapshots.await?;
+        let mut total = snapshots.remove(0);
+        snapshots.into_iter().for_each(|snapshot| total.merge(snapshot));
+        Ok(total)
+    }
+
+    async fn fetch_activations(&self, window: Duration) -> Result<LongestActivations, ApiError> {
+        let lists =
+            self.execute_on_shards(move |runtime, _| runtime.find_longest_activations(window));
+        let mut longest = LongestActivations::default();
+        lists.await?.iter().for_each(|activations| longest.merge(activations));
+        Ok(longest)
+    }
 }
 
 async fn get_metrics(
@@ -118,16 +135,16 @@ async fn get_metrics(
 ) -> Result<impl IntoResponse, ApiError> {
     let file_difference_count = api.file_report.borrow().difference_count as u64;
     let markets = super::market::run_market_pass(&api, None, Default::default()).await?.partitions;
-    let copy_values = move |running: &mut RunningNode| Scrape {
+    let scrape = Scrape {
         file_difference_count,
         certificate_expiry,
         markets,
-        metrics: running.get_system().get_metrics().take_snapshot(),
-        activations: running.driver.get_runtime().find_longest_activations(ACTIVATION_HISTORY),
-        status: running.node.get_status(),
+        metrics: api.fetch_metrics().await?,
+        activations: api.fetch_activations(ACTIVATION_HISTORY).await?,
+        status: api.fetch_status().await?,
     };
     let (mut registry, mut body) = (Registry::with_prefix("lotus"), String::new());
-    registry.register_collector(Box::new(api.execute(copy_values).await?));
+    registry.register_collector(Box::new(scrape));
     text::encode(&mut body, &registry).expect("writing to a string succeeds");
     Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], body))
 }
@@ -146,6 +163,7 @@ impl Collector for Scrape {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_counters(&mut encoder)?;
         self.encode_gauges(&mut encoder)?;
+        self.encode_shards(&mut encoder)?;
         self.encode_markets(&mut encoder)?;
         self.encode_activations(&mut encoder)?;
         self.encode_stages(&mut encoder)
@@ -213,6 +231,26 @@ impl Scrape {
             let Some(round_trip_us) = link.round_trip_us else { continue };
             let seconds = round_trip_us as f64 / 1e6;
             metric.encode_family(&[("peer", link.node.0)])?.encode_gauge(&seconds)?;
+        }
+        Ok(())
+    }
+
+    fn encode_shards(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let (name, help) = ("shard_busy_seconds", "The time that a scheduler thread has worked");
+        let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+        for ShardStatus { shard, busy_seconds, .. } in &self.status.shards {
+            metric
+                .encode_family(&[("shard", *shard)])?
+                .encode_counter::<NoLabelSet, _, u64>(busy_seconds, None)?;
+        }
+        let (name, help) = ("partition_shard", "The scheduler thread that runs the replica");
+        let mut metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        for ShardStatus { shard, partitions, .. } in &self.status.shards {
+            for partition in partitions {
+                metric
+                    .encode_family(&[("partition", partition.0)])?
+                    .encode_gauge(&(*shard as u64))?;
+            }
         }
         Ok(())
     }

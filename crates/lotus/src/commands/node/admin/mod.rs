@@ -15,9 +15,9 @@ mod recovery;
 mod reference;
 mod retention_upgrade;
 mod status;
+mod threads;
 
 use super::RunningNode;
-use super::feed_thread::RunningFeed;
 use crate::http_server::{HttpListener, has_bearer_token};
 use anyhow::Result;
 use axum::Router;
@@ -53,24 +53,20 @@ struct Api {
     archive_directory: Option<std::path::PathBuf>,
     file_report: watch::Receiver<lotus_admin::FileReport>,
     requests: mpsc::Sender<SchedulerRequest>,
+    threads: std::sync::Arc<std::sync::OnceLock<threads::ThreadHandles>>,
 }
 
 impl Api {
-    /// Runs `function` on the scheduler thread, unless the request is abandoned before that.
+    /// Runs `function` on the thread of shard 0, unless the request is abandoned before that.
     async fn execute<R: Send + 'static>(
         &self,
         function: impl FnOnce(&mut RunningNode) -> R + Send + 'static,
     ) -> Result<R, ApiError> {
-        execute_request(function, |request| self.requests.try_send(request).is_ok()).await
-    }
-
-    /// Like [`execute`](Self::execute), on the feed thread.
-    async fn execute_on_feed<R: Send + 'static>(
-        &self,
-        function: impl FnOnce(&mut RunningFeed) -> R + Send + 'static,
-    ) -> Result<R, ApiError> {
-        let handle = self.execute(|running| running.feed.handle.clone()).await?;
-        execute_request(function, |request| handle.submit_request(request)).await
+        await_result(|sender| {
+            let request = move |running: &mut RunningNode| sender.send_with(|| function(running));
+            self.requests.try_send(Box::new(request)).is_ok()
+        })
+        .await
     }
 
     /// Commits `change` in the control group, and returns its version once this node has applied it.
@@ -87,19 +83,23 @@ impl Api {
     }
 }
 
-/// Waits for the result of `function`, which `submit` passes to the thread that owns its argument.
-async fn execute_request<T, R: Send + 'static>(
-    function: impl FnOnce(&mut T) -> R + Send + 'static,
-    submit: impl FnOnce(Box<dyn FnOnce(&mut T) + Send>) -> bool,
-) -> Result<R, ApiError> {
+/// Returns the result of a request from the thread that executes it.
+struct ResultSender<R>(oneshot::Sender<R>);
+
+impl<R> ResultSender<R> {
+    /// Runs `function`, unless the request has been abandoned.
+    fn send_with(self, function: impl FnOnce() -> R) {
+        if !self.0.is_closed() {
+            let _ = self.0.send(function());
+        }
+    }
+}
+
+/// Waits for the result of the request that `submit` queues, unless that returns false.
+async fn await_result<R>(submit: impl FnOnce(ResultSender<R>) -> bool) -> Result<R, ApiError> {
     let create_error = |cause: &str| (StatusCode::SERVICE_UNAVAILABLE, cause.to_owned());
     let (sender, receiver) = oneshot::channel();
-    let request = move |running: &mut T| {
-        if !sender.is_closed() {
-            let _ = sender.send(function(running));
-        }
-    };
-    if !submit(Box::new(request)) {
+    if !submit(ResultSender(sender)) {
         return Err(create_error("too many requests are waiting for the node"));
     }
     let result = tokio::time::timeout(SCHEDULER_TIMEOUT, receiver).await.ok();
@@ -121,6 +121,7 @@ pub(super) fn start_server(
         archive_directory: super::options::get_archive_directory(config),
         file_report: file_monitor::start_monitor(config, node_id, requests.clone())?,
         requests,
+        threads: Default::default(),
     };
     retention_upgrade::start_upgrade(api.clone(), &config.settings, node_id)?;
     let router = Router::new()

@@ -83,7 +83,7 @@ async fn add_node(
 
 /// Returns the suspected nodes. One that still has a link, as after a cut, must stay so for 1 s.
 async fn list_down_nodes(api: &Api) -> Result<Vec<NodeId>, ApiError> {
-    let fetch_links = || api.execute(|running| running.node.get_status().membership.links);
+    let fetch_links = || api.execute(|running| running.node.get_status([]).membership.links);
     let (mut suspected_links, start) = (fetch_links().await?, Instant::now());
     suspected_links.retain(|link| link.is_suspected);
     while suspected_links.iter().any(|link| link.is_connected)
@@ -138,7 +138,7 @@ async fn probe_disk(State(api): State<Api>, Extension(config): Config) -> Answer
     static PROBE_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
     let guard = PROBE_LOCK.lock().await;
     let (file_system, node) = api
-        .execute(|running| (running.file_system.clone(), running.node.get_status().node))
+        .execute(|running| (running.file_system.clone(), running.node.get_status([]).node))
         .await?;
     let path = config.nodes[node.get_index()].data_directory.join("disk-probe");
     let write = tokio::task::spawn_blocking(move || {

@@ -24,39 +24,42 @@ async fn poll_command(
     Json(OperatorRequest { command, partitions, observed_ids }): Json<OperatorRequest>,
 ) -> Answer<Option<BTreeMap<PartitionId, u64>>> {
     tracing::info!(?command, "an operator sent a command");
-    api.execute(move |running| {
-        running
-            .node
-            .poll_operator_command(command, &observed_ids, |id| partitions.contains(&id.0))
-            .ok()
-    })
-    .await
-    .map(Json)
+    let results = api.execute_on_shards(move |_, node| {
+        node.poll_operator_command(command, &observed_ids, |id| partitions.contains(&id.0)).ok()
+    });
+    let counts: Option<Vec<_>> = results.await?.into_iter().collect();
+    Ok(Json(counts.map(|counts| counts.into_iter().flatten().collect())))
 }
 
 async fn list_command_ids(
     State(api): State<Api>,
     Json(subject): Json<CommandSubject>,
 ) -> Answer<CommandIds> {
-    api.execute(move |running| running.node.list_command_ids(subject)).await.map(Json)
+    let lists = api.execute_on_shards(move |_, node| node.list_command_ids(subject)).await?;
+    Ok(Json(lists.into_iter().flatten().collect()))
 }
 
 async fn list_restrictions(
     State(api): State<Api>,
-    Json(ids): Json<BTreeSet<(RestrictionScope, u64)>>,
+    Json(mut ids): Json<BTreeSet<(RestrictionScope, u64)>>,
 ) -> Answer<Vec<RestrictionStatus>> {
-    api.execute(move |running| running.node.list_restrictions(ids)).await.map(Json)
+    // A restriction that is in force on one shard can be released on another.
+    let lists = api.execute_on_shards(|_, node| node.list_restrictions(BTreeSet::new())).await?;
+    ids.extend(lists.iter().flatten().map(|status| (status.scope, status.command_id)));
+    let lists = api.execute_on_shards(|_, node| node.list_restrictions(ids)).await?;
+    Ok(Json(RestrictionStatus::merge_lists(lists)))
 }
 
 async fn list_firm_risks(
     State(api): State<Api>,
 ) -> Answer<BTreeMap<PartitionId, BTreeMap<FirmId, FirmRisk>>> {
     let mut risks = BTreeMap::new();
-    for status in api.execute(|running| running.node.get_status().partitions).await? {
+    for status in api.fetch_status().await?.partitions {
         let (partition, mut firms, mut start) =
             (status.partition, BTreeMap::new(), Bound::Unbounded);
-        while let Some(page) =
-            api.execute(move |running| running.node.list_firm_risks(partition, start)).await?
+        while let Some(page) = api
+            .execute_on_partition(partition, move |node| node.list_firm_risks(partition, start))
+            .await?
         {
             let Some(&(last_firm, _)) = page.last() else {
                 risks.insert(partition, firms);

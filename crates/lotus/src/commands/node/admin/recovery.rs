@@ -6,6 +6,7 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use lotus_admin::{ChoiceRequest, ForceRecoveryRequest, ForceRecoveryResponse};
+use lotus_node::Node;
 use lotus_partition::UnconfirmedRequests;
 use lotus_transport::{GroupId, RecoveryConflict, RecoveryList};
 use lotus_types::PartitionId;
@@ -47,22 +48,19 @@ async fn force_recovery(
     Path(partition): Path<u16>,
     Json(ForceRecoveryRequest { recovery, is_majority_lost }): Json<ForceRecoveryRequest>,
 ) -> Answer<ForceRecoveryResponse> {
-    let force = move |running: &mut RunningNode| {
-        let is_forced = running.node.force_group(GroupId(partition), recovery, is_majority_lost);
-        tracing::warn!(partition, is_forced, "an operator requested a forced recovery");
-        ForceRecoveryResponse { is_forced }
-    };
-    api.execute(force).await.map(Json)
+    let force = move |node: &Node| node.force_group(GroupId(partition), recovery, is_majority_lost);
+    let is_forced = api.execute(move |running| running.node.announce_recovery(recovery)).await?
+        && api.execute_on_partition(PartitionId(partition), force).await?;
+    tracing::warn!(partition, is_forced, "an operator requested a forced recovery");
+    Ok(Json(ForceRecoveryResponse { is_forced }))
 }
 
 async fn list_unconfirmed_requests(
     State(api): State<Api>,
     Path(id): Path<PartitionId>,
 ) -> Answer<Option<UnconfirmedRequests>> {
-    let list = move |running: &mut RunningNode| {
-        running.node.find_partition(id)?.list_unconfirmed_requests()
-    };
-    api.execute(list).await.map(Json)
+    let list = move |node: &Node| node.find_partition(id)?.list_unconfirmed_requests();
+    api.execute_on_partition(id, list).await.map(Json)
 }
 
 async fn resolve_unconfirmed_requests(
@@ -70,10 +68,10 @@ async fn resolve_unconfirmed_requests(
     Path(id): Path<PartitionId>,
     Json(ChoiceRequest { term, choice }): Json<ChoiceRequest>,
 ) -> Answer<()> {
-    let resolve = move |running: &mut RunningNode| {
-        if let Some(partition) = running.node.find_partition(id) {
+    let resolve = move |node: &Node| {
+        if let Some(partition) = node.find_partition(id) {
             partition.resolve_unconfirmed_requests(term, choice);
         }
     };
-    api.execute(resolve).await.map(Json)
+    api.execute_on_partition(id, resolve).await.map(Json)
 }

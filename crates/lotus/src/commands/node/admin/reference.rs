@@ -65,7 +65,8 @@ async fn find_other_firm(
     Json(logins): Json<Vec<(SessionId, FirmId)>>,
 ) -> Answer<Option<(SessionId, FirmId)>> {
     for batch in logins.chunks(LOGIN_BATCH_LENGTH).map(<[_]>::to_vec) {
-        let conflict = api.execute(move |running| running.node.find_other_firm(&batch)).await?;
+        let conflicts = api.execute_on_shards(move |_, node| node.find_other_firm(&batch)).await?;
+        let conflict = conflicts.into_iter().flatten().next();
         if conflict.is_some() {
             return Ok(Json(conflict));
         }
@@ -77,18 +78,27 @@ async fn count_firm_sessions(
     State(api): State<Api>,
     Path(firm): Path<u32>,
 ) -> Answer<BTreeMap<PartitionId, u64>> {
-    api.execute(move |running| running.node.count_firm_sessions(FirmId(firm))).await.map(Json)
+    let counts =
+        api.execute_on_shards(move |_, node| node.count_firm_sessions(FirmId(firm))).await?;
+    Ok(Json(counts.into_iter().flatten().collect()))
 }
 
 async fn get_versions(State(api): State<Api>) -> Answer<ReferenceVersions> {
-    let get_versions = |RunningNode { node, .. }: &mut RunningNode| ReferenceVersions {
+    let parts = api.execute_on_shards(|_, node| ReferenceVersions {
         node_version: node.get_reference().get_version(),
         is_imported: node.get_reference().is_imported(),
         is_isolated: node.get_control().is_isolated(),
         is_updating_sessions: node.is_updating_sessions(),
         partition_versions: node.list_reference_versions(),
+    });
+    let merge = |mut total: ReferenceVersions, part: ReferenceVersions| {
+        total.node_version = total.node_version.min(part.node_version);
+        total.is_imported &= part.is_imported;
+        total.is_updating_sessions |= part.is_updating_sessions;
+        total.partition_versions.extend(part.partition_versions);
+        total
     };
-    api.execute(get_versions).await.map(Json)
+    Ok(Json(parts.await?.into_iter().reduce(merge).expect("a node has a shard")))
 }
 
 async fn list_summary(

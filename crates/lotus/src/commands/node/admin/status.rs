@@ -1,11 +1,11 @@
 //! `GET /status`, `GET /events` and `GET /processes`.
 
-use super::{Answer, Api, ApiError, RunningNode};
+use super::{Answer, Api, ApiError};
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
 use lotus_admin::StatusResponse;
-use lotus_runtime::{ChildQuery, ProcessTree, Restart, TimelineEvent};
+use lotus_runtime::{ChildQuery, ProcessTree, Restart, Runtime, TimelineEvent};
 use std::sync::Arc;
 
 /// The most events that the scheduler lists between two turns.
@@ -19,7 +19,7 @@ pub(super) fn create_routes() -> Router<Api> {
 }
 
 async fn get_status(State(api): State<Api>) -> Answer<StatusResponse> {
-    let status = api.execute(|running| running.node.get_status()).await?;
+    let status = api.fetch_status().await?;
     let files = api.file_report.borrow().clone();
     let (pid, busy_cpu_us) = (std::process::id(), lotus_driver::read_busy_cpu_time().as_micros());
     let (rss_bytes, busy_cpu_us) = (read_rss_bytes(), busy_cpu_us as u64);
@@ -48,19 +48,24 @@ async fn get_events(State(api): State<Api>) -> Answer<Vec<TimelineEvent>> {
 }
 
 /// Reads the descendants of the supervisor at `path`, one page in each step of the scheduler.
-async fn read_subtrees(api: &Api, path: Vec<u64>) -> Result<Vec<ProcessTree>, ApiError> {
+async fn read_subtrees(
+    api: &Api,
+    thread: u64,
+    path: Vec<u64>,
+) -> Result<Vec<ProcessTree>, ApiError> {
     let (mut trees, mut next_key) = (Vec::new(), Some(0));
     while let Some(after_key) = next_key {
         let query = ChildQuery { path: path.clone(), after_key };
-        let read_page = move |running: &mut RunningNode| {
-            running.driver.get_runtime().get_root_supervisor().read_child_page(&query)
-        };
+        let read_page =
+            move |runtime: &Runtime| runtime.get_root_supervisor().read_child_page(&query);
         // The supervisor may have been removed since the last page.
-        let Some(page) = api.execute(read_page).await? else { break };
+        let Some(page) = api.execute_on_thread(thread, read_page).await? else { break };
         next_key = page.children.last().filter(|_| page.has_more).map(|child| child.key);
         for child in page.children.into_iter().filter(|child| child.restart != Restart::Temporary) {
             let children = match child.child_count > child.temporary_child_count {
-                true => Box::pin(read_subtrees(api, [&path[..], &[child.key]].concat())).await?,
+                true => {
+                    Box::pin(read_subtrees(api, thread, [&path[..], &[child.key]].concat())).await?
+                }
                 false => Vec::new(),
             };
             trees.push(ProcessTree { children, ..child.into() });
@@ -70,13 +75,11 @@ async fn read_subtrees(api: &Api, path: Vec<u64>) -> Result<Vec<ProcessTree>, Ap
 }
 
 async fn get_processes(State(api): State<Api>) -> Answer<ProcessTree> {
-    let get_root = |running: &mut RunningNode| {
-        ProcessTree::from_process(&running.driver.get_runtime().get_root_supervisor().get_handle())
-    };
-    let mut tree = api.execute(get_root).await?;
-    tree.children = read_subtrees(&api, Vec::new()).await?;
-    let feed_tree =
-        api.execute_on_feed(|feed| feed.driver.get_runtime().get_root_supervisor().get_tree());
-    tree.children.extend(feed_tree.await?.children);
+    let get_root =
+        |runtime: &Runtime| ProcessTree::from_process(&runtime.get_root_supervisor().get_handle());
+    let mut tree = api.execute_on_thread(0, get_root).await?;
+    for thread in 0..api.count_threads().await? {
+        tree.children.extend(read_subtrees(&api, thread, Vec::new()).await?);
+    }
     Ok(Json(tree))
 }
