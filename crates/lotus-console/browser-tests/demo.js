@@ -52,6 +52,14 @@ async function checkTicketGuards(page) {
 
 /** @param {Page} page */
 async function checkCrash(page) {
+  await waitForText(page, "#processes", "journal");
+  // With enough cores, the gateways are on the last shards.
+  if (!(await page.getByRole("button", { name: "gateway", exact: true }).count())) {
+    await page
+      .getByRole("button", { name: /^shard-\d+$/ })
+      .last()
+      .click();
+  }
   await clickButton(page, "gateway");
   await clickButton(page, "Crash forwarder");
   await waitForText(page, "#timeline tr", /forwarder restarted.*fault injection/);

@@ -49,7 +49,9 @@ async function checkInstrument(page) {
 async function checkProcesses(page) {
   await waitForText(page, "#processes tr", /^disk-monitor10Crash$/);
   await waitForText(page, "#timeline tr", /disk-monitor restarted.*fault injection/);
-  for (const name of ["partitions", "partition-0", "state-0"]) await clickButton(page, name);
+  for (const name of ["shard-1", "partitions", "partition-0", "state-0"]) {
+    await clickButton(page, name);
+  }
   await waitForText(page, "#processes", "sequencer-0");
   await clickButton(page, "instruments-0");
   const names = page.locator("#processes").getByText(/^instrument-/);

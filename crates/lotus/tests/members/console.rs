@@ -30,7 +30,7 @@ fn browser_logs_in_to_a_node_and_operates_the_cluster() {
     let symbols = (0..300).map(|index| format!("A/{index}").parse().unwrap());
     let symbols: Vec<Symbol> = symbols.chain([SYMBOL, "_0".parse().unwrap()]).collect();
     let venue = Venue::start_with(&symbols, |settings| {
-        (settings.force_tls, settings.fault_injection) = (true, true);
+        (settings.force_tls, settings.fault_injection, settings.threads) = (true, true, Some(2));
     });
     let mut clients = [0, 1].map(|session| venue.connect_client(session, 0));
     submit_action(&mut clients[0], create_order(1, Side::Sell, 1500, "187.50"));

@@ -117,6 +117,7 @@ impl Venue {
 /// A busy test machine must cause neither refusals nor failovers.
 pub fn create_test_settings() -> Settings {
     Settings {
+        threads: Some(3),
         order_deadline: Duration::from_secs(5),
         cancel_deadline: Duration::from_secs(10),
         failure_timeout: Duration::from_secs(1),
