@@ -141,7 +141,9 @@ function renderNodes(overview) {
       formatCount(overview.partitions.filter(({ leader }) => leader === node.id).length),
       formatCount(node.session_count),
       formatCount(node.request_rate),
-      createElement("span", formatCount(node.shards?.length), { title: node.shards?.join("\n") ?? "" }),
+      createElement("span", formatCount(node.shards?.length), {
+        title: node.shards?.join("\n") ?? "",
+      }),
       formatBytes(node.rss_bytes),
       createElement(`span.${diskTone}`, formatBytes(node.disk?.available_bytes)),
       createNodeButtons(node, overview),

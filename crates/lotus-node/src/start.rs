@@ -181,7 +181,10 @@ fn start_roles(
     let outages = Rc::new(OutageTracker::new(peers.clone(), reference.clone()));
     let days = Rc::new(Days::new(peers.clone(), reference.clone(), rules_parser.clone()));
     let start_hosting = |replicas: Replicas| {
-        let supervisor = root.start_supervisor("partitions", SupervisorOptions::default());
+        let supervisor = match group.layout.get_partition_shards().contains(&shard) {
+            true => root.start_supervisor("partitions", SupervisorOptions::default()),
+            false => root.clone(),
+        };
         let handles =
             (peers.clone(), control.clone(), reference.logins.clone(), partitions.clone());
         let (publisher, link) =
