@@ -460,6 +460,10 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             self.store.insert_order(key, order);
         } else if is_killed {
             self.drop_remainder(&order, CancelReason::Unfilled, events);
+        } else if time_in_force == TimeInForce::FillOrKill
+            && self.exceeds_fill_limit(&RestingOrder { ..order })
+        {
+            self.drop_remainder(&order, CancelReason::FillLimit, events);
         } else {
             // The copy keeps `order` in registers on the other path.
             self.match_order(key, RestingOrder { ..order }, limit, origin.timestamp, events);

@@ -84,6 +84,11 @@ pub(crate) enum EventKind {
 }
 
 impl Event {
+    /// Returns whether the limit of its fills has ended an incoming order.
+    pub fn is_fill_limit(&self) -> bool {
+        matches!(self.kind, EventKind::Dropped { reason: CancelReason::FillLimit, .. })
+    }
+
     /// Returns the change to the visible book.
     #[inline(always)]
     pub fn get_feed_event(&self) -> FeedEvent {

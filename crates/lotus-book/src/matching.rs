@@ -7,8 +7,10 @@ use crate::price_controls::Anchor;
 use crate::store::OrderKey;
 use crate::{Book, BookHead, OrderPool};
 use lotus_types::{
-    CancelReason, FeedEvent, OrderOptions, Price, SelfTradePrevention, Timestamp, TradingPhase,
+    CancelReason, FeedEvent, FirmId, OrderOptions, Price, Quantity, SelfTradePrevention, Side,
+    Timestamp, TradingPhase, charge_reductions,
 };
+use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 
 /// An incoming order while it trades.
@@ -20,6 +22,8 @@ pub(crate) struct Match {
     prevention: SelfTradePrevention,
     anchor: Option<Anchor>,
     now: Timestamp,
+    /// The trades and self-trade cancels that it may still have.
+    remaining_count: u64,
 }
 
 /// The events after which a match pauses. It is part of the journal format.
@@ -28,6 +32,68 @@ pub const MATCH_STEP_LENGTH: usize = 128;
 impl<H: Deref<Target = BookHead>, P> Book<H, P> {
     pub(crate) fn get_prevention(&self, options: OrderOptions) -> SelfTradePrevention {
         options.self_trade_prevention.unwrap_or(self.head.state.rules.self_trade_prevention)
+    }
+}
+
+impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
+    fn get_max_fill_count(&self) -> u64 {
+        Some(self.store.pool.max_fill_count.into()).filter(|&count| count > 0).unwrap_or(u64::MAX)
+    }
+
+    /// Returns, by priority, at least the orders that an incoming order of `firm` would trade with
+    /// or cancel.
+    pub fn iterate_reachable_orders(
+        &self,
+        firm: FirmId,
+        side: Side,
+        limit: Option<Price>,
+        Quantity(mut quantity): Quantity,
+    ) -> impl Iterator<Item = RestingOrder> {
+        let is_continuous = self.head.state.phase == TradingPhase::Continuous;
+        (self.store.iterate_crossing_levels(side, limit))
+            .flat_map(|level| self.store.iterate_queue(level.head))
+            .take(if is_continuous { self.get_max_fill_count() as usize } else { 0 })
+            .take_while(move |order| {
+                let is_reached = quantity > 0;
+                if order.firm != firm {
+                    quantity = quantity.saturating_sub(order.get_displayed_quantity().0);
+                }
+                is_reached
+            })
+    }
+
+    /// Returns whether `taker`, which the book can fill, would reach the limit of its fills first.
+    #[inline(never)]
+    pub(crate) fn exceeds_fill_limit(&self, taker: &RestingOrder) -> bool {
+        if self.store.pool.max_fill_count == 0 {
+            return false;
+        }
+        let cancels_own = self.get_prevention(taker.options) != SelfTradePrevention::Off;
+        let (mut quantity, mut remaining_count) =
+            (taker.open_quantity.0, self.get_max_fill_count());
+        let mut refilled_orders = VecDeque::new();
+        for level in self.store.iterate_crossing_levels(taker.side, None) {
+            let mut queue = self.store.iterate_queue(level.head).fuse();
+            while let Some(mut maker) = queue.next().or_else(|| refilled_orders.pop_front()) {
+                if remaining_count == 0 {
+                    return true;
+                }
+                remaining_count -= 1;
+                if cancels_own && maker.firm == taker.firm {
+                    continue;
+                }
+                quantity = quantity.saturating_sub(maker.get_displayed_quantity().0);
+                if quantity == 0 {
+                    return false;
+                } else if maker.hidden_quantity.0 > 0 {
+                    charge_reductions(1);
+                    maker.open_quantity = maker.hidden_quantity;
+                    maker.refresh_display();
+                    refilled_orders.push_back(maker);
+                }
+            }
+        }
+        false
     }
 }
 
@@ -66,20 +132,35 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         let prevention = self.get_prevention(taker.options);
         let protected_limit = limit.or_else(|| self.get_protection_price(side));
         let anchor = self.select_anchor(side, now);
+        let remaining_count = self.get_max_fill_count();
         self.run_match(
-            Match { key, taker, limit, protected_limit, prevention, anchor, now },
+            Match { key, taker, limit, protected_limit, prevention, anchor, now, remaining_count },
             events,
         );
     }
 
     #[inline(always)]
     fn run_match(&mut self, state: Match, events: &mut Vec<Event>) {
-        let Match { key, mut taker, limit, protected_limit, prevention, mut anchor, now } = state;
+        let Match {
+            key,
+            mut taker,
+            limit,
+            protected_limit,
+            prevention,
+            mut anchor,
+            now,
+            mut remaining_count,
+        } = state;
         let (side, pause_length) = (taker.side, events.len() + MATCH_STEP_LENGTH);
         while let Some(slot) = self.store.find_maker(side, protected_limit) {
             if events.len() >= pause_length {
-                return self.head.paused_match = Some(Box::new(Match { taker, anchor, ..state }));
+                return self.head.paused_match =
+                    Some(Box::new(Match { taker, anchor, remaining_count, ..state }));
             }
+            if remaining_count == 0 {
+                return self.drop_remainder(&taker, CancelReason::FillLimit, events);
+            }
+            remaining_count -= 1;
             let mut maker = self.store.get_order(slot);
             let next_slot = self.store.pool.orders[slot].next;
             if next_slot != NIL && taker.open_quantity > maker.get_displayed_quantity() {

@@ -17,7 +17,9 @@ use std::ops::Range;
 pub(crate) const LIST_TAG: u32 = INDEX_LIMIT;
 
 /// Whose orders to select.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub enum Owner {
     /// The orders of one session.
     Session(SessionId),

@@ -22,6 +22,8 @@ pub type BookIndex = u32;
 pub struct OrderPool {
     /// The rules version that the books follow. A book's encoding does not include it.
     pub rules_version: u16,
+    /// See [`WorkLimits::max_fill_count`](lotus_types::WorkLimits). No encoding includes it either.
+    pub max_fill_count: u32,
     pub(crate) orders: Arena<QueuedOrder>,
     pub(crate) extensions: Arena<Extension>,
     pub(crate) index: HashIndex,
@@ -122,6 +124,7 @@ impl OrderPool {
     pub fn new(hash_seed: u64) -> Self {
         Self {
             rules_version: 0,
+            max_fill_count: 0,
             orders: Arena::new(),
             extensions: Arena::new(),
             index: HashIndex::new(hash_seed),

@@ -21,6 +21,22 @@ pub struct OrderFilter {
     pub is_day_only: bool,
 }
 
+impl OrderFilter {
+    /// Returns the keys of the selected groups of `owner`, with one range for each class.
+    fn iterate_key_ranges(&self, owner: Owner) -> impl Iterator<Item = Range<GroupKey>> {
+        let classes =
+            [Side::Buy, Side::Sell].into_iter().flat_map(|side| [(side, true), (side, false)]);
+        classes
+            .filter(|&(side, is_day)| {
+                self.side.unwrap_or(side) == side && (is_day || !self.is_day_only)
+            })
+            .map(move |class| {
+                let get_key = |book| create_group_key(owner, class, book);
+                get_key(self.books.start)..get_key(self.books.end)
+            })
+    }
+}
+
 /// A resting order. It is valid until that order changes.
 #[derive(Clone, Copy, Debug)]
 pub struct SelectedOrder {
@@ -86,13 +102,7 @@ impl Selection {
             if !pool.owners.group_orders(&mut pool.orders, owner) {
                 return false;
             }
-            let classes = [Side::Buy, Side::Sell].map(|side| [(side, true), (side, false)]);
-            for &class @ (side, is_day) in classes.as_flattened() {
-                if filter.side.unwrap_or(side) == side && (is_day || !filter.is_day_only) {
-                    let get_key = |book| create_group_key(owner, class, book);
-                    self.key_ranges.push(get_key(filter.books.start)..get_key(filter.books.end));
-                }
-            }
+            self.key_ranges.extend(filter.iterate_key_ranges(owner));
         }
         let keys = self.key_ranges.pop().expect("every filter selects a class");
         let mut groups = pool.owners.iterate_groups(keys.clone());
@@ -145,6 +155,20 @@ impl Selection {
 }
 
 impl OrderPool {
+    /// Takes one step in indexing the orders of `owner`, and returns whether that is complete. No
+    /// [`Selection`] may be in use.
+    pub fn group_orders(&mut self, owner: Owner) -> bool {
+        self.owners.group_orders(&mut self.orders, owner)
+    }
+
+    /// Returns the first book with a selected order of `owner`, whose orders must be grouped.
+    pub fn find_first_book(&self, owner: Owner, filter: &OrderFilter) -> Option<BookIndex> {
+        let groups = filter
+            .iterate_key_ranges(owner)
+            .filter_map(|keys| self.owners.iterate_groups(keys).next());
+        groups.map(|(_, slot)| self.orders[slot].book).min()
+    }
+
     /// Returns whether `owner` has an order that rested when a [`Selection`] last added `owner`.
     pub fn has_selectable_orders(&self, owner: Owner) -> bool {
         self.owners.has_orders(owner)

@@ -23,6 +23,8 @@ pub(crate) struct JournalModel {
     last_timestamp: Timestamp,
     pub(crate) rules_version: u16,
     pub(crate) protection: ProtectionModel,
+    pub(crate) work_limits: lotus_types::WorkLimits,
+    pub(crate) cancel_jobs: crate::cancel_jobs::CancelJobModel,
     pub(crate) day: DayModel,
     pub(crate) breaks: BreakModel,
     pub(crate) output: ExpectedOutput,
@@ -136,6 +138,7 @@ impl JournalModel {
             }
             let (origin, is_fix) =
                 (Origin { session, firm, timestamp }, applied.restated_terms.is_some());
+            book.max_fill_count = self.work_limits.max_fill_count;
             book.apply_request(origin, request.request_id, &request.action, is_fix).map(|events| {
                 events
                     .iter()
@@ -159,6 +162,7 @@ impl JournalModel {
         violations: &mut Violations,
     ) {
         self.protection.count_report(actual.0, &actual.1);
+        self.cancel_jobs.check_report(actual.0, &actual.1, violations);
         self.breaks.add_report(actual);
         let expected = self.output.reports.pop_front();
         if expected != Some(actual) {
@@ -224,6 +228,7 @@ impl JournalModel {
     ) {
         self.check_output_complete(violations);
         self.protection.end_day();
+        self.cancel_jobs.check_day_end(violations);
         self.breaks.check_sides_complete(violations);
         self.breaks = BreakModel::default();
         if let Some(cause) =

@@ -22,6 +22,7 @@
 //! assert_eq!(checker.finish().violations, Vec::<String>::new());
 //! ```
 
+mod cancel_jobs;
 mod checker;
 mod drop_copy;
 mod gaps;

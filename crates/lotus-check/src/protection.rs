@@ -1,5 +1,6 @@
 //! The reference model of limits, kill switches, mass cancels, cancel on disconnect and status.
 
+use crate::cancel_jobs::{Owners, Requester};
 use crate::journal::JournalModel;
 use crate::reference_book::{ReferenceBook, ReferenceOrder};
 use crate::violations::{Violations, add_violation};
@@ -44,7 +45,7 @@ pub(crate) struct ProtectionModel {
     /// When each recorded session had no open socket.
     pub offline_intervals: FxHashMap<(SessionId, NodeId), Vec<std::ops::Range<Timestamp>>>,
     /// The sessions of an incomplete batch of `SessionEnded` events.
-    ended_sessions: FxHashSet<SessionId>,
+    ended_sessions: Vec<SessionId>,
 }
 
 impl ProtectionModel {
@@ -208,28 +209,37 @@ impl JournalModel {
     ) -> Result<Sequence, RejectReason> {
         let AppliedRequest { timestamp, session, firm, request, .. } = *applied;
         let (request_id, symbol) = (request.request_id, request.symbol);
-        let kind = match action {
+        let requester = Requester { session, request_id, symbol, switched_firm: Some(firm) };
+        match action {
             ProtectionAction::MassCancel { scope, side } => {
                 let symbol =
                     Some(symbol).filter(|symbol| symbol.get_wildcard_partition().is_none());
-                let canceled_count =
-                    self.cancel_orders(timestamp, symbol, CancelReason::MassCancel, |_, order| {
-                        (order.session == session
-                            || scope == CancelScope::Firm && order.firm == firm)
-                            && side.unwrap_or(order.side) == order.side
-                    });
-                ReportKind::MassCanceled { request_id, canceled_count }
+                let owners = match scope {
+                    CancelScope::Session => Owners::Sessions(vec![session]),
+                    CancelScope::Firm => Owners::Firm(firm),
+                };
+                let cause = (
+                    CancelReason::MassCancel,
+                    Some(Requester { switched_firm: None, ..requester }),
+                );
+                self.cancel_orders(timestamp, (owners, symbol), cause, |_, order| {
+                    side.unwrap_or(order.side) == order.side
+                });
             }
             ProtectionAction::KillSwitch { is_engaged } => {
-                let canceled_count = self.set_kill_switch(timestamp, firm, 0, is_engaged);
-                self.create_switch_report(firm, request_id, canceled_count)
+                self.set_kill_switch(timestamp, firm, Some(requester), is_engaged)
             }
-            ProtectionAction::KillSwitchStatus => self.create_switch_report(firm, request_id, 0),
+            ProtectionAction::KillSwitchStatus => self.complete_request(timestamp, requester, 0),
             ProtectionAction::OrderStatus { order_id } => {
                 let order =
                     self.books.get(&symbol).and_then(|book| book.get_order(session, order_id));
                 let order = order.ok_or(RejectReason::UnknownOrder)?;
-                create_status(request_id, &order)
+                self.output.add_report(
+                    timestamp,
+                    symbol,
+                    session,
+                    create_status(request_id, &order),
+                );
             }
             ProtectionAction::MassStatus { side } => {
                 let mut orders = Vec::new();
@@ -254,10 +264,8 @@ impl JournalModel {
                         create_status(request_id, order),
                     );
                 }
-                return Ok(Sequence(0));
             }
-        };
-        self.output.add_report(timestamp, symbol, session, kind);
+        }
         Ok(Sequence(0))
     }
 
@@ -282,27 +290,45 @@ impl JournalModel {
                     (state.policy, state.attach_time, state.node) = (policy, timestamp, Some(node));
                 }
             }
+            ProtectionEvent::WorkLimits(limits) => self.work_limits = limits,
+            ProtectionEvent::CancelStep { job_number, max_count } => {
+                self.check_cancel_step(timestamp, (job_number, max_count), violations)
+            }
             ProtectionEvent::DefaultLimits(limits) => model.default_limits = limits,
             ProtectionEvent::FirmLimits(firm, limits) => {
                 model.firms.entry(firm).or_default().limits = limits;
             }
             ProtectionEvent::Operator(OperatorAction::KillSwitch { firm, is_engaged }) => {
-                self.set_kill_switch(timestamp, firm, 1, is_engaged);
+                self.set_kill_switch(timestamp, firm, None, is_engaged);
             }
             ProtectionEvent::Operator(OperatorAction::MassCancel { firm, session, symbol }) => {
-                self.cancel_orders(timestamp, symbol, CancelReason::Operator, |_, order| {
-                    firm.unwrap_or(order.firm) == order.firm
-                        && session.unwrap_or(order.session) == order.session
-                });
+                let owners = match (firm, session) {
+                    (Some(firm), Some(session))
+                        if model.get_firm(session).is_some_and(|own| own != firm) =>
+                    {
+                        Owners::Sessions(Vec::new())
+                    }
+                    (_, Some(session)) => Owners::Sessions(vec![session]),
+                    (firm, None) => firm.map_or(Owners::Any, Owners::Firm),
+                };
+                self.cancel_orders(
+                    timestamp,
+                    (owners, symbol),
+                    (CancelReason::Operator, None),
+                    |_, order| firm.unwrap_or(order.firm) == order.firm,
+                );
             }
             ProtectionEvent::Operator(OperatorAction::CancelOrder {
                 symbol,
                 session,
                 order_id,
             }) => {
-                self.cancel_orders(timestamp, Some(symbol), CancelReason::Operator, |_, order| {
-                    (order.session, order.order_id) == (session, order_id)
-                });
+                self.cancel_orders(
+                    timestamp,
+                    (Owners::Any, Some(symbol)),
+                    (CancelReason::Operator, None),
+                    |_, order| (order.session, order.order_id) == (session, order_id),
+                );
             }
             ProtectionEvent::BrokenSide(symbol, session, execution) => {
                 self.breaks.check_side((symbol, session, execution), violations);
@@ -345,7 +371,7 @@ impl JournalModel {
                          with the policy {policy:?}"
                     );
                 }
-                model.ended_sessions.insert(session);
+                model.ended_sessions.push(session);
                 if is_last {
                     let sessions = std::mem::take(&mut model.ended_sessions);
                     let reason = if is_revoked {
@@ -354,76 +380,62 @@ impl JournalModel {
                         CancelReason::Disconnected
                     };
                     let auxiliary_orders = std::mem::take(&mut model.auxiliary_orders);
-                    self.cancel_orders(timestamp, None, reason, |symbol, order| {
-                        let is_auxiliary = || {
-                            (auxiliary_orders.get(&order.session))
-                                .is_some_and(|orders| orders.contains(&(symbol, order.order_id)))
-                        };
-                        sessions.contains(&order.session)
-                            && (is_revoked
-                                || order.time_in_force == TimeInForce::Day && !is_auxiliary())
-                    });
+                    self.cancel_orders(
+                        timestamp,
+                        (Owners::Sessions(sessions), None),
+                        (reason, None),
+                        |symbol, order| {
+                            let is_auxiliary = || {
+                                (auxiliary_orders.get(&order.session)).is_some_and(|orders| {
+                                    orders.contains(&(symbol, order.order_id))
+                                })
+                            };
+                            is_revoked || order.time_in_force == TimeInForce::Day && !is_auxiliary()
+                        },
+                    );
                     self.protection.auxiliary_orders = auxiliary_orders;
                 }
             }
         }
     }
 
-    fn create_switch_report(
-        &self,
-        firm: FirmId,
-        request_id: RequestId,
+    pub(crate) fn complete_request(
+        &mut self,
+        timestamp: Timestamp,
+        requester: Requester,
         canceled_count: u64,
-    ) -> ReportKind {
-        if self.rules_version < 4 {
-            return ReportKind::MassCanceled { request_id, canceled_count };
+    ) {
+        let Requester { session, request_id, symbol, switched_firm } = requester;
+        let mut kind = ReportKind::MassCanceled { request_id, canceled_count };
+        if let Some(firm) = switched_firm.filter(|_| self.rules_version >= 4) {
+            let [is_engaged_by_firm, is_engaged_by_operator] =
+                self.protection.firms.get(&firm).map_or([false; 2], |firm| firm.kill_switches);
+            kind = ReportKind::KillSwitchState {
+                request_id,
+                canceled_count,
+                is_engaged_by_firm,
+                is_engaged_by_operator,
+            };
         }
-        let [is_engaged_by_firm, is_engaged_by_operator] =
-            self.protection.firms.get(&firm).map_or([false; 2], |firm| firm.kill_switches);
-        ReportKind::KillSwitchState {
-            request_id,
-            canceled_count,
-            is_engaged_by_firm,
-            is_engaged_by_operator,
-        }
+        self.output.add_report(timestamp, symbol, session, kind);
     }
 
+    /// Without a `requester` it sets the operator's switch.
     fn set_kill_switch(
         &mut self,
         timestamp: Timestamp,
         firm: FirmId,
-        switch_index: usize,
+        requester: Option<Requester>,
         is_engaged: bool,
-    ) -> u64 {
-        self.protection.firms.entry(firm).or_default().kill_switches[switch_index] = is_engaged;
-        self.cancel_orders(timestamp, None, CancelReason::KillSwitch, |_, order| {
-            is_engaged && order.firm == firm
-        })
-    }
-
-    /// Cancels the selected orders in one instrument or all, and returns their number.
-    fn cancel_orders(
-        &mut self,
-        timestamp: Timestamp,
-        only_symbol: Option<Symbol>,
-        reason: CancelReason,
-        is_selected: impl Fn(Symbol, &ReferenceOrder) -> bool,
-    ) -> u64 {
-        let mut canceled_count = 0;
-        for &symbol in &self.protection.symbols {
-            let book = self.books.get_mut(&symbol);
-            let Some(book) = book.filter(|_| only_symbol.unwrap_or(symbol) == symbol) else {
-                continue;
-            };
-            let mut orders: Vec<_> =
-                book.iterate_orders().copied().filter(|order| is_selected(symbol, order)).collect();
-            orders.sort_by_key(|order| order.reference);
-            for order in orders {
-                let event = book.cancel_order(order.session, order.order_id, reason);
-                self.output.add_event(timestamp, symbol, &event.expect("the order is live"));
-                canceled_count += 1;
-            }
-        }
-        canceled_count
+    ) {
+        let switches = &mut self.protection.firms.entry(firm).or_default().kill_switches;
+        switches[usize::from(requester.is_none())] = is_engaged;
+        let owners = if is_engaged { Owners::Firm(firm) } else { Owners::Sessions(Vec::new()) };
+        self.cancel_orders(
+            timestamp,
+            (owners, None),
+            (CancelReason::KillSwitch, requester),
+            |_, _| true,
+        );
     }
 }

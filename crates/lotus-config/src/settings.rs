@@ -85,6 +85,8 @@ pub struct Settings {
     /// How often each instrument in an auction publishes its indicative price.
     #[serde(with = "duration_text")]
     pub imbalance_interval: Duration,
+    /// The most trades of one incoming order, after which its remainder is canceled.
+    pub max_fills_per_order: u32,
     /// When the market opens and closes. Without one, only an operator changes its phase.
     pub schedule: Option<Schedule>,
     /// MoldUDP64 destinations of ITCH channel 0 on line A. Channel n adds n to the port.
@@ -207,6 +209,7 @@ impl Default for Settings {
             auction_collar: 1000,
             auction_extension: Duration::from_mins(2),
             imbalance_interval: Duration::from_secs(1),
+            max_fills_per_order: lotus_types::WorkLimits::STANDARD.max_fill_count,
             schedule: None,
             itch_line_a: Vec::new(),
             itch_line_b: Vec::new(),

@@ -83,6 +83,10 @@ fn validate_settings(settings: &Settings) -> Result<(), String> {
         let interval = settings.session_heartbeat_interval;
         return Err(format!("session_heartbeat_interval {interval:?} must be at least 1ms"));
     }
+    if !(2000..=1_000_000).contains(&settings.max_fills_per_order) {
+        let count = settings.max_fills_per_order;
+        return Err(format!("max_fills_per_order {count} must be from 2000 to 1000000"));
+    }
     if !(1 << 20..=1 << 30).contains(&journal_segment_size)
         || !journal_segment_size.is_multiple_of(BLOCK_SIZE)
     {

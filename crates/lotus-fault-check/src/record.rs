@@ -107,7 +107,7 @@ define_enumeration!(SelfTradePrevention {
 // The workload gives no cause for the other values of these, so they are protocol errors.
 define_enumeration!(Liquidity { Maker = 1, Taker = 2, Auction = 3 });
 define_enumeration!(CancelReason {
-    Requested = 1, Unfilled = 2, SelfTrade = 4, MassCancel = 32, Disconnected = 33, KillSwitch = 34
+    Requested = 1, Unfilled = 2, SelfTrade = 4, FillLimit = 6, MassCancel = 32, Disconnected = 33, KillSwitch = 34
 });
 define_enumeration!(RejectReason {
     UnknownOrder = 3, Halted = 6, AuctionInProgress = 14, KillSwitch = 32

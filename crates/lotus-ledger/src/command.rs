@@ -83,6 +83,8 @@ pub enum Command {
     Expire(u64),
     /// Follows a restore or a forced recovery.
     StartGenerationWithId(GenerationStart, lotus_types::GenerationId),
+    /// Lets this many large mass cancels, in turn, cancel their next orders.
+    ContinueCancels(u8),
 }
 
 /// Lists an instrument, or changes its tick and lot size.

@@ -5,7 +5,7 @@
 
 use super::day_end::DayEnd;
 use super::itch::Restatement;
-use super::protection::{MassStatus, Sweep};
+use super::protection::{JobSteps, MassStatus, Sweep};
 use super::restrictions::VenuePass;
 use super::uncross::Uncross;
 use super::{
@@ -17,6 +17,7 @@ use lotus_types::{Action, FirmId, Origin, RequestId};
 /// The rest of the command that is being applied.
 pub(super) enum Continuation {
     Sweep(Sweep),
+    JobSteps(JobSteps),
     MassStatus(MassStatus),
     Uncross(Uncross),
     DayEnd(DayEnd),
@@ -59,6 +60,7 @@ impl Ledger {
     ) -> Result<bool, ApplyError> {
         match continuation {
             Continuation::Sweep(sweep) => self.continue_sweep(sweep, step),
+            Continuation::JobSteps(steps) => self.continue_job_steps(steps, step),
             Continuation::MassStatus(status) => self.continue_mass_status(status, step),
             Continuation::Uncross(uncross) => self.continue_uncross(uncross, step),
             Continuation::DayEnd(day_end) => self.continue_day_end(day_end, step),

@@ -166,8 +166,14 @@ impl Ledger {
         mut commands: &'a [u8],
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<&'a [u8], ApplyError> {
-        let command = Command::take_from(&mut commands);
-        self.apply_command(&command.or(Err(ApplyError::Malformed(step.position.index)))?, step)?;
+        let start = commands;
+        let command = Command::take_from(&mut commands)
+            .or(Err(ApplyError::Malformed(step.position.index)))?;
+        if self.has_cancel_jobs() && self.complete_jobs_before(&command) {
+            // It is read again after those jobs.
+            return Ok(start);
+        }
+        self.apply_command(&command, step)?;
         Ok(commands)
     }
 }

@@ -21,6 +21,10 @@ const SCANNED_ORDERS_PER_EVENT: usize = 8;
 const NANOSECONDS_PER_EVENT: u64 = 20_000;
 /// 100,000 events at once.
 const BURST_NANOSECONDS: u64 = 100_000 * NANOSECONDS_PER_EVENT;
+/// What a trade of a long match adds to its firm's busy time. It is several times the real cost.
+const BUSY_NANOSECONDS_PER_EVENT: u64 = 2_000;
+/// The busy time above which a firm's orders are declined, so that its matches leave gaps.
+const MAX_BUSY_NANOSECONDS: u64 = 2_000_000;
 
 /// A token bucket for each firm that was ever charged.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -34,6 +38,9 @@ pub(crate) struct EventAccounts {
     debt_end: u64,
     /// The `time` at which each bucket is full again.
     full_times: BTreeMap<FirmId, u64>,
+    /// The `time` at which the busy time of each firm ends.
+    #[serde(deserialize_with = "crate::versioned::AddedIn::<4>::deserialize")]
+    busy_ends: BTreeMap<FirmId, u64>,
 }
 
 impl EventAccounts {
@@ -60,9 +67,11 @@ impl Ledger {
         action: &Action,
         wall_time: Timestamp,
     ) -> Option<Duration> {
-        let EventAccounts { timestamp, time, ref full_times, .. } = self.event_accounts;
+        let EventAccounts { timestamp, time, ref full_times, ref busy_ends, .. } =
+            self.event_accounts;
         let now = time.saturating_add(wall_time.0.checked_sub(timestamp.0)?);
-        let debt_end = full_times.get(&firm)?.saturating_sub(BURST_NANOSECONDS);
+        let debt_end = (full_times.get(&firm).map(|end| end.saturating_sub(BURST_NANOSECONDS)))
+            .max(busy_ends.get(&firm).map(|end| end.saturating_sub(MAX_BUSY_NANOSECONDS)))?;
         (now < debt_end && (!action.is_cancel() || action.is_status_request()))
             .then(|| Duration::from_nanos(debt_end - now))
     }
@@ -88,6 +97,17 @@ impl Ledger {
         let full_time = full_times.entry(self.sessions.get_firm(session)).or_default();
         *full_time = (*full_time).max(*time).saturating_add(count as u64 * NANOSECONDS_PER_EVENT);
         *debt_end = (*debt_end).max(full_time.saturating_sub(BURST_NANOSECONDS));
+    }
+
+    /// Adds `count` trades to the busy time of the firm of `session`, if the fills are limited.
+    pub(crate) fn charge_busy_time(&mut self, session: SessionId, count: usize) {
+        if self.work_limits.max_fill_count == 0 || count <= FREE_EVENT_COUNT {
+            return;
+        }
+        let EventAccounts { time, debt_end, busy_ends, .. } = &mut self.event_accounts;
+        let end = busy_ends.entry(self.sessions.get_firm(session)).or_default();
+        *end = (*end).max(*time).saturating_add(count as u64 * BUSY_NANOSECONDS_PER_EVENT);
+        *debt_end = (*debt_end).max(end.saturating_sub(MAX_BUSY_NANOSECONDS));
     }
 
     /// Charges the firm of `session` for a fill-or-kill check in a queue of `order_count` orders.
@@ -121,6 +141,7 @@ impl Ledger {
             });
         }
         self.charge_events(taker, taker_count.saturating_sub(free_count));
+        self.charge_busy_time(taker, taker_count);
         self.events = events;
     }
 

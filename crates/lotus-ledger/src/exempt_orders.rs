@@ -2,7 +2,6 @@
 
 use crate::copy_on_write::{SharedMap, Transient};
 use crate::sessions::SessionRecord;
-use lotus_book::SelectedOrder;
 use lotus_types::{OrderId, Quantity, ReportKind, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -17,10 +16,8 @@ pub(crate) struct ExemptOrders {
 }
 
 impl ExemptOrders {
-    pub fn contains_order(&self, symbol: Symbol, order: &SelectedOrder) -> bool {
-        self.sessions
-            .get(&order.session)
-            .is_some_and(|orders| orders.contains(&(symbol, order.order_id)))
+    pub fn contains_order(&self, session: SessionId, symbol: Symbol, order_id: OrderId) -> bool {
+        self.sessions.get(&session).is_some_and(|orders| orders.contains(&(symbol, order_id)))
     }
 
     /// Makes the policy of an ordinary login cover all of the session's orders.

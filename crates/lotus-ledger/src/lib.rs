@@ -140,6 +140,11 @@ pub struct Ledger {
     restriction_state: Box<restrictions::RestrictionState>,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     used_request_ids: used_request_ids::UsedRequestIds,
+    /// The bounds of long commands.
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    pub work_limits: lotus_types::WorkLimits,
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    cancel_jobs: protection::CancelJobs,
     #[serde(skip)]
     continuation: Transient<Option<Box<Continuation>>>,
     #[serde(skip)]
@@ -247,6 +252,7 @@ impl Ledger {
                 self.retention_boundary =
                     index.min(self.applied_index).max(self.retention_boundary);
             }
+            Command::ContinueCancels(job_count) => self.continue_cancels(job_count),
             Command::CheckClaim(gateway, claim) => {
                 let result = self.check_report_number(claim.session, claim.number);
                 step.sink.handle_claim(gateway, claim, result);
@@ -331,6 +337,7 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         if self.are_requests_discarded(step.position.index)
             || self.has_debts() && self.decline_if_in_debt(command, step.sink)
+            || self.has_cancel_jobs() && self.decline_if_canceling(command, step)?
         {
             return Ok(());
         }
@@ -497,6 +504,10 @@ impl Ledger {
             if self.events.len() > lotus_book::MATCH_STEP_LENGTH {
                 self.set_continuation(Continuation::Match(instrument, request_id));
             }
+        } else if let [_, last_event] = &self.events[..]
+            && last_event.is_fill_limit()
+        {
+            self.charge_busy_time(session, self.work_limits.max_fill_count as usize);
         }
         self.detect_volatility_halt(instrument, step.timestamp);
         if is_skipped {

@@ -96,6 +96,8 @@ pub enum MarketCommand {
     ExemptFromHalt(InstrumentIndex, u64),
     /// A `ResumeWithAll`, with this `auction_ms`, of each instrument that no halt of the venue covers.
     ResumeVenue(Option<u32>),
+    /// Changes the bounds of long commands. Until the first one there are none.
+    SetWorkLimits(lotus_types::WorkLimits),
 }
 
 pub(super) fn add_milliseconds(timestamp: Timestamp, milliseconds: u32) -> Timestamp {
@@ -140,6 +142,7 @@ impl Ledger {
             | MarketCommand::EndOverdueDay(_) => self.apply_legacy_schedule_command(command, step),
             MarketCommand::SetFormat1Rules(rules) => self.set_rules(rules.into()),
             MarketCommand::SetRules(rules) => self.set_rules(rules),
+            MarketCommand::SetWorkLimits(limits) => self.set_work_limits(limits, step)?,
             MarketCommand::FinishDay => {
                 if self.trading_day.can_finish_day() {
                     let restatement = self.itch.start_next_session(step.timestamp);

@@ -31,6 +31,8 @@ pub trait OutputSink {
     fn handle_overload(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
     /// A member request had no effect, because an earlier connection has used its id.
     fn handle_used_request_id(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
+    /// A member request had no effect, because it depends on a mass cancel that is in progress.
+    fn handle_conflict(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
     /// The venue applied a control to a book.
     fn handle_control(&mut self, _timestamp: Timestamp, _symbol: Symbol, _control: BookControl) {}
     /// The market phase changed.

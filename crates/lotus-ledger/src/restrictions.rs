@@ -103,6 +103,7 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         let is_superseded = |subject| self.is_superseded(subject, command_id, observed_ids);
         if self.protection.find_operator_result(command_id).is_some()
+            || self.has_operator_job(command_id)
             || action.get_subject().is_some_and(is_superseded)
         {
             return Ok(());

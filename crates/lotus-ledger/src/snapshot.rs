@@ -116,6 +116,7 @@ impl Replay {
         ledger.rebuild_indexes();
         let mut books = PlainBooks { heads: Vec::new(), pool: OrderPool::new(hash_seed) };
         books.pool.rules_version = ledger.rules_version;
+        books.pool.max_fill_count = ledger.work_limits.max_fill_count;
         for _ in ledger.get_instruments() {
             let book_bytes: &[u8];
             (book_bytes, remaining) =

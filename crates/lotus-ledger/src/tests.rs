@@ -1,6 +1,7 @@
 //! Long commands on a deep book, the last check of a listing, and limits under each format.
 
 mod bounded_work;
+mod cancel_jobs;
 mod captures;
 mod event_allowance;
 mod format_3;
@@ -27,6 +28,7 @@ const CHANNEL: ItchChannel = ItchChannel { partition: PartitionId(0), partition_
 struct Output {
     reports: Vec<Report>,
     feed: Vec<FeedMessage>,
+    declined_count: usize,
 }
 
 impl OutputSink for Output {
@@ -36,6 +38,10 @@ impl OutputSink for Output {
 
     fn handle_feed_message(&mut self, message: &FeedMessage) {
         self.feed.push(*message);
+    }
+
+    fn handle_conflict(&mut self, _: GatewayId, _: &RequestCommand) {
+        self.declined_count += 1;
     }
 }
 

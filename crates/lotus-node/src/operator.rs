@@ -43,6 +43,8 @@ impl Node {
                 if let Some(count) = ledger.protection.find_operator_result(command_id) {
                     counts.insert(partition.id, count);
                     return None;
+                } else if ledger.has_operator_job(command_id) {
+                    return None;
                 } else if action.get_subject().is_some_and(is_superseded) {
                     result = Err(MarketError::Superseded);
                     return None;

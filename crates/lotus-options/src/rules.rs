@@ -1,7 +1,7 @@
 //! The rules that the venue settings define. The control group stores those settings as text.
 
 use lotus_days::TradingCalendar;
-use lotus_types::{RateLimits, RiskLimits, TradingRules};
+use lotus_types::{RateLimits, RiskLimits, TradingRules, WorkLimits};
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -34,6 +34,8 @@ pub struct RetentionPolicy {
 pub struct MarketOptions {
     /// The parameters of matching.
     pub rules: TradingRules,
+    /// The bounds of long commands.
+    pub work_limits: WorkLimits,
     /// How often each instrument in an auction publishes its indicative price.
     pub imbalance_interval: Duration,
     /// Without one, only operators change the market phase, which starts as continuous trading.
@@ -43,7 +45,12 @@ pub struct MarketOptions {
 impl Default for MarketOptions {
     fn default() -> Self {
         let imbalance_interval = Duration::from_secs(1);
-        Self { rules: TradingRules::default(), imbalance_interval, calendar: None }
+        Self {
+            rules: TradingRules::default(),
+            work_limits: WorkLimits::default(),
+            imbalance_interval,
+            calendar: None,
+        }
     }
 }
 

@@ -102,6 +102,7 @@ impl Partition {
     pub fn has_applied_settings(&self, ledger: &Ledger) -> bool {
         self.parse_rules(ledger).is_none_or(|rules| {
             ledger.trading_day.rules == ledger.restrict_rules(rules.market.rules)
+                && ledger.work_limits == rules.market.work_limits
                 && !matches!(self.plan_day_step(ledger, &rules), DayStep::Propose(_))
         })
     }
@@ -194,6 +195,9 @@ impl MarketController {
         }
         let mut batch =
             Vec::from_iter((day.rules != rules).then_some(MarketCommand::SetRules(rules)));
+        if ledger.work_limits != options.work_limits {
+            batch.push(MarketCommand::SetWorkLimits(options.work_limits));
+        }
         self.has_reference_data = (partition.is_reference_current)(partition.id, self.term, ledger)
             && ledger.follows_issued_days();
         if !self.has_reference_data {

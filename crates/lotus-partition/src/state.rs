@@ -218,6 +218,11 @@ impl OutputSink for LiveSink<'_> {
         self.send_item(gateway, &create_decline(command, reason));
     }
 
+    fn handle_conflict(&mut self, gateway: GatewayId, command: &RequestCommand) {
+        let reason = DeclineReason::Refused(lotus_types::RefuseReason::Overloaded);
+        self.send_item(gateway, &create_decline(command, reason));
+    }
+
     fn handle_attach(&mut self, gateway: GatewayId, reply: AttachReply) {
         self.send_item(gateway, &Downstream::Attached(reply));
     }

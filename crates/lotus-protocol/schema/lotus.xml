@@ -89,6 +89,7 @@
       <validValue name="Expired">3</validValue>
       <validValue name="SelfTrade">4</validValue>
       <validValue name="PriceProtection">5</validValue>
+      <validValue name="FillLimit" sinceVersion="3">6</validValue>
       <validValue name="MassCancel">32</validValue>
       <validValue name="Disconnected">33</validValue>
       <validValue name="KillSwitch">34</validValue>

@@ -173,6 +173,7 @@ define_enumerations! {
         3 => [Self::Expired],
         4 => [Self::SelfTrade],
         5 => [Self::PriceProtection],
+        6 => [Self::FillLimit],
         32 => [Self::MassCancel],
         33 => [Self::Disconnected],
         34 => [Self::KillSwitch],

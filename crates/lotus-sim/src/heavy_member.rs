@@ -66,6 +66,13 @@ impl Plan {
         self.heavy_member = Some(HeavyMemberPlan { command, level_count, is_reconnecting });
         (self.protection.risk_limits, self.protection.rate_limits) = Default::default();
         self.market.calendar = None;
+        // One order takes the whole book, and a mass cancel is one command or a job.
+        let max_atomic_cancel_count = if level_count == 100 { 2 * DEPTH as u32 } else { 1000 };
+        self.market.work_limits = lotus_types::WorkLimits {
+            max_fill_count: 2 * DEPTH as u32,
+            max_atomic_cancel_count,
+            cancel_step_length: 512,
+        };
         // The FIX client sends neither icebergs nor protection requests.
         let allows_fix =
             matches!(command, HeavyCommand::Sweep | HeavyCommand::Uncross | HeavyCommand::EndDay);
@@ -249,6 +256,36 @@ mod tests {
             Ok(())
         });
         result.violations
+    }
+
+    #[test]
+    fn answers_another_firms_cancel_during_a_large_mass_cancel() {
+        let create_plan = |plan: &mut Plan| {
+            plan.enable_heavy_member(HeavyCommand::MassCancel, &mut Random::new(0));
+            let limits = &mut plan.market.work_limits;
+            (limits.max_atomic_cancel_count, limits.cancel_step_length) = (1000, 64);
+        };
+        let result = run_simulation(0, create_plan, |simulation, _| {
+            let (plan, other) =
+                (simulation.plan.heavy_member.unwrap(), simulation.plan.member_count);
+            simulation.build_heavy_book(plan)?;
+            let offer = create_order(0, Side::Sell, DEPTH, 1, TimeInForce::Day, 0);
+            simulation.send_heavy_requests(other, [offer]);
+            simulation.wait_for_outcomes(other)?;
+            let action = ProtectionAction::MassCancel { scope: CancelScope::Firm, side: None };
+            simulation.send_heavy_requests(OWNER, [Action::Protection(action)]);
+            simulation.run_for(20 * MILLISECOND)?;
+
+            let cancel = Action::Cancel { order_id: offer.get_order_id(), side: Side::Sell };
+            simulation.send_heavy_requests(other, [cancel]);
+            simulation.run_for(10 * MILLISECOND)?;
+
+            let last_kind = simulation.members[other].reports.last().unwrap().kind;
+            assert!(matches!(last_kind, ReportKind::Canceled { .. }), "{last_kind:?}");
+            assert!(!simulation.members[OWNER].is_idle(), "the mass cancel is complete");
+            simulation.check_history()
+        });
+        assert_eq!(result.violations, Vec::<String>::new());
     }
 
     /// Plants a loop over the whole book, without a yield, in the process that reads the calendar.

@@ -106,7 +106,12 @@ pub(crate) fn generate_market_options(random: &mut Random) -> MarketOptions {
     };
     let calendar = generate_calendar(random);
     let imbalance_interval = Duration::from_millis(random.choose(&[10, 50, 1000]));
-    MarketOptions { rules, imbalance_interval, calendar }
+    let work_limits = lotus_types::WorkLimits {
+        max_fill_count: collar_random.choose(&[2, 5, 2000]),
+        max_atomic_cancel_count: collar_random.choose(&[1, 4, 8192]),
+        cancel_step_length: collar_random.choose(&[1, 3, 1024]),
+    };
+    MarketOptions { rules, work_limits, imbalance_interval, calendar }
 }
 
 pub(crate) fn generate_calendar(random: &mut Random) -> Option<Arc<dyn TradingCalendar>> {

@@ -44,7 +44,7 @@ pub use market::{
 pub use node::NodeId;
 pub use protection::{
     CancelScope, DropCopy, OperatorAction, ProtectionAction, ProtectionEvent, RateLimits,
-    RateOverrides, RiskLimits, RiskOverrides,
+    RateOverrides, RiskLimits, RiskOverrides, WorkLimits,
 };
 pub use reductions::{charge_bytes, charge_reductions, get_reduction_count};
 pub use report::{

@@ -155,6 +155,23 @@ pub enum OperatorAction {
     },
 }
 
+/// Bounds the work of one command, during which its partition does nothing else. 0 means no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkLimits {
+    /// The trades and self-trade cancels of an incoming order, after which its remainder is canceled.
+    pub max_fill_count: u32,
+    /// A mass cancel that may select more orders runs in steps.
+    pub max_atomic_cancel_count: u32,
+    /// The orders that one of those steps cancels.
+    pub cancel_step_length: u32,
+}
+
+impl WorkLimits {
+    /// The limits with the default settings. Each takes up to about 2 ms.
+    pub const STANDARD: Self =
+        Self { max_fill_count: 2000, max_atomic_cancel_count: 8192, cancel_step_length: 1024 };
+}
+
 /// A journaled change to a partition's protection state that is not a member request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProtectionEvent {
@@ -185,6 +202,15 @@ pub enum ProtectionEvent {
         is_revoked: bool,
         /// Whether it is the last of the batch.
         is_last: bool,
+    },
+    /// The limits of one command's work changed.
+    WorkLimits(WorkLimits),
+    /// A large mass cancel continues. It is complete if it finds fewer than `max_count` orders.
+    CancelStep {
+        /// Counts the partition's large mass cancels from 1. Each session of a batch has its own.
+        job_number: u64,
+        /// The most orders that it cancels now.
+        max_count: u64,
     },
 }
 

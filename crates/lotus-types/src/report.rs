@@ -229,6 +229,8 @@ pub enum CancelReason {
     KillSwitch,
     /// An operator removed it.
     Operator,
+    /// The incoming order had `max_fills_per_order` trades, or as a fill-or-kill order needed more.
+    FillLimit,
 }
 
 /// Why a request is invalid. Sending it again gives the same result.

@@ -97,6 +97,7 @@ class CancelReason(Enum):
     EXPIRED = 3
     SELF_TRADE = 4
     PRICE_PROTECTION = 5
+    FILL_LIMIT = 6
     MASS_CANCEL = 32
     DISCONNECTED = 33
     KILL_SWITCH = 34

@@ -89,10 +89,11 @@ impl ReferenceBook {
             Some((_, since)) if now.0.saturating_sub(since.0) < window => self.anchor,
             _ => self.get_reference_price().or(best_price).map(|price| (price, now)),
         };
-        let is_killed =
-            taker.time_in_force == TimeInForce::FillOrKill && !self.can_fill(taker, anchor);
-        let reason = if is_killed {
+        let is_fill_or_kill = taker.time_in_force == TimeInForce::FillOrKill;
+        let reason = if is_fill_or_kill && !self.can_fill(taker, anchor, 0) {
             CancelReason::Unfilled
+        } else if is_fill_or_kill && !self.can_fill(taker, anchor, self.max_fill_count) {
+            CancelReason::FillLimit
         } else if let Err(reason) = self.trade_order(&mut taker, anchor) {
             reason
         } else if taker.open_quantity.0 == 0 {
@@ -109,10 +110,16 @@ impl ReferenceBook {
     }
 
     /// Tries the order on a copy of the orders that it can reach.
-    fn can_fill(&self, mut taker: ReferenceOrder, anchor: Option<(Price, Timestamp)>) -> bool {
+    fn can_fill(
+        &self,
+        mut taker: ReferenceOrder,
+        anchor: Option<(Price, Timestamp)>,
+        max_fill_count: u32,
+    ) -> bool {
         let Self { rules, last_sequence, last_price, operator_price, .. } = *self;
         let mut trial =
             Self { rules, last_sequence, last_price, operator_price, ..Self::new(self.instrument) };
+        trial.max_fill_count = max_fill_count;
         let mut copied_quantity = 0;
         for maker in self.get_side(taker.side.get_opposite()).values() {
             if copied_quantity >= taker.open_quantity.0 || !taker.accepts_price(maker.price) {
@@ -136,9 +143,14 @@ impl ReferenceBook {
         taker: &mut ReferenceOrder,
         mut anchor: Option<(Price, Timestamp)>,
     ) -> Result<(), CancelReason> {
+        let mut fill_count = 0;
         while taker.open_quantity.0 > 0
             && let Some(mut maker) = self.find_maker(taker)
         {
+            fill_count += 1;
+            if (1..fill_count).contains(&self.max_fill_count) {
+                return Err(CancelReason::FillLimit);
+            }
             match self.get_prevention(taker) {
                 _ if maker.firm != taker.firm => {}
                 SelfTradePrevention::Off => {}

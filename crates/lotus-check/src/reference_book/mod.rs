@@ -99,6 +99,8 @@ fn get_priority(order: &ReferenceOrder) -> Priority {
 pub struct ReferenceBook {
     /// The rules version that it follows.
     pub rules_version: u16,
+    /// The most trades and self-trade cancels of an incoming order, or 0 for any number.
+    pub max_fill_count: u32,
     instrument: Instrument,
     rules: TradingRules,
     phase: TradingPhase,
@@ -121,6 +123,7 @@ impl ReferenceBook {
         Self {
             instrument,
             rules_version: 0,
+            max_fill_count: 0,
             rules: TradingRules::default(),
             phase: TradingPhase::Continuous,
             last_price: None,

@@ -171,6 +171,7 @@ impl<'a> Message<'a> {
                     None => (client_order_id, self.get_integer(41)?, CancelReason::Requested),
                     Some("Unfilled") => (0, client_order_id, CancelReason::Unfilled),
                     Some("SelfTrade") => (0, client_order_id, CancelReason::SelfTrade),
+                    Some("FillLimit") => (0, client_order_id, CancelReason::FillLimit),
                     Some("Disconnected") => (0, client_order_id, CancelReason::Disconnected),
                     Some("KillSwitch") => (0, client_order_id, CancelReason::KillSwitch),
                     Some(_) => return None,

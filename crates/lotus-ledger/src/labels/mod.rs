@@ -32,7 +32,7 @@ pub(crate) struct LabelTable {
     pub(crate) rules_version: u16,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PendingRequest {
     key: (SessionId, Option<RequestId>),
     label: RequestLabel,

@@ -1,11 +1,13 @@
 //! The logged side of protection: limits, kill switches, mass cancels and order status.
 
+mod cancel_jobs;
 pub(crate) mod limits;
 mod reference;
 mod status;
 mod sweep;
 mod trade_break;
 
+pub(super) use cancel_jobs::{CancelJobs, JobSteps};
 pub use limits::FirmRisk;
 pub(super) use status::MassStatus;
 pub(super) use sweep::{Requester, Sweep};
@@ -195,7 +197,7 @@ impl Ledger {
                     .into_iter()
                     .filter(|&(session, epoch)| self.sessions.end_connection(session, epoch));
                 let ended = ended.map(|(session, _)| session).collect();
-                self.end_sessions(ended, false, step);
+                self.end_sessions(ended, false, step)?;
             }
             ProtectionCommand::Revoke(sessions) => {
                 charge_reductions(sessions.len());
@@ -203,7 +205,7 @@ impl Ledger {
                     .into_iter()
                     .filter(|&session| self.sessions.fence_session(session))
                     .collect();
-                self.end_sessions(ended, true, step);
+                self.end_sessions(ended, true, step)?;
             }
             ProtectionCommand::List(listing) => self.apply_listing(listing, step)?,
             ProtectionCommand::UpdateListing(listing) => self.update_listing(listing, step)?,
@@ -255,7 +257,7 @@ impl Ledger {
             OperatorAction::KillSwitch { firm, is_engaged } => {
                 let risk = &mut self.protection.risk;
                 risk.update_firm(firm, |risk| risk.is_killed_by_operator = is_engaged);
-                self.finish_kill_switch(firm, is_engaged, requester, step);
+                self.finish_kill_switch(firm, is_engaged, requester, step)?;
             }
             OperatorAction::MassCancel { firm, session, symbol } => {
                 let scope = match (firm, session) {
@@ -271,7 +273,11 @@ impl Ledger {
                     Some(index) => index.map_or(0..0, |index| index..index + 1),
                 };
                 let reason = CancelReason::Operator;
-                self.start_sweep(OrderFilter { scope, instruments, side: None, reason }, requester);
+                self.start_sweep(
+                    OrderFilter { scope, instruments, side: None, reason },
+                    requester,
+                    step,
+                )?;
             }
             OperatorAction::CancelOrder { symbol, session, order_id } => {
                 let filter = OrderFilter {
@@ -282,7 +288,7 @@ impl Ledger {
                     side: None,
                     reason: CancelReason::Operator,
                 };
-                self.start_sweep(filter, requester);
+                self.start_sweep(filter, requester, step)?;
             }
             OperatorAction::CancelListedOrder { symbol, session, order_id, reference } => {
                 let order = (self.find_instrument(symbol))
@@ -314,7 +320,7 @@ impl Ledger {
         ended: Vec<SessionId>,
         is_revoked: bool,
         step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) {
+    ) -> Result<(), ApplyError> {
         for (index, &session) in ended.iter().enumerate() {
             let is_last = index + 1 == ended.len();
             let event = ProtectionEvent::SessionEnded { session, is_revoked, is_last };
@@ -326,7 +332,7 @@ impl Ledger {
             side: None,
             reason: if is_revoked { CancelReason::Operator } else { CancelReason::Disconnected },
         };
-        self.start_sweep(filter, Requester::Venue);
+        self.start_sweep(filter, Requester::Venue, step)
     }
 
     /// Applies a request of `firm` that the session table has admitted.
@@ -366,7 +372,7 @@ impl Ledger {
             ProtectionAction::KillSwitch { is_engaged } => {
                 step.sink.handle_request(&applied);
                 self.protection.risk.update_firm(firm, |risk| risk.is_killed_by_firm = is_engaged);
-                self.finish_kill_switch(firm, is_engaged, requester, step);
+                self.finish_kill_switch(firm, is_engaged, requester, step)?;
             }
             ProtectionAction::KillSwitchStatus => {
                 step.sink.handle_request(&applied);
@@ -379,7 +385,11 @@ impl Ledger {
                     CancelScope::Firm => Scope::Firm(firm),
                 };
                 let reason = CancelReason::MassCancel;
-                self.start_sweep(OrderFilter { scope, instruments, side, reason }, requester);
+                self.start_sweep(
+                    OrderFilter { scope, instruments, side, reason },
+                    requester,
+                    step,
+                )?;
             }
         }
         Ok(())
@@ -391,9 +401,10 @@ impl Ledger {
         is_engaged: bool,
         requester: Requester,
         step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) {
+    ) -> Result<(), ApplyError> {
         if !is_engaged {
-            return self.complete_request(requester, 0, step);
+            self.complete_request(requester, 0, step);
+            return Ok(());
         }
         let filter = OrderFilter {
             scope: Scope::Firm(firm),
@@ -401,7 +412,7 @@ impl Ledger {
             side: None,
             reason: CancelReason::KillSwitch,
         };
-        self.start_sweep(filter, requester);
+        self.start_sweep(filter, requester, step)
     }
 
     #[inline(never)]

@@ -36,7 +36,7 @@ pub(super) struct OrderFilter {
 }
 
 /// Who is told that a sweep is complete.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Requester {
     Member {
         session: SessionId,
@@ -77,7 +77,15 @@ pub(crate) struct Sweep {
 }
 
 impl Ledger {
-    pub(super) fn start_sweep(&mut self, filter: OrderFilter, requester: Requester) {
+    pub(super) fn start_sweep(
+        &mut self,
+        filter: OrderFilter,
+        requester: Requester,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        if self.try_start_jobs(&filter, requester, step)? {
+            return Ok(());
+        }
         self.set_continuation(Continuation::Sweep(Sweep {
             stage: Stage::SelectOwner(0),
             selection: Selection::default(),
@@ -86,6 +94,7 @@ impl Ledger {
             filter,
             requester,
         }));
+        Ok(())
     }
 
     /// Must precede every attach that may give `session` another firm.
@@ -148,7 +157,13 @@ impl Ledger {
                 Stage::FindBook
             }
             Stage::CancelOrders => {
-                self.cancel_next_order(sweep, step)?;
+                let target = (instruments.start, reason);
+                self.cancel_next_order(
+                    &mut sweep.selection,
+                    target,
+                    &mut sweep.canceled_count,
+                    step,
+                )?;
                 Stage::CancelOrders
             }
             Stage::SkipOrders => {
@@ -192,28 +207,35 @@ impl Ledger {
         })
     }
 
-    fn cancel_next_order(
+    /// Cancels the next order of `selection`, unless it is exempt. Returns whether the log skips it.
+    pub(super) fn cancel_next_order(
         &mut self,
-        sweep: &mut Sweep,
+        selection: &mut Selection,
+        (instrument, reason): (InstrumentIndex, CancelReason),
+        canceled_count: &mut u64,
         step: &mut Step<'_, impl Books, impl OutputSink>,
-    ) -> Result<(), ApplyError> {
-        let (instrument, reason) = (sweep.filter.instruments.start, sweep.filter.reason);
+    ) -> Result<bool, ApplyError> {
         let symbol = self.get_symbol(instrument, step.position)?;
-        let order = sweep.selection.take_order(step.books.get_pool()).filter(|order| {
+        let order = selection.take_order(step.books.get_pool()).filter(|order| {
             reason != CancelReason::Disconnected
-                || !self.sessions.exempt_orders.contains_order(symbol, order)
+                || !self.sessions.exempt_orders.contains_order(
+                    order.session,
+                    symbol,
+                    order.order_id,
+                )
         });
-        let Some(order) = order else { return Ok(()) };
-        if !self.skip_if_declared(instrument, step)? {
+        let Some(order) = order else { return Ok(false) };
+        let is_skipped = self.skip_if_declared(instrument, step)?;
+        if !is_skipped {
             self.send_command(instrument, BookCommand::Cancel(&order, reason), step)?;
             self.publish_events(symbol, RequestId(0), step);
-            sweep.canceled_count += 1;
-            if sweep.canceled_count > FREE_EVENT_COUNT as u64 && reason != CancelReason::Operator {
+            *canceled_count += 1;
+            if *canceled_count > FREE_EVENT_COUNT as u64 && reason != CancelReason::Operator {
                 self.charge_events(order.session, 1);
             }
         }
         step.position.offset += 1;
-        Ok(())
+        Ok(is_skipped)
     }
 
     pub(crate) fn complete_request(

@@ -253,6 +253,18 @@ impl Applier {
         deadline
     }
 
+    /// Prepares the next step of the large mass cancels, which the leader then proposes. Returns when
+    /// to call it again.
+    #[cold]
+    fn poll_cancel_jobs(&mut self, now: Time) -> Option<Time> {
+        let Phase::Running(state) = &mut self.phase else { return None };
+        let should_yield = || self.partition.system.should_yield();
+        let Some(step) = state.ledger.prepare_cancel_step(&mut state.pool, should_yield) else {
+            return Some(now);
+        };
+        self.leader.as_mut()?.propose_cancel_step(&step, &state.ledger, now)
+    }
+
     /// Stops, and frees the state in a background job.
     fn discard_state(&mut self) {
         let discarded: Box<dyn Send> = match std::mem::replace(&mut self.phase, Phase::Stopped) {
@@ -417,6 +429,11 @@ impl Applier {
                 }
                 self.update_serving(progress, context)?;
                 if let Some(deadline) = self.poll_leader(context.get_time()) {
+                    context.set_timer(deadline);
+                }
+                if self.get_ledger().is_some_and(Ledger::has_cancel_jobs)
+                    && let Some(deadline) = self.poll_cancel_jobs(context.get_time())
+                {
                     context.set_timer(deadline);
                 }
             }

@@ -7,6 +7,7 @@
 
 pub(crate) mod admission;
 mod barriers;
+mod cancel_steps;
 pub(crate) mod intake;
 pub(crate) mod sequencer;
 pub(crate) mod streams;
@@ -26,6 +27,7 @@ pub(crate) struct Leader {
     pub term: u64,
     pub streams: Streams,
     pub market: MarketController,
+    cancel_pacer: cancel_steps::CancelPacer,
 }
 
 impl Leader {
@@ -40,6 +42,7 @@ impl Leader {
             term,
             streams: Streams::new(&partition, ledger.generations.create_list(), requests),
             market: MarketController::new(term, partition.group.get_last_index()),
+            cancel_pacer: Default::default(),
             partition,
         };
         leader.call_sequencer(|sequencer| {
@@ -89,6 +92,23 @@ impl Leader {
             self.propose_fences(&state.ledger);
         }
         deadline
+    }
+
+    /// Proposes the prepared `step` of the large mass cancels if it is due. Otherwise returns when to
+    /// call it again, unless an entry is applied earlier.
+    pub fn propose_cancel_step(
+        &mut self,
+        step: &Command,
+        ledger: &Ledger,
+        now: Time,
+    ) -> Option<Time> {
+        let due_time = self.cancel_pacer.get_due_time(ledger)?;
+        if now < due_time {
+            return Some(due_time);
+        }
+        self.cancel_pacer.record_step(ledger, now);
+        self.propose_command(step);
+        None
     }
 
     pub fn propose_command(&self, command: &Command) {

@@ -89,6 +89,7 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
                 CancelReason::Expired => "expired",
                 CancelReason::SelfTrade => "self-trade",
                 CancelReason::PriceProtection => "price-protection",
+                CancelReason::FillLimit => "fill-limit",
                 CancelReason::MassCancel => "mass-cancel",
                 CancelReason::Disconnected => "disconnected",
                 CancelReason::KillSwitch => "kill-switch",

@@ -19,8 +19,9 @@ const LEVEL_COUNT: u64 = 8_000;
 /// Coprime with [`LEVEL_COUNT`], so that consecutive offers are scattered over all levels.
 const LEVEL_STRIDE: u64 = 4_943;
 const ICEBERG_QUANTITY: u64 = OrderOptions::MAX_ICEBERG_RATIO;
-/// The sweep takes this many orders, each within the default `max_order_quantity`.
-const SWEEP_ORDER_COUNT: u64 = 10;
+/// Each order of the sweep is for this fraction of the book, within the default `max_order_quantity`.
+/// They repeat throughout the run, because `max_fills_per_order` ends each one early.
+const SWEEP_DIVISOR: u64 = 10;
 
 /// One step of the preparation. It starts when all requests of the previous one are answered.
 #[derive(Clone, Copy)]
@@ -147,14 +148,10 @@ impl Behavior {
                 let depth = scale_count(100_000);
                 let stage = create_stage(COUNTERPARTY_SESSION, depth, create_iceberg);
                 let action = create_sweep(
-                    depth * ICEBERG_QUANTITY / SWEEP_ORDER_COUNT,
+                    depth * ICEBERG_QUANTITY / SWEEP_DIVISOR,
                     TimeInForce::ImmediateOrCancel,
                 );
-                Self {
-                    request_limit: SWEEP_ORDER_COUNT,
-                    replay_limit: 1,
-                    ..repeat_action(action, 1_000.0, vec![stage])
-                }
+                Self { replay_limit: 1, ..repeat_action(action, 1_000.0, vec![stage]) }
             }
             HeavyMemberKind::FullReplay => {
                 let mut stages = Vec::from(

@@ -12,6 +12,9 @@ use crate::record::{
     Symbol, TimeInForce, Totals, TradingPhase,
 };
 
+/// The default of `max_fills_per_order`.
+const MAX_FILL_COUNT: u32 = 2000;
+
 /// The side, the rank of the price, and the reference: sorts by priority within a side.
 type Position = (Side, u64, u64);
 
@@ -104,13 +107,18 @@ impl Book {
         self.push_report(&order, id, ReportBody::Accepted { side, order: terms });
         if terms.time_in_force == TimeInForce::FillOrKill {
             let mut trial_order = order;
-            self.clone().match_order(&mut trial_order);
+            self.clone().match_order(&mut trial_order, u32::MAX);
             if trial_order.get_open_quantity() > 0 {
                 return self.cancel_remainder(&order, CancelReason::Unfilled);
             }
+            trial_order = order;
+            self.clone().match_order(&mut trial_order, MAX_FILL_COUNT);
+            if trial_order.get_open_quantity() > 0 {
+                return self.cancel_remainder(&order, CancelReason::FillLimit);
+            }
         }
         if !is_passive {
-            self.match_order(&mut order);
+            self.match_order(&mut order, MAX_FILL_COUNT);
         }
     }
 
@@ -164,7 +172,7 @@ impl Book {
         let body = ReportBody::Replaced { side, new_order_id, price, open_quantity, totals };
         self.push_report(&old_order, request_id, body);
         if is_crossing {
-            self.match_order(&mut order);
+            self.match_order(&mut order, MAX_FILL_COUNT);
         }
         Some(())
     }
@@ -182,10 +190,14 @@ impl Book {
     }
 
     /// Trades `taker`, and then rests or cancels its remainder.
-    fn match_order(&mut self, taker: &mut Order) {
+    fn match_order(&mut self, taker: &mut Order, mut remaining_count: u32) {
         use SelfTradePrevention::{CancelBoth, CancelResting, Off};
         let mode = taker.terms.self_trade_prevention;
         while let Some(maker) = self.find_match(taker) {
+            if remaining_count == 0 {
+                return self.cancel_remainder(taker, CancelReason::FillLimit);
+            }
+            remaining_count -= 1;
             if mode == Off || get_firm(maker.session) != get_firm(taker.session) {
                 self.execute_trade(maker, taker);
                 if taker.get_open_quantity() == 0 {

@@ -128,6 +128,10 @@ pub fn parse_rules(text: &str) -> Result<VenueRules, String> {
         },
         market: MarketOptions {
             rules: settings.get_trading_rules(),
+            work_limits: lotus_types::WorkLimits {
+                max_fill_count: settings.max_fills_per_order,
+                ..lotus_types::WorkLimits::STANDARD
+            },
             imbalance_interval: settings.imbalance_interval,
             calendar: settings.schedule.map(|schedule| Arc::new(schedule) as _),
         },

@@ -1,0 +1,35 @@
+# Large mass cancels are jobs, and an order's fills have a limit
+
+## Problem
+
+A partition applied each command to its end, so another firm's cancel waited 0.4 to 1.2 s behind a mass cancel of a million orders or a sweep of
+100,000 icebergs. The target is 10 ms. [The first decision](mass-cancel.md) rejected logged steps for two reasons: a selected order could escape, and a request
+without an outcome counts as void after a fence.
+
+## Keeping selected orders from trading
+
+| Option | Verdict |
+|---|---|
+| A book with selected orders takes only cancels | Finding those books needs the owner's orders grouped, which takes tens of milliseconds for a million, or every book is locked meanwhile. Not built |
+| An incoming order cancels the selected orders that it meets | Unbounded, and fill-or-kill totals, post-only and market protection all see dead orders. Not built |
+| **An incoming order is declined if it would meet one** | A walk over the orders that it can reach, which the fill limit bounds. It needs no index, and passive orders keep resting in the same book |
+
+The owner's own orders are declined too, so a job needs no cutoff: every order that matches its filter is one of its own. Grouping is a cache, so each replica does it between
+commands, and the leader logs a step only once its own is complete. A step builds its selection for one book at a time, so no cursor survives a command except the instrument.
+
+Whether a mass cancel is a job must not depend on that cache. It follows from the sessions' order counts, which overestimate a request for one side.
+
+## The outcome
+
+It is still the completion, with the count. An acknowledgement of the start would have needed a report in the schema, FIX and both libraries. Instead, the
+commands that declare a request void, a fence of the requester's gateway and an attach of its session, first complete the job. Any command that is not known to be
+independent does the same, so a new command is safe by default. The cost is the old stall when a failover or a change of phase falls into that second.
+
+A generation must not complete a job first: those reports would take numbers that the lost history has used.
+
+## Sweeps
+
+The limit alone left a gap: the event allowance admits 100,000 events at once, which is 25 capped orders back to back. Lowering it would have throttled mass cancels. A second
+bucket counts only the trades of long matches, and holds 1,000.
+
+The limits are logged, and there are none before the first such command, so old logs need no rule of their own. The simulator draws limits as low as one order.
