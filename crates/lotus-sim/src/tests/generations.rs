@@ -711,7 +711,7 @@ fn applies_no_request_behind_a_fence_that_proves_a_loss() {
     let adjust_plan = |plan: &mut Plan| {
         // A gateway that reaches no leader would end its sessions.
         add_other_partitions(plan);
-        let deadline = std::time::Duration::from_secs(1);
+        let deadline = std::time::Duration::from_secs(5);
         (plan.venue.order_deadline, plan.venue.cancel_deadline) = (deadline, deadline);
     };
     for seed in 0..4 {
@@ -730,13 +730,13 @@ fn applies_no_request_behind_a_fence_that_proves_a_loss() {
             simulation.run_for(ROUND_TRIP)?;
             send_order(simulation)?;
             // The leader would drop a request that arrives before its node has synchronized.
-            let gateway = simulation.nodes.len() - 1;
-            let links = list_two_way_links(&[gateway], &Vec::from_iter(0..gateway));
-            let gateway_delay = Fault::Delay { links, delay: ROUND_TRIP / 2 };
-            simulation.start_fault(&gateway_delay);
+            let gateway_pause = Fault::Pause { nodes: vec![simulation.nodes.len() - 1] };
+            simulation.start_fault(&gateway_pause);
             simulation.end_fault(&create_kill(&REPLICAS));
             simulation.run_for(3 * SECOND)?;
-            simulation.end_fault(&gateway_delay);
+            assert!(super::scenarios::is_trading(simulation, PARTITION));
+            simulation.end_fault(&gateway_pause);
+            simulation.run_for(3 * SECOND)?;
             assert!(has_proven_loss(simulation, PARTITION));
 
             assert!(REPLICAS.iter().any(|&node| force_partition(simulation, node)));
