@@ -115,6 +115,11 @@ impl Owners {
         Ref::filter_map(self.addresses.borrow(), |addresses| addresses[index as usize].get()).ok()
     }
 
+    /// Returns false for an idle instrument, whose book has been empty since it was installed.
+    pub(super) fn has_owner(&self, index: InstrumentIndex) -> bool {
+        self.find_address(index).is_some()
+    }
+
     /// Reads a book of the installed `pool`. A panic in `read` does not reach the owner.
     pub(super) fn read_book<R>(
         &self,

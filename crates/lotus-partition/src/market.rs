@@ -65,6 +65,8 @@ pub(super) struct MarketController {
     imbalance_cursor: Option<InstrumentIndex>,
     /// The instrument at which the search for changes of phase continues.
     step_cursor: InstrumentIndex,
+    /// Whether a round has ended since the auctions began. Later ones omit the idle instruments.
+    has_complete_round: bool,
     has_logged_range: bool,
     accepted_requests: AcceptedRequests,
     /// Whether the ledger had the node's reference data at the last poll.
@@ -226,7 +228,12 @@ impl MarketController {
         }
         self.accepted_requests = AcceptedRequests::All;
         if batch.is_empty() {
-            batch = self.plan_imbalances(day, count_orders, now, options.imbalance_interval);
+            batch = self.plan_imbalances(
+                (day, partition),
+                count_orders,
+                now,
+                options.imbalance_interval,
+            );
         }
         if !batch.is_empty() {
             self.propose_commands(&batch, day, partition);
@@ -324,7 +331,7 @@ impl MarketController {
 
     fn plan_imbalances(
         &mut self,
-        day: &TradingDay,
+        (day, partition): (&TradingDay, &Partition),
         count_orders: impl Fn(InstrumentIndex, OrderCounter) -> Option<usize>,
         now: Time,
         interval: Duration,
@@ -332,14 +339,18 @@ impl MarketController {
         if self.imbalance_cursor.is_none() && now >= self.next_imbalance_time {
             (self.imbalance_cursor, self.next_imbalance_time) = (Some(0), now + interval);
         }
-        self.imbalance_cursor.take_if(|_| !has_auction(day));
+        if !has_auction(day) {
+            (self.imbalance_cursor, self.has_complete_round) = (None, false);
+        }
         let Some(cursor) = self.imbalance_cursor else { return Vec::new() };
         let mut indexes = (cursor..day.instruments.len() as InstrumentIndex)
+            .filter(|&index| !self.has_complete_round || partition.owners.has_owner(index))
             .filter(|&index| day.instruments[index as usize].phase.get_auction().is_some());
         let batch = fill_batch(indexes.by_ref(), MarketCommand::PublishImbalance, |index| {
             count_orders(index, |book| book.count_crossing_orders(BATCH_COST))
         });
         self.imbalance_cursor = indexes.next();
+        self.has_complete_round |= self.imbalance_cursor.is_none();
         batch
     }
 

@@ -1,13 +1,16 @@
 //! A cluster of the largest required size. Each simulated member is a host, of which there are at
 //! most 256, so `lotus bench` covers large session counts instead.
 
+use super::scenarios::create_order;
+use super::trading_day::execute_request;
 use crate::fault::Fault;
 use crate::plan::Plan;
 use crate::random::MILLISECOND;
 use crate::runner::run_simulation;
 use lotus_journal::Durability;
 use lotus_options::VenueOptions;
-use lotus_types::{PartitionId, Symbol};
+use lotus_partition::MarketRequest;
+use lotus_types::{FeedEvent, JournalRecord, PartitionId, Side, Symbol, TradingPhase};
 
 const NODE_COUNT: u16 = 64;
 const PARTITION_COUNT: u16 = 256;
@@ -58,6 +61,47 @@ fn rebuilds_a_partition_of_10_000_instruments_within_the_activation_budget() {
             simulation.end_fault(&fault);
             simulation.wait_until_healthy()?;
         }
+        simulation.check_history()
+    });
+    assert_eq!(result.violations, Vec::<String>::new());
+}
+
+/// Only the first 1,024 instruments have an owner before their first request.
+#[test]
+fn takes_idle_instruments_through_an_auction_without_repeating_their_imbalance() {
+    let adjust_plan = |plan: &mut Plan| {
+        enlarge_plan(plan);
+        plan.nodes.truncate(3);
+        plan.instruments.truncate(1100);
+        (plan.partition_count, plan.member_count) = (1, 2);
+        (plan.probe_symbols, plan.market) = (Symbol::list_probes(1), Default::default());
+    };
+    let result = run_simulation(0, adjust_plan, |simulation, _| {
+        let [traded, idle] = ["S998", "S999"].map(|name| name.parse::<Symbol>().unwrap());
+        simulation.wait_until_healthy()?;
+        execute_request(
+            simulation,
+            MarketRequest::SetPhase { phase: TradingPhase::OpeningAuction },
+        )?;
+
+        for (order_id, side) in [(1, Side::Buy), (2, Side::Sell)] {
+            simulation.access_member(order_id as usize, |member, context| {
+                member.send_request(traded, create_order(order_id, side, 10), context)
+            });
+        }
+        simulation.run_for(3500 * MILLISECOND)?;
+        execute_request(simulation, MarketRequest::SetPhase { phase: TradingPhase::Continuous })?;
+
+        let records = simulation.read_journals().unwrap().remove(0);
+        let count_events = |symbol, is_counted: fn(FeedEvent) -> bool| {
+            let is_match = |record: &&_| matches!(record, JournalRecord::Feed(it) if it.symbol == symbol && is_counted(it.event));
+            records.iter().filter(is_match).count()
+        };
+        let is_imbalance = |event| matches!(event, FeedEvent::Imbalance { .. });
+        assert!(count_events(traded, is_imbalance) >= 3);
+        assert_eq!(count_events(idle, is_imbalance), 1);
+        assert_eq!(count_events(idle, |it| matches!(it, FeedEvent::PhaseChanged { .. })), 2);
+        assert_eq!(count_events(traded, |it| matches!(it, FeedEvent::AuctionExecuted { .. })), 2);
         simulation.check_history()
     });
     assert_eq!(result.violations, Vec::<String>::new());

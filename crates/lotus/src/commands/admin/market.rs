@@ -185,6 +185,9 @@ fn cut_journal(target: &Target) -> Result<(String, Vec<MarketStatus>)> {
     Ok((format!("{result}, and the trading day continues. {effect}"), statuses))
 }
 
+/// The halted or reopening instruments that the text output names.
+const MAX_INTERRUPTION_COUNT: usize = 100;
+
 fn format_market(statuses: &[MarketStatus], partition_count: u16) -> String {
     let mut groups = BTreeMap::<String, Vec<u16>>::new();
     for status in statuses {
@@ -206,7 +209,11 @@ fn format_market(statuses: &[MarketStatus], partition_count: u16) -> String {
     let is_venue_halted = statuses.iter().any(|status| status.is_venue_halted);
     let states =
         states.chain(schedule).chain((is_venue_halted || !halted.is_empty()).then_some(summary));
-    states.chain(others.into_iter().map(format_interruption)).collect::<Vec<_>>().join("\n")
+    let omitted_count = others.len().saturating_sub(MAX_INTERRUPTION_COUNT);
+    let remainder =
+        (omitted_count > 0).then(|| format!("{omitted_count} more, which --json lists"));
+    let lines = others.into_iter().take(MAX_INTERRUPTION_COUNT).map(format_interruption);
+    states.chain(lines).chain(remainder).collect::<Vec<_>>().join("\n")
 }
 
 fn format_schedule(status: &MarketStatus) -> Option<String> {
