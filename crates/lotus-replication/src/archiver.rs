@@ -37,6 +37,10 @@ pub(super) struct TransferPacer {
 impl TransferPacer {
     /// Reserves `duration` of the node's transfer time, and returns when it starts.
     fn reserve_time(&self, now: Time, duration: Duration, priority: Priority) -> Time {
+        let duration = match priority {
+            Priority::CatchUp { live_percent } => duration * u32::from(100 - live_percent) / 100,
+            _ => duration,
+        };
         let reserve = |next_time: &Cell<Time>| {
             let time = now.max(next_time.get());
             next_time.set(time + duration);
@@ -44,7 +48,7 @@ impl TransferPacer {
         };
         match priority {
             Priority::Urgent => now,
-            Priority::CatchUp => {
+            Priority::CatchUp { .. } => {
                 reserve(&self.next_backfill_time);
                 reserve(&self.next_catch_up_time)
             }

@@ -33,6 +33,7 @@ pub struct ReplicaOptions {
     /// The size of one chunk of a catch-up or backfill.
     pub catch_up_chunk_bytes: usize,
     /// The rate of all catch-ups and backfills of a node together, unless a quorum depends on one.
+    /// A catch-up also copies what its group commits meanwhile.
     pub catch_up_bytes_per_second: u64,
     /// The bytes of the archive that one scrubbing step verifies.
     pub scrub_step_bytes: usize,

@@ -449,6 +449,7 @@ impl Transfers {
             return;
         }
         let Some(transfer) = &mut self.transfer else { return };
+        let mut live_percent = 0;
         let update = match header.content {
             ChunkContent::Nothing | ChunkContent::Gap { .. } => unreachable!("handled above"),
             ChunkContent::Snapshot(part) => {
@@ -467,7 +468,9 @@ impl Transfers {
             }
             ChunkContent::Entries { first_index, last_index } => {
                 let entries = EncodedEntries { first_index, max_term: header.term, pieces };
-                if let Purpose::CatchUp(_) = transfer.purpose {
+                if let Purpose::CatchUp(catch_up) = &mut transfer.purpose {
+                    live_percent =
+                        catch_up.take_live_percent(last_index.saturating_sub(first_index) + 1);
                     transfer.next_index = last_index + 1;
                     ArchiveUpdate::Append(entries)
                 } else {
@@ -482,13 +485,17 @@ impl Transfers {
             (transfer.next_index, transfer.may_skip) = (start, true);
             self.handle_absent_range(core, &header);
         }
-        self.update_archive(core, update);
+        self.push_update(core, update, live_percent);
     }
 
     fn update_archive(&mut self, core: &mut Core, update: ArchiveUpdate) {
+        self.push_update(core, update, 0);
+    }
+
+    fn push_update(&mut self, core: &mut Core, update: ArchiveUpdate, live_percent: u8) {
         let priority = match self.get_catch_up() {
             Some(CatchUp { is_urgent: true, .. }) => Priority::Urgent,
-            Some(_) => Priority::CatchUp,
+            Some(_) => Priority::CatchUp { live_percent },
             None => Priority::Backfill,
         };
         let is_append = matches!(update, ArchiveUpdate::Append(_));
@@ -530,8 +537,8 @@ fn select_source(core: &Core, leader: Option<NodeId>, failed_sources: NodeSet) -
 pub(crate) enum Priority {
     /// Not at all: the group cannot commit without this replica.
     Urgent,
-    /// At the node's transfer rate.
-    CatchUp,
+    /// At the node's transfer rate, apart from the share that replaces live traffic.
+    CatchUp { live_percent: u8 },
     /// At what the catch-ups leave of that rate.
     Backfill,
 }

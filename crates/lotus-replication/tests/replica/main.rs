@@ -124,6 +124,28 @@ fn refills_wiped_standby_from_archive_at_the_paced_rate() {
 }
 
 #[test]
+fn refills_wiped_standby_while_the_live_traffic_is_twice_the_paced_rate() {
+    let mut fixture = Fixture::start(3);
+    let successor = fixture.voters[1];
+    fixture.commit_entries(2000);
+    fixture.harness.advance(SECOND);
+    fixture.wipe_disk(successor);
+    fixture.restart_node(successor);
+
+    for _ in 0..1000 {
+        let end_time = fixture.harness.get_time() + MILLISECOND;
+        fixture.commit_entries(2 * CATCH_UP_BYTES_PER_SECOND as usize / 1000 / ENTRY_LENGTH);
+        fixture.harness.advance(end_time - fixture.harness.get_time());
+    }
+
+    assert!(!fixture.get_group(successor).is_recovering());
+    let lag = fixture.get_group(fixture.voters[0]).get_commit_index()
+        - fixture.get_group(successor).get_commit_index();
+    assert!(lag <= 20, "the standby lags by {lag} entries");
+    fixture.check_replicas();
+}
+
+#[test]
 fn resumes_crashed_replica_process_without_recovery_while_a_voter_is_down() {
     let mut fixture = Fixture::start(3);
     let (preferred, third) = (fixture.voters[0], fixture.voters[2]);

@@ -22,11 +22,16 @@ use super::tail::TailEvidence;
 use super::{Purpose, Transfer, Transfers};
 use crate::consensus::core::Core;
 
+/// A catch-up is at most ten times as fast as the node's transfer rate.
+const MAX_LIVE_PERCENT: u64 = 90;
+
 pub(super) struct CatchUp {
     /// The index that the archive must reach for the peer's memory to suffice.
     target_index: u64,
     /// The end of the source's archive. Copying up to it leaves the least for the shared log.
     source_index: u64,
+    /// The entries by which that has grown, less those that were exempted from pacing.
+    live_entry_count: u64,
     /// A source has reported that its history starts at this index.
     pub first_retained_index: u64,
     /// The retention boundary of that source.
@@ -36,6 +41,26 @@ pub(super) struct CatchUp {
     pub tail: TailEvidence,
     /// The fork count of the term in which the [commit check](super::commit_check) has passed.
     pub checked_fork_count: u64,
+}
+
+impl CatchUp {
+    fn record_source_index(&mut self, index: u64) {
+        if self.source_index > 0 {
+            self.live_entry_count =
+                self.live_entry_count.saturating_add(index).saturating_sub(self.source_index);
+        }
+        self.source_index = index;
+    }
+
+    /// Returns the percentage of a chunk of `entry_count` entries that only keeps up with the live
+    /// traffic. Without pacing that share, the lag shrinks at the same rate under any load.
+    pub fn take_live_percent(&mut self, entry_count: u64) -> u8 {
+        let percent =
+            (self.live_entry_count.saturating_mul(100) / entry_count.max(1)).min(MAX_LIVE_PERCENT);
+        self.live_entry_count -=
+            (entry_count.saturating_mul(percent) / 100).min(self.live_entry_count);
+        percent as u8
+    }
 }
 
 impl Transfers {
@@ -73,6 +98,7 @@ impl Transfers {
             let catch_up = CatchUp {
                 target_index: base_index,
                 source_index: 0,
+                live_entry_count: 0,
                 first_retained_index: 0,
                 retention_boundary: 0,
                 is_urgent,
@@ -198,7 +224,7 @@ impl Transfers {
         if let Some(transfer) = &mut self.transfer
             && let Purpose::CatchUp(catch_up) = &mut transfer.purpose
         {
-            catch_up.source_index = header.archived_index;
+            catch_up.record_source_index(header.archived_index);
             catch_up.tail.clear_gap_sources();
             if let ChunkContent::Entries { first_index, .. } = header.content
                 && first_index > next_index
