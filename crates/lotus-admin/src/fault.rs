@@ -21,12 +21,17 @@ pub enum NodeFault {
         /// At most one per peer.
         delays: Vec<PeerDelay>,
     },
+    /// Drops a share of the packets that arrive from the listed peers.
+    SetPeerLosses {
+        /// At most one per peer.
+        losses: Vec<PeerLoss>,
+    },
     /// Delays the completion of each journal sync.
     SetSyncDelay {
         /// Microseconds.
         delay_us: u64,
     },
-    /// Ends all blocks and delays.
+    /// Ends all blocks, delays and losses.
     Clear,
     /// Panics one supervised process, once.
     CrashProcess {
@@ -48,6 +53,16 @@ pub struct PeerDelay {
     pub peer: u16,
     /// Microseconds.
     pub delay_us: u64,
+}
+
+/// The loss of the packets from one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerLoss {
+    /// Id of the sending node.
+    pub peer: u16,
+    /// Millionths of its packets.
+    pub loss_ppm: u32,
 }
 
 /// A supervised process, such as `{"instrument": "ACME"}`.

@@ -36,7 +36,7 @@ pub use backup::{BackupRequest, back_up_cluster, read_json, restore_cluster};
 pub use cpus::{CpuReservation, avoid_pinned_cpus, pin_thread, reserve_cpus, run_on_unpinned_cpus};
 pub use create::{LocalClusterOptions, compute_placement, convert_node, create_cluster};
 pub use day_parts::DayParts;
-pub use fault::{CrashTarget, NodeFault, PeerDelay};
+pub use fault::{CrashTarget, NodeFault, PeerDelay, PeerLoss};
 pub use inspection::{
     InstrumentQuery, InstrumentView, MAX_RECENT_TRADE_COUNT, NodeSample, SampleCursor, TradeView,
     has_traded,

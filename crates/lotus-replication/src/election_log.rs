@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lotus_runtime::{Counter, CounterFamily, System, Time};
+use lotus_runtime::{Counter, CounterFamily, System, Time, TurnLength};
 
 use lotus_transport::{CONTROL_GROUP, GroupId, Peers};
 use lotus_types::NodeId;
@@ -53,6 +53,11 @@ impl ElectionLog {
         let Some(leader) = leader else { return self.loss = loss };
         self.last_leader = Some(leader);
         if leader != local_node {
+            if previous == Some(local_node) {
+                // Few reductions in a long turn mean that the host has withheld the CPU.
+                let TurnLength { duration, reduction_count, .. } = self.system.get_longest_turn();
+                tracing::info!(group = self.group.0, successor = leader.0, longest_turn = ?duration, reduction_count, "no longer leading");
+            }
             return;
         }
         let (counter, kind, cause) = match previous.zip(loss) {

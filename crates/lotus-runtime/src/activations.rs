@@ -23,6 +23,26 @@ pub struct Activation<Name = String> {
     pub duration_us: u64,
 }
 
+/// The cost of one turn of the scheduler.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TurnLength {
+    /// When it ended.
+    pub end_time: Time,
+    /// The elapsed time, which includes any time that the thread was preempted.
+    pub duration: Duration,
+    /// The reductions that its activations charged.
+    pub reduction_count: u64,
+}
+
+impl TurnLength {
+    /// Returns the longer of the two, unless this one precedes `next` by over an [`INTERVAL`].
+    #[inline]
+    pub(crate) fn select_recent_maximum(self, next: Self) -> Self {
+        let is_replaced = next.duration > self.duration || next.end_time > self.end_time + INTERVAL;
+        if is_replaced { next } else { self }
+    }
+}
+
 /// The longest of a set of activations, by each measure.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LongestActivations<Name = String> {

@@ -108,7 +108,7 @@ mod time;
 mod timeline;
 mod waker;
 
-pub use activations::{ACTIVATION_HISTORY, Activation, LongestActivations};
+pub use activations::{ACTIVATION_HISTORY, Activation, LongestActivations, TurnLength};
 pub use address::{Address, CallError};
 pub use budget::{MAX_ACTIVATION_REDUCTIONS, SLICE_REDUCTIONS};
 pub use channel::{
@@ -119,8 +119,8 @@ pub use job::{Job, JobCompletion, JobPanic, JobQueue, JobRequest, JobTask};
 pub use mailbox::{Lane, SendError};
 pub use metrics::{Counter, CounterFamily, Metrics, MetricsSnapshot};
 pub use network::{
-    DatagramPort, DatagramSocket, Listener, ListenerPort, Network, NetworkCommand, Socket,
-    SocketPort, WriteError,
+    DatagramPort, DatagramSocket, Listener, ListenerPort, Network, NetworkCommand, PacketCounts,
+    Socket, SocketPort, WriteError,
 };
 pub use process::{Context, ExitReason, Outcome, Process, ProcessId, ProcessOptions};
 pub use runtime::{Runtime, RuntimeOptions};

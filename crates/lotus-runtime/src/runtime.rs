@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lotus_types::get_reduction_count;
 
-use crate::activations::{ActivationHistory, LongestActivations};
+use crate::activations::{ActivationHistory, LongestActivations, TurnLength};
 use crate::budget::{SLICE_REDUCTIONS, TurnBudget};
 use crate::{Clock, ExitReason, JobRequest, Supervisor, SupervisorOptions, System, Time};
 
@@ -56,7 +56,8 @@ impl Runtime {
         state.is_in_turn.set(true);
         self.fire_alarms();
         state.channels.wake_receivers();
-        let interval = self.activation_history.open_interval(self.system.get_time());
+        let (turn_start_time, turn_start_count) = (self.system.get_time(), get_reduction_count());
+        let interval = self.activation_history.open_interval(turn_start_time);
         let mut budget = TurnBudget::new();
         while !self.system.is_stopped()
             && let Some(class) = state.run_queues.get_highest_class(budget.open_classes)
@@ -71,6 +72,10 @@ impl Runtime {
             interval.record(get_name, reduction_count, duration.as_micros() as u64);
             budget.charge_activation(class, reduction_count, duration);
         }
+        let (end_time, reduction_count) =
+            (self.system.get_time(), get_reduction_count() - turn_start_count);
+        let turn = TurnLength { end_time, duration: end_time - turn_start_time, reduction_count };
+        state.longest_turn.update(|longest| longest.select_recent_maximum(turn));
         state.slice_end.set(u64::MAX);
         state.is_in_turn.set(false);
         self.has_work()

@@ -14,7 +14,7 @@ use crate::task::Task;
 use crate::timeline::Timeline;
 use crate::{
     Address, Clock, ExitReason, JobRequest, Metrics, Network, Process, ProcessHandle,
-    ProcessOptions, Time,
+    ProcessOptions, Time, TurnLength,
 };
 
 /// Addresses by name and serial number.
@@ -27,6 +27,7 @@ pub(crate) struct SystemState {
     pub is_in_turn: Cell<bool>,
     /// The reading of the reduction meter at which the running activation must yield.
     pub slice_end: Cell<u64>,
+    pub longest_turn: Cell<TurnLength>,
     pub run_queues: RunQueues,
     /// The timer queue, keyed by time and serial number, with at most one entry per address.
     pub alarms: RefCell<BTreeMap<(Time, u64), Rc<dyn Task>>>,
@@ -54,6 +55,7 @@ impl System {
             clock,
             is_in_turn: Cell::new(false),
             slice_end: Cell::new(u64::MAX),
+            longest_turn: Cell::default(),
             run_queues: RunQueues::default(),
             alarms: RefCell::default(),
             registry: RefCell::default(),
@@ -86,6 +88,11 @@ impl System {
     /// Returns [`get_time`](Self::get_time) as Unix nanoseconds. It can step backwards.
     pub fn get_wall_time(&self) -> u64 {
         self.inner.clock.convert_to_wall_time(self.get_time())
+    }
+
+    /// Returns the longest of the recent turns, which stays for 250 ms unless a longer one follows.
+    pub fn get_longest_turn(&self) -> TurnLength {
+        self.inner.longest_turn.get()
     }
 
     /// Returns the next number of the seeded generator. It is not suitable for secrets.

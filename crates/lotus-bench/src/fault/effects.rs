@@ -4,7 +4,7 @@
 //! and ending one leaves the others in effect.
 
 use super::{FaultKind, FaultTarget, ScheduledFault};
-use lotus_admin::{NodeFault, PeerDelay};
+use lotus_admin::{NodeFault, PeerDelay, PeerLoss};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A fault whose target has been resolved.
@@ -39,6 +39,7 @@ pub(super) struct Impairments {
     inbound: BTreeSet<u16>,
     outbound: BTreeSet<u16>,
     peer_delays_us: BTreeMap<u16, u64>,
+    peer_losses_ppm: BTreeMap<u16, u32>,
     sync_delay_us: u64,
 }
 
@@ -56,6 +57,11 @@ impl Impairments {
             let delays =
                 self.peer_delays_us.iter().map(|(&peer, &delay_us)| PeerDelay { peer, delay_us });
             changes.push(NodeFault::SetPeerDelays { delays: delays.collect() });
+        }
+        if self.peer_losses_ppm != previous.peer_losses_ppm {
+            let losses =
+                self.peer_losses_ppm.iter().map(|(&peer, &loss_ppm)| PeerLoss { peer, loss_ppm });
+            changes.push(NodeFault::SetPeerLosses { losses: losses.collect() });
         }
         if self.sync_delay_us != previous.sync_delay_us {
             changes.push(NodeFault::SetSyncDelay { delay_us: self.sync_delay_us });
@@ -99,11 +105,17 @@ pub(super) fn compute_impairments(
             if is_affected && matches!(kind, FaultKind::Cut | FaultKind::CutOutbound) {
                 impairments.outbound.insert(peer);
             }
-            // A node delays only what it sends, so its peers delay what it receives.
-            if let FaultKind::Delay(delay) = kind
-                && (is_affected || fault.is_affecting(peer, node))
-            {
-                *impairments.peer_delays_us.entry(peer).or_default() += delay.as_micros() as u64;
+            // A node delays only what it sends and drops only what it receives. Its peers do the rest.
+            match kind {
+                _ if !is_affected && !fault.is_affecting(peer, node) => {}
+                FaultKind::Delay(delay) => {
+                    *impairments.peer_delays_us.entry(peer).or_default() +=
+                        delay.as_micros() as u64;
+                }
+                FaultKind::Loss(loss_ppm) => {
+                    *impairments.peer_losses_ppm.entry(peer).or_default() += loss_ppm
+                }
+                _ => {}
             }
         }
     }

@@ -25,6 +25,8 @@ pub enum FaultKind {
     CutOutbound,
     /// Each peer message is delayed.
     Delay(Duration),
+    /// This many millionths of the peer packets are lost, in each direction.
+    Loss(u32),
     /// Each journal sync is delayed.
     SlowDisk(Duration),
     /// The instrument process of the target's symbol panics once.
@@ -76,7 +78,10 @@ impl FaultKind {
 
     /// Returns whether the fault acts on peer traffic.
     pub fn is_network_fault(self) -> bool {
-        matches!(self, Self::Cut | Self::CutInbound | Self::CutOutbound | Self::Delay(_))
+        matches!(
+            self,
+            Self::Cut | Self::CutInbound | Self::CutOutbound | Self::Delay(_) | Self::Loss(_)
+        )
     }
 }
 
@@ -103,6 +108,14 @@ fn parse_duration(text: &str, seconds_per_unit: f64, unit: &str) -> Result<Durat
     Ok(Duration::from_secs_f64(value * seconds_per_unit))
 }
 
+/// Returns millionths.
+fn parse_percent(text: &str) -> Result<u32> {
+    let value = text.strip_suffix('%').unwrap_or(text).parse().ok();
+    let value: f64 = (value.filter(|value| (0.0..=100.0).contains(value)))
+        .with_context(|| format!("{text:?} is not a percentage from 0 to 100"))?;
+    Ok((value * 1e4).round() as u32)
+}
+
 impl FromStr for FaultKind {
     type Err = anyhow::Error;
 
@@ -119,10 +132,11 @@ impl FromStr for FaultKind {
             ("cut-outbound", _) => Self::CutOutbound,
             ("crash", _) => Self::Crash,
             (_, Some(("delay", value))) => Self::Delay(parse_milliseconds(value)?),
+            (_, Some(("loss", value))) => Self::Loss(parse_percent(value)?),
             (_, Some(("slow-disk", value))) => Self::SlowDisk(parse_milliseconds(value)?),
             _ => bail!(
                 "{text:?} is not a fault kind: expected kill, stop, wipe, rollback, pause, cut, \
-                 cut-inbound, cut-outbound, delay=MS, slow-disk=MS or crash"
+                 cut-inbound, cut-outbound, delay=MS, loss=PERCENT, slow-disk=MS or crash"
             ),
         })
     }
@@ -164,7 +178,8 @@ impl FromStr for Fault {
         let fault = Self { kind: kind.parse()?, target: target.parse()?, duration };
         ensure!(
             fault.kind.is_network_fault() || !matches!(fault.target, FaultTarget::Link(_)),
-            "{kind} cannot target {target}: a link takes cut, cut-inbound, cut-outbound or delay=MS"
+            "{kind} cannot target {target}: a link takes cut, cut-inbound, cut-outbound, delay=MS \
+             or loss=PERCENT"
         );
         ensure!(
             fault.kind != FaultKind::Crash || fault.target.get_symbol().is_some(),
@@ -199,6 +214,7 @@ impl fmt::Display for Fault {
             FaultKind::CutInbound => write!(formatter, "cut-inbound"),
             FaultKind::CutOutbound => write!(formatter, "cut-outbound"),
             FaultKind::Delay(delay) => write!(formatter, "delay={}", to_milliseconds(delay)),
+            FaultKind::Loss(loss_ppm) => write!(formatter, "loss={}", f64::from(loss_ppm) / 1e4),
             FaultKind::SlowDisk(delay) => write!(formatter, "slow-disk={}", to_milliseconds(delay)),
             FaultKind::Crash => write!(formatter, "crash"),
         }?;
@@ -251,6 +267,7 @@ mod tests {
             "5:cut-inbound:standby=A:B:2",
             "6:cut-outbound:node=0",
             "7:delay=0.5:zone=2",
+            "7:loss=2.5:link=ACME",
             "8:slow-disk=50:all",
             "9:crash:owner=BTC/USD",
         ] {
@@ -265,6 +282,7 @@ mod tests {
             ("-1:kill:all", "is not a number of seconds"),
             ("1:kill:all:NaN", "is not a number of seconds"),
             ("1:delay:all", "is not a fault kind"),
+            ("1:loss=101:all", "is not a percentage"),
             ("1:delay=fast:all", "is not a number of milliseconds"),
             ("1:kill:rack=1", "is not a fault target"),
             ("1:kill:node=first", "is not an index"),

@@ -10,6 +10,7 @@ use super::dual_path::DualPath;
 use super::faults::{DelayQueue, LinkFaults, PeerFaults};
 use super::handshakes::HandshakeRole;
 use super::linger::Linger;
+use super::loss::{LossMeter, MILLION, set_inbound_loss};
 use super::stream::Stream;
 
 /// The most bytes that one iteration encrypts and sends for one client, unless it is closing.
@@ -66,6 +67,9 @@ pub(super) struct Connection {
     has_reached_peer: bool,
     is_descriptor_raised: bool,
     delay_queue: Option<Box<DelayQueue>>,
+    /// The injected loss that the socket has.
+    loss_ppm: u32,
+    loss_meter: LossMeter,
     send_limiter: lotus_types::SendLimiter,
 }
 
@@ -89,6 +93,8 @@ impl Connection {
             has_reached_peer: false,
             is_descriptor_raised: false,
             delay_queue: None,
+            loss_ppm: 0,
+            loss_meter: LossMeter::default(),
             send_limiter: Default::default(),
         }
     }
@@ -141,6 +147,12 @@ impl Connection {
         {
             crate::descriptors::raise_descriptor(&mut stream.socket);
         }
+        if let Some(stream) = &self.stream
+            && std::mem::replace(&mut self.loss_ppm, link.loss_ppm) != link.loss_ppm
+            && let Err(error) = set_inbound_loss(&stream.socket, link.loss_ppm)
+        {
+            tracing::warn!(%error, "cannot inject packet loss");
+        }
         self.has_reached_peer |= !link.is_inbound_blocked && !link.is_outbound_blocked;
         if self.has_reached_peer {
             link
@@ -189,7 +201,9 @@ impl Connection {
         faults: &PeerFaults,
     ) -> io::Result<()> {
         let is_held = self.is_closing || self.apply_faults(faults).is_inbound_blocked;
-        let is_open = !is_held && self.handshake_role.is_none();
+        let is_lost = self.loss_ppm > 0
+            && getrandom::u32().is_ok_and(|number| number % MILLION < self.loss_ppm);
+        let is_open = !is_held && !is_lost && self.handshake_role.is_none();
         match &mut self.stream {
             Some(stream) if is_open && self.port.get_input_capacity() > 0 => {
                 stream.handle_datagram(datagram, |bytes| self.port.deliver_input(bytes, input_time))
@@ -241,6 +255,11 @@ impl Connection {
             return WriteResult::Waiting;
         };
         let (is_full, now) = (&mut self.is_send_buffer_full, get_time());
+        if self.has_reached_peer
+            && let Some(counts) = self.loss_meter.take_sample(stream, now)
+        {
+            self.port.add_packet_counts(counts);
+        }
         if link.delay.is_zero() && self.delay_queue.is_none() {
             let length = self.port.get_output_length();
             if length > 0 && !self.is_closing {

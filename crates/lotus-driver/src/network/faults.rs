@@ -20,6 +20,8 @@ pub struct PeerFaults {
     pub blocked_outbound: BTreeSet<u16>,
     /// The delay of everything that is sent to a peer.
     pub outbound_delays: BTreeMap<u16, Duration>,
+    /// The millionths of a peer's packets that are dropped on arrival. TCP then retransmits them.
+    pub inbound_losses_ppm: BTreeMap<u16, u32>,
 }
 
 /// The faults that apply to one connection.
@@ -28,6 +30,7 @@ pub(super) struct LinkFaults {
     pub is_inbound_blocked: bool,
     pub is_outbound_blocked: bool,
     pub delay: Duration,
+    pub loss_ppm: u32,
 }
 
 impl PeerFaults {
@@ -36,6 +39,7 @@ impl PeerFaults {
             is_inbound_blocked: self.blocked_inbound.contains(&peer_tag),
             is_outbound_blocked: self.blocked_outbound.contains(&peer_tag),
             delay: self.outbound_delays.get(&peer_tag).copied().unwrap_or_default(),
+            loss_ppm: self.inbound_losses_ppm.get(&peer_tag).copied().unwrap_or_default(),
         }
     }
 }

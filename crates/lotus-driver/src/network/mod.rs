@@ -13,6 +13,7 @@ mod handshakes;
 mod limits;
 mod linger;
 mod listener;
+mod loss;
 mod peer_datagrams;
 mod stream;
 pub(crate) mod warning_limiter;

@@ -126,3 +126,36 @@ fn removing_a_delay_keeps_the_order_of_more_than_a_window_of_bytes() {
 
     assert!(fixture.receive_bytes(&remote, expected.len()) == expected);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn injected_loss_is_measured_by_the_sender_and_loses_no_byte() {
+    let (mut sender, mut receiver) = (Fixture::new(), Fixture::new());
+    let output = sender.system.get_network().connect(receiver.port.address, Waker::noop());
+    output.set_peer_tag(PEER);
+    sender.run_until(|| output.is_connected());
+    let input = receiver.accept_socket();
+    input.set_peer_tag(PEER);
+    receiver
+        .driver
+        .update_peer_faults(|faults| _ = faults.inbound_losses_ppm.insert(PEER, 200_000));
+    let (mut expected, mut actual, mut lost_count) = (Vec::new(), Vec::new(), 0);
+
+    sender.run_until(|| {
+        let bytes = expected.len().to_le_bytes();
+        write_bytes(&output, &bytes);
+        expected.extend(bytes);
+        receiver.driver.run_iteration().unwrap();
+        actual.extend(read_all(&input));
+        lost_count += output.take_packet_counts().lost_count;
+        lost_count >= 3
+    });
+
+    receiver.driver.update_peer_faults(clear_faults);
+    receiver.run_until(|| {
+        sender.driver.run_iteration().unwrap();
+        actual.extend(read_all(&input));
+        actual.len() >= expected.len()
+    });
+    assert!(actual == expected);
+}

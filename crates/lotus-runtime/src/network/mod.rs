@@ -16,7 +16,7 @@ use std::rc::Rc;
 
 pub use datagram::{DatagramPort, DatagramSocket};
 pub use listener::{Listener, ListenerPort};
-pub use socket::{Socket, SocketPort, WriteError};
+pub use socket::{PacketCounts, Socket, SocketPort, WriteError};
 
 use crate::{Time, Waker};
 use buffer::BufferPool;

@@ -22,6 +22,15 @@ pub enum WriteError {
     Closed,
 }
 
+/// The packets that a connection has sent in some period, and how many of them were lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PacketCounts {
+    /// The packets with data.
+    pub sent_count: u32,
+    /// Those that the remote end has proved to miss.
+    pub lost_count: u32,
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Status {
     Connecting,
@@ -51,6 +60,7 @@ struct SocketState {
     is_dirty: Cell<bool>,
     is_awaiting_drain: Cell<bool>,
     driver_token: Cell<Option<usize>>,
+    packet_counts: Cell<PacketCounts>,
 }
 
 impl SocketState {
@@ -104,12 +114,18 @@ impl Socket {
             is_dirty: Cell::new(false),
             is_awaiting_drain: Cell::new(false),
             driver_token: Cell::new(None),
+            packet_counts: Cell::default(),
         });
         (Socket(state.clone()), SocketPort(state))
     }
 
     fn get_port(&self) -> SocketPort {
         SocketPort(self.0.clone())
+    }
+
+    /// Returns what the driver has reported since the last call. It reports only for a peer tag.
+    pub fn take_packet_counts(&self) -> PacketCounts {
+        self.0.packet_counts.take()
     }
 
     /// Replaces the waker, and fires the new one if input is unread or the socket is closed.
@@ -314,6 +330,14 @@ impl SocketPort {
     #[inline]
     pub fn set_read_pending(&self, is_pending: bool) {
         self.0.is_read_pending.set(is_pending);
+    }
+
+    /// Reports further packets for [`Socket::take_packet_counts`].
+    pub fn add_packet_counts(&self, counts: PacketCounts) {
+        self.0.packet_counts.update(|total| PacketCounts {
+            sent_count: total.sent_count.saturating_add(counts.sent_count),
+            lost_count: total.lost_count.saturating_add(counts.lost_count),
+        });
     }
 
     /// Reports that the connection is established.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use crate::{ExitReason, ListenerPort, NetworkCommand, SocketPort, System, Time};
+use crate::{ExitReason, ListenerPort, NetworkCommand, PacketCounts, SocketPort, System, Time};
 
 /// The most bytes in flight in one direction, standing in for the kernel's buffers.
 const WINDOW_SIZE: usize = 256 << 10;
@@ -39,6 +39,8 @@ struct Connection {
     last_send_time: Time,
     /// Whether nothing arrives any more, in either direction.
     is_stalled: bool,
+    /// The segments with data that each end has sent.
+    segment_counts: [u32; 2],
 }
 
 /// The faults of the path between two nodes, in both directions.
@@ -48,6 +50,8 @@ pub struct PathFaults {
     pub delay: Duration,
     /// A longer segment stalls its connection, as on a path with a smaller MTU and no ICMP.
     pub max_segment_length: Option<usize>,
+    /// One in this many segments is reported as lost. Its retransmission takes no time.
+    pub loss_interval: Option<u32>,
 }
 
 impl Connection {
@@ -158,6 +162,16 @@ impl MemoryNetwork {
                 has_progressed |= connection.send_output(side, WINDOW_SIZE, arrival_time);
                 let length = connection.ends[1 - side].inbound_byte_count - previous_count;
                 connection.is_stalled |= faults.max_segment_length.is_some_and(|max| length > max);
+                if let Some(port) = connection.ends[side].port.as_ref().filter(|_| length > 0) {
+                    let count = &mut connection.segment_counts[side];
+                    *count += 1;
+                    let is_lost =
+                        faults.loss_interval.is_some_and(|interval| count.is_multiple_of(interval));
+                    port.add_packet_counts(PacketCounts {
+                        sent_count: 1,
+                        lost_count: is_lost.into(),
+                    });
+                }
             }
         }
         has_progressed
@@ -189,6 +203,7 @@ impl MemoryNetwork {
                     ends,
                     last_send_time: now,
                     is_stalled: false,
+                    segment_counts: [0; 2],
                 });
             }
             NetworkCommand::ResumeInput(_) => {}

@@ -64,6 +64,7 @@ impl Peers {
             echo: clock.take_echo(),
             is_receiver_silent,
             is_receiver_erratic: false,
+            is_lossy: false,
             direct_peers: self.state.view.borrow().direct_peers,
             claims: self.get_peer(self.get_local_node()).borrow().claims.clone(),
             published_groups: self
@@ -96,8 +97,9 @@ impl Peers {
         link.activity.announced_peers = self.state.view.borrow().direct_peers;
         let socket = link.socket.clone();
         let is_receiver_erratic = link.silence.is_peer_erratic(self.get_time());
+        let is_lossy = link.loss.is_outbound_lossy;
         let heartbeat = self.create_heartbeat(&mut peer.clock, is_receiver_silent);
-        let heartbeat = Heartbeat { idle_after, probe, is_receiver_erratic, ..heartbeat };
+        let heartbeat = Heartbeat { idle_after, probe, is_receiver_erratic, is_lossy, ..heartbeat };
         drop(peer);
         // A failure has reset the link.
         let _ = self.write_socket(node, &socket, |output| heartbeat.encode(output));
@@ -114,6 +116,7 @@ impl Peers {
             link.input_delay = self.get_time() - send_time;
             link.is_local_node_silent = heartbeat.is_receiver_silent;
             link.silence.is_local_node_erratic = heartbeat.is_receiver_erratic;
+            link.loss.is_inbound_lossy = heartbeat.is_lossy;
             link.activity.record_heartbeat(heartbeat.idle_after, self.get_time());
             if heartbeat.probe.is_some() {
                 link.activity.record_received_request();

@@ -36,7 +36,7 @@ pub enum LinkSpeed {
     Marginal,
     /// Every link has just taken longer than the half.
     Slow,
-    /// That has lasted.
+    /// That has lasted, or the node stalls again and again, or its links lose packets.
     Degraded,
 }
 
@@ -79,7 +79,8 @@ impl SpeedEstimator {
             |count: u32, limit| if round_trip > limit { count.saturating_add(1) } else { 0 };
         self.delayed_count = count_tick(self.delayed_count, deadline / 2 + timer_lag * 3);
         self.overloaded_count = count_tick(self.overloaded_count, deadline);
-        let is_degraded = peers.is_local_node_erratic()
+        let is_degraded = peers.measure_packet_loss()
+            || peers.is_local_node_erratic()
             || self.overloaded_count >= OVERLOADED_TICK_COUNT
             || (self.delayed_count >= DELAYED_TICK_COUNT
                 && self.delayed_count.saturating_mul(link_count) >= DELAYED_SAMPLE_COUNT);

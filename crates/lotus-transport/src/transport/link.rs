@@ -5,7 +5,7 @@ use super::bulk::Keepalive;
 use super::connection::{HANDSHAKE_TIMEOUT, read_frames};
 use super::handshake::{DialRequest, HandshakeError, Purpose};
 use super::wire::{FrameKind, Heartbeat, MAX_FRAME_LENGTH, WireError};
-use crate::membership::{LinkActivity, RoundTrip, Silence};
+use crate::membership::{LinkActivity, LinkLoss, RoundTrip, Silence};
 use crate::{LinkDown, LinkId, NodeId, Peers, Service};
 use lotus_runtime::{Socket, Time, WriteError};
 use std::ops::ControlFlow;
@@ -80,6 +80,7 @@ pub(crate) struct Link {
     /// When a heartbeat last completed a round trip.
     pub sample_time: Time,
     pub silence: Silence,
+    pub loss: LinkLoss,
     /// Whether the peer's latest heartbeat says that it does not hear the local node.
     pub is_local_node_silent: bool,
     /// When a service last wrote to `socket`.
@@ -146,6 +147,7 @@ impl Peers {
             round_trip: RoundTrip::new(attempt.best_round_trip),
             sample_time: Time::ZERO,
             silence: Silence::default(),
+            loss: LinkLoss::default(),
             is_local_node_silent: false,
             last_send: Time::ZERO,
             is_heartbeat_deferred: false,

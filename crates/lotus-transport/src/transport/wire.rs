@@ -169,6 +169,8 @@ pub struct Heartbeat {
     pub is_receiver_silent: bool,
     /// Whether the receiver has stalled several times in quick succession.
     pub is_receiver_erratic: bool,
+    /// Whether the sender's packets to the receiver are often lost.
+    pub is_lossy: bool,
     /// The nodes to which the sender has a working direct link, and so can relay.
     pub direct_peers: NodeSet,
     /// The groups that the sender leads.

@@ -21,8 +21,9 @@ pub struct Arguments {
     directory: PathBuf,
     /// [AT_SECONDS:]KIND:TARGET[:DURATION_SECONDS], such as pause:owner=S0007:3
     ///
-    /// KIND: kill, wipe, rollback, pause, cut, cut-inbound, cut-outbound, delay=MS, slow-disk=MS or
-    /// crash. TARGET: node=N, zone=N, all, owner=SYMBOL, standby=SYMBOL or link=SYMBOL. A rollback
+    /// KIND: kill, wipe, rollback, pause, cut, cut-inbound, cut-outbound, delay=MS, loss=PERCENT,
+    /// slow-disk=MS or crash.
+    /// TARGET: node=N, zone=N, all, owner=SYMBOL, standby=SYMBOL or link=SYMBOL. A rollback
     /// returns to a copy that is taken when this command starts.
     #[allow(rustdoc::broken_intra_doc_links, reason = "the comment is help text")]
     #[arg(value_name = "SPEC", value_parser = parse_fault, required_unless_present = "clear")]

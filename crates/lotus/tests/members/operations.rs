@@ -377,6 +377,27 @@ fn hands_over_the_partitions_of_a_node_with_slow_links() {
 }
 
 #[test]
+fn hands_over_the_partitions_of_a_node_whose_links_lose_packets() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        settings.fault_injection = true;
+        // A retransmission then makes the node neither slow nor suspected.
+        settings.set("order_deadline", "1s").unwrap();
+        settings.set("failure_timeout", "3s").unwrap();
+    });
+    let count_leaderships = |status: &ClusterStatus| {
+        status.partitions.iter().filter(|partition| partition.leader == Some(0)).count()
+    };
+    venue.wait_for_status(|status| count_leaderships(status) > 0);
+
+    venue.run_operator_command("fault loss=10:node=0", 0);
+
+    venue.wait_for_status(|status| status.is_trading && count_leaderships(status) == 0);
+    venue.run_command(&format!("order {RETRIES} new buy AAPL 5 99"), 0);
+    venue.run_operator_command("fault --clear", 0);
+    venue.verify_journals();
+}
+
+#[test]
 fn neither_loses_nor_counts_a_log_because_of_the_directory_from_init() {
     let venue = Venue::start();
     venue.run_command("order new buy AAPL 5 99 --order-id 1", 0);

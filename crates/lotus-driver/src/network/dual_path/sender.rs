@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Write};
 use std::time::Duration;
 
-use lotus_runtime::Time;
+use lotus_runtime::{PacketCounts, Time};
 use zerocopy::IntoBytes;
 
 use super::{Acknowledgement, GAP_DETECTED, PROBE_RECEIVED, SegmentHeader};
@@ -46,6 +46,8 @@ pub(super) struct Sender {
     last_write_time: Time,
     busy_write_count: u32,
     probe_time: Option<Time>,
+    /// The totals of the datagrams, which wrap. A timeout proves no loss.
+    pub packet_counts: PacketCounts,
 }
 
 impl Sender {
@@ -79,6 +81,7 @@ impl Sender {
         let free_length = WINDOW_LENGTH - self.pending_bytes.len();
         if self.credit > 0 && bytes.len() <= datagrams.get_max_length().min(free_length) {
             datagrams.send_segment(&create_header((bytes.len() as u32).into()), bytes);
+            self.packet_counts.sent_count = self.packet_counts.sent_count.wrapping_add(1);
             self.end_offset += bytes.len() as u64;
             self.pending_bytes.extend_from_slice(bytes);
             self.timeouts.push_back((self.end_offset, now + RETRANSMISSION_TIMEOUT));
@@ -129,8 +132,9 @@ impl Sender {
         if flags & GAP_DETECTED != 0
             && unacknowledged_length == self.pending_bytes.len() as u64
             && let Some((_, timeout)) = self.timeouts.front_mut()
+            && std::mem::replace(timeout, Time::ZERO) != Time::ZERO
         {
-            *timeout = Time::ZERO;
+            self.packet_counts.lost_count = self.packet_counts.lost_count.wrapping_add(1);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
 
-use lotus_runtime::Time;
+use lotus_runtime::{PacketCounts, Time};
 use lotus_tls::TlsSession;
 use mio::net::{TcpStream, UdpSocket};
 use socket2::SockRef;
@@ -123,6 +123,11 @@ impl DualPath {
     /// Must precede each datagram's input and each write of a connection with TLS.
     pub fn update_key(&mut self, session: Option<&TlsSession>) {
         session.inspect(|session| self.authenticator.update_key(session));
+    }
+
+    /// Returns the totals of the datagrams that were sent.
+    pub fn get_packet_counts(&self) -> PacketCounts {
+        self.sender.packet_counts
     }
 
     /// Returns when the writer must be flushed next.

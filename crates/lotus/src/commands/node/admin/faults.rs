@@ -76,6 +76,10 @@ impl RunningNode {
                     .map(|delay| (delay.peer, Duration::from_micros(delay.delay_us)))
                     .collect();
             }),
+            NodeFault::SetPeerLosses { losses } => self.driver.update_peer_faults(|faults| {
+                faults.inbound_losses_ppm =
+                    losses.iter().map(|loss| (loss.peer, loss.loss_ppm)).collect();
+            }),
             NodeFault::SetSyncDelay { delay_us } => {
                 self.set_sync_delay(Duration::from_micros(delay_us));
             }
