@@ -109,6 +109,8 @@ pub struct Driver {
     clock: OsClock,
     options: DriverOptions,
     is_secondary: bool,
+    /// See [`limit_wakeups`](Self::limit_wakeups).
+    max_undated_sleep: Option<Duration>,
     poll: Poll,
     events: Events,
     /// All input that had arrived by this time has been reported by `poll`.
@@ -173,6 +175,7 @@ impl Driver {
         Ok(Driver {
             clock,
             is_secondary: false,
+            max_undated_sleep: None,
             last_poll_time: runtime.get_system().get_time(),
             jobs: JobThreads::new(waker),
             sleeper: Sleeper::new(runtime.get_system().clone()),
@@ -204,6 +207,12 @@ impl Driver {
         self.poll.registry().register(source, WAKEUP_TOKEN, Interest::READABLE)?;
         self.log_backend = Some(backend);
         Ok(())
+    }
+
+    /// Lets an idle driver sleep for up to `max_sleep`. Its sockets' input would then count as that
+    /// old, so this is for a shard without sockets.
+    pub fn limit_wakeups(&mut self, max_sleep: Duration) {
+        self.max_undated_sleep = Some(max_sleep);
     }
 
     /// Changes the faults that apply to sockets with a peer tag.
@@ -238,9 +247,9 @@ impl Driver {
         self.submit_background_work()?;
         if is_idle && !self.runtime.has_work() {
             return match self.is_secondary {
-                false => self.wait_for_event(now, deadline),
                 // The poll has consumed a wakeup, whose cause the caller must check first.
-                true if was_woken => Ok(()),
+                _ if was_woken && (self.is_secondary || self.max_undated_sleep.is_some()) => Ok(()),
+                false => self.wait_for_event(now, deadline),
                 true => self
                     .sleep(|driver| driver.sleeper.sleep_undated(driver.poll.registry(), deadline)),
             };
@@ -311,6 +320,11 @@ impl Driver {
         if self.spin_policy.should_spin(now, || self.sleeper.get_run_delay()) {
             self.idle_polling.record_idle_iteration(iteration_start);
             return Ok(());
+        }
+        if let Some(max_sleep) = self.max_undated_sleep {
+            let deadline = deadline.min(now + max_sleep);
+            return self
+                .sleep(|driver| driver.sleeper.sleep_undated(driver.poll.registry(), deadline));
         }
         self.sleep(|driver| {
             let (registry, socket) = (driver.poll.registry(), driver.network.get_peer_socket());

@@ -66,6 +66,11 @@ impl Node {
         }
     }
 
+    /// Returns how long this shard's thread may sleep, unless it has sessions, whose input it dates.
+    pub fn find_max_sleep(&self) -> Option<Duration> {
+        self.dispatcher.gateway.is_none().then_some(self.group.stall_timeout / 8)
+    }
+
     /// Returns a shard that has not run for a failure timeout. Shard 0 must then run no turn.
     pub fn find_stalled_shard(&self, now: Time) -> Option<usize> {
         (1..self.group.states.len()).find(|&shard| {

@@ -44,7 +44,12 @@ pub struct SeedResult {
 pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
     let _logging = is_verbose.then(diagnostics::enable_logging);
     if seed.is_multiple_of(IMPAIRMENT_SEED_INTERVAL) {
-        let adjust_plan = |plan: &mut Plan| plan.enable_steady_flow(plan.nodes.len() as u16);
+        let adjust_plan = |plan: &mut Plan| {
+            plan.enable_steady_flow(plan.nodes.len() as u16);
+            if seed.is_multiple_of(2) {
+                plan.thread_counts = vec![1, 3, 5];
+            }
+        };
         let impaired = run_simulation(seed, adjust_plan, run_impairments);
         let mut result = simulate_overlapping_faults(seed);
         result.violations.extend(impaired.violations);

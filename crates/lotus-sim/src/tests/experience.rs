@@ -181,3 +181,8 @@ fn moves_sessions_from_a_flapping_or_stuttering_node_that_has_one_busy_link() {
         });
     }
 }
+
+#[test]
+fn keeps_the_deadline_beside_an_impaired_node_among_sharded_ones() {
+    assert_eq!(list_violations(8, |plan| plan.thread_counts = vec![2, 4]), [""; 0]);
+}

@@ -31,6 +31,8 @@ use worker_thread::WorkerThread;
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(8);
 /// How often shard 0 looks whether a stalled shard has continued.
 const STALL_POLL_INTERVAL: Duration = Duration::from_micros(500);
+/// Fewer such polls are normal after a pause of the whole process.
+const STALL_WARNING_COUNT: u64 = 20;
 
 /// Run one node in the foreground, until SIGTERM or SIGINT
 #[derive(clap::Args)]
@@ -63,7 +65,8 @@ struct RunningNode {
     threads: Threads,
     log_device: LogDevice,
     file_system: Arc<SlowFileSystem>,
-    stalled_shard: Option<usize>,
+    /// The consecutive polls that have found a stalled shard.
+    stall_count: u64,
     is_restart_requested: bool,
     restart_lease: lotus_admin::RestartLease,
 }
@@ -79,13 +82,14 @@ impl RunningNode {
         if has_shards
             && let Some(shard) = self.node.find_stalled_shard(self.get_system().get_time())
         {
-            if self.stalled_shard.replace(shard).is_none() {
+            self.stall_count += 1;
+            if self.stall_count == STALL_WARNING_COUNT {
                 tracing::warn!(shard, "pausing the node, because a shard has stalled");
             }
             std::thread::sleep(STALL_POLL_INTERVAL);
             return Ok(false);
         }
-        self.stalled_shard = None;
+        self.stall_count = 0;
         self.driver.run_iteration().context("cannot poll for I/O")?;
         Ok(true)
     }
@@ -254,7 +258,7 @@ fn start_node(
         threads,
         log_device,
         file_system,
-        stalled_shard: None,
+        stall_count: 0,
         is_restart_requested: false,
         restart_lease: Default::default(),
     })

@@ -42,10 +42,11 @@ impl Threads {
         let spawn_shard = |(link, shard): (ShardLink, usize)| {
             let (driver, cpu) = (driver.create_shard()?, cpus.get(shard).copied());
             WorkerThread::spawn(format!("shard-{shard}"), driver.get_waker(), move || {
-                let driver = driver.start().context("cannot start the I/O driver")?;
+                let mut driver = driver.start().context("cannot start the I/O driver")?;
                 let parser = RulesParser::new(super::options::parse_rules);
                 let (node, feed_link) =
                     link.start(driver.get_runtime().get_root_supervisor(), parser);
+                node.find_max_sleep().inspect(|&duration| driver.limit_wakeups(duration));
                 // After its background threads have started, because they would inherit the CPU.
                 cpu.map(lotus_admin::pin_thread).transpose()?;
                 Ok((driver, node, feed_link))
