@@ -33,3 +33,31 @@ lets a failed turn publish nothing, and lets the simulator delay it.
 
 Shard 0's heartbeats must not hide a stalled shard. After a short stall it withdraws that shard's claims of leadership. After a failure timeout it stops running itself until the shard continues.
 The other nodes then see a paused node, which every guarantee already covers. Pausing at once would make each hiccup of any thread a failover of all partitions.
+
+## What the first build showed
+
+Three nodes on a 32-core EPYC host, `--scenario throughput`, one run each:
+
+| Threads per node | Requests/s | p50, p99 in ms |
+|---|---|---|
+| 1, pinned | 500,000 | 3.2, 5.6 |
+| 5, pinned | 500,000 | 1.2, 2.3 |
+| 5, pinned | 1 million | 1.6, 3.3 |
+| 5, pinned | 1.5 million | 1.9, 4.1 |
+| 7, sleeping | 1 million | 2.8, 7.6 |
+| 1, sleeping | 20,000 | 0.9, 2.1 |
+| 7, sleeping | 20,000 | 1.7, 2.7 |
+
+- Shard 0 worked for 66%, 69% and 71% of the time at the three rates. Its batches grow with the load, so that share says little about its limit.
+- **The cost:** without spinning, each thread hop is a wakeup, and a lightly loaded cluster's median rises by 0.8 ms.
+
+## Mistakes
+
+- I first let every admin request for a shard pass through shard 0, so that a stalled node would answer nothing. That tripled the requests on the busiest thread; a test of the console's cost caught it.
+- One shared set of unrecorded kill switches would have lost one: a shard that is ahead removes it on seeing its record, and a shard that lags then has neither. Each mirror has its own copy.
+- With `order_deadline=1us`, every shard counted as stalled and no partition kept a leader. The limit is now at least 2 ms.
+- Dealing partition `p` to shard `p % n` puts all leaderships of one of three nodes on one of three shards. They are dealt in order of the node's rank among the founding voters.
+
+## Not built
+
+- The planner balances nodes, not shards, and a replica never moves between shards. After moves, or on a node that has joined, the shards can have unequal shares.
