@@ -62,6 +62,8 @@ impl PeerHandler for Recorder {
 
 pub struct Node {
     pub peers: Peers,
+    /// What the recorders and [`Fixture::send`] use: `peers`, or a mirror of it.
+    pub endpoint: Peers,
     pub application: Rc<Recorder>,
     pub bulk: Rc<Recorder>,
 }
@@ -121,7 +123,17 @@ impl Fixture {
         let peers = Cluster::start(supervisor.get_system(), &supervisor, options);
         let [application, bulk] = [Service::Application, Service::Bulk]
             .map(|service| Recorder::register(&peers, service));
-        Node { peers, application, bulk }
+        Node { endpoint: peers.clone(), peers, application, bulk }
+    }
+
+    /// Moves the recorders and the sends of `node` to a mirror, on the harness's node `index`.
+    pub fn start_mirror(&mut self, node: u16, index: usize) {
+        self.harness.restart_node(index);
+        let node = &mut self.nodes[usize::from(node)];
+        node.peers.set_frame_router(|_, _| 2);
+        node.endpoint = node.peers.create_mirror(1).start(&self.harness.get_supervisor(index));
+        node.application = Recorder::register(&node.endpoint, Service::Application);
+        node.bulk = Recorder::register(&node.endpoint, Service::Bulk);
     }
 
     pub fn restart_node(&mut self, node: u16) {
@@ -167,7 +179,7 @@ impl Fixture {
 
     pub fn send(&self, from: u16, to: u16, service: Service, frame: &[u8]) -> bool {
         let write_frame = |output: &mut Vec<u8>| output.extend_from_slice(frame);
-        self.get_peers(from).send(NodeId(to), service, write_frame).is_ok()
+        self.nodes[usize::from(from)].endpoint.send(NodeId(to), service, write_frame).is_ok()
     }
 
     /// Removes the events that `node` has recorded for `service`.

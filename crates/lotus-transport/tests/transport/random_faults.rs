@@ -1,7 +1,8 @@
 //! The delivery invariants under seeded sequences of faults.
 
-use crate::fixture::{Event, Fixture, milliseconds};
+use crate::fixture::{Event, Fixture, Node, milliseconds};
 use lotus_transport::{LinkId, Service};
+use lotus_types::NodeId;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use std::collections::BTreeMap;
@@ -46,9 +47,21 @@ fn check_node(fixture: &Fixture, node: u16, seed: u64) -> usize {
     results.into_iter().sum::<Result<_, _>>().unwrap_or_else(|error| panic!("seed {seed}: {error}"))
 }
 
-fn run_seed(seed: u64) {
+/// Pauses or resumes the mirror on the harness's node `index`, or crashes a process at one of its ends.
+fn disturb_mirror(fixture: &mut Fixture, node: u16, index: usize, random: &mut Pcg64Mcg) {
+    match random.random_range(0..60) {
+        0 => _ = fixture.harness.get_system(index).crash_process("peer-mirror"),
+        1 => _ = fixture.harness.get_system(node.into()).crash_process("peer-mirror-source"),
+        number => fixture.harness.set_paused(index, number < 20),
+    }
+}
+
+fn run_seed(seed: u64, has_mirrors: bool) {
     let mut random = Pcg64Mcg::seed_from_u64(seed);
     let mut fixture = Fixture::start(NODE_COUNT, |_| {});
+    let mirror_indexes =
+        Vec::from_iter((0..NODE_COUNT).filter(|_| has_mirrors).map(|_| fixture.harness.add_node()));
+    (0..).zip(&mirror_indexes).for_each(|(node, &index)| fixture.start_mirror(node, index));
     let pairs = || (0..NODE_COUNT).flat_map(|from| (0..NODE_COUNT).map(move |to| (from, to)));
     let mut restart_counts = [0; NODE_COUNT as usize];
     let mut sent_counts = BTreeMap::new();
@@ -65,12 +78,19 @@ fn run_seed(seed: u64) {
             15 => {
                 frame_count += check_node(&fixture, node, seed);
                 fixture.restart_node(node);
+                mirror_indexes
+                    .get(usize::from(node))
+                    .inspect(|&&index| fixture.start_mirror(node, index));
                 restart_counts[usize::from(node)] += 1;
             }
             _ => {}
         }
+        if let Some(&index) = mirror_indexes.get(usize::from(other)) {
+            disturb_mirror(&mut fixture, other, index, &mut random);
+        }
         for (from, to) in pairs().filter(|(from, to)| from != to) {
-            let Some(link) = fixture.get_link(from, to) else { continue };
+            let endpoint = &fixture.nodes[usize::from(from)].endpoint;
+            let Some(link) = endpoint.get_link(NodeId(to)) else { continue };
             let link = (restart_counts[usize::from(from)], link);
             let index = sent_counts.entry((from, link)).or_insert(0u32);
             let frame = postcard::to_stdvec(&(link, *index)).unwrap();
@@ -87,12 +107,18 @@ fn run_seed(seed: u64) {
         fixture.harness.set_blocked(from.into(), to.into(), false);
         fixture.harness.set_paused(from.into(), false);
     }
+    mirror_indexes.iter().for_each(|&index| fixture.harness.set_paused(index, false));
     fixture.advance(milliseconds(300));
     assert!(fixture.is_fully_connected(), "seed {seed}");
     fixture.advance(Duration::from_secs(6));
     for node in 0..NODE_COUNT {
         frame_count += check_node(&fixture, node, seed);
-        let links = fixture.get_peers(node).get_status().links;
+        let Node { peers, endpoint, .. } = &fixture.nodes[usize::from(node)];
+        for other in (0..NODE_COUNT).map(NodeId) {
+            assert_eq!(endpoint.get_link(other), peers.get_link(other), "seed {seed}");
+            assert!(!endpoint.is_suspected(other), "seed {seed}");
+        }
+        let links = peers.get_status().links;
         assert!(links.iter().all(|link| link.is_connected && link.relay.is_none()), "seed {seed}");
     }
     assert!(frame_count > 100, "seed {seed} delivered only {frame_count} frames");
@@ -100,7 +126,12 @@ fn run_seed(seed: u64) {
 
 #[test]
 fn keeps_frames_gap_free_through_random_faults_and_recovers_direct_links() {
-    (0..40).for_each(run_seed);
+    (0..40).for_each(|seed| run_seed(seed, false));
+}
+
+#[test]
+fn keeps_the_frames_between_mirrors_gap_free_while_their_shards_stall() {
+    (0..40).for_each(|seed| run_seed(seed, true));
 }
 
 #[test]
