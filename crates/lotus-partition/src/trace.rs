@@ -114,7 +114,7 @@ impl Tracer {
     pub fn new(filter: TraceFilter) -> Self {
         let id = filter.id.as_str();
         let entry = id.rsplit_once('-').and_then(|(symbol, sequence)| {
-            Some((symbol.parse().ok()?, Sequence(sequence.parse().ok()?)))
+            Some((Symbol::parse_untrusted(symbol).ok()?, Sequence(sequence.parse().ok()?)))
         });
         Self {
             order_ids: [OrderId::from_client_order_id(id), OrderId::from_operator_text(id)],

@@ -124,6 +124,13 @@ impl Symbol {
         text
     }
 
+    /// Returns the name as one argument of a shell command.
+    pub fn format_argument(self) -> String {
+        let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"%+-./:=_".contains(&byte);
+        // No name contains a quote.
+        if self.get_text().bytes().all(is_plain) { self.to_string() } else { format!("'{self}'") }
+    }
+
     fn is_valid_name(text: &str) -> bool {
         let is_initial = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_' && text.len() <= 8;
         text.len() <= MAX_NAME_LENGTH
@@ -292,6 +299,15 @@ mod tests {
                 (name, name.len() > 8)
             );
         }
+    }
+
+    #[test]
+    fn quotes_a_name_that_a_shell_would_change() {
+        let names = ["BTC/USD", "ABR$D", "M&M", "BRK B"];
+
+        let actual = names.map(|name| name.parse::<Symbol>().unwrap().format_argument());
+
+        assert_eq!(actual, ["BTC/USD", "'ABR$D'", "'M&M'", "'BRK B'"]);
     }
 
     #[test]

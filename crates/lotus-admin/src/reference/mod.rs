@@ -91,9 +91,9 @@ impl Directory {
         Self::fetch_pages(config, "records")
     }
 
-    /// Like [`fetch`](Self::fetch), but repeats a failed attempt until `timeout`.
+    /// Fetches the settings and the firms, and repeats a failed attempt until `timeout`.
     pub fn fetch_with_timeout(config: &ClusterConfig, timeout: Duration) -> Result<Self> {
-        retry_until(timeout, || Self::fetch(config))
+        retry_until(timeout, || Self::fetch_summary(config, None))
     }
 
     /// Fetches everything that is in effect.

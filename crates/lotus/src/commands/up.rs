@@ -164,7 +164,7 @@ fn print_usage(config: &ClusterConfig, arguments: &Arguments) -> Result<()> {
     }
     writeln!(output, "  lotus status --dir {directory}")?;
     if let Some(instrument) = instruments.first() {
-        let (symbol, lot_size) = (instrument.symbol, instrument.lot_size);
+        let (symbol, lot_size) = (instrument.symbol.format_argument(), instrument.lot_size);
         let price = instrument.tick_size.0.saturating_mul(10_000);
         let price = lotus_types::Price(price).format_decimal();
         writeln!(output, "  lotus order --dir {directory} new buy {symbol} {lot_size} {price}")?;

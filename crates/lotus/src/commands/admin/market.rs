@@ -235,7 +235,8 @@ fn format_interruption(interruption: &Interruption) -> String {
     match (remaining_ms.map(|remaining_ms| remaining_ms.div_ceil(1000)), price_outside_collar) {
         (Some(seconds), Some(price)) => format!(
             "{symbol}: {phase}, extended for {seconds} s because {price} is outside the collar; \
-             `lotus admin reference-price {symbol} {price}` allows that price",
+             `lotus admin reference-price {} {price}` allows that price",
+            symbol.format_argument(),
             price = price.format_decimal()
         ),
         (Some(seconds), None) => format!("{symbol}: {phase}, uncross in {seconds} s"),

@@ -282,7 +282,8 @@ fn describe_relisting(directory: &Directory, new: Instrument) -> Option<String> 
         return None;
     };
     if is_delisted {
-        return Some(format!("{symbol} stays halted until `lotus admin resume {symbol}`."));
+        let argument = symbol.format_argument();
+        return Some(format!("{symbol} stays halted until `lotus admin resume {argument}`."));
     }
     let sizes = [
         ("tick_size", old.tick_size.format_decimal(), new.tick_size.format_decimal()),
