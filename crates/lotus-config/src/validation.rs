@@ -40,7 +40,7 @@ pub fn validate_cluster(
 }
 
 /// Fails unless the matching ones of `nodes` can hold `replica_count` replicas of a partition, of which
-/// no zone has a majority. Three always pass, because [`validate_topology`] covers them.
+/// no zone has a majority. Three always pass, because `validate_topology` covers them.
 pub fn check_replica_count<'a>(
     replica_count: u8,
     nodes: impl IntoIterator<Item = &'a NodeConfig>,

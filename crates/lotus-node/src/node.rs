@@ -77,7 +77,7 @@ impl Node {
         self.dispatcher.partitions.list_partitions()
     }
 
-    /// See [`Partitions::poll_disk_hang`].
+    /// See [`Partitions::poll_disk_hang`](lotus_partition::Partitions::poll_disk_hang).
     pub fn poll_disk_hang(&self) -> bool {
         self.dispatcher.partitions.poll_disk_hang()
     }
