@@ -1,9 +1,11 @@
 # A clean restart beside a dead replica stopped the partition
 
+The tokens below have been [replaced](../restart-without-everyone.md).
+
 - **Found by** the independent test of the admitted area.
 - **Symptom.** With one replica dead, a second that was stopped by SIGTERM stayed `probing`, and the partition neither traded nor healed.
 - **Cause.** Every start needed an answer from all voters, because the disk might be old.
-- **Fix.** A stopping voter gives a random token to the other available voters. After its runtime has shut down, it stores the token, the holders that have confirmed it, its term and its durable position. On a disk that reaches that term and position, the token completes a round under [two rules](../../docs/internals/replication.md#clean-stop). The first version had one holder, and worked only in a settled group of three and within one term.
+- **Fix.** A stopping voter gives a random token to the other available voters. After its runtime has shut down, it stores the token, the holders that have confirmed it, its term and its durable position. On a disk that reaches that term and position, the token completes a round under two rules. The first version had one holder, and worked only in a settled group of three and within one term.
   - Safety: that disk holds every promise of the stopped process R, so what remains is an ordinary Raft restart unless a process in between has completed a round. Let P be the first that has.
     1. P did not use the token. Any two sets of shares that suffice intersect, and a share has one owner, which returns it to one round and passes it on only if it has not.
     2. The holders that answer now confirmed before the stop, have run since, and have not answered P. With R's disk they have forgotten nothing that was promised before P, and they are a quorum of the configuration of their most up-to-date log L. That log would win an election, so it has every entry committed before P.

@@ -293,6 +293,13 @@ impl LocalCluster {
         remove_directory(self.get_data_directory(node))
     }
 
+    /// Kills `node` and removes what it has kept in the machine's memory.
+    pub fn cut_power(&self, node: u16) -> Result<()> {
+        self.kill_nodes(&[node])?;
+        lotus_journal::erase_machine_memory(self.get_data_directory(node))
+            .with_context(|| format!("cannot erase the memory of node {node}"))
+    }
+
     /// Copies the data of `node` for [`rollback_node`](Self::rollback_node). The copy is not
     /// atomic, so the node should be stopped or idle.
     pub fn save_node_data(&self, node: u16) -> Result<()> {

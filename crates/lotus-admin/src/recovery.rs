@@ -45,6 +45,12 @@ impl AdminClient {
         Ok(self.post_json::<ForceRecoveryResponse>(&path, request)?.is_forced)
     }
 
+    /// Lets the node's replica complete Recovery without `nodes`. Returns false if it cannot, and so was
+    /// not changed.
+    pub fn resume_without(&self, id: PartitionId, nodes: &[u16]) -> Result<bool> {
+        self.post_json(&format!("/partitions/{id}/resume-without"), &nodes)
+    }
+
     /// Returns the requests for which the node, as the leader, awaits the operator's choice.
     pub fn fetch_unconfirmed_requests(
         &self,

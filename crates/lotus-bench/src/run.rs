@@ -84,7 +84,11 @@ impl Benchmark {
             !(settings.extended_range && options.feed.is_some_and(|feed| feed.is_itch())),
             "an ITCH --feed needs the setting extended_range=false"
         );
-        validate_faults(&options.faults, &zones, &plan.reference_data.instruments)?;
+        validate_faults(
+            &options.faults,
+            (&zones, settings.replicas),
+            &plan.reference_data.instruments,
+        )?;
         check_memory(&plan)?;
         Ok(Self { options, plan, target })
     }

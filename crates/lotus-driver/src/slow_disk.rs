@@ -64,6 +64,15 @@ impl FileSystem for SlowFileSystem {
         self.inner.read_available_bytes(path)
     }
 
+    fn map_machine_memory(
+        &self,
+        directory: &Path,
+        name: &str,
+        word_count: usize,
+    ) -> io::Result<lotus_journal::MachineMemory> {
+        self.inner.map_machine_memory(directory, name, word_count)
+    }
+
     fn read_boot_id(&self) -> io::Result<String> {
         self.inner.read_boot_id()
     }

@@ -107,6 +107,10 @@ impl Cluster {
             fs::write(&path, format!("{header}\n{rows}"))?;
             command.arg(format!("--{name}")).arg(path);
         }
+        // Earlier releases lack the option.
+        if options.replicas != 3 {
+            command.args(["--replicas", &options.replicas.to_string()]);
+        }
         command.args(options.settings.iter().flat_map(|setting| ["--set", setting]));
         capture_output(command)?;
         if let Some(script) = &options.start_command {

@@ -23,6 +23,9 @@ pub struct Options {
     /// Number of nodes, in three zones
     #[arg(long, default_value_t = 6, value_name = "N", value_parser = clap::value_parser!(u32).range(3..))]
     pub(crate) nodes: u32,
+    /// Replicas of each partition. With 5, two nodes also fail at once
+    #[arg(long, default_value_t = 3, value_name = "3|5")]
+    pub(crate) replicas: u8,
     /// Change a setting of the cluster; repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub(crate) settings: Vec<String>,

@@ -214,6 +214,9 @@ impl Run<'_, '_> {
             }
             if remaining_kinds.is_empty() {
                 remaining_kinds = kinds.to_vec();
+                if selected_kinds.is_empty() && self.options.replicas < 5 {
+                    remaining_kinds.retain(|kind| !kind.needs_five_replicas());
+                }
                 remaining_kinds.shuffle(&mut random);
             }
             let kind = remaining_kinds.pop().expect("kinds is not empty");

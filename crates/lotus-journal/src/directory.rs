@@ -76,6 +76,17 @@ impl Directory {
         }
     }
 
+    pub fn map_machine_memory(
+        &self,
+        name: &str,
+        word_count: usize,
+    ) -> Result<crate::MachineMemory> {
+        let Identity { cluster_id, node_id } = self.identity;
+        let name = format!("{cluster_id}-{node_id}-{name}");
+        (self.file_system.map_machine_memory(&self.path, &name, word_count))
+            .add_context("map the machine's memory for", &self.path)
+    }
+
     pub fn read_boot_id(&self) -> Result<String> {
         self.file_system.read_boot_id().add_context("read the boot id for", &self.path)
     }

@@ -38,7 +38,10 @@ pub use archive::{
 pub use device::{BackendKind, LogDevice, OsLogBackend, SimulatedLogBackend};
 pub use disk_monitor::{DiskLevel, DiskStatus};
 pub use error::{Error, Result};
-pub use file_system::{DirectoryLock, File, FileSystem, MemoryFileSystem, OpenMode, OsFileSystem};
+pub use file_system::{
+    DirectoryLock, File, FileSystem, MachineMemory, MemoryFileSystem, OpenMode, OsFileSystem,
+    erase_machine_memory,
+};
 pub use journal::{Journal, JournalLink};
 pub use options::StoreOptions;
 pub use paths::{get_archive_path, get_log_path};

@@ -13,7 +13,6 @@ const CHANGES_FILE_NAME: &str = "recent-state";
 const FOUNDING_FILE_NAME: &str = "founding";
 /// The file of [`StateFile::write_recoveries`].
 pub const RECOVERIES_FILE_NAME: &str = "recoveries";
-const STOP_FILE_NAME: &str = "restart-tokens";
 const PENDING_FILE_NAME: &str = "pending-state";
 const POSITIONS_FILE_NAME: &str = "committed-positions";
 
@@ -122,16 +121,6 @@ impl StateFile {
         Ok(())
     }
 
-    /// Returns what the replicas stored at their last clean stop, if there was one.
-    pub fn read_stop_records(&self) -> Result<Option<Vec<u8>>> {
-        self.read_file(STOP_FILE_NAME, self.get_stop_label())
-    }
-
-    /// Replaces those records atomically and durably.
-    pub fn write_stop_records(&self, bytes: &[u8]) -> Result<()> {
-        self.0.write_body(STOP_FILE_NAME, self.get_stop_label(), bytes)
-    }
-
     pub(crate) fn check_compatibility(&self) -> Result<()> {
         self.0.check_compatibility(FILE_NAME, self.get_label())
     }
@@ -143,10 +132,6 @@ impl StateFile {
 
     fn get_positions_label(&self) -> FileLabel {
         FileLabel { index: 3, ..self.get_label() }
-    }
-
-    fn get_stop_label(&self) -> FileLabel {
-        FileLabel { index: 4, ..self.get_label() }
     }
 
     fn get_changes_label(&self) -> FileLabel {

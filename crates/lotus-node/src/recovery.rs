@@ -2,12 +2,28 @@
 //! reachable node, and only then overrides the replicas that wait.
 
 use crate::node::Node;
-use lotus_transport::{GroupId, Recovery, RecoveryConflict, RecoveryList};
+use lotus_transport::{GroupId, MAX_NODE_COUNT, Recovery, RecoveryConflict, RecoveryList};
+use lotus_types::NodeId;
 
 impl Node {
     /// Calls [`Peers::merge_recoveries`](lotus_transport::Peers::merge_recoveries).
     pub fn merge_recoveries(&self, list: RecoveryList) -> Result<bool, RecoveryConflict> {
         self.peers.merge_recoveries(list)
+    }
+
+    /// Calls [`Group::resume_without`](lotus_replication::Group::resume_without), if the node has a replica.
+    pub fn resume_without(&self, group: GroupId, nodes: &[NodeId]) -> bool {
+        let absent_nodes = nodes.iter().copied().filter(|node| node.get_index() < MAX_NODE_COUNT);
+        let is_accepted = self
+            .find_group(group)
+            .is_some_and(|group| group.resume_without(absent_nodes.collect()));
+        tracing::warn!(
+            group = group.0,
+            ?nodes,
+            is_accepted,
+            "an operator declared the disks current"
+        );
+        is_accepted
     }
 
     /// Fails if the node is isolated because its data comes from another recovery than its peers'.

@@ -173,9 +173,8 @@ fn has_valid_counters(message: &Message) -> bool {
         | Message::Probe { .. }
         | Message::ArchivePiece { .. }
         | Message::EvidenceEnd { .. }
-        | Message::RestartToken(_)
-        | Message::RestartTokenHeld(_)
-        | Message::RestartTokenShares { .. }
+        | Message::LineageRequest
+        | Message::Lineage(_)
         | Message::RetentionBoundaryRequest
         | Message::RetentionBoundary { .. }
         | Message::ReadPending { .. }

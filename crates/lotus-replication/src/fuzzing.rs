@@ -89,7 +89,7 @@ pub fn create_replica_frames() -> Vec<Vec<u8>> {
             Some(3),
         ),
         Message::LossProven { term: 3 },
-        Message::Probe { nonce: 5 },
+        Message::Probe { nonce: 5, lineage_id: 6, is_blocked: true },
         Message::ProbeAnswer(ProbeAnswer {
             nonce: 5,
             term: 3,

@@ -275,6 +275,13 @@ impl Group {
         self.call(|consensus, now| consensus.report_loss(now, evidence));
     }
 
+    /// Lets Recovery proceed without `nodes`, on an operator's word that no running voter has an old
+    /// disk. Returns false, and changes nothing, unless [`GroupStatus::can_resume_without`] and it waits
+    /// for no other node.
+    pub fn resume_without(&self, nodes: lotus_transport::NodeSet) -> bool {
+        self.call(|consensus, now| consensus.resume_without(now, nodes)) == Some(true)
+    }
+
     /// An operator's override: makes Recovery proceed without the voters that it is waiting for.
     /// Acknowledged entries that only those voters held are lost. Returns false, and changes
     /// nothing, unless [`GroupStatus::can_force_recovery`].

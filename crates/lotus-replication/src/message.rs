@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use lotus_journal::{Configuration, Entry, LogPosition, TermTable};
 use lotus_transport::NodeSet;
-use lotus_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Readiness;
@@ -30,6 +29,9 @@ pub(super) enum Message {
     },
     Probe {
         nonce: u64,
+        lineage_id: u64,
+        /// Whether the sender's first round has been incomplete for an election timeout.
+        is_blocked: bool,
     },
     ProbeAnswer(ProbeAnswer),
     /// Requests the entries after `previous` from a log that reaches `floor`.
@@ -76,15 +78,10 @@ pub(super) enum Message {
         shard_bit: u64,
         shard_mask: u64,
     },
-    /// The sender is stopping cleanly, and stores this token.
-    RestartToken(u64),
-    /// The reply to `RestartToken`: the token, if the sender holds it.
-    RestartTokenHeld(Option<u64>),
-    /// The sender is stopping cleanly, and has returned its shares of `node`'s token to no round.
-    RestartTokenShares {
-        node: NodeId,
-        shares: TokenShares,
-    },
+    /// The sender holds no id of the receiver's lineage.
+    LineageRequest,
+    /// The id of the sender's lineage.
+    Lineage(u64),
     /// The sender's disk is full, so it cannot learn from the log what has expired.
     RetentionBoundaryRequest,
     /// The sender's retention boundary, and the term of its last committed entry.
@@ -187,19 +184,12 @@ pub(super) struct ProbeAnswer {
     /// A random number of the answerer's process, until its first round completes.
     pub term_offset: Option<u16>,
     pub is_recovering: bool,
-    /// The token of the prober's last clean stop, if no other round has asked for it.
-    pub restart_token: Option<TokenShares>,
+    /// The answerer holds the id of the prober's lineage.
+    pub holds_lineage: bool,
     /// The configuration at `last`.
     pub configuration: Configuration,
     /// Whether it has a voter whose promotion the answerer does not know to be committed.
     pub has_uncommitted_voter: bool,
-}
-
-/// A restart token, and the holders whose shares of it the sender has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct TokenShares {
-    pub token: u64,
-    pub holders: NodeSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

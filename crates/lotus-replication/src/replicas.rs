@@ -4,18 +4,18 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use lotus_journal::{Archives, GroupId, Journal, LogPosition};
+use lotus_journal::{Archives, GroupId, Journal, LogPosition, MachineMemory};
 use lotus_runtime::{Address, Class, ProcessOptions, Restart, Supervisor, System};
 
 use super::ReplicaOptions;
 use super::archiver::TransferPacer;
 use super::codec::{DecodeError, decode_frame, decode_group};
 use super::compact::decode_compact;
-use super::consensus::{ClusterEvidence, Consensus, StopRecord};
+use super::consensus::{ClusterEvidence, Consensus, RECORD_WORD_COUNT};
 use super::group::{Group, GroupState};
 use super::message::Message;
 use super::process::ReplicaProcess;
-use super::storage::{Assignment, ReplicaStorage, StopRecordFile};
+use super::storage::{Assignment, ReplicaStorage};
 use super::tombstones::{TombstoneProcess, Tombstones};
 use super::witness::{ALL_GROUPS, CommittedPositions, EvidenceSources, WitnessProcess};
 use lotus_transport::{CONTROL_GROUP, NodeSet, PeerHandler, Peers, Service};
@@ -43,9 +43,6 @@ pub(super) struct Services {
     pub committed_positions: Rc<CommittedPositions>,
     pub evidence_sources: EvidenceSources,
     pub assignment: Assignment,
-    stop_record_file: StopRecordFile,
-    /// What the last clean stop stored for the groups that have not been started since.
-    stop_records: RefCell<BTreeMap<u16, StopRecord>>,
 }
 
 impl Services {
@@ -169,8 +166,6 @@ impl Replicas {
         let (shard, max_count) = (storage.assignment.shard, options.max_term_start_count);
         let services = Rc::new(Services {
             assignment: storage.assignment,
-            stop_record_file: storage.stop_record_file,
-            stop_records: RefCell::new(storage.stop_records),
             system: system.clone(),
             peers,
             journal,
@@ -231,15 +226,9 @@ impl Replicas {
         self.services.evidence_sources.unknown_nodes.set(nodes);
     }
 
-    /// Stores the replicas' restart tokens, and the committed positions that this node knows of.
+    /// Stores the committed positions that this node knows of.
     /// It blocks, and must be called only after the runtime has shut down.
     pub fn close(&self) -> lotus_journal::Result<()> {
-        let create_record = |group: &Group| {
-            Some((group.get_id().0, group.state.consensus.borrow().create_stop_record()?))
-        };
-        let records: BTreeMap<_, _> =
-            self.router.groups.borrow().values().filter_map(create_record).collect();
-        self.services.stop_record_file.add_records(records)?;
         // The next start does not read the archived entries.
         self.router.record_term_starts();
         self.router.prepare_evidence_write().map_or(Ok(()), |write| write())
@@ -295,10 +284,12 @@ impl Replicas {
             (system.get_time(), peers.get_local_node(), system.generate_random());
         let mut options = *options;
         options.adopts_peer_expiry |= group == CONTROL_GROUP;
-        let record = self.services.stop_records.borrow_mut().remove(&group.0);
-        let token = record.and_then(|record| record.verify_disk(&stored));
-        let mut consensus = Consensus::new(now, node, &voters, stored, options, random);
-        consensus.set_stored_token(token);
+        let name = format!("lineage-{}", group.0);
+        let memory = archives.map_machine_memory(&name, RECORD_WORD_COUNT).unwrap_or_else(|error| {
+            tracing::warn!(group = group.0, %error, "after a restart this replica needs every voter");
+            MachineMemory::allocate(RECORD_WORD_COUNT)
+        });
+        let mut consensus = Consensus::new(now, node, &voters, (stored, memory), options, random);
         consensus.set_stored_snapshots(
             archive.find_last_snapshot_index(),
             archive.get_detached_snapshot(),

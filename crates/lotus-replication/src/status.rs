@@ -137,6 +137,9 @@ pub struct GroupStatus {
     pub can_force_recovery: bool,
     /// Whether this replica has data but cannot reach a majority of its voters.
     pub can_force_sole_voter: bool,
+    /// Whether [`Group::resume_without`](crate::Group::resume_without) accepts `waiting_for`.
+    #[serde(default)]
+    pub can_resume_without: bool,
     /// The node whose archive this replica is copying.
     pub catch_up_source: Option<NodeId>,
     /// What its archive holds.

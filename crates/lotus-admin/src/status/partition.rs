@@ -61,6 +61,8 @@ pub struct ReplicaSummary {
     pub waiting_for: Vec<u16>,
     /// Whether its recovery waits for something that an operator can override.
     pub can_force_recovery: bool,
+    /// Whether `lotus admin resume-without` ends its wait for `waiting_for`.
+    pub can_resume_without: bool,
 }
 
 impl ReplicaSummary {
@@ -328,6 +330,7 @@ pub(super) fn summarize_group(
             view.replica.waiting_for.iter().map(|node| node.0).collect()
         }),
         can_force_recovery: view.is_some_and(|view| view.replica.can_force_recovery),
+        can_resume_without: view.is_some_and(|view| view.replica.can_resume_without),
     };
     let may_be_running = |node: u16| {
         nodes.get(usize::from(node)).is_some_and(|node| node.error.is_some() && !node.is_down)
@@ -380,6 +383,7 @@ mod tests {
             lost_entry_count: 0,
             waiting_for: Vec::new(),
             can_force_recovery: false,
+            can_resume_without: false,
         };
         PartitionSummary {
             id: PartitionId(0),

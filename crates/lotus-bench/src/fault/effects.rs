@@ -74,9 +74,11 @@ pub(super) fn compute_process_state(faults: &[ActiveFault], node: u16) -> Proces
     let states =
         faults.iter().filter(|fault| fault.nodes.contains(&node)).map(|fault| {
             match fault.spec.fault.kind {
-                FaultKind::Kill | FaultKind::Stop | FaultKind::Wipe | FaultKind::Rollback => {
-                    ProcessState::Killed
-                }
+                FaultKind::Kill
+                | FaultKind::Power
+                | FaultKind::Stop
+                | FaultKind::Wipe
+                | FaultKind::Rollback => ProcessState::Killed,
                 FaultKind::Pause => ProcessState::Paused,
                 _ => ProcessState::Running,
             }

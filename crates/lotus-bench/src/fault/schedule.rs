@@ -246,6 +246,7 @@ impl<'a> FaultSchedule<'a> {
         self.cluster.kill_nodes(&killed_nodes)?;
         for ActiveFault { spec, nodes } in &started {
             nodes.iter().try_for_each(|&node| match spec.fault.kind {
+                FaultKind::Power => self.cluster.cut_power(node),
                 FaultKind::Wipe => self.cluster.wipe_node(node),
                 FaultKind::Rollback => self.cluster.rollback_node(node),
                 _ => Ok(()),

@@ -9,6 +9,8 @@ use std::{fmt, str::FromStr, time::Duration};
 pub enum FaultKind {
     /// SIGKILL, then a restart with the same data.
     Kill,
+    /// Like `Kill`, and what the node has kept in its machine's memory is lost.
+    Power,
     /// SIGTERM, which hands over the node's leaderships, then a restart with the same data.
     Stop,
     /// SIGKILL, then a restart with no data.
@@ -123,6 +125,7 @@ impl FromStr for FaultKind {
         let parse_milliseconds = |value| parse_duration(value, 0.001, "milliseconds");
         Ok(match (text, text.split_once('=')) {
             ("kill", _) => Self::Kill,
+            ("power", _) => Self::Power,
             ("stop", _) => Self::Stop,
             ("wipe", _) => Self::Wipe,
             ("rollback", _) => Self::Rollback,
@@ -135,8 +138,8 @@ impl FromStr for FaultKind {
             (_, Some(("loss", value))) => Self::Loss(parse_percent(value)?),
             (_, Some(("slow-disk", value))) => Self::SlowDisk(parse_milliseconds(value)?),
             _ => bail!(
-                "{text:?} is not a fault kind: expected kill, stop, wipe, rollback, pause, cut, \
-                 cut-inbound, cut-outbound, delay=MS, loss=PERCENT, slow-disk=MS or crash"
+                "{text:?} is not a fault kind: expected kill, power, stop, wipe, rollback, pause, \
+                 cut, cut-inbound, cut-outbound, delay=MS, loss=PERCENT, slow-disk=MS or crash"
             ),
         })
     }
@@ -206,6 +209,7 @@ impl fmt::Display for Fault {
         let to_milliseconds = |duration: Duration| duration.as_micros() as f64 / 1e3;
         match self.kind {
             FaultKind::Kill => write!(formatter, "kill"),
+            FaultKind::Power => write!(formatter, "power"),
             FaultKind::Stop => write!(formatter, "stop"),
             FaultKind::Wipe => write!(formatter, "wipe"),
             FaultKind::Rollback => write!(formatter, "rollback"),

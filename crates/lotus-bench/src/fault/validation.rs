@@ -5,10 +5,10 @@ use anyhow::{Result, bail, ensure};
 use lotus_types::Instrument;
 use std::{collections::BTreeSet, time::Duration};
 
-/// Checks `faults` against a cluster whose node `n` is in `zones[n]`.
+/// Checks `faults` against a cluster whose node `n` is in `zones[n]`, with `replica_count` replicas.
 pub fn validate_faults(
     faults: &[ScheduledFault],
-    zones: &[u16],
+    (zones, replica_count): (&[u16], u8),
     instruments: &[Instrument],
 ) -> Result<()> {
     for fault in faults {
@@ -32,11 +32,11 @@ pub fn validate_faults(
             ensure!(is_listed, "fault {fault}: the cluster does not list the symbol {symbol}");
         }
     }
-    validate_data_loss(faults, zones)
+    validate_data_loss(faults, zones, replica_count)
 }
 
-/// A partition has one replica per zone, so data may be lost in only one zone at a time.
-fn validate_data_loss(faults: &[ScheduledFault], zones: &[u16]) -> Result<()> {
+/// Data may be lost in only one zone at a time or, with five replicas, on any two nodes.
+fn validate_data_loss(faults: &[ScheduledFault], zones: &[u16], replica_count: u8) -> Result<()> {
     let find_zone = |fault: &ScheduledFault| match fault.fault.target {
         FaultTarget::Node(node) => Some(zones[usize::from(node)]),
         FaultTarget::Zone(zone) => Some(zone),
@@ -47,16 +47,27 @@ fn validate_data_loss(faults: &[ScheduledFault], zones: &[u16]) -> Result<()> {
     };
     let zone_count = zones.iter().collect::<BTreeSet<_>>().len();
     let losses: Vec<_> = faults.iter().filter(|fault| fault.fault.kind.is_data_loss()).collect();
+    let is_concurrent = |first: &ScheduledFault, second: &ScheduledFault| {
+        first.start <= get_end(second) && second.start <= get_end(first)
+    };
+    let is_one_of_two_nodes = |fault: &ScheduledFault| {
+        let mut overlapping = losses.iter().filter(|other| is_concurrent(fault, other));
+        overlapping.clone().count() <= usize::from(replica_count / 2)
+            && overlapping.all(|other| {
+                !matches!(other.fault.target, FaultTarget::Zone(_) | FaultTarget::Link(_))
+            })
+    };
     for (index, &first) in losses.iter().enumerate() {
         ensure!(
             first.fault.target != FaultTarget::All && zone_count >= 3,
             "fault {first} would destroy the data of a majority of a partition's replicas"
         );
         for &second in &losses[index + 1..] {
-            let is_concurrent = first.start <= get_end(second) && second.start <= get_end(first);
             let is_same_zone = find_zone(first).is_some() && find_zone(first) == find_zone(second);
             ensure!(
-                !is_concurrent || is_same_zone,
+                !is_concurrent(first, second)
+                    || is_same_zone
+                    || (is_one_of_two_nodes(first) && is_one_of_two_nodes(second)),
                 "the faults {first} and {second} overlap, and could destroy the data of a majority \
                  of a partition's replicas"
             );
@@ -71,10 +82,25 @@ mod tests {
     use lotus_types::{Price, Quantity};
 
     fn validate_specs(specs: &str) -> Result<()> {
+        validate_specs_with_replicas(specs, 3)
+    }
+
+    #[test]
+    fn accepts_data_loss_on_two_nodes_with_five_replicas() {
+        for (specs, expected) in [
+            ("1:wipe:node=0 1:rollback:owner=A", true),
+            ("1:wipe:node=0 1:wipe:node=1 1:wipe:node=2", false),
+            ("1:wipe:node=0 1:wipe:zone=1", false),
+        ] {
+            assert_eq!(validate_specs_with_replicas(specs, 5).is_ok(), expected, "{specs}");
+        }
+    }
+
+    fn validate_specs_with_replicas(specs: &str, replica_count: u8) -> Result<()> {
         let faults: Vec<_> = specs.split(' ').map(|spec| spec.parse().unwrap()).collect();
         let symbol = "A".parse().unwrap();
         let instrument = Instrument { symbol, tick_size: Price(1), lot_size: Quantity(1) };
-        validate_faults(&faults, &[0, 1, 2, 0], &[instrument])
+        validate_faults(&faults, (&[0, 1, 2, 0], replica_count), &[instrument])
     }
 
     #[test]

@@ -29,6 +29,15 @@ impl Archives {
         Self { root, options, archives }
     }
 
+    /// Returns the words that outlive this process under `name`. Does not block on the disk.
+    pub fn map_machine_memory(
+        &self,
+        name: &str,
+        word_count: usize,
+    ) -> crate::Result<crate::MachineMemory> {
+        self.root.map_machine_memory(name, word_count)
+    }
+
     /// Returns the archive of `group`. Does not block on the disk.
     pub fn get_archive(&self, group: GroupId) -> Archive {
         let new_archive =

@@ -3,6 +3,7 @@
 //! Both follow POSIX: file contents are durable only after a sync of the file, and a creation,
 //! rename or removal only after a sync of its directory. A rename is atomic.
 
+mod machine_memory;
 mod memory;
 mod os;
 
@@ -12,6 +13,7 @@ use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::Arc;
 
+pub use machine_memory::{MachineMemory, erase_machine_memory};
 pub use memory::MemoryFileSystem;
 pub use os::OsFileSystem;
 
@@ -51,6 +53,16 @@ pub trait FileSystem: Send + Sync {
     fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Returns an identifier, valid in a file name, that changes whenever the page cache is lost.
     fn read_boot_id(&self) -> io::Result<String>;
+    /// Returns the words that the last process in the locked `directory` has left under `name`,
+    /// if the machine has not rebooted since. They are no part of the directory.
+    fn map_machine_memory(
+        &self,
+        _directory: &Path,
+        _name: &str,
+        _word_count: usize,
+    ) -> io::Result<MachineMemory> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Returns the bytes that files under `path` may still grow by.
     fn read_available_bytes(&self, path: &Path) -> io::Result<u64>;
     /// Returns, without blocking, whether a read of a file in a directory has stopped making progress.

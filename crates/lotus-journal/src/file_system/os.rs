@@ -109,6 +109,15 @@ impl FileSystem for OsFileSystem {
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
     }
 
+    fn map_machine_memory(
+        &self,
+        directory: &Path,
+        name: &str,
+        word_count: usize,
+    ) -> io::Result<super::MachineMemory> {
+        super::machine_memory::map_file(directory, name, word_count)
+    }
+
     fn read_boot_id(&self) -> io::Result<String> {
         let boot_id = platform::read_boot_id()?.trim().to_owned();
         if boot_id.is_empty() { Err(io::Error::other("the boot id is empty")) } else { Ok(boot_id) }

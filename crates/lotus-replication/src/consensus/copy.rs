@@ -126,6 +126,9 @@ pub fn serve_copy(
     if source_last < floor {
         return;
     }
+    if core.raft.is_leader() {
+        core.lineage.record_sent(from, source_last);
+    }
     let message = match log.find_possible_match(previous) {
         Some(previous) => {
             let max_bytes = core.env.options.max_message_bytes;

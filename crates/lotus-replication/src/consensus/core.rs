@@ -6,11 +6,13 @@
 use bytes::Bytes;
 use lotus_journal::{ArchiveEnd, Configuration, Entry, LogPosition};
 use lotus_runtime::Time;
+use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
 use super::commit_timer::CommitTimer;
 use super::election::Election;
 use super::environment::Environment;
+use super::lineage::Lineage;
 use super::peer::{Peer, PeerRole, Peers, Standby};
 use super::persistence::Persistence;
 use super::recovery::Markers;
@@ -29,6 +31,9 @@ pub(super) struct Core {
     pub gate: VoteGate,
     pub persistence: Persistence,
     pub election: Election,
+    pub lineage: Lineage,
+    /// The voters whose lineages this replica may hold.
+    pub continuous_voters: NodeSet,
     /// The application no longer needs the entries up to this index in memory.
     pub applied_index: u64,
     pub commit_timer: CommitTimer,
@@ -42,13 +47,15 @@ pub(super) struct Core {
 }
 
 impl Core {
-    pub fn new(env: Environment, log: Log, markers: Markers) -> Self {
+    pub fn new(env: Environment, log: Log, markers: Markers, lineage: Lineage) -> Self {
         Self {
             raft: RaftAdapter::new(env.node, log, env.options.max_message_bytes),
             peers: Peers::new(env.node),
             gate: VoteGate::default(),
             persistence: Persistence::new(markers),
             election: Election::default(),
+            lineage,
+            continuous_voters: NodeSet(u128::MAX),
             applied_index: 0,
             commit_timer: CommitTimer::default(),
             inherited_index: 0,
@@ -315,6 +322,7 @@ impl Core {
         if index > self.raft.get_durable_index() {
             self.raft.raise_durable_index(index);
         }
+        self.lineage.record_position(self.raft.get_durable_position());
         self.store_commit_index();
     }
 

@@ -17,8 +17,6 @@ pub(super) struct Environment {
     /// Random, and constant for one replica process.
     pub term_offset: u16,
     pub cluster_evidence: ClusterEvidence,
-    /// The token of the clean stop that wrote the disk, until a round has completed.
-    pub stored_token: Option<super::StopRecord>,
     evidence_lifetime: Duration,
     effects: Vec<Effect>,
     last_nonce: u64,
@@ -33,7 +31,6 @@ impl Environment {
             now,
             term_offset: (random >> 16) as u16,
             cluster_evidence: ClusterEvidence::default(),
-            stored_token: None,
             evidence_lifetime,
             effects: Vec::new(),
             last_nonce: random,

@@ -8,6 +8,7 @@ use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
 use super::core::Core;
+use super::probe::RoundSummary;
 use super::recovery::{Markers, Recovery};
 use super::transfer::Transfers;
 use super::vote_gate::Floor;
@@ -79,6 +80,7 @@ pub fn force_recovery(core: &mut Core, recovery: &mut Recovery, wall_time_ns: u6
     let summary =
         recovery.prober.summarize_round(core).filter(|_| can_force_recovery(core, recovery));
     let Some(summary) = summary else { return false };
+    let summary = RoundSummary { is_disk_current: false, ..summary };
     if !summary.is_configuration_known {
         core.raft.get_log_mut().set_founding_configuration(summary.configuration);
         core.collect_raft_output();

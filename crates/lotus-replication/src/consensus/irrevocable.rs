@@ -5,8 +5,8 @@
 //! votes for a log without them:
 //!
 //! - The standby keeps them in memory.
-//! - So does the leader, until it restarts. Its Recovery then needs the standby's answer, or a restart
-//!   token, which [requires](find_uncommitted_proposal) a disk with those entries.
+//! - So does the leader, until it restarts. It then needs the standby's answer, or first
+//!   [regains](super::lineage) what it has sent to that standby.
 //!
 //! The argument holds only for this OS process, and only until an override. Unlike the
 //! [majority position](super::forcing::update_majority_position), this one is therefore never passed on.
@@ -39,11 +39,4 @@ pub fn find_irrevocable_position(core: &Core) -> Option<LogPosition> {
         && configuration == log.get_committed_configuration();
     (is_irrevocable.then_some(last).or(log.irrevocable_position))
         .filter(|position| get_fork_count(position.term) == get_fork_count(core.raft.get_term()))
-}
-
-/// Returns the last uncommitted entry that this replica may have sent, as a leader, before its own sync.
-pub fn find_uncommitted_proposal(core: &Core) -> Option<LogPosition> {
-    let log = core.raft.get_log();
-    let position = log.find_possible_match(LogPosition { term: log.led_term, index: u64::MAX });
-    position.filter(|position| position.index > log.hard_state.commit)
 }

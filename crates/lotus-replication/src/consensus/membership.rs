@@ -28,7 +28,10 @@ use crate::configuration::ConfigurationExt;
 
 /// Makes the leader's next step towards the target, if one is possible.
 pub fn advance_membership(core: &mut Core, handover: &Handover, transfers: &Transfers) {
-    if !core.raft.is_leader() || core.is_settled() || handover.is_started(core) {
+    if !core.raft.is_leader()
+        || (core.is_settled() && find_blocked_voter(core).is_none())
+        || handover.is_started(core)
+    {
         return;
     }
     let may_step = core.has_committed_change();
@@ -51,7 +54,8 @@ fn plan_step(core: &Core, transfers: &Transfers) -> Option<(NodeSet, NodeSet)> {
             .map_or(empty, |replaced| NodeSet::from_iter([replaced, node]));
         return has_synced_step.then_some((voters | node.into(), paired_voters));
     }
-    if let Some(node) = find_leaving_voter(core, transfers).filter(|&node| node != core.env.node) {
+    let leaving = find_leaving_voter(core, transfers).filter(|&node| node != core.env.node);
+    if let Some(node) = leaving.or_else(|| find_blocked_voter(core)) {
         return Some((voters - node.into(), node.into()));
     }
     if !core.peers.get_paired_voters().is_empty() {
@@ -67,6 +71,18 @@ fn plan_step(core: &Core, transfers: &Transfers) -> Option<(NodeSet, NodeSet)> {
         return None;
     }
     Some((voters, node))
+}
+
+/// Returns a voter of more than three whose Recovery awaits a silent member. As a nonmember it needs
+/// only a quorum, and it then joins again.
+fn find_blocked_voter(core: &Core) -> Option<NodeId> {
+    let mut peers = core.peers.iterate_voting_peers();
+    let node = peers.find(|it| it.is_blocked && it.view.is_reachable() && !it.is_available())?.node;
+    let other_voters = core.peers.get_voters() - node.into();
+    // Without a quorum of the others the demotion would never commit, and the group needs its vote.
+    let has_quorum = core.peers.select_nodes(Peer::is_available).is_quorum_of(other_voters);
+    (other_voters.len() >= 3 && has_quorum && core.peers.get_paired_voters().is_empty())
+        .then_some(node)
 }
 
 /// Returns whether `peer` is as complete a replica as this leader, history included.

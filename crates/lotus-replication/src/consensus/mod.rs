@@ -13,6 +13,7 @@ mod environment;
 mod forcing;
 mod handover;
 mod irrevocable;
+mod lineage;
 mod loss;
 mod membership;
 mod output;
@@ -23,14 +24,15 @@ mod recovery;
 mod replication;
 mod reporting;
 mod reservation;
-mod restart_token;
 mod steady;
 #[cfg(test)]
 pub(super) mod tests;
 mod transfer;
 mod vote_gate;
 
-use lotus_journal::{ArchiveEnd, Coverage, DiskLevel, LogPosition, LossRecord, StoredGroup};
+use lotus_journal::{
+    ArchiveEnd, Coverage, DiskLevel, LogPosition, LossRecord, MachineMemory, StoredGroup,
+};
 use lotus_runtime::Time;
 use lotus_transport::{LinkSpeed, NodeSet};
 use lotus_types::NodeId;
@@ -39,22 +41,22 @@ use self::core::Core;
 use self::election::Election;
 use self::environment::Environment;
 use self::handover::Handover;
+use self::lineage::Lineage;
 use self::loss::RequiredStep;
 use self::recovery::{Markers, Recovery};
 use self::replication::Replication;
-use self::restart_token::IssuedToken;
 use self::transfer::Transfers;
 use crate::chunk::Chunk;
 use crate::log::Log;
 use crate::message::Message;
 use crate::{GroupStatus, HistoryStatus, Readiness, ReplicaOptions, TermStart};
 
+pub(super) use self::lineage::RECORD_WORD_COUNT;
 pub(super) use self::output::{Effect, Output, Write};
 pub(super) use self::peer::PeerView;
 pub(super) use self::probe::ClusterEvidence;
 pub(super) use self::recovery::find_stored_unforced_commit;
 pub use self::recovery::{detect_data_loss, is_initial_state};
-pub(super) use self::restart_token::StopRecord;
 pub(super) use self::steady::Replica;
 pub(super) use self::transfer::Priority;
 
@@ -69,23 +71,26 @@ pub(super) struct Consensus {
     next_tick: Time,
     is_eligible: bool,
     is_stopping: bool,
-    issued_token: IssuedToken,
 }
 
 impl Consensus {
-    /// Creates the replica at the start of an OS process, in Recovery. `random` must differ
-    /// between starts.
+    /// Creates the replica at the start of an OS process, in Recovery, from its disk and the
+    /// [`RECORD_WORD_COUNT`] words of its machine's memory. `random` must differ between starts.
     pub fn new(
         now: Time,
         node: NodeId,
         target: &[NodeId],
-        stored: StoredGroup,
+        (stored, memory): (StoredGroup, MachineMemory),
         options: ReplicaOptions,
         random: u64,
     ) -> Self {
         let markers = Markers::read(&stored);
         let env = Environment::new(now, node, options, random);
-        let mut consensus = Self::create(Core::new(env, Log::new(stored), markers), target);
+        let lineage = Lineage::open(memory, &stored, random);
+        let mut log = Log::new(stored);
+        // The record already reflects the stored entries.
+        log.take_continuous_voters();
+        let mut consensus = Self::create(Core::new(env, log, markers, lineage), target);
         consensus.recovery.start_recovery(&mut consensus.core);
         consensus.run_required_steps();
         consensus
@@ -100,9 +105,12 @@ impl Consensus {
         let log = std::mem::take(self.core.raft.get_log_mut());
         // Failing again escalates to a restart of the node, which reads the log from the disk.
         assert!(!log.is_placeholder(), "an earlier restart panicked while it held the log");
-        let Core { env, peers, persistence, .. } = &self.core;
+        let Core { env, peers, persistence, lineage, .. } = &self.core;
         let env = Environment::new(now, env.node, env.options, env.get_last_nonce());
-        let restarted = Self::create(Core::new(env, log, persistence.markers), peers.get_target());
+        let restarted = Self::create(
+            Core::new(env, log, persistence.markers, lineage.clone()),
+            peers.get_target(),
+        );
         let old = std::mem::replace(self, restarted);
         self.recovery.loss = old.recovery.loss.restart();
         self.core.env.cluster_evidence = old.core.env.cluster_evidence;
@@ -135,7 +143,6 @@ impl Consensus {
             transfers: Transfers::default(),
             is_eligible: true,
             is_stopping: false,
-            issued_token: IssuedToken::default(),
         };
         consensus.set_target_voters(target);
         consensus.core.election = Election::new(consensus.core.env.now);
@@ -176,12 +183,9 @@ impl Consensus {
             }
             Message::EvidenceEnd { .. } => {}
             Message::TermStarts(starts, _) => self.set_term_starts(starts),
-            Message::RestartToken(token) => {
-                restart_token::handle_restart_token(&mut self.core, &self.issued_token, from, token)
-            }
-            Message::RestartTokenHeld(token) => self.issued_token.handle_reply(from, token),
-            Message::RestartTokenShares { node, shares } => {
-                restart_token::handle_token_shares(&mut self.core, node, shares)
+            Message::LineageRequest => lineage::answer_lineage_request(&mut self.core, from),
+            Message::Lineage(id) => {
+                lineage::handle_lineage(&mut self.core, from, id, self.transfers.may_bypass_log())
             }
             Message::RetentionBoundaryRequest => {
                 if let Some(index) = self.transfers.get_retention_boundary(&self.core) {
@@ -199,7 +203,10 @@ impl Consensus {
             Message::TermReserved { term } => {
                 self.handover.handle_term_reserved(&self.core, from, term)
             }
-            Message::Probe { nonce } => probe::answer_probe(&mut self.core, from, nonce),
+            Message::Probe { nonce, lineage_id, is_blocked } => {
+                self.core.peers.get_peer_mut(from).is_blocked = is_blocked;
+                probe::answer_probe(&mut self.core, from, nonce, lineage_id)
+            }
             Message::ProbeAnswer(answer) => {
                 self.recovery.handle_probe_answer(&mut self.core, from, answer)
             }
@@ -237,6 +244,7 @@ impl Consensus {
             self.run_required_steps();
             self.transfers.tick_transfer(&mut self.core);
             self.tick_peers();
+            self.core.lineage.tick_lineage();
         }
         self.transfers.advance_transfer(&mut self.core);
         self.recovery.advance_recovery(&mut self.core, &mut self.transfers);
@@ -248,9 +256,7 @@ impl Consensus {
         membership::advance_membership(&mut self.core, &self.handover, &self.transfers);
         self.core.persistence.advance_reservation(&mut self.core.env, &self.core.raft);
         self.handover.advance_handover(&mut self.core, &self.transfers);
-        if self.is_stopping && !handover::is_handing_over(&self.core) {
-            self.issue_restart_token();
-        }
+        lineage::advance_lineage(&mut self.core, self.transfers.may_bypass_log());
         self.replication.advance_replication(&mut self.core, output);
         self.core.persistence.advance_persistence(
             &mut self.core.env,
@@ -282,7 +288,7 @@ impl Consensus {
     /// Reports that the writes up to `number` are durable.
     pub fn handle_durable(&mut self, now: Time, number: u64) {
         self.core.env.now = now;
-        let durable_index = self.core.persistence.complete_writes(number);
+        let durable_index = self.core.persistence.complete_writes(number, &self.core.lineage);
         self.core.advance_durable_index(durable_index);
     }
 
@@ -337,7 +343,7 @@ impl Consensus {
         self.core.env.discard_messages(node);
         self.core.persistence.discard_messages(node);
         let peer = self.core.peers.get_peer_mut(node);
-        peer.readiness = Readiness::Unavailable;
+        (peer.readiness, peer.is_blocked) = (Readiness::Unavailable, false);
         (peer.deferred_request, peer.deferred_vote_term) = (None, None);
         self.recovery.prober.discard_answer(node);
         self.recovery.copier.cancel_copy_request(&self.core, node);
@@ -349,6 +355,7 @@ impl Consensus {
     }
 
     fn handle_resync(&mut self, from: NodeId) {
+        self.core.peers.get_peer_mut(from).is_blocked = false;
         if self.core.raft.get_leader() == Some(from) {
             election::abandon_leader(&mut self.core);
         }
@@ -431,6 +438,7 @@ impl Consensus {
                 RequiredStep::RestartRecovery => {
                     self.core.become_follower(self.core.raft.get_term());
                     self.transfers.cancel();
+                    self.core.lineage.erase_record();
                     self.recovery.start_recovery(&mut self.core);
                 }
                 RequiredStep::ReplaceRound => self.recovery.replace_round(&mut self.core),
@@ -500,21 +508,6 @@ impl Consensus {
 
     pub fn is_handing_over(&self) -> bool {
         handover::is_handing_over(&self.core)
-            || (self.is_stopping && self.issued_token.is_pending(&self.core))
-    }
-
-    pub fn issue_restart_token(&mut self) {
-        self.issued_token.issue_token(&mut self.core);
-    }
-
-    /// Returns what a clean stop stores. The replica must not be flushed afterwards.
-    pub fn create_stop_record(&self) -> Option<StopRecord> {
-        self.issued_token.create_stop_record(&self.core)
-    }
-
-    /// Reports the result of [`StopRecord::verify_disk`], before any other input.
-    pub fn set_stored_token(&mut self, token: Option<StopRecord>) {
-        self.core.env.stored_token = token;
     }
 
     /// Reports [`Archive::find_last_snapshot_index`](lotus_journal::Archive::find_last_snapshot_index)
@@ -663,6 +656,13 @@ impl Consensus {
         (self.core.env.now, self.core.env.cluster_evidence) = (now, evidence);
         self.recovery.check_round(&mut self.core);
         self.run_required_steps();
+    }
+
+    pub fn resume_without(&mut self, now: Time, nodes: NodeSet) -> bool {
+        self.core.env.now = now;
+        let is_accepted = self.recovery.resume_without(&mut self.core, nodes);
+        self.run_required_steps();
+        is_accepted
     }
 
     pub fn force_recovery(&mut self, now: Time, wall_time_ns: u64) -> bool {

@@ -8,7 +8,6 @@ use lotus_transport::{LinkSpeed, NodeSet};
 use lotus_types::NodeId;
 
 use super::environment::Environment;
-use super::restart_token::HeldToken;
 use crate::configuration::has_quorum;
 use crate::message::{Message, VoteRequest};
 use crate::options::TICKS_PER_TIMEOUT;
@@ -71,7 +70,8 @@ pub(super) struct Peer {
     pub deferred_request: Option<(Time, u64, VoteRequest)>,
     /// The term of a granted vote that arrived before this replica's own vote was durable.
     pub deferred_vote_term: Option<u64>,
-    pub held_token: Option<HeldToken>,
+    /// Whether its Recovery awaits a member that does not answer.
+    pub is_blocked: bool,
     pub standby: Standby,
 }
 
@@ -105,7 +105,7 @@ impl Peer {
             slow_until: Time::ZERO,
             deferred_request: None,
             deferred_vote_term: None,
-            held_token: None,
+            is_blocked: false,
             standby: Standby::default(),
         }
     }

@@ -12,6 +12,7 @@ use lotus_runtime::Time;
 use lotus_types::{NodeId, prefetch};
 
 use super::environment::Environment;
+use super::lineage::Lineage;
 use super::recovery::Markers;
 use super::reservation::Reservation;
 use super::vote_gate::VoteGate;
@@ -29,6 +30,7 @@ const MAX_BATCH_FACTOR: u64 = 4;
 
 struct PendingWrite {
     number: u64,
+    term: u64,
     /// The last index that this write makes durable and that has not been replaced since.
     last_index: u64,
     byte_count: u64,
@@ -268,9 +270,10 @@ impl Persistence {
     }
 
     /// Returns the last index that the writes up to `number` have made durable.
-    pub fn complete_writes(&mut self, number: u64) -> u64 {
+    pub fn complete_writes(&mut self, number: u64, lineage: &Lineage) -> u64 {
         let mut durable_index = 0;
         while let Some(write) = self.pending_writes.pop_front_if(|w| w.number <= number) {
+            lineage.record_term(write.term);
             self.durable_number = write.number;
             self.pending_bytes -= write.byte_count;
             (self.stalled_ticks, self.overdue_ticks) = (0, 0);
@@ -378,7 +381,12 @@ impl Persistence {
         self.written_state = hard_state;
         self.is_write_forced = false;
         self.pending_bytes += byte_count;
-        self.pending_writes.push_back(PendingWrite { number, last_index, byte_count });
+        self.pending_writes.push_back(PendingWrite {
+            number,
+            term: hard_state.term,
+            last_index,
+            byte_count,
+        });
         let indexes = first_index..last_index + 1;
         if checkpoint_base.is_some() {
             let entries = log.iterate_range(indexes).cloned().collect();

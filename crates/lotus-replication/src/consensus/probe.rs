@@ -10,8 +10,8 @@
 //! evidence that the configuration is current: a majority of its voters that have forgotten
 //! nothing. That is how a new replica starts while the voter that it replaces is down.
 //!
-//! A replica whose [restart token](super::restart_token) enough answers return has forgotten nothing,
-//! and needs no others.
+//! A replica whose [lineage](super::lineage) a quorum holds has forgotten nothing, and needs no others.
+//! An operator can [state the same](Prober::excused_nodes) for a quorum.
 //!
 //! The disk that cluster creation wrote can be installed again at any time. So it counts as lost
 //! data, unless no log is longer and no voter has lost data: only then is the group new.
@@ -24,7 +24,7 @@ use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
 use super::core::Core;
-use super::{forcing, restart_token};
+use super::{forcing, lineage};
 use crate::configuration::{ConfigurationExt, create_configuration};
 use crate::message::{Message, ProbeAnswer};
 
@@ -53,6 +53,12 @@ pub(super) struct RoundSummary {
     /// The configuration of the most up-to-date log, or the target if no log has one.
     pub configuration: Configuration,
     pub is_configuration_known: bool,
+    /// Whether the answers prove that this replica has forgotten nothing.
+    pub is_disk_current: bool,
+    /// Whether another member is in Recovery.
+    pub has_recovering_member: bool,
+    /// Whether this replica and a quorum with it know of no loss on their disks.
+    pub has_intact_quorum: bool,
     /// The members whose answers are still required.
     pub missing_nodes: NodeSet,
     /// The voters that have lost data, if they are too many to proceed without an operator.
@@ -80,6 +86,8 @@ impl RoundSummary {
 pub(super) struct Prober {
     /// The round that awaits answers.
     round: Option<Round>,
+    /// The members without which an operator has declared the disks of the others current.
+    pub excused_nodes: NodeSet,
 }
 
 impl Prober {
@@ -90,12 +98,13 @@ impl Prober {
     /// Starts a round, or repeats all probes of the round that is still incomplete: a newer answer
     /// can show that the missing member has been removed.
     pub fn send_probes(&mut self, core: &mut Core) {
+        let is_blocked = self.round.is_some() && core.gate.is_probing();
         let round = self
             .round
             .get_or_insert_with(|| Round { nonce: core.env.create_nonce(), answers: Vec::new() });
-        let nonce = round.nonce;
+        let (nonce, lineage_id) = (round.nonce, core.lineage.get_id());
         for node in core.peers.get_peer_nodes().iter() {
-            core.env.send(node, Message::Probe { nonce });
+            core.env.send(node, Message::Probe { nonce, lineage_id, is_blocked });
         }
         if core.persistence.markers.is_loss_proven {
             core.peers
@@ -107,8 +116,8 @@ impl Prober {
         if let Some(round) = &self.round
             && !round.select_answerers(|_| true).contains(node)
         {
-            let nonce = round.nonce;
-            core.env.send(node, Message::Probe { nonce });
+            let (nonce, lineage_id) = (round.nonce, core.lineage.get_id());
+            core.env.send(node, Message::Probe { nonce, lineage_id, is_blocked: false });
         }
     }
 
@@ -173,10 +182,24 @@ impl Prober {
         });
         let has_uncommitted_voter = best.is_some_and(|best| best.has_uncommitted_voter);
         let needs_operator = configuration.is_loss_possible(losses, has_uncommitted_voter);
+        let is_disk_current = lineage::is_disk_current(core, &round.answers)
+            && (lineage::select_later_receivers(core, last) - answerers).is_empty();
+        let intact_voters = select_voters(&|answer| !answer.has_lost_data && !answer.is_initial);
+        let has_intact_quorum =
+            intact_voters.contains(core.env.node) && configuration.is_quorum(intact_voters);
+        let missing_nodes = match find_missing_nodes(core, round, configuration) {
+            _ if is_disk_current => NodeSet::default(),
+            nodes if has_intact_quorum => nodes - self.excused_nodes,
+            nodes => nodes,
+        };
+        let recovering_nodes = round.select_answerers(|answer| answer.is_recovering);
         Some(RoundSummary {
+            is_disk_current,
+            has_recovering_member: !(recovering_nodes & configuration.get_members()).is_empty(),
+            has_intact_quorum,
             configuration,
             is_configuration_known: best.is_some(),
-            missing_nodes: find_missing_nodes(core, round, configuration)
+            missing_nodes: missing_nodes
                 | (evidence.unknown_nodes - (answerers & configuration.get_members())),
             nodes_with_data_loss: if needs_operator { losses } else { NodeSet::default() },
             term,
@@ -204,16 +227,16 @@ fn create_probe_answer(core: &Core, nonce: u64) -> ProbeAnswer {
         has_reached_floor: core.gate.has_reached_floor(&core.raft),
         term_offset: core.gate.is_probing().then_some(core.env.term_offset),
         is_recovering: core.gate.is_recovering(),
-        restart_token: None,
+        holds_lineage: false,
         configuration: core.raft.get_log().get_configuration(),
         has_uncommitted_voter: !(core.peers.get_voters() - committed_voters).is_empty(),
     }
 }
 
-pub fn answer_probe(core: &mut Core, from: NodeId, nonce: u64) {
+pub fn answer_probe(core: &mut Core, from: NodeId, nonce: u64, lineage_id: u64) {
     forcing::update_majority_position(core);
-    let restart_token = restart_token::redeem_token(core, from, nonce);
-    let answer = ProbeAnswer { restart_token, ..create_probe_answer(core, nonce) };
+    let holds_lineage = lineage::check_probe(core, from, lineage_id);
+    let answer = ProbeAnswer { holds_lineage, ..create_probe_answer(core, nonce) };
     core.env.send(from, Message::ProbeAnswer(answer));
 }
 
@@ -223,7 +246,5 @@ fn find_missing_nodes(core: &Core, round: &Round, configuration: Configuration) 
     let trusted_nodes = round.select_answerers(|answer| answer.has_reached_floor);
     let is_majority_enough = !members.contains(core.env.node);
     let is_complete = is_majority_enough && configuration.is_quorum(trusted_nodes);
-    let is_disk_current =
-        core.env.stored_token.is_some_and(|record| record.is_confirmed(core, &round.answers));
-    if is_complete || is_disk_current { NodeSet::default() } else { missing_nodes }
+    if is_complete { NodeSet::default() } else { missing_nodes }
 }

@@ -5,7 +5,9 @@
 //! voter that had it in its log; whatever term it voted in, another voter had reached. Clause 1
 //! guarantees that a voter which answers a probe will never again count an earlier incarnation's
 //! messages. So the answers of *all* other members bound every forgotten promise: the highest term
-//! bounds its votes, and the highest log position, the floor, bounds its acknowledgements.
+//! bounds its votes, and the highest log position, the floor, bounds its acknowledgements. A
+//! member that has restarted too may have counted a promise and forgotten it, after the others had
+//! answered. So only a second round counts then.
 //!
 //! The argument fails if a majority has lost data. Empty and damaged disks and the loss of
 //! unsynced writes are detected, and then no round completes without an operator. Old disks are
@@ -13,15 +15,16 @@
 //! quorum skips a random number of terms: two histories then do not share a position.
 
 use lotus_journal::{HardState, LogPosition, StoredGroup, get_next_fork_term};
+use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
 use super::copy::Copier;
 use super::core::Core;
-use super::forcing;
 use super::loss::Loss;
 use super::probe::{Prober, RoundSummary};
 use super::transfer::Transfers;
 use super::vote_gate::{Floor, VoteGate};
+use super::{forcing, lineage};
 use crate::RecoveryPhase;
 use crate::configuration::ConfigurationExt;
 use crate::log::Log;
@@ -108,7 +111,11 @@ pub(super) struct Recovery {
     pub prober: Prober,
     pub copier: Copier,
     pub loss: Loss,
+    /// Whether it was a voter while its first round was blocked. It may since have been removed for that.
+    pub was_blocked_voter: bool,
     ticks_since_probe: u32,
+    /// Whether every member has answered an earlier round, and so counts no earlier process's promise.
+    has_fenced_members: bool,
     /// The write that removes [`DATA_LOSS_VOTE`] or [`HardState::INITIAL_VOTE`] from the disk.
     marker_write: u64,
 }
@@ -122,6 +129,7 @@ impl Recovery {
 
     pub fn end_recovery(&mut self, core: &mut Core) {
         core.gate = VoteGate::default();
+        core.lineage.start_record();
         self.forget_progress();
     }
 
@@ -154,16 +162,49 @@ impl Recovery {
         let Some(summary) = self.prober.summarize_round(core) else { return };
         // A new peer is probed when the driver reports its link.
         core.peers.add_peers(summary.configuration.get_members());
-        if self.loss.check_round_for_loss(core, &summary) && summary.is_complete() {
-            self.complete_round(core, &summary);
+        if !self.loss.check_round_for_loss(core, &summary) || !summary.is_complete() {
+            return;
         }
+        let was_fenced = std::mem::replace(&mut self.has_fenced_members, !summary.is_disk_current);
+        let needs_second_round = core.gate.is_probing() && summary.has_recovering_member;
+        if needs_second_round && !was_fenced && !summary.is_disk_current {
+            return self.replace_round(core);
+        }
+        self.complete_round(core, &summary);
+    }
+
+    /// Returns the silent members for which alone the first round waits, if a quorum with this replica
+    /// has intact disks and every position that is known to be committed.
+    pub fn find_excusable_nodes(&self, core: &Core) -> Option<NodeSet> {
+        let summary = self.prober.summarize_round(core)?;
+        let reachable_nodes = core.peers.select_nodes(|peer| peer.view.is_reachable());
+        let is_possible = core.gate.is_probing()
+            && summary.has_intact_quorum
+            && !summary.is_loss_proven
+            && !core.persistence.markers.is_loss_proven
+            && !self.loss.has_diverged()
+            && self.loss.get_witnessed_position() <= Some(summary.last)
+            && (summary.missing_nodes & reachable_nodes).is_empty();
+        Some(summary.missing_nodes).filter(|nodes| is_possible && !nodes.is_empty())
+    }
+
+    /// Takes an operator's word that the disks of the answering voters are current. Returns false, and
+    /// changes nothing, unless `nodes` include all of [`find_excusable_nodes`](Self::find_excusable_nodes).
+    pub fn resume_without(&mut self, core: &mut Core, nodes: NodeSet) -> bool {
+        let missing_nodes = self.find_excusable_nodes(core).filter(|&it| (it - nodes).is_empty());
+        let Some(missing_nodes) = missing_nodes else { return false };
+        self.prober.excused_nodes = missing_nodes;
+        self.check_round(core);
+        true
     }
 
     /// Clause 3.
     pub fn complete_round(&mut self, core: &mut Core, summary: &RoundSummary) {
         let round = self.prober.take_round().expect("a round is open");
         let is_first_round = core.gate.is_probing();
-        core.env.stored_token = None;
+        if !summary.is_disk_current {
+            core.lineage.erase_record();
+        }
         forcing::update_majority_position(core);
         let max_skipped_term = get_next_fork_term(summary.term) - RESERVED_TERM_COUNT;
         let term = summary.term.max(max_skipped_term.min(summary.term + summary.term_increment));
@@ -179,6 +220,10 @@ impl Recovery {
         let get_readiness = |node| core.peers.find_peer(node).map(|peer| peer.readiness);
         let highest = (round.answers.iter().map(|(node, answer)| (answer.last, *node)))
             .max_by_key(|&(last, node)| (last, get_readiness(node), node));
+        let own_last = core.raft.get_log().get_last_position();
+        let has_every_promise =
+            summary.is_disk_current && lineage::select_later_receivers(core, own_last).is_empty();
+        let highest = highest.filter(|_| !has_every_promise);
         let (position, holder) = highest.unwrap_or((LogPosition::default(), core.env.node));
         let was_initial = std::mem::take(&mut core.persistence.markers.is_initial);
         core.persistence.markers.has_lost_data |=
@@ -203,6 +248,10 @@ impl Recovery {
         self.ticks_since_probe += 1;
         if self.ticks_since_probe >= TICKS_PER_TIMEOUT {
             self.ticks_since_probe = 0;
+            let summary = self.prober.summarize_round(core).filter(|_| core.gate.is_probing());
+            self.was_blocked_voter |= summary.is_some_and(|it| {
+                it.is_configuration_known && it.configuration.get_voters().contains(core.env.node)
+            });
             if self.loss.is_round_counted() {
                 return self.replace_round(core);
             }
@@ -229,9 +278,8 @@ impl Recovery {
         }
         // After a restart of the replica process, its first write replaces `marker_write`.
         if is_current && core.persistence.is_durable(self.marker_write.max(1)) {
-            transfers
-                .backfill
-                .set_restoring(core.gate.get_floor().is_some_and(|floor| floor.is_voter));
+            let is_voter = core.gate.get_floor().is_some_and(|floor| floor.is_voter);
+            transfers.backfill.set_restoring(is_voter || self.was_blocked_voter);
             self.end_recovery(core);
             core.raft.get_log_mut().is_tail_verified = true;
             // The vote stays spent, and tells an override that this replica was a standby.

@@ -59,6 +59,8 @@ pub fn get_status(
         is_serving: get_serving_term(core, handover).is_some(),
         is_learner: !core.peers.is_voter()
             && !core.gate.is_probing()
+            && !recovery.was_blocked_voter
+            && !transfers.backfill.is_restoring()
             && core.gate.get_floor().is_none_or(|floor| !floor.is_voter),
         readiness: core.peers.own_readiness,
         voters: core.peers.list_voters(),
@@ -80,6 +82,7 @@ pub fn get_status(
         waiting_for,
         can_force_recovery: forcing::can_force_recovery(core, recovery),
         can_force_sole_voter,
+        can_resume_without: recovery.find_excusable_nodes(core).is_some(),
         catch_up_source: transfers.get_source().filter(|_| transfers.is_catching_up()),
         history: get_history_status(core, transfers),
         leader_change_count: core.election.get_history().change_count,

@@ -49,7 +49,14 @@ struct Fixture {
 impl Fixture {
     fn start(stored: StoredGroup) -> Self {
         let options = ReplicaOptions::default();
-        let consensus = Consensus::new(Time::ZERO, LOCAL, &VOTERS, stored, options, 0);
+        let consensus = Consensus::new(
+            Time::ZERO,
+            LOCAL,
+            &VOTERS,
+            (stored, lotus_journal::MachineMemory::allocate(RECORD_WORD_COUNT)),
+            options,
+            0,
+        );
         let (sent, writes) = (Vec::new(), Vec::new());
         let mut fixture = Self { consensus, now: Time::ZERO, sent, writes, is_disk_hung: false };
         fixture.connect_peer(FIRST, 1);

@@ -105,6 +105,11 @@ impl Transfers {
         self.transfer.is_some()
     }
 
+    /// Returns whether the archive may get entries that the log has not had.
+    pub fn may_bypass_log(&self) -> bool {
+        self.is_catching_up() || self.pending_updates.iter().any(Option::is_some)
+    }
+
     pub fn has_pending_update(&self) -> bool {
         !self.pending_updates.is_empty()
     }

@@ -8,7 +8,7 @@ use super::Failure;
 use super::archive::ArchiveModel;
 use super::world::{Event, World};
 use crate::configuration::ConfigurationExt;
-use crate::consensus::{Effect, StopRecord, Write};
+use crate::consensus::{Effect, Write};
 use lotus_types::NodeId;
 
 /// The default is an empty disk.
@@ -23,7 +23,6 @@ pub(super) struct Disk {
     /// The entries of the write-ahead log.
     pub entries: Vec<Entry>,
     pub archive: ArchiveModel,
-    pub stop_record: Option<StopRecord>,
 }
 
 impl Disk {

@@ -17,8 +17,14 @@ use super::world::{Node, World};
 pub(super) enum Fault {
     /// Power loss: a random prefix of the unsynced writes and jobs survives.
     Crash(usize),
-    /// The node issues its restart token, runs for a round trip, and stops cleanly.
+    /// The same, but the machine keeps its memory. So it does when a disk is replaced.
+    Kill(usize),
+    /// The node completes its writes, and exits.
     Stop(usize),
+    /// Kills the node and moves it to another machine, with a copy of its disk.
+    Migrate(usize),
+    /// Kills the node and exchanges its machine for the one that it has left, if that is within the promise.
+    MigrateBack(usize),
     /// Crashes the node and empties its disk, if that is within the promise.
     Wipe(usize),
     /// Crashes the node and restores its saved disk, if that is within the promise.
@@ -58,7 +64,26 @@ impl World {
     pub fn inject_fault(&mut self, fault: Fault) -> Result<(), Failure> {
         self.trace(format_args!("FAULT {fault:?}"));
         match fault {
-            Fault::Crash(node) => self.crash_node(node)?,
+            Fault::Crash(node) => {
+                self.crash_node(node)?;
+                self.nodes[node].memory = None;
+            }
+            Fault::Kill(node) => self.crash_node(node)?,
+            Fault::Migrate(node) => {
+                self.crash_node(node)?;
+                let Node { disk, memory, old_machine, .. } = &mut self.nodes[node];
+                *old_machine = Some((disk.clone(), memory.take()));
+            }
+            Fault::MigrateBack(node) => {
+                self.crash_node(node)?;
+                if self.nodes[node].old_machine.is_some() && self.record_data_loss(node) {
+                    let Node { disk, memory, old_machine, is_stopped, .. } = &mut self.nodes[node];
+                    let (old_disk, old_memory) = old_machine.as_mut().expect("checked above");
+                    std::mem::swap(disk, old_disk);
+                    std::mem::swap(memory, old_memory);
+                    *is_stopped = false;
+                }
+            }
             Fault::Stop(node) => self.stop_node(node)?,
             Fault::Wipe(node) => self.replace_disk(node, Disk::default())?,
             Fault::RollBack(node) => self.replace_disk(node, self.nodes[node].old_disk.clone())?,
@@ -157,17 +182,12 @@ impl World {
 
     fn stop_node(&mut self, node: usize) -> Result<(), Failure> {
         if self.is_active(node) {
-            self.apply_input(node, |consensus, _| consensus.issue_restart_token())?;
-            self.run_until(self.parameters.network_delay * 3, |_| false)?;
-            let running = self.get_running(node);
-            let (record, writes) =
-                (running.consensus.create_stop_record(), std::mem::take(&mut running.writes));
+            let writes = std::mem::take(&mut self.get_running(node).writes);
             let Node { disk, is_disk_hung, extra_sync_delay, .. } = &mut self.nodes[node];
             // A stop does not wait for the journal.
             if !*is_disk_hung && extra_sync_delay.is_zero() {
                 writes.into_iter().for_each(|(_, write, _)| disk.apply_write(write));
             }
-            disk.stop_record = record.or(disk.stop_record);
         }
         self.crash_node(node)
     }
@@ -223,6 +243,17 @@ impl World {
             self.resume_events(node);
         }
         Ok(())
+    }
+}
+
+/// Returns `fault`, or a like one that treats the machine's memory differently.
+fn vary_machine_fault(fault: Fault, random: &mut Pcg64Mcg) -> Fault {
+    match (fault, random.random_range(0..8)) {
+        (Fault::Crash(node), 0..=3) => Fault::Kill(node),
+        (Fault::Crash(node), 4) => Fault::Stop(node),
+        (Fault::Crash(node), 5 | 6) => Fault::Migrate(node),
+        (Fault::RollBack(node), 0..=3) => Fault::MigrateBack(node),
+        _ => fault,
     }
 }
 
@@ -345,15 +376,10 @@ impl FaultPlan {
                 let divisor = 1 << world.random.random_range(0..4u32).pow(2);
                 let duration = self.max_fault_duration.mul_f64(world.random.random()) / divisor;
                 for (fault, repair) in self.draw_faults(world) {
-                    if let Fault::Crash(node) | Fault::Wipe(node) | Fault::RollBack(node) = fault
-                        && world.has_clean_stops
-                        && world.random.random()
-                    {
-                        world.inject_fault(Fault::Stop(node))?;
-                        if world.random.random() {
-                            world.inject_fault(Fault::SaveDisk(node))?;
-                        }
-                    }
+                    let fault = match world.has_process_crashes {
+                        true => vary_machine_fault(fault, &mut world.random),
+                        false => fault,
+                    };
                     world.inject_fault(fault)?;
                     repairs.extend(repair.map(|repair| (world.now + duration, repair)));
                 }

@@ -113,7 +113,7 @@ pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violat
     let mut world = World::new(parameters, random, options.is_traced);
     // A witness deposes stale leaders early, so most seeds run without one.
     world.has_witness = seed % 8 == 3;
-    world.has_clean_stops = matches!(seed % 8, 1 | 6);
+    world.has_process_crashes = matches!(seed % 8, 1 | 3 | 4 | 6);
     world.has_local_retention = matches!(seed % 8, 0 | 2 | 7);
     world.has_slow_jobs = seed.is_multiple_of(4);
     world.has_damaged_survivors = matches!(seed % 16, 2..=4 | 13);

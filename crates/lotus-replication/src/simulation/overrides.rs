@@ -10,7 +10,9 @@ use super::faults::{Fault, FaultPlan};
 use super::parameters::ELECTION_TIMEOUT;
 use super::world::{PROGRESS_TIMEOUT, World};
 use super::{Failure, ViolationKind};
+use crate::configuration::ConfigurationExt;
 use crate::consensus::Consensus;
+use lotus_types::NodeId;
 
 /// The events with faults before the permanent failure, at most.
 const MAX_EVENT_COUNT: u64 = 1200;
@@ -32,7 +34,12 @@ impl World {
 
         let mut nodes = Vec::from_iter(0..node_count);
         nodes.shuffle(&mut self.random);
-        let survivor_count = if self.random.random() { 1 } else { node_count / 2 + 1 };
+        // A leader may have removed a blocked voter, without which these are no quorum.
+        let majority =
+            nodes[..node_count / 2 + 1].iter().map(|&node| NodeId(node as u16)).collect();
+        let is_quorum = self.checker.configurations.iter().all(|it| it.is_quorum(majority));
+        let survivor_count =
+            if self.random.random() || !is_quorum { 1 } else { node_count / 2 + 1 };
         let (survivors, failed_nodes) = nodes.split_at(survivor_count);
         failed_nodes.iter().try_for_each(|&node| self.inject_fault(Fault::Crash(node)))?;
         for &node in survivors {

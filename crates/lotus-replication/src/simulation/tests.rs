@@ -3,7 +3,7 @@
 mod loss;
 mod membership;
 mod pending_jobs;
-mod restart_tokens;
+mod restarts;
 mod retention;
 mod unreached_snapshots;
 

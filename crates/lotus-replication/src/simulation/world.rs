@@ -5,7 +5,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lotus_journal::GroupId;
+use lotus_journal::{GroupId, MachineMemory};
 use lotus_runtime::Time;
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
@@ -16,7 +16,9 @@ use super::network::{Network, Packet};
 use super::parameters::Parameters;
 use super::{Failure, Summary, ViolationKind};
 use crate::codec::encode_frame;
-use crate::consensus::{ClusterEvidence, Consensus, Effect, PeerView, Replica, Write};
+use crate::consensus::{
+    ClusterEvidence, Consensus, Effect, PeerView, RECORD_WORD_COUNT, Replica, Write,
+};
 use crate::message::Message;
 use lotus_types::NodeId;
 
@@ -55,6 +57,10 @@ pub(super) struct Node {
     pub running: Option<Running>,
     pub disk: Disk,
     pub old_disk: Disk,
+    /// What its machine has kept since it booted.
+    pub memory: Option<MachineMemory>,
+    /// The disk and the memory of the machine that it has left.
+    pub old_machine: Option<(Disk, Option<MachineMemory>)>,
     /// Whether the disk was created, emptied, damaged or rolled back and Recovery has not ended since.
     pub has_lost_data: bool,
     /// Like `has_lost_data`, until the backfill has ended too.
@@ -84,8 +90,8 @@ pub(super) struct World {
     pub is_proposing: bool,
     /// Whether a replica learns the latest committed position whenever its view of a peer changes.
     pub has_witness: bool,
-    /// Whether half of the random crashes and losses of a disk start with a clean stop.
-    pub has_clean_stops: bool,
+    /// Whether most random crashes spare the machine, and nodes move between machines.
+    pub has_process_crashes: bool,
     /// Whether the jobs that are pending at a permanent failure outlast the operator's override.
     pub has_slow_jobs: bool,
     /// Whether the survivors of a permanent failure may be damaged, and crash during the override.
@@ -127,7 +133,7 @@ impl World {
             has_local_retention: false,
             is_proposing: true,
             has_witness: false,
-            has_clean_stops: false,
+            has_process_crashes: false,
             has_slow_jobs: false,
             has_damaged_survivors: false,
             evidence_delay: Duration::ZERO,
@@ -189,14 +195,14 @@ impl World {
         }
         let (stored, options) = (self.nodes[node].disk.open_group(), self.parameters.options);
         let random = self.random.random();
-        let token =
-            self.nodes[node].disk.stop_record.and_then(|record| record.verify_disk(&stored));
+        let allocate = || MachineMemory::allocate(RECORD_WORD_COUNT);
+        let memory = self.nodes[node].memory.get_or_insert_with(allocate).clone();
         self.nodes[node].running = Some(Running {
             consensus: Consensus::new(
                 self.now,
                 NodeId(node as u16),
                 &target,
-                stored,
+                (stored, memory),
                 options,
                 random,
             )
@@ -209,7 +215,6 @@ impl World {
             writes: VecDeque::new(),
             jobs: VecDeque::new(),
         });
-        self.get_running(node).consensus.set_stored_token(token);
         let snapshot_index = self.nodes[node].disk.archive.find_last_snapshot_index();
         let detached = self.nodes[node].disk.archive.get_detached_snapshot();
         self.get_running(node).consensus.set_stored_snapshots(snapshot_index, detached);

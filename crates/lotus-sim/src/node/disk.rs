@@ -77,6 +77,7 @@ impl Disk {
     fn replace_files(&mut self, files: MemoryFileSystem, has_latent_damage: bool) {
         let old_files = std::mem::replace(&mut self.files, files);
         self.has_latent_damage = has_latent_damage;
+        self.files.take_machine_memory(&old_files);
         for (path, _) in old_files.list_files() {
             if path.starts_with(ARCHIVE_DIRECTORY) {
                 copy_file(&old_files, &self.files, &path).expect("the new disk has no fault");

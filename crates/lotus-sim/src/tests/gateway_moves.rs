@@ -258,17 +258,20 @@ fn misses_nothing_in_a_rolling_restart_and_returns_the_sessions_gradually() {
 fn gives_a_fix_session_every_outcome_before_a_planned_logout() {
     let use_fix = |plan: &mut Plan| (plan.member_count, plan.fix_garble_percent) = (1, Some(0));
     run_gateways(3, use_fix, |simulation| {
+        let gateway =
+            (FIRST_GATEWAY..FIRST_GATEWAY + 3).find(|&node| count_sessions(simulation, node) == 1);
+        let gateway = gateway.expect("the session is logged on");
         simulation.access_member(0, |member, context| member.send_burst(10, context));
         simulation.run_for(100 * MICROSECOND)?;
-        simulation.nodes[FIRST_GATEWAY].access_venue(simulation.now, Node::prepare_to_stop);
-        simulation.network.wake_host(FIRST_GATEWAY, simulation.now);
+        simulation.nodes[gateway].access_venue(simulation.now, Node::prepare_to_stop);
+        simulation.network.wake_host(gateway, simulation.now);
         assert!(simulation.members[0].get_outstanding_count() > 0);
         simulation.poll_until(20 * MILLISECOND, 10 * MICROSECOND, |simulation| {
-            let has_moved = count_sessions(simulation, FIRST_GATEWAY) == 0;
+            let has_moved = count_sessions(simulation, gateway) == 0;
             has_moved.then_some(()).ok_or("the session has not moved".to_owned())
         })?;
         assert_eq!(simulation.members[0].get_outstanding_count(), 0);
-        restart_nodes(simulation, &[FIRST_GATEWAY], None);
+        restart_nodes(simulation, &[gateway], None);
         Ok(())
     });
 }

@@ -43,7 +43,8 @@ fn is_not_ready_while_only_its_control_replica_recovers() {
             let stop = create_stop(&[stopped], None);
             simulation.start_fault(&stop);
             restart_nodes(simulation, &[wiped], Some(Damage::Wipe));
-            simulation.run_for(2 * SECOND)?;
+            // After an election timeout it would rejoin without the stopped voter.
+            simulation.run_for(400 * MILLISECOND)?;
 
             let actual = simulation.nodes[wiped].check_readiness();
 

@@ -51,7 +51,8 @@ fn moves_a_session_past_several_silent_gateways_within_a_second() {
 fn answers_an_attach_that_reaches_a_leader_which_has_paused_serving() {
     run_scenario(|simulation, Roles { leader, successor, third }| {
         // The third replica stays in Recovery, but reachable, so the gateway is never isolated.
-        let (kill, third_hang) = (create_kill(&[third]), Fault::HangDisk { node: third });
+        let kill = Fault::Stop { nodes: vec![third], is_power_loss: true, damage: None };
+        let third_hang = Fault::HangDisk { node: third };
         simulation.start_fault(&kill);
         simulation.send_probe(PARTITION);
         simulation.run_for(ROUND_TRIP)?;

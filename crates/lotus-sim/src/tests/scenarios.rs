@@ -178,7 +178,8 @@ fn publishes_no_fill_that_only_a_restarted_follower_holds() {
 
         let power_loss = Fault::Stop { nodes: vec![leader], is_power_loss: true, damage: None };
         simulation.start_fault(&power_loss);
-        run_fault(simulation, &create_kill(&[third]), ROUND_TRIP)?;
+        let reboot = Fault::Stop { nodes: vec![third], is_power_loss: true, damage: None };
+        run_fault(simulation, &reboot, ROUND_TRIP)?;
         simulation.run_for(SECOND)?;
         assert_eq!(get_status(simulation, third).durable_index, fill_index);
         assert!(get_status(simulation, third).applied_index < fill_index);

@@ -21,7 +21,7 @@ pub struct Arguments {
     directory: PathBuf,
     /// [AT_SECONDS:]KIND:TARGET[:DURATION_SECONDS], such as pause:owner=S0007:3
     ///
-    /// KIND: kill, wipe, rollback, pause, cut, cut-inbound, cut-outbound, delay=MS, loss=PERCENT,
+    /// KIND: kill, power, wipe, rollback, pause, cut, cut-inbound, cut-outbound, delay=MS, loss=PERCENT,
     /// slow-disk=MS or crash.
     /// TARGET: node=N, zone=N, all, owner=SYMBOL, standby=SYMBOL or link=SYMBOL. A rollback
     /// returns to a copy that is taken when this command starts.
@@ -52,8 +52,12 @@ pub fn run(Arguments { directory, faults, clear }: Arguments) -> anyhow::Result<
         clear_faults(&cluster)
     } else {
         let zones: Vec<_> = config.nodes.iter().map(|node| node.zone).collect();
-        validate_faults(&faults, &zones, &config.load_reference_data()?.instruments)
-            .map_err(|error| UsageError(error.to_string()))?;
+        validate_faults(
+            &faults,
+            (&zones, config.settings.replicas),
+            &config.load_reference_data()?.instruments,
+        )
+        .map_err(|error| UsageError(error.to_string()))?;
         execute_faults(&cluster, &faults)
     };
     // Restarted nodes outlive this command.

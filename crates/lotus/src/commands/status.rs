@@ -7,7 +7,7 @@ use lotus_admin::{
 use lotus_node::NodeStatus;
 use lotus_transport::NodeState;
 use lotus_types::RestrictionScope;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -68,8 +68,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
             write_tolerance(&mut output, &status)?;
             write_waits(&mut output, status.partitions.iter())?;
             missing_restrictions.iter().try_for_each(|it| write_restriction(&mut output, it))?;
+            let directory = arguments.directory.display();
+            let stopped_groups = status.iterate_groups().filter(|group| group.leader.is_none());
+            let replicas = stopped_groups.flat_map(|group| &group.replicas);
+            let absent_nodes = BTreeSet::from_iter(
+                replicas.filter(|it| it.can_resume_without).flat_map(|it| &it.waiting_for),
+            );
+            if !absent_nodes.is_empty() {
+                let nodes = Vec::from_iter(absent_nodes.into_iter().map(u16::to_string)).join(" ");
+                writeln!(
+                    output,
+                    "If the missing nodes stay down and no disk was restored from a copy, continue with:\n  \
+                     lotus admin resume-without --dir {directory} {nodes} --disks-are-current"
+                )?;
+            }
             if status.iterate_groups().any(PartitionSummary::can_force_recovery) {
-                let directory = arguments.directory.display();
                 writeln!(
                     output,
                     "If the missing nodes or data cannot return, see what an override may lose:\n  \

@@ -238,3 +238,38 @@ fn refuses_five_replicas_without_five_nodes() {
         cluster.assert_failure(command, status, expected);
     }
 }
+
+#[test]
+fn resumes_after_a_crash_beside_a_dead_node_and_after_a_power_cut_on_request() {
+    let cluster = Cluster::start("--nodes 3");
+    let is_serving = |status: &ClusterStatus| status.is_trading && status.control.leader.is_some();
+    let resume = "admin resume-without --dir cluster 2";
+    cluster.wait_until(ClusterStatus::is_replicated);
+    cluster.run_command("order new buy AAPL 7 100 --dir cluster --session 1");
+    cluster.assert_failure(resume, 1, "node 2 is running");
+    let nodes = cluster.open_cluster();
+    nodes.kill_nodes(&[2]).unwrap();
+    cluster.wait_until(is_serving);
+
+    nodes.kill_nodes(&[1]).unwrap();
+    nodes.start_node(1).unwrap();
+    cluster.wait_until(is_serving);
+    [0, 1].into_iter().try_for_each(|node| nodes.cut_power(node)).unwrap();
+    [0, 1].into_iter().try_for_each(|node| nodes.start_node(node).map(drop)).unwrap();
+    cluster.wait_until(|status| {
+        status.iterate_groups().all(|group| group.replicas.iter().any(|it| it.can_resume_without))
+    });
+    assert!(cluster.run_command("status --dir cluster").contains("resume-without --dir cluster 2"));
+    cluster.assert_failure(resume, 2, "add --disks-are-current");
+    cluster.run_command(&format!("{resume} --disks-are-current"));
+
+    // The market is still open, and the numbers continue.
+    let text = cluster.run_command("order new sell AAPL 7 100 --dir cluster --session 2 --json");
+    assert!(text.contains("\"sequence\":3,") && text.contains("executed"), "{text}");
+    nodes.wipe_node(1).unwrap();
+    nodes.start_node(1).unwrap();
+    cluster.wait_until(|status| status.nodes[1].error.is_none() && status.control.leader.is_none());
+    cluster.assert_failure(&format!("{resume} --disks-are-current"), 1, "5 groups cannot resume");
+    nodes.start_node(2).unwrap();
+    cluster.wait_until(ClusterStatus::is_replicated);
+}

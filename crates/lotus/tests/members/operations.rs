@@ -111,6 +111,7 @@ fn forces_the_recovery_of_a_restarted_node_while_another_is_down() {
     let text = venue.run_operator_command("status", 0);
     assert!(text.contains("wait for nodes [0, 1], without which there is no quorum"), "{text}");
     assert!(!text.contains("force-recovery"), "{text}");
+    venue.cluster.cut_power(1).unwrap();
     venue.cluster.start_node(1).unwrap();
     venue.wait_until_operator_is_needed();
     let text = venue.run_operator_command("status", 0);
@@ -425,7 +426,7 @@ fn stops_a_partition_whose_old_disks_lack_an_acknowledged_order() {
     (0..2).for_each(|node| cluster.save_node_data(node).unwrap());
     cluster.start().unwrap();
     venue.wait_until_replicated();
-    cluster.kill_nodes(&[2]).unwrap();
+    cluster.cut_power(2).unwrap();
     venue.run_command(&format!("order {RETRIES} new buy AAPL 5 99 --order-id 1"), 0);
     venue.wait_for_status(|status| {
         let get_commit_index = |node: usize| {

@@ -68,6 +68,7 @@ struct Disk {
     /// Handles and locks of earlier incarnations have no effect.
     incarnation: u64,
     power_loss_count: u64,
+    machine_memory: BTreeMap<PathBuf, super::MachineMemory>,
     capacity: Option<u64>,
     operations_until_failure: Option<u64>,
     failing_directory: PathBuf,
@@ -210,6 +211,7 @@ impl MemoryFileSystem {
         {
             let disk = &mut *self.lock_disk();
             disk.power_loss_count += 1;
+            disk.machine_memory.clear();
             let keep_probability = [0.0, 0.5, 1.0][random.random_range(0..3)];
             for change in disk.unsynced_changes.drain(..) {
                 if random.random_bool(keep_probability) {
@@ -232,8 +234,15 @@ impl MemoryFileSystem {
     /// Returns an independent copy, as the disk would be if the process ended now.
     pub fn copy_disk(&self) -> Self {
         let copy = Self(Arc::new(Mutex::new(self.lock_disk().clone())));
+        copy.lock_disk().machine_memory.clear();
         copy.crash_process();
         copy
+    }
+
+    /// Puts this disk into the running machine of `old`, whose disk it replaces.
+    pub fn take_machine_memory(&self, old: &Self) {
+        let memory = std::mem::take(&mut old.lock_disk().machine_memory);
+        self.lock_disk().machine_memory = memory;
     }
 
     /// Lets `operation_count` more changes or syncs succeed and fails all later ones, so that a
@@ -387,6 +396,21 @@ impl FileSystem for MemoryFileSystem {
         Ok(disk
             .capacity
             .map_or(u64::MAX, |capacity| capacity.saturating_sub(disk.get_used_bytes())))
+    }
+
+    fn map_machine_memory(
+        &self,
+        directory: &Path,
+        name: &str,
+        word_count: usize,
+    ) -> io::Result<super::MachineMemory> {
+        let allocate = || super::MachineMemory::allocate(word_count);
+        Ok(self
+            .lock_disk()
+            .machine_memory
+            .entry(directory.join(name))
+            .or_insert_with(allocate)
+            .clone())
     }
 
     fn read_boot_id(&self) -> io::Result<String> {

@@ -88,7 +88,7 @@ fn can_be_forced_if_the_holder_of_its_floor_has_restarted_with_a_shorter_log() {
         fixture.connect_peer(FIRST, 3);
         fixture.advance_ticks(crate::options::TICKS_PER_TIMEOUT);
         let nonce = fixture.find_last_sent(|_, message| match message {
-            Message::Probe { nonce } => Some(*nonce),
+            Message::Probe { nonce, .. } => Some(*nonce),
             _ => None,
         });
         let answer = fixture.create_answer(1, create_position(1, last_index));

@@ -77,7 +77,7 @@ fn waits_for_operator_when_two_voters_lose_data_while_a_fourth_joins() {
 fn reports_no_majority_position_for_a_tail_that_it_has_read_from_its_disk() {
     let mut fixture = Fixture::start(create_disk(&[1, 1], 1));
 
-    fixture.receive(FIRST, Message::Probe { nonce: 1 });
+    fixture.receive(FIRST, Message::Probe { nonce: 1, lineage_id: 1, is_blocked: false });
 
     let actual = fixture.find_last_sent(|_, message| match message {
         Message::ProbeAnswer(answer) => Some(answer.majority_position),

@@ -207,7 +207,7 @@ fn learns_from_a_peer_that_a_dead_replica_lacks_a_lost_gap() {
 #[test]
 fn counts_a_gap_as_lost_once_the_group_resumes_after_every_replica_has_restarted() {
     let mut scenario = start_with_lost_gap();
-    scenario.inject(&[Crash(2), Stop(0), Stop(1), Start(0), Start(1)]);
+    scenario.inject(&[Crash(2), Crash(0), Crash(1), Start(0), Start(1)]);
     scenario.advance(30 * ELECTION_TIMEOUT);
     assert_eq!(scenario.0.find_leader(), None);
 

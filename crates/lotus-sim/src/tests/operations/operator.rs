@@ -334,6 +334,11 @@ impl<'a> Operator<'a> {
         self.disconnect_member()?;
         lost_nodes.iter().for_each(|&node| self.simulation.nodes[node].damage_disk(Damage::Wipe));
         let absent_node = stopped_nodes.pop_if(|_| survivor == Survivor::Majority);
+        if absent_node.is_some() {
+            // A replica whose machine has kept running needs no operator.
+            let Simulation { nodes, network, now, .. } = &mut *self.simulation;
+            stopped_nodes.iter().for_each(|&node| nodes[node].stop(true, network, *now));
+        }
         self.simulation.end_fault(&create_kill(&stopped_nodes));
         self.simulation.run_for(SECOND)?;
 

@@ -9,6 +9,7 @@ mod protection;
 mod recovery;
 mod reference;
 mod restart;
+mod resume_without;
 mod schedule;
 mod settings;
 mod target;
@@ -43,6 +44,7 @@ enum Command {
     #[command(flatten)]
     Nodes(nodes::Command),
     RollingRestart(restart::Arguments),
+    ResumeWithout(resume_without::Arguments),
     ForceRecovery(recovery::ForceRecoveryArguments),
 }
 
@@ -58,6 +60,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::TradeFile(arguments) => trade_file::run(arguments),
         Command::Nodes(command) => nodes::run(command),
         Command::RollingRestart(arguments) => restart::run(arguments),
+        Command::ResumeWithout(arguments) => resume_without::run(&arguments),
         Command::ForceRecovery(arguments) => recovery::force_recovery(&arguments),
     }
 }

@@ -205,6 +205,7 @@ fn removes_the_possible_last_holder_of_history_only_if_the_operator_accepts_the_
     for archive in &archives[1..] {
         fs::remove_file(find_file(archive, "entries").unwrap()).unwrap();
     }
+    (1..=2).for_each(|node| venue.cluster.cut_power(node).unwrap());
     (1..=2).for_each(|node| venue.cluster.start_node(node).unwrap());
     venue.wait_for_status(|status| {
         let mut replicas = status.iterate_groups().flat_map(|group| &group.replicas);

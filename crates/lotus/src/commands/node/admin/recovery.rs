@@ -1,4 +1,4 @@
-//! The calls of `lotus admin force-recovery`. The partition number 65535 names the control group.
+//! The calls of `lotus admin force-recovery` and `resume-without`. The partition number 65535 names the control group.
 
 use super::{Answer, Api, ApiError, RunningNode};
 use axum::extract::{Path, State};
@@ -9,12 +9,13 @@ use lotus_admin::{ChoiceRequest, ForceRecoveryRequest, ForceRecoveryResponse};
 use lotus_node::Node;
 use lotus_partition::UnconfirmedRequests;
 use lotus_transport::{GroupId, RecoveryConflict, RecoveryList};
-use lotus_types::PartitionId;
+use lotus_types::{NodeId, PartitionId};
 
 pub(super) fn create_routes() -> Router<Api> {
     Router::new()
         .route("/recoveries", post(merge_recoveries))
         .route("/partitions/{partition}/force-recovery", post(force_recovery))
+        .route("/partitions/{partition}/resume-without", post(resume_without))
         .route(
             "/partitions/{partition}/unconfirmed-requests",
             get(list_unconfirmed_requests).post(resolve_unconfirmed_requests),
@@ -53,6 +54,15 @@ async fn force_recovery(
         && api.execute_on_partition(PartitionId(partition), force).await?;
     tracing::warn!(partition, is_forced, "an operator requested a forced recovery");
     Ok(Json(ForceRecoveryResponse { is_forced }))
+}
+
+async fn resume_without(
+    State(api): State<Api>,
+    Path(partition): Path<u16>,
+    Json(nodes): Json<Vec<NodeId>>,
+) -> Answer<bool> {
+    let resume = move |node: &Node| node.resume_without(GroupId(partition), &nodes);
+    api.execute_on_partition(PartitionId(partition), resume).await.map(Json)
 }
 
 async fn list_unconfirmed_requests(

@@ -1,0 +1,278 @@
+//! Restarts while another voter is down.
+
+use super::*;
+use crate::consensus::Replica;
+use lotus_transport::NodeSet;
+
+impl Scenario {
+    /// Starts `node`, and requires that the group commits again.
+    #[track_caller]
+    fn start_and_await_commits(&mut self, node: usize) {
+        self.advance(2 * ELECTION_TIMEOUT);
+        self.inject(&[Start(node)]);
+        let count = self.0.checker.committed.len() + 100;
+        self.wait_until(5 * ELECTION_TIMEOUT, |world| {
+            world.checker.committed.len() > count
+                && world.get_consensus(node).is_some_and(|replica| !replica.is_recovering())
+        });
+    }
+
+    /// Starts `node`, and requires that it keeps waiting for `missing_node` alone.
+    #[track_caller]
+    fn start_and_assert_waiting(&mut self, node: usize, missing_node: u16) {
+        self.inject(&[Start(node)]);
+        self.advance(5 * ELECTION_TIMEOUT);
+        let status = self.get_status(node);
+        assert_eq!(status.recovery, Some(RecoveryPhase::Probing));
+        assert_eq!(status.waiting_for, [NodeId(missing_node)]);
+    }
+
+    fn resume_without(&mut self, node: usize, absent_node: u16) -> bool {
+        let (nodes, mut is_accepted) = (NodeSet::from(NodeId(absent_node)), false);
+        let result = self
+            .0
+            .apply_input(node, |replica, now| is_accepted = replica.resume_without(now, nodes));
+        result.map(|()| is_accepted).unwrap()
+    }
+
+    fn set_link_cut(&mut self, first: usize, second: usize, is_cut: bool) {
+        self.inject(&[SetCut(first, second, is_cut), SetCut(second, first, is_cut)]);
+    }
+}
+
+#[test]
+fn resumes_after_each_crash_or_stop_beside_a_dead_voter_but_not_after_a_power_loss() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[Crash(2)]);
+    for node in [1, 0, 0, 1] {
+        for fault in [Kill(node), Stop(node)] {
+            scenario.inject(&[fault]);
+            scenario.start_and_await_commits(node);
+        }
+    }
+
+    scenario.inject(&[Crash(1)]);
+    scenario.start_and_assert_waiting(1, 2);
+    scenario.finish();
+}
+
+#[test]
+fn resumes_with_whichever_replica_survives_its_absence() {
+    for dead_node in [0, 2] {
+        let mut scenario = Scenario::start();
+        scenario.inject(&[Kill(1)]);
+        scenario.advance(ELECTION_TIMEOUT);
+        scenario.inject(&[Crash(dead_node)]);
+        scenario.start_and_await_commits(1);
+    }
+}
+
+#[test]
+fn resumes_together_with_another_crashed_replica() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[Crash(2)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    scenario.inject(&[Kill(0), Kill(1), Start(0)]);
+    scenario.start_and_await_commits(1);
+}
+
+#[test]
+fn waits_with_a_current_record_beside_an_old_disk() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[SaveDisk(1)]);
+    scenario.advance(ELECTION_TIMEOUT);
+
+    scenario.inject(&[Crash(2), RollBack(1)]);
+
+    scenario.start_and_assert_waiting(1, 2);
+    scenario.finish();
+}
+
+#[test]
+fn waits_on_its_old_machine_after_it_has_committed_on_another() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[Migrate(1), Start(1)]);
+    // Node 0 does not learn the new id, so only the probe removes the old one.
+    scenario.wait_until(ELECTION_TIMEOUT, |world| {
+        world.get_consensus(1).unwrap().get_status().recovery != Some(RecoveryPhase::Probing)
+    });
+    scenario.set_isolated(0, true);
+    scenario.advance(3 * ELECTION_TIMEOUT);
+    assert_eq!(scenario.count_leaderships(), 2);
+    scenario.inject(&[Crash(2), MigrateBack(1)]);
+    (1..3).for_each(|node| scenario.0.network.get_channel(node, 0).packets.clear());
+    scenario.set_isolated(0, false);
+
+    scenario.start_and_assert_waiting(1, 2);
+    scenario.finish();
+}
+
+#[test]
+fn resumes_after_a_crash_at_every_step_of_healing() {
+    for (step_count, node) in (1..=4).flat_map(|count| [0, 1, 3].map(|node| (count, node))) {
+        for delay in [0, 1, 3, 6].map(|count| count * MILLISECOND / 4) {
+            let mut scenario = Scenario::start_with_spares(3);
+            scenario.inject(&[Crash(2)]);
+            scenario.set_target(&[0, 1, 3]);
+            scenario.wait_until(5 * ELECTION_TIMEOUT, |world| {
+                world.checker.configurations.len() > step_count
+            });
+            scenario.advance(delay);
+
+            scenario.inject(&[Kill(node)]);
+
+            scenario.start_and_await_commits(node);
+            scenario.finish();
+        }
+    }
+}
+
+#[test]
+fn resumes_after_a_crash_beside_two_dead_voters_of_five() {
+    for (dead_before, dead_after) in
+        [(&[3, 4][..], &[][..]), (&[4], &[0]), (&[4], &[3]), (&[], &[3, 4]), (&[], &[0])]
+    {
+        let mut scenario = Scenario::start_with_spares(5);
+        dead_before.iter().for_each(|&node| scenario.inject(&[Crash(node)]));
+        scenario.advance(ELECTION_TIMEOUT);
+
+        scenario.inject(&[Kill(1)]);
+        dead_after.iter().for_each(|&node| scenario.inject(&[Crash(node)]));
+
+        scenario.start_and_await_commits(1);
+    }
+}
+
+#[test]
+fn votes_again_after_a_power_loss_or_a_lost_disk_beside_a_dead_voter_of_five() {
+    for fault in [Crash(1), Wipe(1), RollBack(1)] {
+        let mut scenario = Scenario::start_with_spares(5);
+        scenario.inject(&[Crash(4), fault]);
+
+        scenario.start_and_await_commits(1);
+
+        scenario
+            .wait_until(5 * ELECTION_TIMEOUT, |world| world.get_consensus(0).unwrap().is_settled());
+        scenario.inject(&[Kill(0), Crash(3)]);
+        scenario.start_and_await_commits(0);
+        scenario.finish();
+    }
+}
+
+/// The later process starts as a nonmember, so it needs no answer from the holder, node 0.
+#[test]
+fn waits_on_its_old_machine_after_it_has_left_and_joined_again() {
+    let mut scenario = Scenario::start_with_spares(3);
+    scenario.inject(&[Migrate(1)]);
+    scenario.set_link_cut(0, 1, true);
+    let is_settled = |world: &World| world.get_consensus(2).unwrap().is_settled();
+    scenario.deliver_target(&[2, 0, 3], [0, 2, 3]);
+    scenario.wait_until(ELECTION_TIMEOUT, is_settled);
+    scenario.inject(&[Start(1)]);
+    scenario.advance(10 * MILLISECOND);
+    scenario.set_target(&[2, 0, 1]);
+    scenario.wait_until(ELECTION_TIMEOUT, is_settled);
+    scenario.advance(10 * MILLISECOND);
+    scenario.inject(&[SetCongested(2, 0, true)]);
+    scenario.advance(10 * MILLISECOND);
+    scenario.inject(&[Crash(2), Crash(3), MigrateBack(1)]);
+    scenario.set_link_cut(0, 1, false);
+
+    scenario.start_and_assert_waiting(1, 2);
+    scenario.finish();
+}
+
+/// The others could have changed the voters without node 0.
+#[test]
+fn waits_with_holders_that_form_no_quorum() {
+    let mut scenario = Scenario::start_with_spares(5);
+    scenario.inject(&[Crash(2), Crash(3), Crash(4), Kill(1), Start(1)]);
+
+    scenario.advance(5 * ELECTION_TIMEOUT);
+
+    assert_eq!(scenario.get_status(1).recovery, Some(RecoveryPhase::Probing));
+}
+
+#[test]
+fn waits_on_a_disk_that_lacks_an_entry_which_the_leader_has_sent_to_the_silent_voter() {
+    let mut scenario = Scenario::start();
+    scenario.stop_load();
+    scenario.inject(&[SetDiskHung(0, true), SetCongested(0, 2, true)]);
+    let entry = scenario.propose(0);
+    scenario.advance(MILLISECOND / 5);
+    scenario.set_isolated(1, true);
+    scenario.advance(2 * MILLISECOND);
+    assert_eq!(scenario.get_status(1).last_index, entry.index);
+
+    scenario.inject(&[Stop(0), SetDiskHung(0, false)]);
+
+    scenario.start_and_assert_waiting(0, 1);
+    scenario.finish();
+    assert!(scenario.is_committed(&entry));
+}
+
+/// Node 0 counts the acknowledgement of node 1's lost disk, after the others have answered node 1.
+#[test]
+fn repeats_a_round_that_a_restarted_leader_has_completed() {
+    let mut scenario = Scenario::start_with_spares(5);
+    scenario.stop_load();
+    scenario.inject(&[SaveDisk(0), SaveDisk(1)]);
+    (2..5).for_each(|node| scenario.inject(&[SetCongested(0, node, true)]));
+    let entry = scenario.propose(0);
+    scenario.advance(2 * MILLISECOND);
+    scenario.set_link_cut(0, 1, true);
+    scenario.inject(&[RollBack(1), Start(1)]);
+    scenario.advance(MILLISECOND);
+    assert_eq!(scenario.get_status(1).waiting_for, [NodeId(0)]);
+    scenario.inject(&[SetCongested(0, 4, false)]);
+    scenario
+        .wait_until(2 * MILLISECOND, |world| world.checker.committed.len() as u64 >= entry.index);
+    (2..4).for_each(|node| scenario.set_link_cut(4, node, true));
+
+    scenario.inject(&[RollBack(0), Start(0)]);
+    scenario.set_link_cut(0, 1, false);
+
+    scenario.advance(5 * ELECTION_TIMEOUT);
+    scenario.finish();
+    assert!(scenario.is_committed(&entry));
+}
+
+#[test]
+fn resumes_after_a_power_loss_without_a_dead_voter_on_the_word_of_an_operator() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[Crash(0), Crash(1), Crash(2), Start(0)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    assert!(!scenario.resume_without(0, 2), "it has no quorum");
+    scenario.start_and_assert_waiting(1, 2);
+    assert!(!scenario.resume_without(0, 1), "it waits for another node");
+
+    assert!(scenario.resume_without(0, 2) && scenario.resume_without(1, 2));
+
+    scenario.start_and_await_commits(1);
+    assert_eq!(lotus_journal::get_fork_count(scenario.get_status(0).term), 0);
+    scenario.finish();
+}
+
+#[test]
+fn refuses_to_resume_with_an_empty_disk_or_before_a_committed_position() {
+    for fault in [Wipe(1), RollBack(1)] {
+        let mut scenario = Scenario::start();
+        scenario.inject(&[SaveDisk(1)]);
+        scenario.set_isolated(0, true);
+        scenario.advance(3 * ELECTION_TIMEOUT);
+        let position = scenario.0.checker.committed.last().unwrap().0.get_position();
+        scenario.inject(&[Crash(0), Crash(2), fault, Start(0)]);
+        scenario.set_isolated(0, false);
+        scenario.start_and_assert_waiting(1, 2);
+
+        for node in [0, 1] {
+            if matches!(fault, RollBack(_)) {
+                let report =
+                    |replica: &mut Replica, now| replica.handle_committed_position(now, position);
+                scenario.0.apply_input(node, report).unwrap();
+            }
+            assert!(!scenario.resume_without(node, 2), "{fault:?}");
+        }
+        scenario.finish();
+    }
+}

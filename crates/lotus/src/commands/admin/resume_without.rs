@@ -1,0 +1,136 @@
+//! `lotus admin resume-without`.
+
+use crate::commands::UsageError;
+use crate::output::{open_text_output, print_json};
+use anyhow::{Result, bail, ensure};
+use lotus_admin::{
+    AdminClient, ClusterStatus, PartitionSummary, ReplicaSummary, load_cluster_config,
+};
+use lotus_config::ClusterConfig;
+use serde_json::json;
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Restarted nodes wait this long, in election timeouts, for the others' committed positions.
+const EVIDENCE_TIMEOUT_COUNT: u32 = 6;
+
+const WARNING: &str = "\
+A restarted replica cannot tell whether its disk is current, so it waits for every other replica. Nothing
+is lost by resuming if no running node's data directory was restored from a copy or a snapshot. If one
+was, orders that only it and the absent nodes had acknowledged are lost.
+Make sure that the absent nodes are stopped, and not merely cut off. They can return with their disks.";
+
+/// Resume the groups that wait for stopped nodes after a restart, without closing the market
+///
+/// Without --disks-are-current it only shows the groups that would resume.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The nodes that stay down
+    #[arg(value_name = "NODE", required = true)]
+    nodes: Vec<u16>,
+    /// Directory of the cluster
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// Confirm that no running node's data directory was restored from a copy or a snapshot
+    #[arg(long)]
+    disks_are_current: bool,
+    /// How long to wait until the groups have a leader
+    #[arg(long = "timeout", value_name = "SECONDS", default_value_t = 60)]
+    timeout_seconds: u64,
+}
+
+impl Arguments {
+    /// Returns whether `replica` is in Recovery, and waits only for the absent nodes.
+    fn is_resumable(&self, replica: &ReplicaSummary) -> bool {
+        replica.can_resume_without && replica.waiting_for.iter().all(|it| self.nodes.contains(it))
+    }
+
+    /// Returns the groups that have a replica on an absent node, and no leader or a resumable replica.
+    fn list_waiting_groups<'a>(&self, status: &'a ClusterStatus) -> Vec<&'a PartitionSummary> {
+        let is_waiting = |group: &&PartitionSummary| {
+            group.replicas.iter().any(|replica| self.nodes.contains(&replica.node))
+                && (group.leader.is_none() || group.replicas.iter().any(|it| self.is_resumable(it)))
+        };
+        status.iterate_groups().filter(is_waiting).collect()
+    }
+
+    fn check_absence(&self, status: &ClusterStatus) -> Result<()> {
+        for &id in &self.nodes {
+            let Some(node) = status.nodes.get(usize::from(id)) else {
+                bail!(UsageError(format!("the cluster has no node {id}")));
+            };
+            let mut links = status.iterate_answers().flat_map(|(_, it)| &it.membership.links);
+            let is_linked = links.any(|it| it.node.0 == id && it.is_connected && !it.is_suspected);
+            ensure!(
+                node.error.is_some() && !is_linked,
+                "node {id} is running; nothing was changed"
+            );
+        }
+        Ok(())
+    }
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let config = load_cluster_config(&arguments.directory)?;
+    let status = ClusterStatus::fetch(&config, STATUS_TIMEOUT);
+    ensure!(status.iterate_answers().next().is_some(), "no node of the cluster answers");
+    status.check_recoveries()?;
+    arguments.check_absence(&status)?;
+    let (groups, mut output) = (arguments.list_waiting_groups(&status), open_text_output());
+    for group in &groups {
+        writeln!(output, "Waiting: {}.", group.describe_group())?;
+    }
+    if !groups.is_empty() && !arguments.disks_are_current {
+        writeln!(output, "{WARNING}")?;
+        bail!(UsageError("nothing was changed; to proceed, add --disks-are-current".to_owned()));
+    }
+    let ids = resume_groups(&config, arguments, status)?;
+    writeln!(output, "No group waits for nodes {:?}.", arguments.nodes)?;
+    print_json(json!({ "resumed_groups": ids }))
+}
+
+/// Resumes each replica once it can, until no group waits. Returns the ids of their groups.
+fn resume_groups(
+    config: &ClusterConfig,
+    arguments: &Arguments,
+    mut status: ClusterStatus,
+) -> Result<BTreeSet<u16>> {
+    let (start, mut ids) = (Instant::now(), BTreeSet::new());
+    let refusal_time = config.settings.election_timeout * EVIDENCE_TIMEOUT_COUNT;
+    loop {
+        let groups = arguments.list_waiting_groups(&status);
+        for group in &groups {
+            for replica in group.replicas.iter().filter(|it| arguments.is_resumable(it)) {
+                let address = status.nodes[usize::from(replica.node)].admin_address;
+                let client = AdminClient::for_cluster(config, address);
+                if client.resume_without(group.id, &arguments.nodes)? {
+                    ids.insert(group.id.0);
+                }
+            }
+        }
+        let is_refused = |group: &&PartitionSummary| !ids.contains(&group.id.0);
+        let Some(group) = groups.first() else { return Ok(ids) };
+        ensure!(
+            start.elapsed() < refusal_time || !groups.iter().all(is_refused),
+            "{} groups cannot resume, and {} have. A group needs a running majority without an empty or \
+             damaged disk, a reboot under durability = \"written\" or a log that lacks a committed entry; \
+             see `lotus admin force-recovery`. The first waits for {}: {}",
+            groups.len(),
+            ids.len(),
+            group.describe_wait(),
+            group.describe_group()
+        );
+        ensure!(
+            start.elapsed().as_secs() < arguments.timeout_seconds,
+            "after {} s, {}",
+            arguments.timeout_seconds,
+            group.describe_group()
+        );
+        std::thread::sleep(POLL_INTERVAL);
+        status = ClusterStatus::fetch(config, STATUS_TIMEOUT);
+    }
+}

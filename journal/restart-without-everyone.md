@@ -1,0 +1,46 @@
+# A restart that does not need everyone
+
+## Problem
+
+Recovery asked every member, because any disk may be silently old. So a crash beside a dead node stopped the partition, and the only way on was a forced recovery,
+which closes the market. Clean-stop tokens covered one part of one case.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Ask a majority | Loses data: an unasked leader still counts the lost disk's acknowledgement |
+| Extend the tokens to crashes | [Impossible](bugs/restart_beside_dead_replica_waits.md) with the disk alone |
+| A record in the machine's memory | An old machine keeps a record and a disk that agree, after the node has run elsewhere |
+| **That record, and an id that a quorum must hold** | Chosen. No message or write on the order path, only a few stores to a mapped page for each batch |
+| The leader removes and adds a blocked voter | Added for more than three voters. It needs no new argument, since any change of the voters is safe |
+
+The tokens are deleted. They survived a reboot, which the record does not, so a clean stop and a reboot beside a dead one of three now needs `resume-without`.
+Linux does not show a virtual machine's generation id to a process, so a revert with memory is stated to be outside the fault model.
+
+## The model
+
+`tests/restart_model.rs` uses stateright. It checks that a replica which votes again has every promise of its node, and leaves elections to Raft's own proof. It has
+3.6 million states in five logs with changes of the voters, takes 16 s of processor time, and finds each of eight planted defects. It changed the design three times.
+
+1. **Two nodes that both return to earlier machines vouch for each other,** even if one of their logs is unchanged: that one has forgotten a probe. They see what two processes see
+   that crashed together, so no rule separates the two. Counting only holders that are not restarting would end it, and also the case that `lotus down` and `up` produce. A return to an earlier machine therefore counts as an old disk.
+2. **The existing full Recovery [lost an entry](bugs/restarted_leader_hides_counted_promise.md)** among five voters, and the new rule would have extended that to three.
+3. **Wrong guess:** that handing out ids as early as possible is the worst case. Overwriting a held id removed the stale ones, and hid a planted defect. Only a missing id is learned now, as in the code.
+
+## A leader's unsynced entries
+
+Among three voters, a standby counts the entries of its leader as final, because a restarted leader had to ask it. A resumed one need not.
+
+| Option | Verdict |
+|---|---|
+| Delete the two shortcuts that rely on this | Simplest, and always resumes. It reopens two fixed bugs, of which one sets aside the last copy of an entry |
+| Require a disk with every proposal, as the tokens did | A leader that crashes under load nearly always lacks one |
+| **Record what was sent to each voter** | Chosen. Nothing recent was sent to a node that died earlier. The leader waits only if it and a standby fail within about a millisecond, the third replica lacks that entry, and the standby stays down |
+
+## What the group simulator found
+
+Half of its seeds now kill processes, move nodes to other machines and back, and replace disks under a kept record.
+
+- The leader demoted a blocked voter while the others were no quorum. The demotion never committed, and the group lost the one vote that could have resumed it. It now checks that first.
+- A removed voter leaves four, so two further permanent failures need `--majority-lost` and not the plain override. The simulated operator now knows that.
