@@ -67,17 +67,22 @@ impl Plan {
 impl Simulation {
     /// Submits `change` at `node`, and returns whether that node is running and has the records.
     pub fn change_reference(&mut self, node: usize, change: ReferenceChange) -> bool {
+        self.submit_changes(node, vec![change]).is_some()
+    }
+
+    /// Like [`change_reference`](Self::change_reference). Returns how many of `changes` the commit holds.
+    pub fn submit_changes(&mut self, node: usize, changes: Vec<ReferenceChange>) -> Option<usize> {
         self.network.wake_host(node, self.now);
         let command_id = self.now;
-        let submission = self.nodes[node].access_venue(self.now, |node| {
+        let count = self.nodes[node].access_venue(self.now, |node| {
             let base_version = node.get_reference().get_version();
-            let request =
-                ChangeRequest { command_id, base_version, first_index: 0, changes: vec![change] };
+            let request = ChangeRequest { command_id, base_version, first_index: 0, changes };
             let prepared = node
                 .prepare_reference_changes(&request)?
                 .expect("a valid change that needs no recall");
-            Some(node.get_control().submit(Change::WriteRecords(prepared.writes)))
+            drop(node.get_control().submit(Change::WriteRecords(prepared.writes)));
+            Some(prepared.records.len())
         });
-        submission.flatten().is_some()
+        count.flatten()
     }
 }

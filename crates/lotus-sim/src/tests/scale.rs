@@ -1,16 +1,20 @@
 //! A cluster of the largest required size. Each simulated member is a host, of which there are at
 //! most 256, so `lotus bench` covers large session counts instead.
 
+use super::experience::run_flow;
 use super::scenarios::create_order;
 use super::trading_day::execute_request;
 use crate::fault::Fault;
 use crate::plan::Plan;
 use crate::random::MILLISECOND;
 use crate::runner::run_simulation;
+use crate::simulation::Simulation;
+use lotus_access::ReferenceChange;
 use lotus_journal::Durability;
 use lotus_options::VenueOptions;
 use lotus_partition::MarketRequest;
 use lotus_types::{FeedEvent, JournalRecord, PartitionId, Side, Symbol, TradingPhase};
+use lotus_types::{Instrument, Price, Quantity};
 
 const NODE_COUNT: u16 = 64;
 const PARTITION_COUNT: u16 = 256;
@@ -105,4 +109,38 @@ fn takes_idle_instruments_through_an_auction_without_repeating_their_imbalance()
         simulation.check_history()
     });
     assert_eq!(result.violations, Vec::<String>::new());
+}
+
+#[test]
+fn lists_20_000_series_during_trading_within_the_budget_and_without_a_missed_order() {
+    let create_series = |index| Instrument {
+        symbol: format!("XYZ   270115C{index:08}").parse().unwrap(),
+        tick_size: Price(1),
+        lot_size: Quantity(1),
+    };
+    let count_instruments = |simulation: &Simulation| -> usize {
+        let statuses =
+            simulation.plan.iterate_partitions().filter_map(|id| simulation.get_market_status(id));
+        statuses.map(|status| status.listed_instrument_count).sum()
+    };
+    run_flow(
+        3,
+        |_| {},
+        |simulation, flow| {
+            let expected_count = count_instruments(simulation) + 20_000;
+            let mut changes =
+                Vec::from_iter((0..20_000).map(create_series).map(ReferenceChange::ListInstrument));
+
+            while !changes.is_empty() {
+                let batch = changes.iter().take(1024).cloned().collect();
+                changes.drain(..simulation.submit_changes(0, batch).unwrap_or(0));
+                flow.run_for(simulation, 10 * MILLISECOND)?;
+            }
+            flow.run_for(simulation, 500 * MILLISECOND)?;
+
+            assert_eq!(count_instruments(simulation), expected_count);
+            assert_eq!(flow.take_miss_count(simulation)?, 0);
+            Ok(())
+        },
+    );
 }
