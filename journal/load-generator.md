@@ -35,8 +35,7 @@ steps. Against the mock, p50 was 0.02 ms spinning and 0.18 ms sleeping (on diffe
 
 ## Recording
 
-Writing recordings to disk would compete with the journal's syncs, so they stay in memory: measured 98 bytes
-per request and 31 for its feed messages, plus a 32-byte sample and 16 bytes per feed arrival. Keeping samples
+Writing recordings to disk would compete with the journal's syncs, so they stay in memory. Keeping samples
 instead of histograms lets the coordinator classify them afterwards, by outage or by faulted partition, and
 join them with feed arrivals. Memory is in fixed chunks, so growth never copies, and is touched before the load.
 

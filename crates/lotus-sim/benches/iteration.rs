@@ -29,9 +29,11 @@ fn main() {
         let iteration_time = Duration::from_micros(iteration_us);
         let load = Load {
             node_count,
+            thread_count: 1,
             partition_count,
             session_count,
             has_fix_sessions: name == "fix",
+            has_refusals: false,
             burst_length: if name == "micro" { 2000 } else { 1 },
             rate,
             iteration_time,

@@ -2,11 +2,15 @@
 //!
 //! The inputs of every turn are a function of the [`Load`] alone, and no system call is included.
 
+#[cfg(test)]
+mod budget;
+
 use crate::network::NetworkOptions;
 use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
 use crate::runner::run_simulation;
 use crate::simulation::{Simulation, Verdict};
+use lotus_client::OrderLifetime;
 use lotus_types::{Action, OrderId, OrderOptions, Price, Quantity, Side, Symbol, TimeInForce};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -25,12 +29,17 @@ const MIN_FLOOD_RATE: u64 = 100_000;
 pub struct Load {
     /// Each node is a matching node and a gateway.
     pub node_count: u16,
+    /// The scheduler threads of each node.
+    pub thread_count: usize,
     /// The number of partitions.
     pub partition_count: u16,
     /// The sessions that share the requests equally.
     pub session_count: usize,
     /// Whether every second session uses FIX.
     pub has_fix_sessions: bool,
+    /// Whether every second session's replaces change the order's id, and the orders and replaces of
+    /// one session expire before they arrive.
+    pub has_refusals: bool,
     /// The number of requests that a session sends at once.
     pub burst_length: u64,
     /// Requests per second of virtual time.
@@ -57,6 +66,7 @@ pub struct Cost {
 struct OrderFlow {
     resting_orders: Vec<(Symbol, OrderId, Side)>,
     last_order_id: u64,
+    changes_order_ids: bool,
 }
 
 impl OrderFlow {
@@ -75,9 +85,10 @@ impl OrderFlow {
             if random.draw_chance(80) {
                 return (symbol, Action::Cancel { order_id, side });
             }
-            self.resting_orders.push((symbol, order_id, side));
+            let new_order_id = if self.changes_order_ids { new_order_id } else { order_id };
+            self.resting_orders.push((symbol, new_order_id, side));
             let price = get_price(side);
-            return (symbol, Action::create_replace(order_id, side, price, quantity));
+            return (symbol, Action::Replace { order_id, new_order_id, side, price, quantity });
         }
         let rank = random.draw_logarithmic(1..=INSTRUMENT_COUNT as u64);
         let symbol = plan.instruments[rank as usize - 1].symbol;
@@ -132,7 +143,7 @@ fn configure_plan(plan: &mut Plan, load: Load) {
         split_percent: 0,
     };
     (plan.max_sync_latency, plan.max_job_latency) = (800 * MICROSECOND, MILLISECOND);
-    plan.activation_cost = 10;
+    (plan.activation_cost, plan.thread_counts) = (10, vec![load.thread_count]);
     plan.fix_garble_percent = load.has_fix_sessions.then_some(0);
     (plan.control, plan.venue, plan.store, plan.replica) = Default::default();
     if load.rate > MIN_FLOOD_RATE * u64::from(load.node_count) {
@@ -141,12 +152,15 @@ fn configure_plan(plan: &mut Plan, load: Load) {
 }
 
 /// Logs the sessions in again, evenly. They have all gone to the gateways that were ready first.
-fn spread_sessions(simulation: &mut Simulation, random: &mut Random) -> Verdict {
+fn spread_sessions(simulation: &mut Simulation, load: Load, random: &mut Random) -> Verdict {
     let (node_count, member_count) = (simulation.nodes.len(), simulation.plan.member_count);
     simulation.run_for(SECOND / 2)?;
     for index in 0..member_count {
         let mut options = simulation.plan.create_session_options(index, random);
         options.first_gateway_index = index % node_count;
+        if load.has_refusals && index == 0 {
+            options.order_lifetime = OrderLifetime::Fixed(Duration::ZERO);
+        }
         let (session, _) = simulation.plan.create_session(options);
         simulation.access_member(index, |member, context| member.replace_session(session, context));
     }
@@ -177,11 +191,12 @@ pub fn measure_cost(load: Load) -> Result<Cost, Vec<String>> {
     let adjust_plan = |plan: &mut Plan| configure_plan(plan, load);
     let result = run_simulation(0, adjust_plan, |simulation, mut random| {
         simulation.wait_until_healthy()?;
-        spread_sessions(simulation, &mut random)?;
+        spread_sessions(simulation, load, &mut random)?;
         for node in &mut simulation.nodes {
             node.turn_cost = load.iteration_time.as_nanos() as u64;
         }
         let mut flows = vec![OrderFlow::default(); load.session_count];
+        flows.iter_mut().step_by(2).for_each(|flow| flow.changes_order_ids = load.has_refusals);
         let request_counts = [load.request_count / WARM_UP_DIVISOR, load.request_count];
         for request_count in request_counts {
             send_requests(simulation, Load { request_count, ..load }, &mut flows, &mut random)?;
@@ -190,11 +205,17 @@ pub fn measure_cost(load: Load) -> Result<Cost, Vec<String>> {
         simulation.check_history()?;
         let (journaled_count, sent_count) =
             (simulation.request_count, request_counts.iter().sum::<u64>());
-        match journaled_count * 100 >= sent_count * MIN_JOURNALED_PERCENT {
-            true => Ok(()),
-            false => {
-                Err(vec![format!("only {journaled_count} of {sent_count} requests were journaled")])
+        let percents = match load.has_refusals {
+            true => {
+                MIN_JOURNALED_PERCENT - 100 / load.session_count as u64..=MIN_JOURNALED_PERCENT - 1
             }
+            false => MIN_JOURNALED_PERCENT..=u64::MAX,
+        };
+        match percents.contains(&(journaled_count * 100 / sent_count)) {
+            true => Ok(()),
+            false => Err(vec![format!(
+                "{journaled_count} of {sent_count} requests were journaled, outside {percents:?} percent"
+            )]),
         }
     });
     match totals[..] {
