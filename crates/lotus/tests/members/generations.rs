@@ -197,6 +197,74 @@ fn tells_a_fix_member_of_a_restore_and_declares_no_acknowledged_order_void() {
     }
 }
 
+/// Returns the directory of the partition of `SYMBOL` in `backup`.
+fn find_partition_copy(backup: &Path) -> std::path::PathBuf {
+    let prefix = format!("partition-{}-", get_partition());
+    let mut entries = std::fs::read_dir(backup).unwrap().map(Result::unwrap);
+    let entry = entries.find(|entry| entry.file_name().to_string_lossy().starts_with(&prefix));
+    entry.expect("a backup has every partition").path()
+}
+
+/// Replaces the partition of `SYMBOL` in `backup` with that of `source`. The result has format 2,
+/// because `lotus restore` rejects a mixed backup that has fingerprints.
+fn replace_partition_copy(backup: &Path, source: &Path) {
+    std::fs::remove_dir_all(find_partition_copy(backup)).unwrap();
+    let copy = find_partition_copy(source);
+    std::fs::rename(&copy, backup.join(copy.file_name().unwrap())).unwrap();
+    let path = backup.join("backup.json");
+    let mut description: serde_json::Map<String, serde_json::Value> =
+        serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    description.retain(|key, _| key != "checksum" && key != "fingerprints");
+    description.insert("format_version".to_owned(), 2.into());
+    std::fs::write(path, serde_json::to_vec(&description).unwrap()).unwrap();
+}
+
+/// The other partitions keep the session's checkpoint, which names the lost generation.
+#[test]
+fn continues_a_fix_member_from_a_lost_generation_through_two_later_ones() {
+    let (mut venue, backups) = (Venue::start(), [(); 3].map(|()| tempfile::tempdir().unwrap()));
+    let [old, mixed, last] = backups.each_ref().map(tempfile::TempDir::path);
+    let back_up = |venue: &Venue, path: &Path| {
+        venue.run_operator_command(&format!("backup --to {}", path.display()), 0);
+    };
+    QuickFix::log_on(&venue)
+        .exchange_messages("35=D|11=kept|55=AAPL|54=1|38=100|40=2|44=100|59=1", "150=0");
+    back_up(&venue, old);
+    venue.wait_until_replicated();
+    (0..2).for_each(|node| venue.cluster.cut_power(node).unwrap());
+    venue.cluster.start_node(1).unwrap();
+    venue.wait_for_status(|status| {
+        status.iterate_groups().all(|group| group.replicas.iter().any(|it| it.can_resume_without))
+    });
+    let options = format!("--partition {} --accept-data-loss --unconfirmed keep", get_partition());
+    venue.run_operator_command(&format!("admin force-recovery {options}"), 0);
+    venue.run_operator_command("admin resume-without 0 --disks-are-current", 0);
+    venue.cluster.start_node(0).unwrap();
+    venue.wait_until_replicated();
+    let mut fix = QuickFix::log_on(&venue);
+    while fix.receive_message()[&35] != "B" {}
+    // The venue confirms a position a second after its first message.
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    drop(fix);
+    back_up(&venue, mixed);
+    replace_partition_copy(mixed, old);
+    venue = restore_venue(venue, mixed);
+    sell_shares(&venue, 2);
+    back_up(&venue, last);
+    venue = restore_venue(venue, last);
+    sell_shares(&venue, 3);
+
+    let mut fix = QuickFix::log_on(&venue);
+
+    let name = format!("partition {} ", get_partition());
+    let events = std::iter::repeat_with(|| fix.receive_message()).filter_map(|message| {
+        let is_news = message[&35] == "B" && message[&58].contains(&name);
+        let is_fill = message.get(&150).is_some_and(|kind| kind == "F");
+        (is_news || is_fill).then(|| message[if is_news { &148 } else { &32 }].clone())
+    });
+    assert_eq!(Vec::from_iter(events.take(4)), ["History changed", "2", "History changed", "3"]);
+}
+
 #[test]
 fn tells_a_fix_member_of_a_restore_whose_day_has_expired() {
     let (mut venue, backup) = (Venue::start_without_retained_days(), tempfile::tempdir().unwrap());
