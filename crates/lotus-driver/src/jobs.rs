@@ -25,7 +25,7 @@ impl Worker {
         let counter = finished_count.clone();
         thread::Builder::new().name(format!("job-{queue:?}").to_lowercase()).spawn(move || {
             #[cfg(target_os = "linux")]
-            if !matches!(queue, JobQueue::Write | JobQueue::Log) {
+            if !matches!(queue, JobQueue::Write | JobQueue::Log | JobQueue::Record) {
                 lower_thread_priority();
             }
             for task in receiver {

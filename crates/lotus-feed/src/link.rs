@@ -89,7 +89,7 @@ pub(crate) struct CaptureRequest {
 
 /// What a job computes old messages or a snapshot from.
 pub(crate) enum Source {
-    Log(History),
+    Log(Box<History>),
     /// Newest first.
     Copies(Vec<DropCopy>),
     Unavailable,
@@ -247,7 +247,7 @@ impl FeedPublisher {
             Some(SearchResult::Found(copies)) => Source::Copies(copies),
             Some(SearchResult::Evicted) | None => partition
                 .and_then(|partition| partition.capture_history())
-                .map_or(Source::Unavailable, Source::Log),
+                .map_or(Source::Unavailable, |history| Source::Log(history.into())),
         };
         let _ = queues.sources.push((request.id, source));
         self.queue.signal.raise();

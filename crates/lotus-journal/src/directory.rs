@@ -207,10 +207,15 @@ impl Directory {
 
     /// Durably removes a file, if it exists.
     pub fn remove_file(&self, name: &str) -> Result<()> {
+        if self.unlink_file(name)? { self.sync() } else { Ok(()) }
+    }
+
+    /// Removes a file without a sync, and returns whether it existed.
+    pub fn unlink_file(&self, name: &str) -> Result<bool> {
         let path = self.path.join(name);
         match self.file_system.remove_file(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result.add_context("remove", &path).and_then(|()| self.sync()),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            result => result.add_context("remove", &path).map(|()| true),
         }
     }
 

@@ -32,8 +32,8 @@ mod types;
 mod version;
 
 pub use archive::{
-    Archive, ArchiveCopy, ArchiveEnd, Archives, CopyCheck, CopyState, Coverage, LossRecord,
-    SnapshotOrigin, SnapshotPart, TermTable,
+    Archive, ArchiveCopy, ArchiveEnd, Archives, CopyCheck, CopyState, Coverage, DerivedFile,
+    LossRecord, SnapshotOrigin, SnapshotPart, TermTable,
 };
 pub use device::{BackendKind, LogDevice, OsLogBackend, SimulatedLogBackend};
 pub use disk_monitor::{DiskLevel, DiskStatus};

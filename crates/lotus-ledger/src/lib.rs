@@ -52,7 +52,7 @@ pub use entries::SliceEnd;
 pub use firm_sessions::FirmReportCounter;
 pub use format1::Format1Attach;
 pub use generation::{Amendments, DiscardedRequests, GenerationStart, NumberedStream};
-pub use itch::{ItchChannel, ItchSessions};
+pub use itch::{ItchChannel, ItchFollower, ItchSessions};
 pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{GatewayState, OutputSink, RoutedReport};
 pub use phase_counts::PhaseCounts;

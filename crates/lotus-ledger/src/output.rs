@@ -76,6 +76,8 @@ impl OutputSink for () {}
 pub struct RoutedReport {
     /// The recipient.
     pub session: SessionId,
+    /// Its firm.
+    pub firm: lotus_types::FirmId,
     /// The gateway through which the session was attached.
     pub gateway: GatewayId,
     /// Position among the partition's reports for `gateway`, starting at 1.

@@ -214,6 +214,11 @@ impl SessionTable {
             .max(self.generation)
     }
 
+    /// Iterates over the firms and their [counts](Self::count_firm_reports). It visits every session.
+    pub fn iterate_firm_report_counts(&self) -> impl Iterator<Item = (FirmId, u64)> {
+        self.firms.0.keys().map(|&firm| (firm, self.count_firm_reports(firm)))
+    }
+
     /// Returns the number of the firm's last drop copy before the current trading day.
     pub fn count_earlier_firm_reports(&self, firm: FirmId) -> u64 {
         self.firms.count_earlier_reports(firm).unwrap_or(self.generation)
@@ -361,6 +366,7 @@ impl SessionTable {
         let position = self.report_count;
         let routed = RoutedReport {
             session,
+            firm: record.firm,
             gateway: record.gateway,
             stream_number: gateway.stream_number,
             position,

@@ -17,6 +17,8 @@ pub struct VenueOptions {
     pub session_heartbeat_interval: Duration,
     /// The reports, and the feed messages, that each replica keeps in memory.
     pub ring_capacity: usize,
+    /// The bytes of recorded output after which a replica writes a chunk, or 0 to record nothing.
+    pub chunk_length: usize,
     /// The least log growth between two snapshots of a partition.
     pub snapshot_interval_bytes: u64,
     /// The uncommitted commands of a partition above which orders wait in their mailboxes.
@@ -38,6 +40,7 @@ impl Default for VenueOptions {
             cancel_deadline: Duration::from_secs(1),
             session_heartbeat_interval: Duration::from_secs(10),
             ring_capacity: 1 << 15,
+            chunk_length: 4 << 20,
             snapshot_interval_bytes: 8 << 20,
             commit_window: 8192,
             mailbox_capacity: 8192,

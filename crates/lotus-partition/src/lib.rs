@@ -31,6 +31,7 @@ mod leader;
 mod market;
 mod market_control;
 mod publication;
+mod recording;
 mod replays;
 mod retention;
 mod skip;

@@ -6,7 +6,8 @@ use super::instrument::OwnedBooks;
 use super::leader::streams::Streams;
 use super::publication::Publisher;
 use super::snapshots::Snapshotter;
-use crate::history::{History, LogView, Rebuilt, Ring};
+use crate::history::{DaySummary, History, LogView, Rebuilt, Ring};
+use crate::recording::{Recorder, Recording};
 use lotus_book::OrderPool;
 use lotus_frames::{DeclineReason, Downstream};
 use lotus_ledger::{
@@ -27,6 +28,8 @@ pub(super) struct PartitionState {
     pub reports: Ring<RoutedReport>,
     pub publisher: Publisher,
     pub snapshotter: Snapshotter,
+    /// `None` if nothing is recorded.
+    pub recording: Option<Recording>,
     meter: Meter,
     /// The number of feed messages in the last slice that had any.
     message_count: usize,
@@ -45,10 +48,11 @@ pub(super) enum Progress {
 
 impl PartitionState {
     /// The owners must already have the books of `rebuilt`.
-    pub fn new(rebuilt: Rebuilt) -> Self {
-        let Rebuilt { replay, reports, feed, schedule } = rebuilt;
+    pub fn new(rebuilt: Rebuilt, partition: &Partition) -> Self {
+        let Rebuilt { replay, reports, feed, schedule, recorder } = rebuilt;
         let snapshotter = Snapshotter::new(schedule);
         Self {
+            recording: recorder.map(|recorder| Recording::new(recorder, &replay.ledger, partition)),
             ledger: replay.ledger,
             pool: replay.books.pool,
             reports,
@@ -61,7 +65,19 @@ impl PartitionState {
 
     /// Returns `None` while the archive lags too far.
     pub fn capture_history(&self, partition: &Partition) -> Option<History> {
+        let mut history = self.capture_log(partition)?;
+        if let Some(recording) = &self.recording {
+            recording.share_chunks(&mut history, &self.ledger, partition);
+        }
+        Some(history)
+    }
+
+    /// Like [`capture_history`](Self::capture_history), without the chunks.
+    pub fn capture_log(&self, partition: &Partition) -> Option<History> {
         Some(History {
+            days: DaySummary::new(&self.ledger),
+            chunks: Default::default(),
+            itch_cursors: Default::default(),
             retention_boundary: self.ledger.retention_boundary,
             log: LogView::try_capture(&partition.group, self.ledger.applied_index)?,
             amendments: self.ledger.get_amendments(),
@@ -104,13 +120,15 @@ impl PartitionState {
         if commit_index > self.ledger.applied_index {
             self.prefetch_tables(partition);
         }
-        let Self { ledger, pool, reports, meter, snapshotter, .. } = self;
+        let Self { ledger, pool, reports, meter, snapshotter, recording, .. } = self;
+        let recorder = recording.as_mut().map(|recording| &mut *recording.recorder);
         let mut messages = partition.feed_queue.message_buffer.take();
         let mut books = OwnedBooks { partition, pool };
         let mut sink = LiveSink {
             streams,
             reports,
             feed_messages: &mut messages,
+            recorder,
             meter,
             snapshotter,
             trade_count: 0,
@@ -131,6 +149,9 @@ impl PartitionState {
         let LiveSink { trade_count, streams, .. } = sink;
         if let Some(streams) = streams {
             streams.flush();
+        }
+        if let Some(recording) = recording {
+            recording.finish_slice(ledger);
         }
         self.publisher.publish(partition, ledger, reports, &messages);
         if trade_count > 0 && group.get_serving_term().is_some() {
@@ -154,6 +175,7 @@ struct LiveSink<'a> {
     streams: Option<&'a mut Streams>,
     reports: &'a mut Ring<RoutedReport>,
     feed_messages: &'a mut Vec<FeedMessage>,
+    recorder: Option<&'a mut Recorder>,
     meter: &'a mut Meter,
     snapshotter: &'a mut Snapshotter,
     trade_count: usize,
@@ -194,12 +216,18 @@ impl OutputSink for LiveSink<'_> {
         if let Some(streams) = &mut self.streams {
             streams.send_report(routed);
         }
+        if let Some(recorder) = &mut self.recorder {
+            recorder.handle_report(routed);
+        }
     }
 
     #[inline(always)]
     fn handle_feed_message(&mut self, message: &FeedMessage) {
         self.trade_count += usize::from(message.is_trade());
         self.feed_messages.push(*message);
+        if let Some(recorder) = &mut self.recorder {
+            recorder.handle_feed_message(message);
+        }
     }
 
     fn handle_throttle(&mut self, gateway: GatewayId, command: &RequestCommand, debt: Duration) {

@@ -135,6 +135,9 @@ impl TestLog {
             amendments: self.amendments.clone(),
             hash_seed: 1,
             retention_boundary: u64::MAX,
+            days: Default::default(),
+            chunks: Default::default(),
+            itch_cursors: Default::default(),
         }
     }
 

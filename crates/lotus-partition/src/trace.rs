@@ -1,8 +1,9 @@
-//! Collects the reports of the orders that have had an id, from a replay of the log.
+//! Collects the reports of the orders that have had an id, from the chunks or a replay of the log.
 //!
 //! An order may get the id at its last replace. So a first pass finds the orders, and a second
 //! stores their reports and those of no others.
 
+use crate::recording::{Key, get_order_ids};
 use lotus_book::RestingOrder;
 use lotus_ledger::{OutputSink, Replay, RoutedReport};
 use lotus_types::{LabeledReport, OrderId, ReportKind, Sequence, SessionId, Symbol};
@@ -25,7 +26,7 @@ pub struct TraceFilter {
 }
 
 /// The life of one order, across replaces.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OrderTrace {
     /// The instrument.
     pub symbol: Symbol,
@@ -92,14 +93,17 @@ fn get_state(kind: &ReportKind) -> Option<OrderState> {
     }
 }
 
+/// Names a live order.
+pub(crate) type OrderKey = (Symbol, SessionId, OrderId);
+
 pub(crate) struct Tracer {
-    filter: TraceFilter,
+    pub filter: TraceFilter,
     /// The id as a `ClOrdID`, and as a number.
     order_ids: [OrderId; 2],
     /// The id as the venue's `OrderID`.
     entry: Option<(Symbol, Sequence)>,
     /// Gives the reports of one order the same number, across replaces and the reuse of ids.
-    live_numbers: HashMap<(Symbol, SessionId, OrderId), u64>,
+    live_numbers: HashMap<OrderKey, u64>,
     /// The orders that rested at the start of this pass, or after one of its gaps.
     carried_count: u64,
     /// The gaps that this pass has skipped.
@@ -200,55 +204,66 @@ impl Tracer {
         !std::mem::replace(&mut self.is_collecting, true) && !self.traces.is_empty()
     }
 
-    fn has_selected_id(&self, routed: &RoutedReport, order_ids: [OrderId; 2]) -> bool {
-        let request = routed.labels.as_ref().and_then(|labels| labels.request.as_ref());
-        order_ids.iter().any(|order_id| self.order_ids.contains(order_id))
-            || request.is_some_and(|request| request.client_order_id == *self.filter.id)
-            || self.entry.is_some_and(|(symbol, sequence)| {
-                symbol == routed.report.symbol
-                    && find_entry_sequence(&routed.to_labeled_report()) == Some(sequence)
-            })
+    /// Returns the keys of the reports that can select an order.
+    pub fn list_filter_keys(&self) -> Vec<Key> {
+        let entry_key = self.entry.map(|(symbol, sequence)| Key::from_entry(symbol, sequence));
+        let keys = self.order_ids.map(Key::from_order).into_iter().chain(entry_key);
+        keys.chain([Key::from_request_name(&self.filter.id)]).collect()
     }
-}
 
-impl OutputSink for Tracer {
-    fn handle_report(&mut self, routed: &RoutedReport) {
-        let (symbol, session, kind) = (routed.report.symbol, routed.session, &routed.report.kind);
-        if !self.is_in_scope(symbol, session) {
+    /// Iterates over the live orders that are selected.
+    pub fn iterate_selected_orders(&self) -> impl Iterator<Item = OrderKey> {
+        let is_selected = |number: u64| self.traces.contains_key(&(self.gap_count, number));
+        self.live_numbers
+            .iter()
+            .filter(move |(_, number)| is_selected(**number))
+            .map(|(order, _)| *order)
+    }
+
+    /// Returns whether a report about `order_ids` selects its order.
+    pub fn is_selected(
+        &self,
+        session: SessionId,
+        labeled: &LabeledReport,
+        order_ids: [OrderId; 2],
+    ) -> bool {
+        let request = labeled.labels.as_ref().and_then(|labels| labels.request.as_ref());
+        self.is_in_scope(labeled.report.symbol, session)
+            && (order_ids.iter().any(|order_id| self.order_ids.contains(order_id))
+                || request.is_some_and(|request| request.client_order_id == *self.filter.id)
+                || self.entry.is_some_and(|(symbol, sequence)| {
+                    symbol == labeled.report.symbol
+                        && find_entry_sequence(labeled) == Some(sequence)
+                }))
+    }
+
+    /// Examines the partition's report at `position`.
+    pub fn add_report(&mut self, position: u64, session: SessionId, labeled: &LabeledReport) {
+        let (symbol, kind) = (labeled.report.symbol, &labeled.report.kind);
+        let Some(order_ids) = get_order_ids(kind).filter(|_| self.is_in_scope(symbol, session))
+        else {
             return;
-        }
-        let order_ids = match *kind {
-            ReportKind::Replaced { order_id, new_order_id, .. } => [order_id, new_order_id],
-            ReportKind::Accepted { order_id, .. }
-            | ReportKind::Canceled { order_id, .. }
-            | ReportKind::Executed { order_id, .. }
-            | ReportKind::Rejected { order_id, .. } => [order_id; 2],
-            ReportKind::MassCanceled { .. }
-            | ReportKind::KillSwitchState { .. }
-            | ReportKind::OrderStatus { .. } => return,
-            // Its order may have finished, and another may have that id now.
-            ReportKind::TradeBroken(execution) => {
-                let is_execution =
-                    |labeled: &LabeledReport| labeled.report.number == execution.execution_number;
-                let trace = self.traces.values_mut().find(|trace| {
-                    (trace.symbol, trace.session) == (symbol, session)
-                        && trace.reports.iter().any(is_execution)
-                });
-                return trace
-                    .into_iter()
-                    .for_each(|trace| trace.reports.push(routed.to_labeled_report()));
-            }
         };
+        // Its order may have finished, and another may have that id now.
+        if let ReportKind::TradeBroken(execution) = kind {
+            let is_execution =
+                |other: &LabeledReport| other.report.number == execution.execution_number;
+            let trace = self.traces.values_mut().find(|trace| {
+                (trace.symbol, trace.session) == (symbol, session)
+                    && trace.reports.iter().any(is_execution)
+            });
+            return trace.into_iter().for_each(|trace| trace.reports.push(labeled.clone()));
+        }
         let live_number = self.live_numbers.remove(&(symbol, session, order_ids[0]));
-        let number = live_number.unwrap_or(FIRST_REPORT_NUMBER + routed.position);
+        let number = live_number.unwrap_or(FIRST_REPORT_NUMBER + position);
         if get_state(kind).map_or(live_number.is_some(), |state| state == OrderState::Open) {
             self.live_numbers.insert((symbol, session, order_ids[1]), number);
         }
         if self.is_collecting {
             self.traces
                 .entry((self.gap_count, number))
-                .and_modify(|trace| trace.reports.push(routed.to_labeled_report()));
-        } else if self.has_selected_id(routed, order_ids) {
+                .and_modify(|trace| trace.reports.push(labeled.clone()));
+        } else if self.is_selected(session, labeled, order_ids) {
             self.traces.entry((self.gap_count, number)).or_insert(OrderTrace {
                 symbol,
                 session,
@@ -257,5 +272,11 @@ impl OutputSink for Tracer {
                 reports: Vec::new(),
             });
         }
+    }
+}
+
+impl OutputSink for Tracer {
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        self.add_report(routed.position, routed.session, &routed.to_labeled_report());
     }
 }

@@ -154,6 +154,11 @@ impl Group {
         self.get_consensus().probe_disk(self.state.archive.has_hung_read());
     }
 
+    /// Returns how much space the node's disk has left.
+    pub fn get_disk_level(&self) -> lotus_journal::DiskLevel {
+        self.get_consensus().get_disk_level()
+    }
+
     /// Returns whether a write has been pending for two election timeouts, or a read hangs.
     pub fn is_disk_hung(&self) -> bool {
         self.get_consensus().is_disk_hung() || self.state.archive.has_hung_read()

@@ -32,11 +32,15 @@ pub enum JobQueue {
     Rebuild(u16),
     /// The planning of the layout, at low CPU priority. No job here may use a disk, which can hang.
     Plan,
+    /// Writes of recorded output, at normal CPU priority, because a backlog is costly to recompute.
+    Record,
+    /// Replays that record missing output, at low CPU priority.
+    Recompute,
 }
 
 impl JobQueue {
     /// All queues, in the order of their indexes.
-    pub const ALL: [JobQueue; 13] = {
+    pub const ALL: [JobQueue; 15] = {
         use JobQueue::*;
         [
             Write,
@@ -52,6 +56,8 @@ impl JobQueue {
             Scan,
             Log,
             Plan,
+            Record,
+            Recompute,
         ]
     };
 
@@ -68,6 +74,8 @@ impl JobQueue {
             Self::Scan => 10,
             Self::Log => 11,
             Self::Plan => 12,
+            Self::Record => 13,
+            Self::Recompute => 14,
         }
     }
 }

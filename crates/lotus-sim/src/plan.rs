@@ -397,11 +397,14 @@ fn generate_store_options(random: &mut Random) -> StoreOptions {
 }
 
 fn generate_venue_options(settings: &Settings, random: &mut Random) -> VenueOptions {
+    let ring_capacity = 1 << random.draw_uniform(2..=12);
     VenueOptions {
         order_deadline: settings.order_deadline,
         cancel_deadline: settings.cancel_deadline,
         session_heartbeat_interval: settings.session_heartbeat_interval,
-        ring_capacity: 1 << random.draw_uniform(2..=12),
+        ring_capacity,
+        // One run in eleven replays the log for every read.
+        chunk_length: if ring_capacity == 64 { 0 } else { 64 * ring_capacity },
         snapshot_interval_bytes: random.draw_logarithmic(512..=64 << 10),
         commit_window: random.draw_logarithmic(1..=4096) as u32,
         mailbox_capacity: random.draw_logarithmic(2..=4096) as usize,

@@ -202,7 +202,34 @@ impl Simulation {
                 subscriber.record_caught_up(context)
             });
         }
-        self.check_journals(&journals)
+        self.check_journals(&journals)?;
+        self.check_recorded_output()
+    }
+
+    /// Compares the recorded output of each partition with a replay of its log, on one replica.
+    fn check_recorded_output(&mut self) -> Verdict {
+        let mut violations = Vec::new();
+        for partition in (0..self.plan.partition_count).map(PartitionId) {
+            let first_node = (self.now / MILLISECOND) as usize;
+            let capture = (first_node..first_node + self.nodes.len()).find_map(|index| {
+                let (node, mut capture) = (index % self.nodes.len(), None);
+                self.nodes[node].access_venue(self.now, |venue| {
+                    capture = venue.find_partition(partition).and_then(|replica| {
+                        replica.access_ledger(|ledger| !ledger.is_paused()).filter(|&it| it)?;
+                        Some((node, replica.capture_history()?, replica.get_itch_channel()))
+                    });
+                });
+                capture
+            });
+            let Some((node, history, channel)) = capture else { continue };
+            let differences = match history.compare_recording(channel) {
+                Err(error) if error.is_temporary() => Vec::new(),
+                result => result.unwrap_or_else(|error| vec![error.to_string()]),
+            };
+            let describe = |text| format!("node {node}, partition {partition}: {text}");
+            violations.extend(differences.into_iter().take(1).map(describe));
+        }
+        if violations.is_empty() { Ok(()) } else { Err(violations) }
     }
 
     /// Like [`check_history`](Self::check_history) while partitions wait for an operator. Only they

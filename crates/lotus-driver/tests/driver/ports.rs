@@ -47,8 +47,13 @@ fn all_but_write_jobs_have_lower_priority_than_the_scheduler() {
     });
 
     let lowered = (base + 10).min(19);
-    let expected = JobQueue::ALL
-        .map(|queue| if matches!(queue, JobQueue::Write | JobQueue::Log) { base } else { lowered });
+    let expected = JobQueue::ALL.map(|queue| {
+        if matches!(queue, JobQueue::Write | JobQueue::Log | JobQueue::Record) {
+            base
+        } else {
+            lowered
+        }
+    });
     assert_eq!((get_nice_value(), actual), (base, expected));
 }
 

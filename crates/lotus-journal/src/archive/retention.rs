@@ -99,6 +99,7 @@ impl Archive {
     /// one. This frees the space of a replica that has left its group. Unlike expiry it leaves a
     /// gap, which the replica fills if it joins again.
     pub fn discard_file(&self) -> Result<bool> {
+        self.list_derived_files()?.iter().try_for_each(|name| self.remove_derived_file(name))?;
         let mut gap_file = lock(&self.0.gap_file);
         *gap_file = None;
         let contents = lock(&self.0.contents);

@@ -18,6 +18,7 @@ impl From<ItchState> for itch::ItchState {
     fn from(old: ItchState) -> Self {
         Self {
             message_count: old.message_count,
+            revision: 0,
             sessions: itch::sessions::ItchSessions {
                 ends: old.session_ends,
                 generation_starts: Vec::new(),

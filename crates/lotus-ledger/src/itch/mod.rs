@@ -5,6 +5,7 @@
 //! session. Without a reader the ledger only counts messages and does not create them.
 //! Reserved symbols and long names do not appear.
 
+mod follower;
 pub(crate) mod identifiers;
 mod locates;
 mod recorder;
@@ -12,6 +13,7 @@ mod restatement;
 pub(crate) mod sessions;
 mod translation;
 
+pub use follower::ItchFollower;
 pub(super) use restatement::Restatement;
 pub use sessions::ItchSessions;
 pub use translation::ItchChannel;
@@ -35,6 +37,8 @@ pub struct ItchState {
     pub(crate) message_count: u64,
     #[serde(skip)]
     pub(crate) recorder: crate::Transient<Option<Box<Recorder>>>,
+    #[serde(skip)]
+    pub(crate) revision: u64,
     /// The transport sessions.
     pub sessions: sessions::ItchSessions,
     pub(crate) is_system_open: bool,
@@ -48,6 +52,12 @@ impl ItchState {
     #[inline]
     pub fn get_next_position(&self) -> u64 {
         self.message_count + 1
+    }
+
+    /// Returns a number that changes whenever the state does, other than by a feed message.
+    #[inline]
+    pub fn get_revision(&self) -> u64 {
+        self.revision
     }
 
     /// Returns the messages that bring a new reader to this state and `books`. Ends any recording.
@@ -88,25 +98,30 @@ impl ItchState {
         {
             self.message_count += u64::from(is_visible);
         } else {
-            self.translate_event(event, timestamp, symbol, indexes, is_visible);
+            self.translate_event(
+                event.sequence,
+                event.get_feed_event(),
+                timestamp,
+                symbol,
+                indexes,
+            );
         }
     }
 
     #[inline(never)]
     fn translate_event(
         &mut self,
-        event: &Event,
+        sequence: Sequence,
+        event: FeedEvent,
         timestamp: Timestamp,
         symbol: Symbol,
         indexes: &FxHashMap<Symbol, InstrumentIndex>,
-        is_visible: bool,
     ) {
-        let (sequence, event) = (event.sequence, event.get_feed_event());
         let index = indexes[&symbol] as usize;
         if sequence.0.is_multiple_of(BLOCK_ALIGNMENT) {
             self.identifiers.extend_blocks(index, sequence);
         }
-        if is_visible {
+        if has_message(&event) && !symbol.is_reserved() {
             self.emit_translation(index, timestamp, |translator| {
                 translator.translate_event(symbol, sequence, event)
             });
@@ -136,6 +151,7 @@ impl ItchState {
         broken_quantity: Quantity,
         timestamp: Timestamp,
     ) {
+        self.revision += 1;
         let quantity = Quantity(quantity.0.saturating_sub(broken_quantity.0));
         let remainder =
             (quantity.0 > 0).then_some(FeedEvent::Uncrossed { auction, price, quantity });
@@ -171,6 +187,7 @@ impl ItchState {
         phase: TradingPhase,
         timestamp: Timestamp,
     ) {
+        self.revision += 1;
         let instrument @ Instrument { symbol, .. } = book.get_instrument();
         if symbol.is_reserved() {
             return;
@@ -191,6 +208,7 @@ impl ItchState {
         orders: impl Iterator<Item = RestingOrder>,
         timestamp: Timestamp,
     ) {
+        self.revision += 1;
         for order in orders.filter(|_| !symbol.is_reserved()) {
             let quantity = order.get_displayed_quantity();
             let event = FeedEvent::Added { side: order.side, price: order.price, quantity };
@@ -201,6 +219,7 @@ impl ItchState {
     }
 
     fn emit_system_event(&mut self, timestamp: Timestamp, code: char) {
+        self.revision += 1;
         self.emit_message(|_, _| create_system_event(timestamp, code));
     }
 

@@ -14,6 +14,7 @@ use super::state::{PartitionState, Progress};
 use crate::history::{
     History, HistoryError, LogView, RETRY_DELAY, Rebuilt, continue_rebuild, rebuild_partition,
 };
+use crate::recording::Recording;
 use crate::status::PartitionPhase;
 use lotus_book::{BookHead, BookRef};
 use lotus_ledger::{ApplyError, Command, CommandPosition, InstrumentIndex, Ledger};
@@ -273,6 +274,7 @@ impl Applier {
                 state.pool,
                 state.reports,
                 state.snapshotter.into_captures(),
+                state.recording.map(Recording::into_memory),
             )),
             Phase::Installing(rebuilt, books) => Box::new((rebuilt, books)),
             _ => return,
@@ -366,7 +368,8 @@ impl Applier {
         };
         while !self.partition.system.should_yield() {
             let Some(book) = books.next() else {
-                return self.phase = Phase::Running(Box::new(PartitionState::new(*rebuilt)));
+                return self.phase =
+                    Phase::Running(Box::new(PartitionState::new(*rebuilt, &self.partition)));
             };
             self.partition.install_book(book, &rebuilt.replay.books.pool);
         }
@@ -397,6 +400,9 @@ impl Applier {
             Ok(progress) => {
                 if state.snapshotter.poll(&state.ledger, &mut state.pool, partition)? {
                     context.set_timer(context.get_time());
+                }
+                if let Some(recording) = &mut state.recording {
+                    recording.poll(&state.ledger, partition)?;
                 }
                 if self.replays.is_active()
                     && let Some(time) = self.replays.poll(state, partition, streams)?

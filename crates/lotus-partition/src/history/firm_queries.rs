@@ -30,7 +30,7 @@ impl TradeQuery {
 }
 
 /// One side of a trade.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TradeSide {
     /// The firm that bought or sold.
     pub firm: FirmId,
@@ -40,6 +40,21 @@ pub struct TradeSide {
     pub execution: LabeledReport,
     /// The generation of the trade.
     pub generation_id: lotus_types::GenerationId,
+}
+
+impl TradeSide {
+    pub(super) fn new(
+        firm: FirmId,
+        session: SessionId,
+        execution: LabeledReport,
+        generations: &lotus_types::GenerationList,
+    ) -> Self {
+        let generation_id = generations.find_id(match execution.report.kind {
+            ReportKind::TradeBroken(broken) => broken.execution_number,
+            _ => execution.report.number,
+        });
+        Self { firm, session, execution, generation_id }
+    }
 }
 
 /// The answer to a [`TradeQuery`]. Every replica gives the same sequence of trades.
@@ -54,7 +69,7 @@ pub struct TradePage {
 }
 
 impl History {
-    /// Recomputes a prefix of the drop copies of `firm` that are numbered in `numbers`.
+    /// Returns a prefix of the drop copies of `firm` that are numbered in `numbers`.
     pub fn find_drop_copies(
         &self,
         firm: FirmId,
@@ -71,6 +86,10 @@ impl History {
                 self.1 = generation;
             }
         }
+        let copies = self.read_drop_copies(firm, numbers.clone())?;
+        if !copies.is_empty() {
+            return Ok(copies);
+        }
         let count_reports = |ledger: &Ledger| ledger.sessions.count_firm_reports(firm);
         let mut replay = self.start_replay(|ledger| count_reports(ledger) < numbers.start)?;
         let (mut number, mut copies) = (count_reports(&replay.ledger), Vec::new());
@@ -78,7 +97,7 @@ impl History {
             return Err(self.explain_late_start(&replay));
         }
         let end = numbers.end.min(numbers.start.saturating_add(MAX_RESULT_COUNT as u64));
-        let end_bytes = replay.ledger.applied_bytes + MAX_LOG_BYTES;
+        let mut end_bytes = 0;
         let mut collector = Collector(Vec::new(), 0);
         apply_log_slices(
             &mut replay,
@@ -93,14 +112,21 @@ impl History {
                     }
                 }
                 number = number.max(ledger.generations.get_current_number());
-                number + 1 < end && (copies.is_empty() || ledger.applied_bytes < end_bytes)
+                // The log before the first copy does not count, or a step could return only that.
+                if copies.is_empty() || end_bytes == 0 {
+                    end_bytes = ledger.applied_bytes + MAX_LOG_BYTES;
+                }
+                number + 1 < end && ledger.applied_bytes < end_bytes
             },
         )?;
         Ok(copies)
     }
 
-    /// Replays the log for one page of the trades that `query` selects.
+    /// Returns one page of the trades that `query` selects.
     pub fn find_trades(&self, query: TradeQuery) -> Result<TradePage, HistoryError> {
+        if let Some(page) = self.read_trades(query)? {
+            return Ok(page);
+        }
         let mut replay = self.start_replay(|ledger| query.can_start_from(ledger))?;
         if query.can_start_from(&replay.ledger) {
             return collect_trades(&mut replay, &self.log, query);
@@ -154,10 +180,8 @@ fn collect_trades(
     }
     impl OutputSink for Collector {
         fn handle_report(&mut self, routed: &RoutedReport) {
-            if matches!(
-                routed.report.kind,
-                ReportKind::Executed { .. } | ReportKind::TradeBroken(_)
-            ) && routed.position > self.after_position
+            if crate::recording::is_trade_report(&routed.report.kind)
+                && routed.position > self.after_position
                 && !routed.report.symbol.is_reserved()
             {
                 self.executions.push((self.day_number, routed.session, routed.to_labeled_report()));
@@ -196,12 +220,9 @@ fn collect_trades(
     let next_index = (!has_day_ended && index < log.get_last_index())
         .then(|| replay.ledger.sessions.get_report_count());
     let generations = replay.ledger.generations.create_list();
-    let sides = Vec::from_iter(sides.into_iter().map(|(firm, session, execution)| {
-        let generation_id = generations.find_id(match execution.report.kind {
-            ReportKind::TradeBroken(broken) => broken.execution_number,
-            _ => execution.report.number,
-        });
-        TradeSide { firm, session, execution, generation_id }
-    }));
+    let sides =
+        Vec::from_iter(sides.into_iter().map(|(firm, session, execution)| {
+            TradeSide::new(firm, session, execution, &generations)
+        }));
     Ok(TradePage { sides, next_index, has_day_ended })
 }

@@ -1,7 +1,7 @@
-//! A partition's past: recomputed from snapshots and the committed log, off the scheduler thread.
+//! A partition's past, which is read off the scheduler thread.
 //!
-//! Reports and feed messages are not stored. The recent ones are in rings, and older ones are a
-//! pure function of the log, so rebuilds, snapshots, old replays and audits are all one `Replay`.
+//! Reports and feed messages are a pure function of the log. The recent ones are in rings, and the
+//! older ones in recorded chunks. What those lack is recomputed from a snapshot by a `Replay`.
 
 mod archived_parts;
 #[cfg(test)]
@@ -15,6 +15,8 @@ mod order_queries;
 mod queries;
 mod rebuild;
 mod recent_feed;
+mod recorded_searches;
+mod recorded_streams;
 mod replay;
 mod report_scans;
 mod ring;
@@ -22,6 +24,7 @@ mod ring;
 mod start_tests;
 #[cfg(test)]
 mod tests;
+mod verification;
 
 pub use archived_parts::ArchivedReplay;
 pub use break_search::{BreakSearch, TradeState};
@@ -31,6 +34,8 @@ pub(crate) use log_view::{LogView, SharedPrefix, get_skipped_position};
 pub use order_queries::{OpenOrder, OrderQuery, TraceQuery, TraceSearch};
 pub use queries::History;
 pub(crate) use rebuild::{Rebuilt, continue_rebuild, rebuild_partition, write_due_snapshots};
+pub(crate) use recorded_searches::DaySummary;
+pub(crate) use recorded_streams::ItchCursors;
 pub(crate) use replay::{apply_log, apply_log_slices, load_latest_state, load_snapshot};
 pub(crate) use report_scans::{
     FoundReports, MAX_STEP_REPORT_COUNT, ReplayRequest, ReportChunks, ReportScanner, StepResults,

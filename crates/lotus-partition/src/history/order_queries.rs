@@ -2,6 +2,7 @@
 
 use super::queries::precedes_trades;
 use super::{ArchivedReplay, History, HistoryError, LogView, apply_log_slices};
+use crate::recording::RecordedReport;
 use crate::trace::{OrderTrace, TraceFilter, Tracer};
 use lotus_book::RestingOrder;
 use lotus_ledger::{Ledger, Replay};
@@ -123,6 +124,7 @@ pub struct TraceSearch {
     archive_directory: Option<(PathBuf, PartitionId)>,
     /// Whether the retained history starts within a day, whose earlier parts may be archived.
     needs_parts: bool,
+    has_started: bool,
 }
 
 impl TraceSearch {
@@ -138,6 +140,7 @@ impl TraceSearch {
             start_indexes,
             archive_directory,
             needs_parts,
+            has_started: false,
         }
     }
 
@@ -156,8 +159,47 @@ impl TraceSearch {
         self.tracer.traces.values().map(|trace| 1 + trace.reports.len()).sum()
     }
 
-    /// Replays the next part of the log. Returns the traces after the last step.
+    /// Returns the traces if the chunks have all that they need.
+    fn read_chunks(&self) -> Result<Option<Vec<OrderTrace>>, HistoryError> {
+        let (history, mut day_number) = (&self.history, self.first_day_number);
+        let mut tracer = Tracer::new(self.tracer.filter.clone());
+        let replay = loop {
+            let boundary = history.days.find_previous_boundary(day_number);
+            let index = boundary.map_or(0, |boundary| boundary.index);
+            if history.list_chunks_after(index).is_empty() {
+                return Ok(None);
+            }
+            let replay = match history.start_replay_at(index) {
+                Ok(replay) if replay.ledger.applied_index == index => replay,
+                Err(error) if !error.is_temporary() => return Err(error),
+                _ => return Ok(None),
+            };
+            match boundary.filter(|_| tracer.needs_earlier_start(&replay)) {
+                Some(boundary) => day_number = boundary.day_number,
+                None => break replay,
+            }
+        };
+        tracer.start_pass(&replay);
+        let position = replay.ledger.sessions.get_report_count();
+        let Some(reports) = history.read_order_reports(position, &tracer)? else { return Ok(None) };
+        loop {
+            for RecordedReport { position, session, labeled, .. } in &reports {
+                tracer.add_report(*position, *session, labeled);
+            }
+            if !tracer.finish_pass() {
+                return Ok(Some(tracer.traces.into_values().collect()));
+            }
+            tracer.start_pass(&replay);
+        }
+    }
+
+    /// Reads the chunks, or replays the next part of the log. Returns the traces after the last step.
     pub fn run_step(&mut self) -> Result<Option<Vec<OrderTrace>>, HistoryError> {
+        if !std::mem::replace(&mut self.has_started, true)
+            && let Some(traces) = self.read_chunks()?
+        {
+            return Ok(Some(traces));
+        }
         let Self { history, tracer, .. } = self;
         let Some((replay, log)) = self.replays.last_mut() else {
             let (mut replay, mut parts) =

@@ -1,6 +1,9 @@
 //! Answers about the past that the rings cannot give. These block, so they run as background jobs.
 
-use super::{HistoryError, LogView, apply_log, apply_log_slices, load_latest_state};
+use super::{
+    DaySummary, HistoryError, ItchCursors, LogView, apply_log, apply_log_slices, load_latest_state,
+};
+use crate::recording::ChunkSet;
 use lotus_ledger::{Amendments, ItchChannel, Ledger, OutputSink, Replay};
 use lotus_types::FeedMessage;
 use std::ops::Range;
@@ -19,11 +22,15 @@ pub(super) fn precedes_trades(ledger: &Ledger, day_number: u32) -> bool {
 }
 
 /// A partition's applied log, captured for one query.
+#[derive(Clone)]
 pub struct History {
     pub(crate) log: LogView,
     pub(crate) amendments: Amendments,
     pub(crate) hash_seed: u64,
     pub(crate) retention_boundary: u64,
+    pub(crate) days: DaySummary,
+    pub(crate) chunks: ChunkSet,
+    pub(crate) itch_cursors: ItchCursors,
 }
 
 impl History {
@@ -39,6 +46,19 @@ impl History {
         let mut replay = load_latest_state(&self.log, self.hash_seed, is_early_enough)?;
         replay.ledger.set_amendments(&self.amendments)?;
         Ok(replay)
+    }
+
+    /// Starts from the latest snapshot up to `index`, without reading any later one if there is one.
+    pub(crate) fn start_replay_at(&self, index: u64) -> Result<Replay, HistoryError> {
+        let log =
+            LogView::new(self.log.archive.clone(), index.min(self.log.archived_index), Vec::new());
+        match load_latest_state(&log, self.hash_seed, |_| true) {
+            Ok(mut replay) => {
+                replay.ledger.set_amendments(&self.amendments)?;
+                Ok(replay)
+            }
+            Err(_) => self.start_replay(|ledger| ledger.applied_index <= index),
+        }
     }
 
     /// Like [`start_replay`](Self::start_replay), in the last range that can be replayed and that a gap
@@ -73,7 +93,7 @@ impl History {
         }
     }
 
-    /// Recomputes a prefix of the feed messages numbered in `numbers`.
+    /// Returns a prefix of the feed messages numbered in `numbers`.
     pub fn find_feed_messages(
         &self,
         numbers: Range<u64>,
@@ -87,6 +107,10 @@ impl History {
             }
         }
         let end = numbers.end.min(numbers.start.saturating_add(MAX_RESULT_COUNT as u64));
+        let messages = self.read_feed_messages(numbers.start..end)?;
+        if !messages.is_empty() {
+            return Ok(messages);
+        }
         let mut replay = self.start_replay(|ledger| ledger.feed_number < numbers.start)?;
         if replay.ledger.feed_number >= numbers.start {
             return Err(self.explain_late_start(&replay));
@@ -98,7 +122,7 @@ impl History {
         Ok(collector.1)
     }
 
-    /// Recomputes a prefix of the ITCH messages at `positions`.
+    /// Returns a prefix of the ITCH messages at `positions`.
     pub fn find_itch_messages(
         &self,
         channel: ItchChannel,
@@ -106,16 +130,28 @@ impl History {
     ) -> Result<Vec<lotus_itch::Message>, HistoryError> {
         let count = (positions.end - positions.start).min(MAX_RESULT_COUNT as u64);
         let (start, end) = (positions.start, positions.start + count);
+        let messages = self.read_itch_messages(channel, start..end)?;
+        if !messages.is_empty() {
+            return Ok(messages);
+        }
         let mut replay = self.start_replay(|ledger| ledger.itch.get_next_position() <= start)?;
         if replay.ledger.itch.get_next_position() > start {
             let error = self.explain_late_start(&replay);
             return replay.recreate_itch_opening(channel, start..end).ok_or(error);
         }
         replay.ledger.itch.start_recording(channel, start..end);
+        // A replay that ends early, and between two entries, lets the next query read the chunks.
+        let is_recorded = !self.list_chunks_after(replay.ledger.applied_index).is_empty();
+        let early_end = if is_recorded { start + count.div_ceil(2) } else { end };
         apply_log_slices(&mut replay, &self.log, &mut (), |ledger, _| {
-            ledger.itch.get_next_position() < end
+            ledger.itch.get_next_position() < if ledger.is_paused() { end } else { early_end }
         })?;
-        Ok(replay.ledger.itch.get_messages().to_vec())
+        let messages = replay.ledger.itch.get_messages().to_vec();
+        if !replay.ledger.is_paused() {
+            replay.ledger.itch.stop_recording();
+            self.itch_cursors.insert_ledger(replay.ledger);
+        }
+        Ok(messages)
     }
 
     /// Recomputes the state at the end of the captured log, from `earlier_state` if it is usable.

@@ -3,6 +3,7 @@
 use super::log_view::is_amendment;
 use super::replay::quarantine_discarded_snapshots;
 use super::{HistoryError, LogView, Ring, apply_log, load_latest_state};
+use crate::recording::Recorder;
 use crate::snapshots::{SnapshotSchedule, store_snapshot};
 use lotus_ledger::{Amendments, OutputSink, Replay, RoutedReport};
 use lotus_options::VenueOptions;
@@ -15,6 +16,7 @@ pub(crate) struct Rebuilt {
     pub reports: Ring<RoutedReport>,
     pub feed: Ring<FeedMessage>,
     pub schedule: SnapshotSchedule,
+    pub recorder: Option<Box<Recorder>>,
 }
 
 struct OutputRings {
@@ -68,7 +70,8 @@ pub(crate) fn rebuild_partition(
         schedule.pass_entry(&replay.ledger, &replay.books.pool);
         Ok(true)
     })?;
-    Ok(Rebuilt { replay, reports: rings.reports, feed: rings.feed, schedule })
+    let recorder = Recorder::create_if_enabled(&replay.ledger, options);
+    Ok(Rebuilt { replay, reports: rings.reports, feed: rings.feed, schedule, recorder })
 }
 
 /// Advances `previous` to the end of `log`. Starts again from a snapshot if a later one exists, or
@@ -79,7 +82,7 @@ pub(crate) fn continue_rebuild(
     options: &VenueOptions,
     hash_seed: u64,
 ) -> Result<Rebuilt, HistoryError> {
-    let Rebuilt { mut replay, reports, feed, mut schedule } = previous;
+    let Rebuilt { mut replay, reports, feed, mut schedule, .. } = previous;
     let indexes = replay.ledger.applied_index + 1..=log.get_last_index();
     let (mut rings, mut is_complete) = (OutputRings { reports, feed }, false);
     if !log.archive.list_snapshots().iter().any(|index| indexes.contains(index))
@@ -103,7 +106,8 @@ pub(crate) fn continue_rebuild(
         drop(replay);
         return rebuild_partition(log, options, hash_seed);
     }
-    Ok(Rebuilt { replay, reports: rings.reports, feed: rings.feed, schedule })
+    let recorder = Recorder::create_if_enabled(&replay.ledger, options);
+    Ok(Rebuilt { replay, reports: rings.reports, feed: rings.feed, schedule, recorder })
 }
 
 /// Writes the snapshots that are due within `log`, from a copy of the state that is recomputed

@@ -1,9 +1,11 @@
-//! Recomputes the reports that sessions have missed, in steps that the firms take turns to direct.
+//! Finds the reports that sessions have missed, in steps that the firms take turns to direct.
 //!
 //! A step serves one *primary* request, and on the way every other whose reports it passes. It
 //! blocks, so it runs as a background job.
 
+use super::recorded_streams::ignore_damage;
 use super::{History, HistoryError, apply_log_slices};
+use crate::recording::{Key, RecordedReport, skip_chunks};
 use lotus_frames::REPLAY_CHUNK_LENGTH;
 use lotus_ledger::{Ledger, OutputSink, Replay, RoutedReport};
 use lotus_types::{FirmId, LabeledReport, SessionId};
@@ -12,6 +14,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// A step returns about this many reports at most.
 pub(crate) const MAX_STEP_REPORT_COUNT: usize = 1 << 15;
+/// The most sessions that one pass over the chunks looks up.
+const MAX_PASS_SESSION_COUNT: usize = 256;
 /// Each paused scan holds a copy of the partition's state. Overflow drops the least recently used.
 const MAX_PAUSED_SCAN_COUNT: usize = 2;
 
@@ -84,9 +88,67 @@ impl ReportScanner {
         *failure_count += 1;
         self.step_count += 1;
         self.firm_steps.insert(primary.firm, self.step_count);
-        let results = self.scan_log(history, primary)?;
+        let results = match self.read_chunks(history, primary)? {
+            Some(results) => results,
+            None => self.scan_log(history, primary)?,
+        };
         results.iter().for_each(|(request, _)| _ = self.requests.remove(&request.session));
         Ok(results)
+    }
+
+    /// Returns `None` unless the chunks have the next report of `primary`.
+    fn read_chunks(
+        &self,
+        history: &History,
+        primary: ReplayRequest,
+    ) -> Result<Option<StepResults>, HistoryError> {
+        let (chunks, session) = (history.list_chunks(), primary.session);
+        let others = self.requests.values().map(|(request, _)| *request);
+        let others = others.filter(|other| other.session != session).take(MAX_PASS_SESSION_COUNT);
+        let requests = Vec::from_iter(std::iter::once(primary).chain(others));
+        let get_number = |recorded: &RecordedReport| {
+            (recorded.session == session).then_some(recorded.labeled.report.number)
+        };
+        let chunks =
+            skip_chunks(&chunks, Key::from_session(session), primary.after_number, get_number);
+        let mut collector = Collector::new(session, &requests);
+        // The sessions whose next report is neither in an earlier chunk nor in a gap.
+        let mut open_sessions =
+            FxHashSet::from_iter(requests.iter().map(|request| request.session));
+        for chunk in ignore_damage(chunks)?.unwrap_or_default() {
+            let keys = Vec::from_iter(open_sessions.iter().copied().map(Key::from_session));
+            let visit = |RecordedReport { session: own_session, labeled, .. }| {
+                if open_sessions.contains(&own_session) {
+                    let number = labeled.report.number;
+                    collector.add_report(own_session, number, || labeled);
+                    let rest = collector.sessions[&own_session].0;
+                    if number > rest.after_number || rest.count_reports() == 0 {
+                        open_sessions.remove(&own_session);
+                    }
+                    collector.is_full = collector.report_count >= MAX_STEP_REPORT_COUNT;
+                }
+                match collector.sessions[&session].1.is_empty() {
+                    true => open_sessions.contains(&session),
+                    false => !collector.is_full && !open_sessions.is_empty(),
+                }
+            };
+            let is_open = chunk.read(|reader| {
+                let indexes = reader.find_blocks(&keys)?;
+                reader.visit_reports(&indexes, visit)
+            });
+            if ignore_damage(is_open)? != Some(true) {
+                break;
+            }
+        }
+        if collector.sessions[&session].1.is_empty() {
+            return Ok(None);
+        }
+        let results = requests.into_iter().filter_map(|request| {
+            let (_, chunks) = collector.sessions.remove(&request.session)?;
+            (!chunks.is_empty())
+                .then_some((request, FoundReports::Reports { chunks, is_long: false }))
+        });
+        Ok(Some(results.collect()))
     }
 
     fn scan_log(
@@ -176,22 +238,32 @@ impl Collector {
             is_full: false,
         }
     }
-}
 
-impl OutputSink for Collector {
-    fn handle_report(&mut self, routed: &RoutedReport) {
-        if let Some((rest, chunks)) = self.sessions.get_mut(&routed.session)
-            && routed.report.number == rest.after_number + 1
+    /// Keeps the report with `number` if it is the next one that `session` lacks.
+    fn add_report(
+        &mut self,
+        session: SessionId,
+        number: u64,
+        get_report: impl FnOnce() -> LabeledReport,
+    ) {
+        if let Some((rest, chunks)) = self.sessions.get_mut(&session)
+            && number == rest.after_number + 1
             && rest.count_reports() > 0
-            && (!self.is_full || routed.session == self.primary_session)
+            && (!self.is_full || session == self.primary_session)
         {
             match chunks.back_mut().filter(|chunk| chunk.len() < REPLAY_CHUNK_LENGTH) {
-                Some(chunk) => chunk.push(routed.to_labeled_report()),
-                None => chunks.push_back(vec![routed.to_labeled_report()]),
+                Some(chunk) => chunk.push(get_report()),
+                None => chunks.push_back(vec![get_report()]),
             }
             rest.after_number += 1;
             self.report_count += 1;
             self.incomplete_count -= usize::from(rest.count_reports() == 0);
         }
+    }
+}
+
+impl OutputSink for Collector {
+    fn handle_report(&mut self, routed: &RoutedReport) {
+        self.add_report(routed.session, routed.report.number, || routed.to_labeled_report());
     }
 }

@@ -130,6 +130,7 @@ impl Process for RetentionCoordinator {
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         context.set_timer(context.get_time() + POLL_INTERVAL);
         let partition = self.partition.clone();
+        partition.maintain_recording();
         let generation = partition.access_ledger(|ledger| {
             partition.group.set_retention_boundary(ledger.retention_boundary);
             (!partition.is_generation_due(ledger)).then(|| self.follow_ledger(ledger))

@@ -590,6 +590,11 @@ impl Consensus {
         self.handover.set_link_speed(speed);
     }
 
+    /// Returns the last level that was set.
+    pub fn get_disk_level(&self) -> DiskLevel {
+        self.core.persistence.get_disk_level()
+    }
+
     pub fn set_disk_level(&mut self, level: DiskLevel) {
         self.core.persistence.set_disk_level(level);
     }

@@ -30,6 +30,10 @@ pub(super) struct Disk {
     backup: (MemoryFileSystem, bool),
 }
 
+fn is_chunk_file(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("output-"))
+}
+
 impl Disk {
     pub fn new(files: MemoryFileSystem) -> Self {
         Self {
@@ -92,6 +96,8 @@ impl Disk {
             Damage::Corrupt => {
                 let mut files = self.files.list_files();
                 files.retain(|(path, length)| *length > 0 && !path.starts_with(ARCHIVE_DIRECTORY));
+                // Chunks must not make the damage of other files rarer.
+                let chunks = Vec::from_iter(files.extract_if(.., |(path, _)| is_chunk_file(path)));
                 if files.is_empty() {
                     return;
                 }
@@ -104,6 +110,9 @@ impl Disk {
                 self.has_latent_damage = true;
                 tracing::info!(?path, offset, "corrupting a byte");
                 self.files.corrupt_byte(path, offset).expect("the offset is within the file");
+                for (path, length) in chunks.iter().skip(offset as usize % 3).step_by(3) {
+                    self.files.corrupt_byte(path, offset % length).expect("it is within the file");
+                }
             }
         }
     }

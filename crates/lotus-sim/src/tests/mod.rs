@@ -24,6 +24,7 @@ mod operations;
 mod protection;
 mod rare_faults;
 mod readiness;
+mod recording;
 mod reference;
 mod regressions;
 mod request_ids;
