@@ -26,6 +26,7 @@ mod reference;
 mod replicas;
 mod restart_lease;
 mod status;
+mod stream;
 mod threads;
 mod trades;
 mod unconfirmed;
@@ -75,6 +76,7 @@ pub use status::{
     ClusterStatus, FileReport, MissingRestriction, NodeReport, PartitionSummary, ReplicaSummary,
     StatusResponse, has_working_disks,
 };
+pub use stream::{DayTotals, PartitionCursor, StreamEvent, StreamPage, StreamReader};
 pub use threads::map_concurrently;
 pub use trades::{BreakRequest, BreakResponse, BreakSummary, break_trade, visit_trades};
 pub use unconfirmed::UnconfirmedCommand;

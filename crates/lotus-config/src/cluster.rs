@@ -193,6 +193,11 @@ impl ClusterConfig {
         self.admin_secret.derive_secret("Lotus Exchange metrics secret")
     }
 
+    /// Returns the bearer token that is valid only for the routes of `lotus stream`.
+    pub fn derive_stream_secret(&self) -> Secret {
+        self.admin_secret.derive_secret("Lotus Exchange stream secret")
+    }
+
     /// Returns whether all nodes are on this machine's loopback interface.
     pub fn is_local(&self) -> bool {
         self.nodes.iter().all(|node| node.peer_address.ip().is_loopback())

@@ -57,6 +57,7 @@ define_commands! {
     Feed => feed,
     Book => book,
     DropCopy => drop_copy,
+    Stream => stream,
     Journal => journal,
     Backup => backup,
     Restore => restore,

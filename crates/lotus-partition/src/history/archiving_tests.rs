@@ -130,7 +130,7 @@ fn finds_the_trades_of_a_cut_day_after_later_periods_have_been_removed() {
 
     let copies = history.open_archived_parts(ARCHIVE_DIRECTORY.as_ref(), PartitionId(0), 1);
     let mut archived = history.start_archived_replay(&copies).unwrap();
-    let query = TradeQuery { day_number: 1, firm: None, after_index: 0 };
+    let query = TradeQuery { day_number: 1, firm: None, after_index: 0, includes_orders: false };
     let page = history.find_archived_trades(&mut archived, query).unwrap();
 
     assert_eq!((page.sides.len(), page.has_day_ended), (2, true));
@@ -474,7 +474,12 @@ fn finds_the_trades_of_a_day_that_ends_before_a_lost_gap() {
     replica.archive.set_lost_gaps(replica.archive.get_coverage().gaps);
 
     let [first_day, second_day] = [1, 2].map(|day_number| {
-        replica.get_history().find_trades(TradeQuery { day_number, firm: None, after_index: 0 })
+        replica.get_history().find_trades(TradeQuery {
+            day_number,
+            firm: None,
+            after_index: 0,
+            includes_orders: false,
+        })
     });
 
     let page = first_day.unwrap();

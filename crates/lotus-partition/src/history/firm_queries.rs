@@ -2,8 +2,9 @@
 
 use super::queries::{MAX_RESULT_COUNT, precedes_trades};
 use super::{ArchivedReplay, History, HistoryError, LogView, apply_log_slices};
+use crate::recording::{get_order_ids, is_trade_report};
 use lotus_ledger::{Ledger, OutputSink, Replay, RoutedReport};
-use lotus_types::{DayBoundary, DropCopy, FirmId, LabeledReport, ReportKind, SessionId};
+use lotus_types::{DayBoundary, DropCopy, FirmId, LabeledReport, Report, ReportKind, SessionId};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -20,9 +21,18 @@ pub struct TradeQuery {
     pub firm: Option<FirmId>,
     /// 0, or the previous page's `next_index`.
     pub after_index: u64,
+    /// Whether the page also has every other report about an order.
+    #[serde(default)]
+    pub includes_orders: bool,
 }
 
 impl TradeQuery {
+    pub(super) fn selects_report(&self, report: &Report) -> bool {
+        (is_trade_report(&report.kind)
+            || self.includes_orders && get_order_ids(&report.kind).is_some())
+            && !report.symbol.is_reserved()
+    }
+
     fn can_start_from(&self, ledger: &Ledger) -> bool {
         ledger.sessions.get_report_count() <= self.after_index
             || precedes_trades(ledger, self.day_number)
@@ -32,6 +42,8 @@ impl TradeQuery {
 /// One side of a trade.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TradeSide {
+    /// The position of the report among the partition's reports.
+    pub position: u64,
     /// The firm that bought or sold.
     pub firm: FirmId,
     /// Its session.
@@ -44,6 +56,7 @@ pub struct TradeSide {
 
 impl TradeSide {
     pub(super) fn new(
+        position: u64,
         firm: FirmId,
         session: SessionId,
         execution: LabeledReport,
@@ -53,7 +66,7 @@ impl TradeSide {
             ReportKind::TradeBroken(broken) => broken.execution_number,
             _ => execution.report.number,
         });
-        Self { firm, session, execution, generation_id }
+        Self { position, firm, session, execution, generation_id }
     }
 }
 
@@ -64,6 +77,8 @@ pub struct TradePage {
     pub sides: Vec<TradeSide>,
     /// The number of the partition's reports before the next page, unless this page is the last.
     pub next_index: Option<u64>,
+    /// The number of the reports that were examined. It is valid only if the day has not ended.
+    pub last_index: u64,
     /// Whether the page reaches the end of the day.
     pub has_day_ended: bool,
 }
@@ -175,16 +190,19 @@ fn collect_trades(
 ) -> Result<TradePage, HistoryError> {
     struct Collector {
         day_number: u32,
-        after_position: u64,
-        executions: Vec<(u32, SessionId, LabeledReport)>,
+        query: TradeQuery,
+        executions: Vec<(u32, u64, SessionId, LabeledReport)>,
     }
     impl OutputSink for Collector {
         fn handle_report(&mut self, routed: &RoutedReport) {
-            if crate::recording::is_trade_report(&routed.report.kind)
-                && routed.position > self.after_position
-                && !routed.report.symbol.is_reserved()
+            if routed.position > self.query.after_index && self.query.selects_report(&routed.report)
             {
-                self.executions.push((self.day_number, routed.session, routed.to_labeled_report()));
+                self.executions.push((
+                    self.day_number,
+                    routed.position,
+                    routed.session,
+                    routed.to_labeled_report(),
+                ));
             }
         }
 
@@ -197,18 +215,17 @@ fn collect_trades(
         }
     }
     let day_number = replay.ledger.trading_day.get_day_number();
-    let mut collector =
-        Collector { day_number, after_position: query.after_index, executions: Vec::new() };
+    let mut collector = Collector { day_number, query, executions: Vec::new() };
     let (mut sides, mut start_bytes) = (Vec::new(), replay.ledger.applied_bytes);
     apply_log_slices(replay, log, &mut collector, |ledger, collector| {
         let Ledger { applied_bytes, ref sessions, .. } = *ledger;
         if sessions.get_report_count() <= query.after_index {
             start_bytes = applied_bytes;
         }
-        for (day_number, session, execution) in collector.executions.drain(..) {
+        for (day_number, position, session, execution) in collector.executions.drain(..) {
             let firm = sessions.get_firm(session);
             if day_number == query.day_number && query.firm.is_none_or(|only| only == firm) {
-                sides.push((firm, session, execution));
+                sides.push((position, firm, session, execution));
             }
         }
         collector.day_number <= query.day_number
@@ -220,9 +237,9 @@ fn collect_trades(
     let next_index = (!has_day_ended && index < log.get_last_index())
         .then(|| replay.ledger.sessions.get_report_count());
     let generations = replay.ledger.generations.create_list();
-    let sides =
-        Vec::from_iter(sides.into_iter().map(|(firm, session, execution)| {
-            TradeSide::new(firm, session, execution, &generations)
-        }));
-    Ok(TradePage { sides, next_index, has_day_ended })
+    let sides = Vec::from_iter(sides.into_iter().map(|(position, firm, session, execution)| {
+        TradeSide::new(position, firm, session, execution, &generations)
+    }));
+    let last_index = replay.ledger.sessions.get_report_count();
+    Ok(TradePage { sides, next_index, last_index, has_day_ended })
 }

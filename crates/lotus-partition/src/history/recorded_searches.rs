@@ -4,9 +4,7 @@
 use super::queries::MAX_RESULT_COUNT;
 use super::recorded_streams::{MAX_STEP_CHUNK_COUNT, ignore_damage};
 use super::{History, HistoryError, TradePage, TradeQuery, TradeSide};
-use crate::recording::{
-    Chunk, Key, RecordedReport, get_order_ids, is_trade_report, select_consecutive,
-};
+use crate::recording::{Chunk, Key, RecordedReport, get_order_ids, select_consecutive};
 use crate::trace::{OrderKey, Tracer};
 use lotus_ledger::Ledger;
 use lotus_types::{DayBoundary, GenerationList};
@@ -42,6 +40,18 @@ impl DaySummary {
 }
 
 impl History {
+    /// Returns the number of the trading day at the end of the captured log.
+    pub fn get_day_number(&self) -> u32 {
+        self.days.day_number
+    }
+
+    /// Returns a text that changes whenever a restore or a forced recovery may have changed the history.
+    pub fn format_history_id(&self) -> String {
+        let generations = &self.days.generations;
+        let (number, id) = (generations.get_last_number(), generations.find_id(u64::MAX));
+        format!("{}-{number}-{id}", self.log.archive.get_cluster_id())
+    }
+
     /// Returns the chunk that has the report after `position`, and those that follow without a gap.
     fn list_chunks_after_report(&self, position: u64) -> Option<Vec<Chunk<'_>>> {
         let chunks = self.list_chunks();
@@ -52,7 +62,8 @@ impl History {
     }
 
     pub(super) fn read_trades(&self, query: TradeQuery) -> Result<Option<TradePage>, HistoryError> {
-        let (days, TradeQuery { day_number, firm, after_index }) = (&self.days, query);
+        let (days, TradeQuery { day_number, firm, after_index, includes_orders }) =
+            (&self.days, query);
         let day_start = days.find_previous_boundary(day_number).map_or(0, |it| it.report_count);
         let day_end = days.boundaries.iter().find(|boundary| boundary.day_number == day_number);
         let end = day_end.map_or(days.report_count, |boundary| boundary.report_count);
@@ -65,18 +76,32 @@ impl History {
         let (mut sides, mut position) = (Vec::new(), start);
         for chunk in chunks.iter().take(MAX_STEP_CHUNK_COUNT) {
             let visit = |RecordedReport { position, session, firm: own_firm, labeled, .. }| {
-                if is_trade_report(&labeled.report.kind)
+                if query.selects_report(&labeled.report)
                     && position > start
                     && position <= end
                     && firm.is_none_or(|only| only == own_firm)
-                    && !labeled.report.symbol.is_reserved()
                 {
-                    sides.push(TradeSide::new(own_firm, session, labeled, &days.generations));
+                    sides.push(TradeSide::new(
+                        position,
+                        own_firm,
+                        session,
+                        labeled,
+                        &days.generations,
+                    ));
                 }
                 position < end
             };
             let result = chunk.read(|reader| {
-                let indexes = reader.find_blocks(&[key])?;
+                let mut indexes = match includes_orders {
+                    true => Vec::from_iter(0..reader.list_block_starts()?.len()),
+                    false => reader.find_blocks(&[key])?,
+                };
+                if chunk.span.start.counts.report_count < start {
+                    let starts = reader.list_block_starts()?;
+                    indexes.retain(|index| {
+                        starts.get(index + 1).is_none_or(|next| next.report_count > start)
+                    });
+                }
                 reader.visit_reports(&indexes, visit)
             });
             if ignore_damage(result)?.is_none() {
@@ -92,6 +117,7 @@ impl History {
         Ok((position > start || start >= end).then_some(TradePage {
             sides,
             next_index,
+            last_index: position.min(end),
             has_day_ended,
         }))
     }

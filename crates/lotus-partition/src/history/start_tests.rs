@@ -40,7 +40,12 @@ fn finds_the_trades_of_the_oldest_retained_day() {
     log.archive.set_first_index(index).unwrap();
 
     let [removed, retained] = [1, 2].map(|day_number| {
-        log.get_history().find_trades(TradeQuery { day_number, firm: None, after_index: 0 })
+        log.get_history().find_trades(TradeQuery {
+            day_number,
+            firm: None,
+            after_index: 0,
+            includes_orders: false,
+        })
     });
 
     assert!(matches!(removed, Err(HistoryError::Expired(_))));
@@ -165,7 +170,7 @@ fn finds_the_trades_of_a_day_whose_first_part_is_only_archived() {
     let history = log.get_history();
 
     let mut archived = history.start_archived_replay(&[copy.archive]).unwrap();
-    let query = TradeQuery { day_number: 1, firm: None, after_index: 0 };
+    let query = TradeQuery { day_number: 1, firm: None, after_index: 0, includes_orders: false };
     let first_page = history.find_archived_trades(&mut archived, query).unwrap();
     let query = TradeQuery { after_index: first_page.next_index.unwrap(), ..query };
     let last_page = history.find_archived_trades(&mut archived, query).unwrap();

@@ -121,7 +121,12 @@ fn splits_the_trades_and_drop_copies_of_one_command_into_pages() {
 
     let (mut trades, mut next_index) = (Vec::new(), Some(0));
     while let Some(after_index) = next_index {
-        let query = TradeQuery { day_number: 1, firm: Some(FirmId(2)), after_index };
+        let query = TradeQuery {
+            day_number: 1,
+            firm: Some(FirmId(2)),
+            after_index,
+            includes_orders: false,
+        };
         let page = history.find_trades(query).unwrap();
         assert!(page.sides.len() <= MAX_RESULT_COUNT + MAX_EXCESS_COUNT);
         trades.extend(page.sides.iter().map(|side| side.execution.report));

@@ -122,7 +122,7 @@ impl History {
         let boundary = self.days.boundaries.iter().rfind(|it| it.report_count < position);
         let day_number = boundary.map_or(1, |boundary| boundary.day_number + 1);
         for firm in [None, Some(firm)] {
-            let query = TradeQuery { day_number, firm, after_index: 0 };
+            let query = TradeQuery { day_number, firm, after_index: 0, includes_orders: false };
             let [actual, expected] = [self, log_history].map(|it| it.list_trades(query).ok());
             differences.compare(query, actual, expected);
         }

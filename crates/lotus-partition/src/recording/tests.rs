@@ -70,7 +70,8 @@ fn answers_from_the_chunks_without_reading_the_log() {
     let position = 1 + first_page.len() as u64;
     assert_eq!(history.find_itch_messages(CHANNEL, position..position + 500).unwrap().len(), 500);
     assert_eq!(history.find_drop_copies(FirmId(3), 100..150).unwrap().len(), 50);
-    let query = TradeQuery { day_number: 1, firm: Some(FirmId(2)), after_index: 0 };
+    let query =
+        TradeQuery { day_number: 1, firm: Some(FirmId(2)), after_index: 0, includes_orders: false };
     assert_eq!(history.find_trades(query).unwrap().sides.len() as u64, ROUND_COUNT);
     let filter = TraceFilter { id: "1070".to_owned(), symbol: None, session: None };
     let mut search = TraceSearch::new(history, TraceQuery { filter, first_day_number: 1 });

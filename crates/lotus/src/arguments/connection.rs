@@ -22,7 +22,7 @@ pub struct ConnectionArguments {
     /// Directory of a local cluster, whose files give the addresses and the login
     #[arg(long = "dir", value_name = "DIR", global = true)]
     directory: Option<PathBuf>,
-    /// Addresses to try: order ports for `order`, feed ports for `feed` and `book`, ITCH ports for SoupBinTCP
+    /// Addresses to try: order ports for `order`, feed ports for `feed` and `book`, ITCH ports for SoupBinTCP, admin ports for `stream`
     #[arg(long = "address", value_name = "HOST:PORT", value_delimiter = ',', global = true)]
     addresses: Vec<String>,
     /// Session to log in as [default with --dir: the first login]
@@ -55,6 +55,33 @@ impl ConnectionArguments {
         list_addresses: fn(&ClusterConfig) -> Vec<SocketAddr>,
     ) -> anyhow::Result<(Vec<SocketAddr>, Credentials, TlsOptions)> {
         let config = self.load_config()?;
+        let (addresses, tls) = self.resolve_addresses(config.as_ref(), list_addresses)?;
+        let credentials = match &config {
+            Some(config) if self.secret_file.is_none() => self.find_login(config)?,
+            _ => self.read_credentials()?,
+        };
+        Ok((addresses, credentials, tls))
+    }
+
+    /// Returns a client for each admin address, with the secret of `lotus stream`.
+    pub fn create_stream_clients(&self) -> anyhow::Result<Vec<lotus_admin::AdminClient>> {
+        let config = self.load_config()?;
+        let (addresses, tls) = self.resolve_addresses(config.as_ref(), |config| {
+            config.iterate_members().map(|node| node.admin_address).collect()
+        })?;
+        let secret = match &config {
+            Some(config) if self.secret_file.is_none() => config.derive_stream_secret(),
+            _ => self.read_secret()?,
+        };
+        let create_client = |address| lotus_admin::AdminClient::new(address, secret, tls.clone());
+        Ok(addresses.into_iter().map(|it| create_client(it).with_timeout(self.timeout)).collect())
+    }
+
+    fn resolve_addresses(
+        &self,
+        config: Option<&ClusterConfig>,
+        list_addresses: fn(&ClusterConfig) -> Vec<SocketAddr>,
+    ) -> anyhow::Result<(Vec<SocketAddr>, TlsOptions)> {
         let mut addresses = Vec::new();
         for text in &self.addresses {
             let resolved = text.to_socket_addrs();
@@ -62,27 +89,23 @@ impl ConnectionArguments {
                 .extend(resolved.with_context(|| format!("cannot resolve --address {text:?}"))?);
         }
         if addresses.is_empty() {
-            let current = config.as_ref().map(|config| refresh_nodes(config, DISCOVERY_TIMEOUT));
+            let current = config.map(|config| refresh_nodes(config, DISCOVERY_TIMEOUT));
             addresses.extend(current.iter().flat_map(list_addresses));
         }
         if addresses.is_empty() {
             return Err(UsageError("pass --dir, or --address and --session".into()).into());
         }
-        let credentials = match &config {
-            Some(config) if self.secret_file.is_none() => self.find_login(config)?,
-            _ => self.read_credentials()?,
-        };
         let tls = match &self.ca_file {
             Some(ca_file) => TlsOptions::with_ca_file(ca_file),
             None if self.private_network => TlsOptions::for_private_network(),
-            None => config.as_ref().map(ClusterConfig::get_tls_options).unwrap_or_default(),
+            None => config.map(ClusterConfig::get_tls_options).unwrap_or_default(),
         };
         if let Some(address) = addresses.iter().find(|&&address| tls.get_ca_file(address).is_err())
         {
             let message = format!("{address} is remote, so pass --ca-file or --private-network");
             return Err(UsageError(message).into());
         }
-        Ok((addresses, credentials, tls))
+        Ok((addresses, tls))
     }
 
     pub fn connect_subscriber(&self) -> anyhow::Result<Subscriber> {
@@ -118,14 +141,17 @@ impl ConnectionArguments {
         let session = self.session.ok_or_else(|| {
             UsageError("--session is required unless the login comes from --dir".into())
         })?;
-        let secret = match &self.secret_file {
+        Ok(Credentials { session: SessionId(session), secret: self.read_secret()? })
+    }
+
+    fn read_secret(&self) -> anyhow::Result<lotus_types::Secret> {
+        Ok(match &self.secret_file {
             Some(path) => lotus_config::read_secret(path)?,
             None => env::var(SECRET_VARIABLE)
                 .map_err(|_| UsageError(format!("pass --secret-file or set {SECRET_VARIABLE}")))?
                 .trim()
                 .parse()
                 .with_context(|| format!("{SECRET_VARIABLE} is invalid"))?,
-        };
-        Ok(Credentials { session: SessionId(session), secret })
+        })
     }
 }

@@ -23,6 +23,7 @@ pub mod order;
 pub mod restore;
 pub mod sim;
 pub mod status;
+pub mod stream;
 pub mod up;
 
 /// A mistake in the arguments that clap cannot detect. The process exits with status 2.

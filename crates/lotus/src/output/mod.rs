@@ -12,7 +12,7 @@ pub use report::{describe_failure, describe_rejection, describe_report};
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use lotus_types::{Side, TimeInForce};
+use lotus_types::{GenerationId, Sequence, Side, Symbol, TimeInForce};
 use serde::Serialize;
 use std::fmt::Display;
 use std::io::{self, Write};
@@ -81,6 +81,13 @@ pub fn format_side(side: Side) -> &'static str {
     match side {
         Side::Buy => "buy",
         Side::Sell => "sell",
+    }
+}
+
+pub fn format_trade_id(symbol: Symbol, generation_id: GenerationId, sequence: Sequence) -> String {
+    match generation_id {
+        GenerationId::NONE => format!("{symbol}#{sequence}"),
+        _ => format!("{symbol}@{generation_id}#{sequence}"),
     }
 }
 

@@ -33,6 +33,7 @@ mod sbe;
 mod security;
 mod soup;
 mod storage;
+mod stream;
 mod tls_failover;
 mod trading_day;
 mod unreachable_admin;

@@ -219,7 +219,8 @@ fn keeps_a_break_in_the_entries_that_a_forced_recovery_renumbers() {
 
         log.append_generation(first_index);
 
-        let query = crate::TradeQuery { day_number: 1, firm: None, after_index: 0 };
+        let query =
+            crate::TradeQuery { day_number: 1, firm: None, after_index: 0, includes_orders: false };
         assert_eq!(log.get_history().find_trades(query).unwrap().sides.len(), 6);
         assert_eq!(get_prices(&log), [100, 100]);
         let channel = lotus_ledger::ItchChannel { partition: PartitionId(0), partition_count: 1 };

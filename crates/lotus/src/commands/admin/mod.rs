@@ -3,9 +3,9 @@
 mod directory;
 mod market;
 mod members;
-mod metrics_secret;
 pub mod nodes;
 mod protection;
+mod read_only_secret;
 mod recovery;
 mod reference;
 mod restart;
@@ -39,7 +39,10 @@ enum Command {
     Settings(settings::Command),
     #[command(flatten)]
     Members(members::Command),
-    MetricsSecret(metrics_secret::Arguments),
+    /// Write a secret with which Prometheus can read the metrics and do nothing else
+    MetricsSecret(read_only_secret::Arguments),
+    /// Write a secret with which `lotus stream` can read trades and order events, and do nothing else
+    StreamSecret(read_only_secret::Arguments),
     TradeFile(trade_file::Arguments),
     #[command(flatten)]
     Nodes(nodes::Command),
@@ -56,7 +59,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Reference(command) => reference::run(command),
         Command::Settings(command) => settings::run(command),
         Command::Members(command) => members::run(command),
-        Command::MetricsSecret(arguments) => metrics_secret::run(&arguments),
+        Command::MetricsSecret(arguments) => {
+            read_only_secret::run(&arguments, lotus_config::ClusterConfig::derive_metrics_secret)
+        }
+        Command::StreamSecret(arguments) => {
+            read_only_secret::run(&arguments, lotus_config::ClusterConfig::derive_stream_secret)
+        }
         Command::TradeFile(arguments) => trade_file::run(arguments),
         Command::Nodes(command) => nodes::run(command),
         Command::RollingRestart(arguments) => restart::run(arguments),

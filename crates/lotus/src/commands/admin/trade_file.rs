@@ -1,12 +1,12 @@
 //! `lotus admin trade-file`.
 
 use super::Target;
-use crate::output::{format_side, print_result, start_progress};
+use crate::output::{format_side, format_trade_id, print_result, start_progress};
 use anyhow::{Context, Result, ensure};
 use lotus_admin::{Directory, visit_trades, wait_for_any_market_status};
 use lotus_config::{WriteMode, escape_cell, publish_file};
 use lotus_partition::{TradeQuery, TradeSide};
-use lotus_types::{FirmId, GenerationId, PartitionId, ReportKind, Sequence, Symbol};
+use lotus_types::{FirmId, PartitionId, ReportKind};
 use serde::Serialize;
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -54,7 +54,7 @@ pub fn run(Arguments { path, firm, day_number, target }: Arguments) -> Result<()
     let mut broken_ids = BTreeSet::new();
     let progress = start_progress("Reading partitions", Some(config.partition_count.into()));
     for partition in progress.wrap_iter((0..config.partition_count).map(PartitionId)) {
-        let query = TradeQuery { day_number, firm, after_index: 0 };
+        let query = TradeQuery { day_number, firm, after_index: 0, includes_orders: false };
         has_day_ended &= visit_trades(&config, partition, query, target.timeout, |side| {
             let report = side.execution.report;
             if let ReportKind::TradeBroken(execution) = report.kind {
@@ -103,20 +103,13 @@ fn remove_trades(
     Ok(table.into_inner().map_err(|error| error.into_error())?)
 }
 
-fn format_trade_id(symbol: Symbol, generation_id: GenerationId, sequence: Sequence) -> String {
-    match generation_id {
-        GenerationId::NONE => format!("{symbol}#{sequence}"),
-        _ => format!("{symbol}@{generation_id}#{sequence}"),
-    }
-}
-
 /// A spreadsheet rounds numbers to 15 digits, so ids have a `#` that makes them text.
 fn format_row(
     day_number: u32,
     side: &TradeSide,
     directory: &Directory,
 ) -> Result<impl Serialize + use<>> {
-    let TradeSide { firm, session, ref execution, generation_id } = *side;
+    let TradeSide { firm, session, ref execution, generation_id, .. } = *side;
     let (report, symbol) = (execution.report, execution.report.symbol);
     let ReportKind::Executed { sequence, order_id, side, price, quantity, liquidity, .. } =
         report.kind

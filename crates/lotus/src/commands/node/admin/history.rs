@@ -6,7 +6,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use lotus_admin::{BreakRequest, BreakResponse, MAX_ORDER_COUNT, OrderList, TraceView};
+use lotus_admin::{BreakRequest, BreakResponse, MAX_ORDER_COUNT, OrderList, StreamPage, TraceView};
 use lotus_partition::{
     ArchivedReplay, BreakSearch, History, HistoryError, OrderQuery, TraceQuery, TraceSearch,
     TradePage, TradeQuery, TradeState,
@@ -27,8 +27,10 @@ const MAX_TRACE_RESULT_COUNT: usize = 100_000;
 const MAX_BREAK_ATTEMPT_COUNT: usize = 200;
 const BREAK_ATTEMPT_INTERVAL: Duration = Duration::from_millis(10);
 
-pub(super) fn create_routes() -> Router<Api> {
+pub(super) fn create_routes(partition_count: u16) -> Router<Api> {
     Router::new()
+        .route("/stream", get(move || async move { Json(partition_count) }))
+        .route("/stream/{partition}", post(query_stream))
         .route("/partitions/{partition}/trades", get(get_applied_index).post(query_trades))
         .route("/partitions/{partition}/orders", post(query_orders))
         .route("/partitions/{partition}/traces", post(query_traces))
@@ -101,6 +103,33 @@ async fn query_trades(
     Json(query): Json<TradeQuery>,
 ) -> Answer<TradePage> {
     let history = api.capture_history(partition).await?;
+    find_trades(&api, partition, history, query).await.map(Json)
+}
+
+async fn query_stream(
+    State(api): State<Api>,
+    Path(partition): Path<PartitionId>,
+    Json(query): Json<TradeQuery>,
+) -> Answer<StreamPage> {
+    let history = api.capture_history(partition).await?;
+    let (current_day, history_id) = (history.get_day_number(), history.format_history_id());
+    let day_number = if query.day_number == 0 { current_day } else { query.day_number };
+    // A day is in the future if this replica lags, or a restore has discarded the end of the last.
+    let page = match query.day_number == 0 || day_number > current_day {
+        true => {
+            TradePage { sides: Vec::new(), next_index: None, last_index: 0, has_day_ended: false }
+        }
+        false => find_trades(&api, partition, history, query).await?,
+    };
+    Ok(Json(StreamPage { day_number, history_id, page }))
+}
+
+async fn find_trades(
+    api: &Api,
+    partition: PartitionId,
+    history: History,
+    query: TradeQuery,
+) -> Result<TradePage, ApiError> {
     let (result, history) = api.run_scan(move || Ok((history.find_trades(query), history))).await?;
     let (expiry, directory) = match (result, api.archive_directory.clone()) {
         (Err(expiry @ HistoryError::Expired(_)), Some(directory)) => (expiry, directory),
@@ -108,7 +137,7 @@ async fn query_trades(
             if let Ok(mut paused) = PAUSED_REPLAY.try_lock() {
                 paused.take_if(|(key, _)| *key == (partition, query));
             }
-            return result.map(Json).map_err(create_replay_error);
+            return result.map_err(create_replay_error);
         }
     };
     let mut paused = PAUSED_REPLAY.lock().await;
@@ -126,7 +155,7 @@ async fn query_trades(
         *paused = next_query.map(|query| ((partition, query), archived));
         Ok(page)
     };
-    api.run_search_step(true, scan).await.map(Json)
+    api.run_search_step(true, scan).await
 }
 
 async fn query_orders(

@@ -49,6 +49,7 @@ type Answer<T> = Result<axum::Json<T>, ApiError>;
 struct Api {
     secret: Secret,
     metrics_secret: Secret,
+    stream_secret: Secret,
     allows_faults: bool,
     archive_directory: Option<std::path::PathBuf>,
     file_report: watch::Receiver<lotus_admin::FileReport>,
@@ -117,6 +118,7 @@ pub(super) fn start_server(
     let api = Api {
         secret: config.admin_secret,
         metrics_secret: config.derive_metrics_secret(),
+        stream_secret: config.derive_stream_secret(),
         allows_faults,
         archive_directory: super::options::get_archive_directory(config),
         file_report: file_monitor::start_monitor(config, node_id, requests.clone())?,
@@ -135,7 +137,7 @@ pub(super) fn start_server(
         .merge(recovery::create_routes())
         .merge(reference::create_routes())
         .merge(status::create_routes())
-        .merge(history::create_routes())
+        .merge(history::create_routes(config.partition_count))
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))
         .layer(middleware::from_fn_with_state(api.clone(), authenticate_request))
         .merge(health::create_routes())
@@ -151,9 +153,14 @@ pub(super) fn start_server(
 }
 
 async fn authenticate_request(State(api): State<Api>, request: Request, next: Next) -> Response {
-    let is_scraper = request.uri().path() == "/metrics"
-        && has_bearer_token(request.headers(), api.metrics_secret);
-    if is_scraper || has_bearer_token(request.headers(), api.secret) {
+    let read_only_secret = match request.uri().path() {
+        "/metrics" => Some(api.metrics_secret),
+        path if path == "/stream" || path.starts_with("/stream/") => Some(api.stream_secret),
+        _ => None,
+    };
+    if read_only_secret.is_some_and(|secret| has_bearer_token(request.headers(), secret))
+        || has_bearer_token(request.headers(), api.secret)
+    {
         return next.run(request).await;
     }
     let message = "expected the header `Authorization: Bearer <admin secret>`";

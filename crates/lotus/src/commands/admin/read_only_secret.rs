@@ -1,11 +1,12 @@
-//! `lotus admin metrics-secret`.
+//! `lotus admin metrics-secret` and `lotus admin stream-secret`.
 
 use anyhow::Result;
 use lotus_admin::LocalCluster;
+use lotus_config::ClusterConfig;
+use lotus_types::Secret;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-/// Write a secret with which Prometheus can read the metrics and do nothing else
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The file to create, with mode 0600
@@ -16,8 +17,11 @@ pub struct Arguments {
     directory: PathBuf,
 }
 
-pub fn run(Arguments { path, directory }: &Arguments) -> Result<()> {
-    let secret = LocalCluster::open(directory)?.get_config().derive_metrics_secret();
+pub fn run(
+    Arguments { path, directory }: &Arguments,
+    derive_secret: fn(&ClusterConfig) -> Secret,
+) -> Result<()> {
+    let secret = derive_secret(LocalCluster::open(directory)?.get_config());
     lotus_config::write_secret(path, &secret)?;
     Ok(writeln!(io::stdout(), "Wrote {}.", path.display())?)
 }

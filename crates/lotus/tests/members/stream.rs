@@ -1,0 +1,124 @@
+//! `lotus stream`.
+
+use crate::common::{LOTUS, capture_output, create_command, run_lotus};
+use crate::venue::*;
+use lotus_admin::LocalCluster;
+use serde_json::Value;
+use std::path::Path;
+
+fn create_stream_command(
+    directory: &Path,
+    cursor_path: &Path,
+    options: &str,
+) -> std::process::Command {
+    let mut command = create_command(&format!("stream --timeout 60 {options} --cursor"));
+    command.arg(cursor_path).arg("--dir").arg(directory);
+    command
+}
+
+fn read_lines(directory: &Path, cursor_path: &Path, options: &str) -> Vec<Value> {
+    let [text, _] = capture_output(&mut create_stream_command(directory, cursor_path, options), 0);
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn summarize_lines(lines: &[Value]) -> Vec<String> {
+    let summarize = |line: &Value| format!("{} {} {}", line["day"], line["type"], line["quantity"]);
+    lines.iter().map(|line| summarize(line).replace('"', "")).collect()
+}
+
+fn trade_quantity(directory: &Path, quantity: u64) {
+    for order in ["sell AAPL {} 99 --session 0", "buy AAPL {} 99 --session 1"] {
+        let order = order.replace("{}", &quantity.to_string());
+        run_lotus(&format!("order new {order} --timeout 60 {RETRIES}"), directory, 0);
+    }
+}
+
+#[test]
+fn prints_each_trade_once_across_a_break_a_day_end_an_auction_and_a_failed_node() {
+    let venue = Venue::start();
+    let (directory, cursor_path) = (venue.directory.path(), &venue.directory.path().join("cursor"));
+    let partition_count = venue.cluster.get_config().partition_count;
+    [3, 4].into_iter().for_each(|quantity| trade_quantity(directory, quantity));
+    let first_lines = read_lines(directory, cursor_path, "--kind trades --count 1");
+    let trade = &first_lines[0];
+    venue.run_operator_command(&format!("admin break-trade AAPL {}", trade["sequence"]), 0);
+    venue.run_operator_command("admin end-day", 0);
+    venue.run_operator_command("admin phase opening-auction", 0);
+    trade_quantity(directory, 5);
+    venue.run_operator_command("admin phase continuous", 0);
+    venue.cluster.kill_nodes(&[0]).unwrap();
+
+    let mut lines = read_lines(
+        directory,
+        cursor_path,
+        &format!("--kind trades --count {}", 3 + partition_count),
+    );
+
+    assert_eq!(summarize_lines(&first_lines), ["1 trade 3"]);
+    let parties = ["buyer", "seller"]
+        .map(|key| format!("{} {}", trade[key]["session"], trade[key]["liquidity"]));
+    assert_eq!(parties.join(" ").to_lowercase(), r#"1 "taker" 0 "maker""#);
+    lines.retain(|line| line["partition"] == trade["partition"]);
+    assert_eq!(
+        summarize_lines(&lines),
+        ["1 trade 4", "1 trade_broken 3", "1 day_ended 4", "2 trade 5"]
+    );
+    assert_eq!(
+        (&lines[1]["trade_id"], &lines[2]["value"]),
+        (&trade["trade_id"], &"396.0000".into())
+    );
+    let error =
+        capture_output(&mut create_stream_command(directory, cursor_path, "--kind orders"), 1);
+    assert!(error[1].contains("is a cursor for Trades"), "{error:?}");
+}
+
+#[test]
+fn reads_order_events_and_nothing_else_with_the_stream_secret() {
+    let venue = Venue::start();
+    trade_quantity(venue.directory.path(), 3);
+    let path = venue.directory.path().join("stream.secret");
+    run_lotus(&format!("admin stream-secret {}", path.display()), venue.directory.path(), 0);
+    let addresses =
+        venue.cluster.get_config().nodes.iter().map(|node| node.admin_address.to_string());
+    let mut command = create_command("stream --kind orders --count 4 --timeout 60 --address");
+    command.arg(Vec::from_iter(addresses).join(",")).arg("--secret-file").arg(&path);
+
+    let [text, _] = capture_output(&mut command, 0);
+
+    let types =
+        text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["type"].clone());
+    assert_eq!(Vec::from_iter(types), ["accepted", "accepted", "executed", "executed"]);
+    let header =
+        format!("Authorization: Bearer {}", lotus_config::read_secret(&path).unwrap().expose_hex());
+    for request in
+        ["GET /status", "GET /metrics", "POST /market", "POST /partitions/0/broken-trades"]
+    {
+        assert_eq!(venue.send_http(1, request, &[&header]).status, 401, "{request}");
+    }
+}
+
+#[test]
+fn continues_after_a_restore_only_if_that_has_the_printed_trades() {
+    let (venue, output_directory) = (Venue::start(), tempfile::tempdir().unwrap());
+    let [backup, restored, early_cursor, late_cursor] =
+        ["backup", "restored", "early", "late"].map(|name| output_directory.path().join(name));
+    trade_quantity(venue.directory.path(), 3);
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    trade_quantity(venue.directory.path(), 4);
+    read_lines(venue.directory.path(), &early_cursor, "--kind trades --count 1");
+    read_lines(venue.directory.path(), &late_cursor, "--kind trades --count 2");
+    venue.cluster.stop().unwrap();
+    run_lotus(&format!("restore --from {}", backup.display()), &restored, 0);
+    let cluster = LocalCluster::open(&restored).unwrap().with_executable(LOTUS);
+    cluster.start().unwrap();
+    cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    run_lotus("admin phase continuous", &restored, 0);
+    trade_quantity(&restored, 5);
+
+    let lines = read_lines(&restored, &early_cursor, "--kind trades --count 1");
+    let error =
+        capture_output(&mut create_stream_command(&restored, &late_cursor, "--kind trades"), 1);
+
+    assert_eq!(summarize_lines(&lines), ["1 trade 5"]);
+    assert!(error[1].contains("has discarded events that were printed"), "{error:?}");
+}
