@@ -27,7 +27,7 @@ use std::fs;
 use std::io::BufReader;
 use std::os::unix::fs::{DirBuilderExt, fchown};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// The version of the description and of the set of files.
 const BACKUP_FORMAT_VERSION: u16 = 4;
@@ -42,20 +42,45 @@ pub struct BackupRequest {
     pub directory: PathBuf,
     /// The copy must reach this index. A leader can lose its disk while earlier partitions are copied.
     pub min_index: u64,
+    /// An earlier backup whose files the copy shares, and the node in the name of its copy.
+    #[serde(default)]
+    pub base: Option<(PathBuf, u16)>,
 }
 
 /// Writes a backup into the new or empty `directory`, which the nodes must reach by the same path.
-/// It holds every request that was acknowledged before the call. A failure leaves nothing behind.
-pub fn back_up_cluster(config: &ClusterConfig, directory: &Path) -> Result<()> {
+/// It shares the unchanged files of the backup in `base_directory`. A failure leaves nothing behind.
+/// Returns the time before which it holds every acknowledged request.
+pub fn back_up_cluster(
+    config: &ClusterConfig,
+    directory: &Path,
+    base_directory: Option<&Path>,
+) -> Result<String> {
     let directory = &std::path::absolute(directory)?;
-    Transaction::run(directory, |transaction| write_backup(config, directory, transaction))
+    let bases =
+        base_directory.map(|base| list_bases(config, base)).transpose()?.unwrap_or_default();
+    Transaction::run(directory, |transaction| write_backup(config, directory, &bases, transaction))
+}
+
+/// Returns the [`BackupRequest::base`] of each partition.
+fn list_bases(config: &ClusterConfig, directory: &Path) -> Result<Vec<(PathBuf, u16)>> {
+    let directory = std::path::absolute(directory)?;
+    let describe = || format!("cannot use the earlier backup {}", directory.display());
+    let copies = contents::Backup::open(&directory).with_context(describe)?.copies;
+    ensure!(
+        copies.iter().all(|copy| copy.cluster_id.0 == config.cluster_id),
+        "{}: it is of another cluster, or from before a restore",
+        describe()
+    );
+    Ok(copies.iter().map(|copy| (directory.clone(), copy.name.node)).collect())
 }
 
 fn write_backup(
     config: &ClusterConfig,
     directory: &Path,
+    bases: &[(PathBuf, u16)],
     transaction: &mut Transaction,
-) -> Result<()> {
+) -> Result<String> {
+    let start_time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
     ensure!(fs::read_dir(directory)?.next().is_none(), "{} is not empty", directory.display());
 
     let mut led_partitions = BTreeMap::<u16, Vec<(PartitionId, u64)>>::new();
@@ -73,10 +98,13 @@ fn write_backup(
             .push((partition.id, partition.commit_index));
     }
     let partition_count = config.partition_count;
+    let find_base = |partition: PartitionId| bases.get(usize::from(partition.0));
+    let get_copy_path = |partition, leader| {
+        let node = find_base(partition).map_or(leader, |&(_, node)| node);
+        directory.join(CopyName { partition, partition_count, node }.to_string())
+    };
     transaction.track_new_paths(led_partitions.iter().flat_map(|(&node, partitions)| {
-        partitions.iter().map(move |&(partition, _)| {
-            directory.join(CopyName { partition, partition_count, node }.to_string())
-        })
+        partitions.iter().map(move |&(partition, _)| get_copy_path(partition, node))
     }))?;
     transaction.track_new_paths([directory.join(DESCRIPTION_FILE)])?;
     run_in_parallel(led_partitions, |(node, partitions)| {
@@ -84,10 +112,14 @@ fn write_backup(
         let owner = client.get_json("/backup/owner")?;
         let client = client.with_timeout(PARTITION_TIMEOUT);
         partitions.into_iter().try_for_each(|(id, min_index)| {
-            let name = CopyName { partition: id, partition_count, node };
-            create_copy_directory(&directory.join(name.to_string()), owner)
-                .with_context(|| format!("cannot create {name} in {}", directory.display()))?;
-            let request = BackupRequest { directory: directory.to_owned(), min_index };
+            let path = get_copy_path(id, node);
+            create_copy_directory(&path, owner)
+                .with_context(|| format!("cannot create {}", path.display()))?;
+            let request = BackupRequest {
+                directory: directory.to_owned(),
+                min_index,
+                base: find_base(id).cloned(),
+            };
             client.post_to_replica((id, "backup"), &request)
         })
     })?;
@@ -106,10 +138,11 @@ fn write_backup(
         logins_file: Some(config.logins_file.clone()),
         firms_file: Some(config.firms_file.clone()),
         archive_path: archive_links::resolve_relative_archive(config),
+        complete_until: Some(start_time.clone()),
         fingerprints: compute_fingerprints(directory, &copies)?,
     };
     write_file(&directory.join(DESCRIPTION_FILE), &description.format_file()?, WriteMode::Create)?;
-    check_backup(directory)
+    check_backup(directory).map(|()| start_time)
 }
 
 /// Creates the directory of a copy for a node that runs as another user, such as a service user.

@@ -90,6 +90,10 @@ impl FileSystem for SlowFileSystem {
         self.inner.rename_file(from, to)
     }
 
+    fn link_file(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.inner.link_file(from, to)
+    }
+
     fn remove_directory(&self, path: &Path) -> io::Result<()> {
         self.inner.remove_directory(path)
     }

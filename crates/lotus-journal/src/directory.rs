@@ -194,6 +194,12 @@ impl Directory {
         self.sync()
     }
 
+    /// Gives the file `name` of `source` that name here too. The link is not durable yet.
+    pub fn link_file(&self, source: &Self, name: &str) -> Result<()> {
+        let path = source.path.join(name);
+        self.file_system.link_file(&path, &self.path.join(name)).add_context("link", &path)
+    }
+
     /// Removes the directory, if it exists and is empty. The removal need not be durable.
     pub fn remove_if_empty(&self) -> Result<()> {
         use ErrorKind::{AlreadyExists, DirectoryNotEmpty, NotFound};

@@ -8,7 +8,7 @@ use crate::status::PartitionPhase;
 use lotus_journal::Coverage;
 use lotus_types::PartitionId;
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// Starts the name of a directory that has only a piece of a day.
@@ -67,6 +67,7 @@ pub struct Backup {
     commit_index: u64,
     phase: PartitionPhase,
     hash_seed: u64,
+    base_path: Option<PathBuf>,
 }
 
 impl Backup {
@@ -84,6 +85,7 @@ impl Backup {
                 commit_index,
                 phase: partition.get_phase(),
                 hash_seed: partition.hash_seed,
+                base_path: None,
             }
         });
         backup.log.continue_capture(group, backup.commit_index, CAPTURE_STEP_LENGTH);
@@ -99,6 +101,12 @@ impl Backup {
     /// not be written.
     pub fn is_final(&self) -> bool {
         matches!(self.phase, PartitionPhase::Standby | PartitionPhase::Trading)
+    }
+
+    /// Makes the copy share the files of that of `node` in the earlier backup `directory`, and take its name.
+    pub fn set_base(&mut self, directory: &Path, node: u16) {
+        self.name.node = node;
+        self.base_path = Some(directory.join(self.name.to_string()));
     }
 
     /// Returns the index at which the copy ends.
@@ -137,7 +145,12 @@ impl Backup {
             (index > needed_index).then_some(HistoryError::Expired(index))
         };
         let snapshot = find_expiry().map_or(snapshot, Err)?;
-        let mut copy = archive.start_copy(&path, indexes, tail)?;
+        let mut copy = match &self.base_path {
+            Some(base_path) => {
+                archive.start_incremental_copy(&path, (base_path, self.name.node), indexes, tail)?
+            }
+            None => archive.start_copy(&path, indexes, tail)?,
+        };
         if let Some(snapshot) = snapshot {
             copy.write_snapshot(&snapshot)?;
         }
@@ -184,8 +197,14 @@ mod tests {
         let name = CopyName { partition: PartitionId(0), partition_count: 1, node: 0 };
         let view = replica.get_history().log;
         let commit_index = view.get_last_index();
-        let backup =
-            Backup { name, log: view, commit_index, phase: PartitionPhase::Standby, hash_seed: 1 };
+        let backup = Backup {
+            name,
+            log: view,
+            commit_index,
+            phase: PartitionPhase::Standby,
+            hash_seed: 1,
+            base_path: None,
+        };
         backup.write("/backup".as_ref(), pause)?;
         let identity = Identity { cluster_id: ClusterId([1; 16]), node_id: 0 };
         let path = Path::new("/backup").join(name.to_string());

@@ -33,6 +33,10 @@ pub(super) struct BackupDescription {
     /// The absolute path of a relative `archive_directory`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive_path: Option<PathBuf>,
+    /// Every request that was acknowledged before this time of the operator's machine is included.
+    /// Formats 1 to 3 do not state it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub complete_until: Option<String>,
     /// The result of [`compute_fingerprints`]. Formats 1 and 2 have none.
     #[serde(default)]
     pub fingerprints: BTreeMap<String, String>,

@@ -24,6 +24,9 @@ use std::sync::Arc;
 pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<String>> {
     let Backup { description, reference, copies } = Backup::open(backup_directory)?;
     let (partition_count, mut settings) = (description.partition_count, description.settings);
+    let describe_time =
+        |time| format!("the backup holds every request that was acknowledged before {time}");
+    let time_notices = Vec::from_iter(description.complete_until.map(describe_time));
 
     let restore = |config: &ClusterConfig,
                    copies: &[JournalCopy],
@@ -51,6 +54,7 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
             config.mark_restored()?;
             let (config, notices) = restore_settings(&config, &settings)?;
             Ok([
+                time_notices,
                 reference_notices,
                 notices,
                 link_old_archive(&config, description.archive_path, copies),
@@ -72,7 +76,7 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
         Ok(())
     })?;
     cluster.get_config().mark_restored()?;
-    Ok([line_notices, notices].concat())
+    Ok([time_notices, line_notices, notices].concat())
 }
 
 /// Removes the MoldUDP64 destinations, and returns notices. A restored cluster may be a copy for a

@@ -4,7 +4,9 @@ use std::io::ErrorKind;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::path::Path;
 
-use super::{Archive, scan_archive};
+use super::copy_check::is_same_entry;
+use super::file::EntriesFile;
+use super::{Archive, ArchiveEnd, lock, scan_archive};
 use crate::directory::Directory;
 use crate::error::IoContext;
 use crate::log::manifest::Manifest;
@@ -20,6 +22,8 @@ pub struct ArchiveCopy {
     source: Archive,
     /// Committed entries that continue the source.
     tail: Vec<Entry>,
+    /// An earlier copy, whose files this one shares.
+    base: Option<Archive>,
     root: Directory,
     target: Archive,
     indexes: RangeInclusive<u64>,
@@ -41,7 +45,32 @@ impl Archive {
         indexes: RangeInclusive<u64>,
         tail: Vec<Entry>,
     ) -> Result<ArchiveCopy> {
-        let root = self.0.directory.with_path(path);
+        self.start_copy_in(self.0.directory.with_path(path), indexes, tail)
+    }
+
+    /// Like [`start_copy`](Self::start_copy), but links the intact files of the copy in `base_path` that
+    /// have the same entries. Files state their node, so the new copy is that of `base_node_id` too.
+    pub fn start_incremental_copy(
+        &self,
+        path: &Path,
+        (base_path, base_node_id): (&Path, u16),
+        indexes: RangeInclusive<u64>,
+        tail: Vec<Entry>,
+    ) -> Result<ArchiveCopy> {
+        let mut root = self.0.directory.with_path(path);
+        root.identity.node_id = base_node_id;
+        let base = self.open_copy(&root.with_path(base_path));
+        let base =
+            base.inspect_err(|error| tracing::warn!(%error, "copying without the earlier copy"));
+        Ok(ArchiveCopy { base: base.ok(), ..self.start_copy_in(root, indexes, tail)? })
+    }
+
+    fn start_copy_in(
+        &self,
+        root: Directory,
+        indexes: RangeInclusive<u64>,
+        tail: Vec<Entry>,
+    ) -> Result<ArchiveCopy> {
         if Manifest::is_present(&root.get_child(LOG_DIRECTORY))? {
             return Err(Error::AlreadyExists { path: root.path });
         }
@@ -68,6 +97,7 @@ impl ArchiveCopy {
         Ok(Self {
             source: source.clone(),
             tail,
+            base: None,
             root,
             target,
             first_entry_index: *indexes.start(),
@@ -118,8 +148,18 @@ impl ArchiveCopy {
             self.target.set_first_index(first_index)?;
             return Ok(false);
         }
+        let base_file = self.base.as_ref().and_then(|base| lock(&base.0.contents).find_file(index));
+        let base_file =
+            base_file.filter(|file| file.open_length.is_none() && file.last_index <= last_index);
+        if let Some(file) = base_file.filter(|file| file.first_index == index)
+            && self.link_file(file)?
+        {
+            return Ok(true);
+        }
+        // The next file can be linked only if this step ends before it.
+        let last_index = base_file.map_or(last_index, |file| file.last_index);
         let mut entries = match self.tail.first() {
-            Some(entry) if entry.index <= index => std::mem::take(&mut self.tail),
+            Some(entry) if entry.index <= index => self.tail.clone(),
             _ => self.source.read(index, STEP_BYTES)?,
         };
         entries.retain(|entry| (index..=last_index).contains(&entry.index));
@@ -132,6 +172,44 @@ impl ArchiveCopy {
         self.target.append(&entries)?;
         // Reading the part back verifies its checksums and evicts it from the page cache.
         self.target.visit_entries(index, |_| ControlFlow::Continue(()))?;
+        Ok(true)
+    }
+
+    /// Links `file` of the base, unless it differs from the source, is damaged or cannot be linked.
+    fn link_file(&mut self, file: EntriesFile) -> Result<bool> {
+        let Some(base) = &self.base else { return Ok(false) };
+        let (mut index, mut end) = (file.first_index, ArchiveEnd::default());
+        while index <= file.last_index {
+            let [Ok(actual), Ok(expected)] =
+                [base, &self.source].map(|it| it.read(index, STEP_BYTES))
+            else {
+                return Ok(false);
+            };
+            let pairs = actual
+                .iter()
+                .zip(&expected)
+                .take_while(|(entry, _)| entry.index <= file.last_index);
+            let Some((last, _)) = pairs
+                .clone()
+                .last()
+                .filter(|_| pairs.clone().all(|(left, right)| is_same_entry(left, right)))
+            else {
+                return Ok(false);
+            };
+            (index, end) = (last.index + 1, last.into());
+        }
+        let (target, _append_guard) = (&self.target.0, lock(&self.target.0.has_append_failed));
+        if let Err(error) = target.directory.link_file(&base.0.directory, &file.get_name()) {
+            tracing::warn!(%error, "copying without the earlier copy");
+            self.base = None;
+            return Ok(false);
+        }
+        self.target.seal_open_file()?;
+        target.directory.sync()?;
+        self.target.change_coverage(|contents| {
+            contents.insert_file(file);
+            contents.end = end;
+        });
         Ok(true)
     }
 

@@ -57,7 +57,7 @@ impl CopyCheck {
     }
 }
 
-fn is_same_entry(left: &Entry, right: &Entry) -> bool {
+pub(super) fn is_same_entry(left: &Entry, right: &Entry) -> bool {
     (left.term, &left.data) == (right.term, &right.data)
 }
 
@@ -66,7 +66,7 @@ fn get_name(path: &Path) -> String {
 }
 
 impl Archive {
-    fn open_copy(&self, root: &Directory) -> Result<Self> {
+    pub(super) fn open_copy(&self, root: &Directory) -> Result<Self> {
         let directory = get_group_directory(root, self.0.group);
         let scan = scan_archive(&directory, self.0.group).map_err(Error::convert_wrong_identity)?;
         Ok(Self::new(directory, self.0.group, None, Some(&scan)))

@@ -47,6 +47,10 @@ pub trait FileSystem: Send + Sync {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>>;
     /// Renames a file or directory, replacing any file at `to`.
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Gives a file a second name, where the file system can.
+    fn link_file(&self, _from: &Path, _to: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Removes a directory. Fails with `DirectoryNotEmpty` unless it is empty.
     fn remove_directory(&self, path: &Path) -> io::Result<()>;
     /// Removes a file. Open handles stay usable.

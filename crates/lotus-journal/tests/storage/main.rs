@@ -5,6 +5,7 @@ mod archive;
 mod backends;
 mod crash_fuzzer;
 mod damage;
+mod incremental_copy;
 mod io_errors;
 mod journal;
 mod log_end;

@@ -15,12 +15,19 @@ pub struct Arguments {
     /// A new or empty directory, which every node must reach by the same path
     #[arg(long = "to", value_name = "DIR")]
     backup_directory: PathBuf,
+    /// An earlier backup on the same file system. The new one shares its files, and copies only the rest
+    #[arg(long = "since", value_name = "DIR")]
+    base_directory: Option<PathBuf>,
 }
 
-pub fn run(Arguments { directory, backup_directory }: Arguments) -> Result<()> {
+pub fn run(Arguments { directory, backup_directory, base_directory }: Arguments) -> Result<()> {
     let config = &load_cluster_config(&directory)?;
-    run_with_progress("Copying the journals", || back_up_cluster(config, &backup_directory))?;
-    let path = backup_directory.display();
-    let text = format!("The backup is complete. To check it:\n  lotus journal verify --dir {path}");
-    print_result(text, json!({ "directory": path.to_string() }))
+    let back_up = || back_up_cluster(config, &backup_directory, base_directory.as_deref());
+    let (time, path) =
+        (run_with_progress("Copying the journals", back_up)?, backup_directory.display());
+    let text = format!(
+        "The backup is complete, with every request that was acknowledged before {time}. To check it:\n  \
+         lotus journal verify --dir {path}"
+    );
+    print_result(text, json!({ "directory": path.to_string(), "complete_until": time }))
 }

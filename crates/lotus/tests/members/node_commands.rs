@@ -624,8 +624,8 @@ fn abandons_a_long_request_when_its_node_stops_answering() {
         });
     }
 
-    let error =
-        lotus_admin::back_up_cluster(&config, &venue.directory.path().join("backup")).unwrap_err();
+    let error = lotus_admin::back_up_cluster(&config, &venue.directory.path().join("backup"), None)
+        .unwrap_err();
 
     assert!(format!("{error:#}").contains("was abandoned"), "{error:#}");
 }

@@ -126,7 +126,8 @@ fn refuses_to_copy_a_replica_that_has_lost_its_disk_since_the_backup_started() {
     venue.wait_for_status(|status| status.nodes[0].error.is_none());
 
     let min_index = status.partitions[0].commit_index;
-    let request = BackupRequest { directory: output_directory.path().to_owned(), min_index };
+    let request =
+        BackupRequest { directory: output_directory.path().to_owned(), min_index, base: None };
     let client = venue.cluster.get_admin_client(0);
     let result: anyhow::Result<()> = client.post_json("/partitions/0/backup", &request);
 
@@ -154,7 +155,10 @@ fn writes_a_backup_while_an_abandoned_one_hangs_on_another_directory() {
         fs::create_dir_all(&directory).unwrap();
         lotus_admin::AdminClient::for_cluster(config, config.nodes[0].admin_address)
             .with_timeout(timeout)
-            .post_json::<()>("/partitions/0/backup", &BackupRequest { directory, min_index: 0 })
+            .post_json::<()>(
+                "/partitions/0/backup",
+                &BackupRequest { directory, min_index: 0, base: None },
+            )
             .map_err(|error| format!("{error:#}"))
     };
     let group = format!("hung/partition-0-of-{PARTITION_COUNT}-node-0/group-0");
@@ -170,4 +174,34 @@ fn writes_a_backup_while_an_abandoned_one_hangs_on_another_directory() {
     lotus_testing::wait_until(|| send_request("working", TIMEOUT).is_ok());
 
     venue.cluster.kill_nodes(&Vec::from_iter(venue.cluster.get_node_ids())).unwrap();
+}
+
+#[test]
+fn continues_a_backup_that_another_leader_wrote_and_states_its_time() {
+    let (venue, output_directory) = (Venue::start(), tempfile::tempdir().unwrap());
+    let [first, second, restored] =
+        ["1", "2", "restored"].map(|name| output_directory.path().join(name));
+    venue.run_command("order new sell AAPL 100 99", 0);
+    venue.run_command("order new buy AAPL 3 99 --session 1", 0);
+    venue.run_operator_command(&format!("backup --to {}", first.display()), 0);
+    venue.run_command("order new buy AAPL 50 99 --session 1", 0);
+    venue.cluster.stop_nodes(&[0]).unwrap();
+    venue.wait_for_status(|status| status.is_trading);
+
+    let command = format!("backup --to {} --since {}", second.display(), first.display());
+    let text = venue.run_operator_command(&command, 0);
+
+    let list_names = |path| {
+        let names = fs::read_dir(path).unwrap().map(|entry| entry.unwrap().file_name());
+        std::collections::BTreeSet::from_iter(names)
+    };
+    assert_eq!(list_names(&first), list_names(&second));
+    fs::remove_dir_all(&first).unwrap();
+    assert_eq!(list_trade_quantities(&second), [3, 50]);
+    let time = text.split_once("before ").unwrap().1.split_once(". ").unwrap().0;
+    assert!(
+        run_lotus(&format!("restore --from {}", second.display()), &restored, 0).contains(time)
+    );
+    let command = format!("backup --to {} --since {}", first.display(), second.display());
+    assert!(run_lotus(&command, &restored, 1).contains("it is of another cluster"));
 }

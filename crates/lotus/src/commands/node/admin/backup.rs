@@ -54,7 +54,7 @@ async fn get_owner() -> Json<[u32; 2]> {
 async fn write_backup(
     State(api): State<Api>,
     Path(partition): Path<u16>,
-    Json(BackupRequest { directory, min_index }): Json<BackupRequest>,
+    Json(BackupRequest { directory, min_index, base }): Json<BackupRequest>,
 ) -> Answer<()> {
     let path = directory.clone();
     let resolve = move || path.canonicalize().ok().filter(|it| path.is_absolute() && it.is_dir());
@@ -68,7 +68,8 @@ async fn write_backup(
     let (guard, mut attempt_count) = (Arc::new(guard), 0);
     let create_error = |cause: String| (StatusCode::INTERNAL_SERVER_ERROR, cause);
     loop {
-        let backup = capture_backup(&api, partition, min_index).await?;
+        let mut backup = capture_backup(&api, partition, min_index).await?;
+        base.iter().for_each(|(directory, node)| backup.set_base(directory, *node));
         let (guard, directory) = (guard.clone(), directory.clone());
         let write = move || {
             let _guard = guard;
