@@ -7,7 +7,7 @@ use lotus_ledger::ItchSessions;
 use lotus_partition::{FeedItem, Numbering};
 use lotus_protocol::ServerMessage;
 use lotus_runtime::{System, Time, Waker};
-use lotus_types::{Fork, PartitionId};
+use lotus_types::{FeedMessage, Fork, PartitionId};
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
@@ -63,6 +63,13 @@ impl Stream {
     }
 
     #[inline]
+    fn mark_changed(self: &Rc<Self>, changed_streams: &mut Vec<Rc<Self>>) {
+        if !self.has_changed.replace(true) {
+            changed_streams.push(self.clone());
+        }
+    }
+
+    #[inline]
     fn append_message(&self, encode: impl FnOnce(&mut Vec<u8>)) {
         let mut live = self.live.borrow_mut();
         live.as_mut().expect("a stream starts with its numbering").log.append_message(encode);
@@ -88,12 +95,15 @@ pub(crate) struct Channel {
     /// The drop copies since old ones were last discarded.
     copy_count: Cell<usize>,
     streams: RefCell<BTreeMap<Encoding, Rc<Stream>>>,
+    /// It is also in `streams`.
+    native_stream: Rc<Stream>,
 }
 
 impl Channel {
     pub fn new(id: PartitionId, system: System, capacity: usize) -> Self {
-        let (report, reset_count, copy_count, streams) = Default::default();
-        Self { id, system, capacity, report, reset_count, copy_count, streams }
+        let (report, reset_count, copy_count, native_stream) = Default::default();
+        let streams = BTreeMap::from([(Encoding::Native, Rc::clone(&native_stream))]).into();
+        Self { id, system, capacity, report, reset_count, copy_count, streams, native_stream }
     }
 
     /// Returns whether this replica publishes what a live leader has recently committed. A stalled
@@ -115,18 +125,29 @@ impl Channel {
     }
 
     /// Applies `item`, and adds the streams whose readers it concerns to `changed_streams`.
-    #[inline]
+    #[inline(always)]
     pub fn apply_item(&self, item: FeedItem, changed_streams: &mut Vec<Rc<Stream>>) {
+        match item {
+            FeedItem::Message(message) => self.append_native_message(message, changed_streams),
+            item => self.apply_other_item(item, changed_streams),
+        }
+    }
+
+    #[inline(always)]
+    fn append_native_message(&self, message: FeedMessage, changed_streams: &mut Vec<Rc<Stream>>) {
+        self.native_stream.mark_changed(changed_streams);
+        self.native_stream.append_message(|output| ServerMessage::Feed(message).encode(output));
+    }
+
+    #[inline(never)]
+    fn apply_other_item(&self, item: FeedItem, changed_streams: &mut Vec<Rc<Stream>>) {
         let mut change_stream = |encoding| {
             let stream = self.get_stream(encoding);
-            if !stream.has_changed.replace(true) {
-                changed_streams.push(stream.clone());
-            }
+            stream.mark_changed(changed_streams);
             stream
         };
         match item {
-            FeedItem::Message(message) => change_stream(Encoding::Native)
-                .append_message(|output| ServerMessage::Feed(message).encode(output)),
+            FeedItem::Message(message) => self.append_native_message(message, changed_streams),
             FeedItem::ItchMessage(message) => {
                 change_stream(Encoding::Itch).append_message(|output| message.encode(output));
             }
@@ -160,9 +181,9 @@ impl Channel {
                     Vec::from_iter(ring.iter().flat_map(|ring| ring.iterate_newest_first()));
                 let Some(oldest) = messages.last() else { return };
                 let numbering = Numbering { next_number: oldest.number, ..Numbering::default() };
-                self.apply_item(FeedItem::Numbering(numbering), changed_streams);
+                self.apply_other_item(FeedItem::Numbering(numbering), changed_streams);
                 for &message in messages.into_iter().rev() {
-                    self.apply_item(FeedItem::Message(message), changed_streams);
+                    self.append_native_message(message, changed_streams);
                 }
             }
         }

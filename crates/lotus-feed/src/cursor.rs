@@ -192,9 +192,16 @@ impl Cursor {
     }
 
     /// Passes the next messages before `end_position` to `consume`, until it declines one.
-    pub fn read_messages(
+    pub fn read_messages(&mut self, end_position: u64, consume: impl FnMut(&[u8]) -> bool) -> Wait {
+        self.read_batches(end_position, 1, consume)
+    }
+
+    /// Like [`read_messages`](Self::read_messages), with up to `batch_length` messages in each call.
+    #[inline]
+    pub fn read_batches(
         &mut self,
         end_position: u64,
+        batch_length: u64,
         mut consume: impl FnMut(&[u8]) -> bool,
     ) -> Wait {
         let end_position = match self.find_fork(self.position) {
@@ -209,12 +216,13 @@ impl Cursor {
         // Returns true if the reader stopped, and false if `log` lacks the next message.
         let mut read_log = |log: &MessageLog| {
             while *position < end_position {
-                let message = log.get_message(*position).filter(|_| *position < live_position);
-                let Some(message) = message else { return false };
-                if !consume(message) {
+                let max_count = end_position.min(live_position).saturating_sub(*position);
+                let batch = log.get_messages(*position, max_count.min(batch_length));
+                let Some((bytes, count)) = batch else { return false };
+                if !consume(bytes) {
                     break;
                 }
-                *position += 1;
+                *position += count;
             }
             true
         };

@@ -25,7 +25,7 @@ struct Chunk {
 
 /// Keeps at least the last `capacity` messages. Overflow drops the oldest chunk.
 pub(crate) struct MessageLog {
-    /// All but the last hold `chunk_length` messages.
+    /// All but the last hold `chunk_length` messages, which is a power of two.
     chunks: VecDeque<Chunk>,
     chunk_length: usize,
     max_chunk_count: usize,
@@ -34,7 +34,7 @@ pub(crate) struct MessageLog {
 
 impl MessageLog {
     pub fn new(first_position: u64, capacity: usize) -> Self {
-        let chunk_length = (capacity / 4).clamp(1, MAX_CHUNK_LENGTH);
+        let chunk_length = (capacity / 4).clamp(1, MAX_CHUNK_LENGTH).next_power_of_two();
         Self {
             chunks: VecDeque::new(),
             chunk_length,
@@ -93,14 +93,20 @@ impl MessageLog {
         self.chunks.push_back_mut(chunk)
     }
 
-    #[inline]
     pub fn get_message(&self, position: u64) -> Option<&[u8]> {
+        Some(self.get_messages(position, 1)?.0)
+    }
+
+    /// Returns the bytes and the number of up to `max_count` messages from `position`, and at least one.
+    #[inline]
+    pub fn get_messages(&self, position: u64, max_count: u64) -> Option<(&[u8], u64)> {
         let offset = usize::try_from(position.checked_sub(self.positions.start)?).ok()?;
-        let Chunk { bytes, end_offsets } = self.chunks.get(offset / self.chunk_length)?;
-        let index = offset % self.chunk_length;
-        let end_offset = *end_offsets.get(index)?;
-        let start_offset = end_offsets[..index].last().copied().unwrap_or(0);
-        Some(&bytes[start_offset as usize..end_offset as usize])
+        let Chunk { bytes, end_offsets } =
+            self.chunks.get(offset >> self.chunk_length.trailing_zeros())?;
+        let (earlier, later) = end_offsets.split_at_checked(offset & (self.chunk_length - 1))?;
+        let count = max_count.min(later.len() as u64);
+        let end_offset = *later[..count as usize].last()?;
+        Some((&bytes[earlier.last().copied().unwrap_or(0) as usize..end_offset as usize], count))
     }
 }
 

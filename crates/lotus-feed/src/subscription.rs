@@ -15,9 +15,9 @@ pub(super) struct Subscription {
 impl Subscription {
     /// Sends the next messages.
     pub fn send_messages(&mut self, connection: &Connection) -> Wait {
-        let wait = self.cursor.read_messages(self.end_number, |message| {
+        let wait = self.cursor.read_batches(self.end_number, u64::MAX, |bytes| {
             self.has_sent = true;
-            connection.socket.write_with(|output| output.extend_from_slice(message)).is_ok()
+            connection.socket.write_with(|output| output.extend_from_slice(bytes)).is_ok()
         });
         let partition = self.cursor.channel.id;
         let reason = match wait {
