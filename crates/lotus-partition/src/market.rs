@@ -19,6 +19,7 @@ use lotus_ledger::{
 use lotus_options::VenueRules;
 use lotus_runtime::{ExitReason, Time};
 use lotus_types::{Timestamp, TradingPhase, charge_reductions};
+use std::iter::repeat_n;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ const BATCH_COST: usize = 128;
 /// The cost of a command apart from its orders.
 const COMMAND_COST: usize = 8;
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
-/// Nothing waits for the expiry, and each expired order is a report that a gateway must deliver.
+/// Each expired order is a report that a gateway must deliver.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
 /// Timers are monotonic, so this bounds how late a step of the wall clock is noticed.
 const MAX_TIMER: Duration = Duration::from_secs(1);
@@ -223,8 +224,11 @@ impl MarketController {
         if batch.is_empty() && !must_not_trade {
             batch.extend(ledger.find_pending_resumption());
         }
+        // No order is accepted while the day ends, so only cancels wait behind a larger batch.
+        let window = if day.is_ending() { partition.options.commit_window as usize } else { 0 };
+        let max_cost = BATCH_COST.max(2 * window);
         if batch.is_empty() && !(must_not_trade && has_auction(day)) {
-            batch = self.plan_steps(day, count_orders, log_time);
+            batch = self.plan_steps(day, count_orders, log_time, max_cost);
         }
         self.accepted_requests = AcceptedRequests::All;
         if batch.is_empty() {
@@ -237,7 +241,7 @@ impl MarketController {
         }
         if !batch.is_empty() {
             self.propose_commands(&batch, day, partition);
-            let is_expiring = day.is_ending() && batch.len() < BATCH_COST / COMMAND_COST;
+            let is_expiring = day.is_ending() && batch.len() < max_cost / COMMAND_COST;
             self.next_batch_time = now + if is_expiring { EXPIRY_INTERVAL } else { BATCH_INTERVAL };
             return Time::MAX;
         }
@@ -302,6 +306,7 @@ impl MarketController {
         day: &TradingDay,
         count_orders: impl Fn(InstrumentIndex, OrderCounter) -> Option<usize>,
         now: Timestamp,
+        max_cost: usize,
     ) -> Vec<MarketCommand> {
         let start = std::mem::take(&mut self.step_cursor);
         if !day.phase_counts.is_settled(day.get_market_phase()) {
@@ -310,7 +315,7 @@ impl MarketController {
             let due_indexes = indexes.by_ref().inspect(|_| visited_count += 1).filter(|&index| {
                 matches!(day.find_step(index, now), Some(InstrumentStep::EnterPhase(_)))
             });
-            let batch = fill_batch(due_indexes, MarketCommand::Advance, |index| {
+            let batch = fill_batch(due_indexes, max_cost, MarketCommand::Advance, |index| {
                 count_orders(index, |book| book.count_crossing_orders(BATCH_COST))
             });
             charge_reductions(visited_count / INSTRUMENTS_PER_REDUCTION);
@@ -322,10 +327,13 @@ impl MarketController {
         if day.can_finish_day() {
             return vec![MarketCommand::FinishDay];
         }
-        // A book that one command cannot finish fills the batch, so the next one is never early.
-        const _: () = assert!(EXPIRIES_PER_COMMAND >= BATCH_COST);
-        fill_batch(day.get_expiring_instruments(), MarketCommand::Advance, |index| {
-            count_orders(index, |book| book.get_order_count())
+        // A command too many has no effect.
+        let count_expiries =
+            |index| count_orders(index, |book| book.get_order_count()).unwrap_or(0);
+        let indexes = (day.get_expiring_instruments())
+            .flat_map(|index| repeat_n(index, 1 + count_expiries(index) / EXPIRIES_PER_COMMAND));
+        fill_batch(indexes, max_cost, MarketCommand::Advance, |index| {
+            Some(count_expiries(index).min(EXPIRIES_PER_COMMAND))
         })
     }
 
@@ -346,9 +354,10 @@ impl MarketController {
         let mut indexes = (cursor..day.instruments.len() as InstrumentIndex)
             .filter(|&index| !self.has_complete_round || partition.owners.has_owner(index))
             .filter(|&index| day.instruments[index as usize].phase.get_auction().is_some());
-        let batch = fill_batch(indexes.by_ref(), MarketCommand::PublishImbalance, |index| {
-            count_orders(index, |book| book.count_crossing_orders(BATCH_COST))
-        });
+        let batch =
+            fill_batch(indexes.by_ref(), BATCH_COST, MarketCommand::PublishImbalance, |index| {
+                count_orders(index, |book| book.count_crossing_orders(BATCH_COST))
+            });
         self.imbalance_cursor = indexes.next();
         self.has_complete_round |= self.imbalance_cursor.is_none();
         batch
@@ -377,6 +386,7 @@ fn has_auction(day: &TradingDay) -> bool {
 
 fn fill_batch(
     indexes: impl Iterator<Item = InstrumentIndex>,
+    max_cost: usize,
     create_command: fn(InstrumentIndex) -> MarketCommand,
     mut count_orders: impl FnMut(InstrumentIndex) -> Option<usize>,
 ) -> Vec<MarketCommand> {
@@ -384,7 +394,7 @@ fn fill_batch(
     for index in indexes {
         batch.push(create_command(index));
         cost += COMMAND_COST + count_orders(index).unwrap_or(0);
-        if cost >= BATCH_COST {
+        if cost >= max_cost {
             break;
         }
     }

@@ -229,8 +229,10 @@ fn list_expired_orders(simulation: &Simulation) -> Vec<u64> {
 
 #[test]
 fn expires_a_deep_book_in_steps_across_a_failover_and_a_cancel() {
-    let use_default_limits = |plan: &mut Plan| plan.venue = VenueOptions::default();
-    assert_correct(3, use_default_limits, |simulation, Roles { leader, .. }| {
+    let set_small_batches = |plan: &mut Plan| {
+        plan.venue = VenueOptions { commit_window: 64, ..VenueOptions::default() }
+    };
+    assert_correct(3, set_small_batches, |simulation, Roles { leader, .. }| {
         for order_id in 1..=600 {
             let time_in_force = [TimeInForce::GoodTillCancel, TimeInForce::Day, TimeInForce::Day];
             let time_in_force = time_in_force[order_id as usize % 3];
