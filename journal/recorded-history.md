@@ -23,3 +23,20 @@ The replay therefore remains as the way to read a gap and to fill it, and the si
 | What does a generation void? | The chunks after its fork, or all | All. The ledger does not know the fork's entry in every case, and both a generation and a skip record are rare |
 
 The first two rows were decided by arithmetic; the alternatives were not built.
+
+## Measurements
+
+`crates/lotus-bench/examples/history_reads.rs`, with three nodes and one partition on an idle EPYC host. Ranges are of three runs.
+
+| Read | Replay, 5 million requests | Chunks, 5 million | Chunks, 50 million |
+|---|---|---|---|
+| A quiet session's login without a position | 2.1 s | 3 to 4 ms | 12 ms |
+| 100 of those at once | 5.2 s | 0.14 to 0.16 s | 0.29 s |
+| `trace` | 7.5 s | 20 ms | 67 ms |
+| One firm's trade file, 2,600 rows | 5.6 s | 0.11 to 0.15 s | 0.17 s |
+| The venue's trade file | 6.5 s | 1.2 to 1.4 s for 182,000 rows | 11.3 s for 1.9 million |
+| A busy firm's drop copy, per second | 0.12 million | 1.2 to 1.6 million | 1.9 million |
+| The native feed, per second | 0.14 million | 2.4 to 2.8 million | 2.9 million |
+| ITCH, per second | not finished | 2.9 to 3.3 million | 4.0 million |
+
+A read still opens every chunk of its range, which is why the first rows grow a little with the day.

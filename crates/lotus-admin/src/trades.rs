@@ -18,9 +18,27 @@ const TRADE_PAGE_TIMEOUT: Duration = Duration::from_secs(120);
 pub fn visit_trades(
     config: &ClusterConfig,
     partition: PartitionId,
-    mut query: TradeQuery,
+    query: TradeQuery,
     timeout: Duration,
     mut visit: impl FnMut(TradeSide) -> Result<()>,
+) -> Result<bool> {
+    std::thread::scope(|scope| {
+        // The next page is fetched while the last is visited.
+        let (sender, receiver) = std::sync::mpsc::sync_channel(1);
+        let send_sides = move |sides| Ok(sender.send(sides)?);
+        let fetcher =
+            scope.spawn(move || fetch_pages(config, partition, query, timeout, send_sides));
+        receiver.into_iter().flatten().try_for_each(&mut visit)?;
+        fetcher.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+fn fetch_pages(
+    config: &ClusterConfig,
+    partition: PartitionId,
+    mut query: TradeQuery,
+    timeout: Duration,
+    visit: impl Fn(Vec<TradeSide>) -> Result<()>,
 ) -> Result<bool> {
     let mut replicas = Replicas::find(config, partition, timeout)?;
     loop {
@@ -36,7 +54,7 @@ pub fn visit_trades(
             }
             result => result?,
         };
-        page.sides.into_iter().try_for_each(&mut visit)?;
+        visit(page.sides)?;
         let Some(next_index) = page.next_index else { return Ok(page.has_day_ended) };
         query.after_index = next_index;
     }

@@ -421,6 +421,9 @@ fn main() -> Result<()> {
     // Rejected requests have no feed message, and some feed messages no ITCH message.
     let message_count = venue.arguments.request_count / 10 * 8;
     measure_rate("feed", message_count, || venue.read_channel(false, message_count))?;
-    measure_rate("ITCH", message_count, || venue.read_itch(message_count))?;
+    // ITCH has only the first instruments.
+    let itch_share = (f64::from(u16::MAX) / venue.symbols.len() as f64).min(1.0).cbrt();
+    let itch_count = (message_count as f64 * itch_share) as u64;
+    measure_rate("ITCH", itch_count, || venue.read_itch(itch_count))?;
     measure_time("end of day", || venue.run_command("admin end-day --timeout 600")).map(drop)
 }
