@@ -65,21 +65,21 @@ impl PartitionState {
 
     /// Returns `None` while the archive lags too far.
     pub fn capture_history(&self, partition: &Partition) -> Option<History> {
-        let mut history = self.capture_log(partition)?;
+        let mut history = self.capture_log(partition, self.ledger.applied_index)?;
         if let Some(recording) = &self.recording {
             recording.share_chunks(&mut history, &self.ledger, partition);
         }
         Some(history)
     }
 
-    /// Like [`capture_history`](Self::capture_history), without the chunks.
-    pub fn capture_log(&self, partition: &Partition) -> Option<History> {
+    /// Like [`capture_history`](Self::capture_history), up to `last_index` and without the chunks.
+    pub fn capture_log(&self, partition: &Partition, last_index: u64) -> Option<History> {
         Some(History {
             days: DaySummary::new(&self.ledger),
             chunks: Default::default(),
             itch_cursors: Default::default(),
             retention_boundary: self.ledger.retention_boundary,
-            log: LogView::try_capture(&partition.group, self.ledger.applied_index)?,
+            log: LogView::try_capture(&partition.group, last_index)?,
             amendments: self.ledger.get_amendments(),
             hash_seed: partition.hash_seed,
         })

@@ -6,7 +6,7 @@ use crate::recording::RecordedReport;
 use crate::trace::{OrderTrace, TraceFilter, Tracer};
 use lotus_book::RestingOrder;
 use lotus_ledger::{Ledger, Replay};
-use lotus_types::{FirmId, OrderLabel, PartitionId, SessionId, Symbol};
+use lotus_types::{DayBoundary, FirmId, OrderLabel, PartitionId, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 
@@ -161,7 +161,11 @@ impl TraceSearch {
 
     /// Returns the traces if the chunks have all that they need.
     fn read_chunks(&self) -> Result<Option<Vec<OrderTrace>>, HistoryError> {
-        let (history, mut day_number) = (&self.history, self.first_day_number);
+        let history = &self.history;
+        let first_index = history.log.archive.get_coverage().first_index;
+        let expired_day = history.days.boundaries.iter().find(|it| it.index == first_index);
+        let min_day_number = expired_day.map_or(1, |boundary| boundary.day_number + 1);
+        let mut day_number = self.first_day_number.max(min_day_number);
         let mut tracer = Tracer::new(self.tracer.filter.clone());
         let replay = loop {
             let boundary = history.days.find_previous_boundary(day_number);
@@ -174,7 +178,8 @@ impl TraceSearch {
                 Err(error) if !error.is_temporary() => return Err(error),
                 _ => return Ok(None),
             };
-            match boundary.filter(|_| tracer.needs_earlier_start(&replay)) {
+            let is_retained = |it: &&DayBoundary| it.day_number >= min_day_number;
+            match boundary.filter(is_retained).filter(|_| tracer.needs_earlier_start(&replay)) {
                 Some(boundary) => day_number = boundary.day_number,
                 None => break replay,
             }

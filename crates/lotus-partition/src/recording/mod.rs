@@ -66,6 +66,8 @@ pub(crate) struct Recording {
     update_job: Option<(Job<Result<ChunkList, HistoryError>>, usize)>,
     gap_job: Option<Job<Result<Option<ChunkList>, HistoryError>>>,
     is_update_due: bool,
+    /// Whether the next search needs the whole log, which is costly to capture.
+    may_have_gap: bool,
     next_search_time: Time,
     itch_cursors: ItchCursors,
 }
@@ -85,6 +87,7 @@ impl Recording {
             update_job: None,
             gap_job: None,
             is_update_due: true,
+            may_have_gap: true,
             next_search_time: partition.system.get_time() + FIRST_SEARCH_DELAY,
             itch_cursors: ItchCursors::default(),
         }
@@ -137,10 +140,10 @@ impl Recording {
     #[inline(never)]
     fn poll_jobs(&mut self, ledger: &Ledger, partition: &Partition) -> Outcome {
         if let Some(result) = self.gap_job.as_ref().and_then(Job::try_take) {
-            self.gap_job = None;
+            (self.gap_job, self.may_have_gap) = (None, false);
             if let Some(Some(chunks)) = partition.unwrap_history_result(result)? {
                 (self.recomputed_chunks, self.is_update_due) = (chunks, true);
-                self.next_search_time = Time::ZERO;
+                (self.next_search_time, self.may_have_gap) = (Time::ZERO, true);
             }
         }
         if let Some((job, taken_count)) = &self.update_job {
@@ -204,12 +207,16 @@ impl PartitionState {
         let (store, stored) = (recording.store.clone(), recording.chunks.stored.clone());
         let end_index = (recording.chunks.unwritten.first())
             .map_or(recording.recorder.get_start_index(), |chunk| chunk.span.start.entry_index);
-        let history = self.capture_log(partition)?;
+        let (may_have_gap, archived_index) =
+            (recording.may_have_gap, partition.group.get_archived_index());
+        let max_index = if may_have_gap { u64::MAX } else { archived_index };
+        let history = self.capture_log(partition, self.ledger.applied_index.min(max_index))?;
         let fill_gap = move || {
             // The update that follows removes it, which leaves a gap.
             match stored.iter().any(|chunk| chunk.is_damaged.load(Ordering::Relaxed)) {
                 true => Ok(Some(Vec::new())),
-                false => store.fill_gap(&stored, end_index, &history),
+                false if may_have_gap => store.fill_gap(&stored, end_index, &history),
+                false => Ok(store.find_gap(&stored, end_index, &history).map(|_| Vec::new())),
             }
         };
         let (recording, waker) = (self.recording.as_mut()?, partition.applier.get_waker());

@@ -87,7 +87,7 @@ impl ChunkStore {
 
     /// Returns the newest range up to `end_index` that no chunk has and that a replay can reach. The
     /// range has the entries after its start, including its end.
-    fn find_gap(
+    pub fn find_gap(
         &self,
         chunks: &[Arc<StoredChunk>],
         mut end_index: u64,

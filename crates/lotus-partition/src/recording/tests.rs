@@ -6,7 +6,7 @@ use crate::history::{DaySummary, TraceQuery, TraceSearch, TradeQuery};
 use crate::testing::{TestLog, create_order};
 use crate::trace::TraceFilter;
 use lotus_journal::{FileSystem, OpenMode};
-use lotus_ledger::ItchChannel;
+use lotus_ledger::{Command, ItchChannel, MarketCommand};
 use lotus_types::{Action, FirmId, OrderId, PartitionId, Price, Quantity, Side};
 use std::path::PathBuf;
 
@@ -145,6 +145,24 @@ fn serves_no_expired_output_and_removes_its_chunks() {
     record_history(&log, &mut chunks);
     assert_eq!(chunks[0].span.start.entry_index, first_index);
     assert_eq!(log.archive.list_derived_files().unwrap().len(), chunks.len());
+}
+
+#[test]
+fn traces_in_one_step_although_the_first_requested_day_has_expired() {
+    let mut log = TestLog::new();
+    let end_day = MarketCommand::EndDay { day_number: 1, scheduled_time: None };
+    let advance = MarketCommand::Advance(0);
+    log.append_commands([end_day, advance, advance, MarketCommand::FinishDay].map(Command::Market));
+    let first_index = log.get_history().get_last_index();
+    log.append_actions(1, [create_order(7, Side::Buy, 5)]);
+    log.write_snapshots(u64::MAX / 2);
+    let history = record_history(&log, &mut Vec::new());
+    log.archive.set_first_index(first_index).unwrap();
+    let filter = TraceFilter { id: "7".to_owned(), symbol: None, session: None };
+
+    let traces = TraceSearch::new(history, TraceQuery { filter, first_day_number: 1 }).run_step();
+
+    assert_eq!(traces.unwrap().map(|traces| traces.len()), Some(1));
 }
 
 #[test]
