@@ -4,9 +4,10 @@ use lotus_ledger::Ledger;
 use lotus_runtime::Time;
 use std::time::Duration;
 
-const STEP_INTERVAL: Duration = Duration::from_micros(800);
+const STEP_INTERVAL: Duration = Duration::from_millis(1);
+/// The steps that may be proposed and not applied. With one, the commit latency would set the pace.
+const MAX_PENDING_COUNT: u64 = 3;
 
-/// One step is in flight at a time.
 #[derive(Default)]
 pub(super) struct CancelPacer {
     /// [`Ledger::count_cancel_steps`] once the last proposed step is applied.
@@ -15,13 +16,14 @@ pub(super) struct CancelPacer {
 }
 
 impl CancelPacer {
-    /// Returns when the next step is due, unless the last one has yet to be applied.
+    /// Returns when the next step is due, unless an earlier one must be applied first.
     pub fn get_due_time(&self, ledger: &Ledger) -> Option<Time> {
-        (ledger.count_cancel_steps() >= self.expected_step_count).then_some(self.next_step_time)
+        (ledger.count_cancel_steps() + MAX_PENDING_COUNT > self.expected_step_count)
+            .then_some(self.next_step_time)
     }
 
     pub fn record_step(&mut self, ledger: &Ledger, now: Time) {
-        self.expected_step_count = ledger.count_cancel_steps() + 1;
+        self.expected_step_count = self.expected_step_count.max(ledger.count_cancel_steps()) + 1;
         self.next_step_time = now + STEP_INTERVAL;
     }
 }

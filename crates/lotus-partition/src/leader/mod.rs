@@ -94,7 +94,7 @@ impl Leader {
         deadline
     }
 
-    /// Proposes the prepared `step` of the large mass cancels if it is due. Otherwise returns when to
+    /// Proposes the prepared `step` of the large mass cancels if it is due. Returns when to
     /// call it again, unless an entry is applied earlier.
     pub fn propose_cancel_step(
         &mut self,
@@ -108,7 +108,7 @@ impl Leader {
         }
         self.cancel_pacer.record_step(ledger, now);
         self.propose_command(step);
-        None
+        self.cancel_pacer.get_due_time(ledger)
     }
 
     pub fn propose_command(&self, command: &Command) {
