@@ -16,7 +16,8 @@ pub trait OutputSink {
         true
     }
     /// The entry at the applied index of `ledger` is complete.
-    fn handle_entry_end(&mut self, _ledger: &crate::Ledger, _pool: &mut lotus_book::OrderPool) {}
+    fn handle_entry_end(&mut self, _ledger: &mut crate::Ledger, _pool: &mut lotus_book::OrderPool) {
+    }
     /// Every stream continues at `generation + 1`.
     fn handle_generation(&mut self, _generation: u64) {}
     /// Later commands follow this rules version.

@@ -7,6 +7,7 @@
 
 use lotus_types::{SessionId, charge_bytes, prefetch};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::ops::Deref;
 use triomphe::Arc;
 
 /// 2^32 divided by the golden ratio. It spreads consecutive ids almost without collisions.
@@ -20,23 +21,42 @@ pub(super) trait SessionKey: Copy {
 }
 
 /// Open addressing with linear probing. Nothing is removed, and one slot is always vacant.
-/// A clone shares the slots until one of the two changes.
 #[derive(Clone)]
-#[repr(align(16))]
-struct Shard<T>(Arc<[Option<T>]>);
+#[repr(align(32))]
+enum Shard<T> {
+    Owned(Box<[Option<T>]>),
+    /// Until its next change. Testing a reference count instead would be a second cache miss.
+    Shared(Arc<Box<[Option<T>]>>),
+}
+
+impl<T> Deref for Shard<T> {
+    type Target = [Option<T>];
+
+    #[inline(always)]
+    fn deref(&self) -> &Self::Target {
+        match self {
+            Self::Owned(slots) => slots,
+            Self::Shared(slots) => {
+                std::hint::cold_path();
+                slots
+            }
+        }
+    }
+}
 
 impl<T: SessionKey> Shard<T> {
     #[inline]
     fn get_first_index(&self, session: SessionId) -> usize {
-        ((u64::from(hash_session(session) << SHARD_BIT_COUNT) * self.0.len() as u64) >> 32) as usize
+        (u64::from(hash_session(session) << SHARD_BIT_COUNT).wrapping_mul(self.len() as u64) >> 32)
+            as usize
     }
 
     /// Returns the index of the session's slot, or of the vacant one that it would take.
     #[inline]
     fn find_index(&self, session: SessionId) -> usize {
         let mut index = self.get_first_index(session);
-        while self.0[index].as_ref().is_some_and(|record| record.get_session() != session) {
-            index = if index + 1 == self.0.len() { 0 } else { index + 1 };
+        while self[index].as_ref().is_some_and(|record| record.get_session() != session) {
+            index = if index + 1 == self.len() { 0 } else { index + 1 };
         }
         index
     }
@@ -44,29 +64,32 @@ impl<T: SessionKey> Shard<T> {
     /// Returns the slot of `session`, or the vacant one that it would take.
     #[inline(always)]
     fn find_slot_mut(&mut self, session: SessionId) -> &mut Option<T> {
-        let index = self.find_index(session);
-        if !self.0.is_unique() {
+        if matches!(self, Self::Shared(_)) {
             self.copy_slots();
         }
-        &mut Arc::get_mut(&mut self.0).expect("no clone shares the slots")[index]
+        let index = self.find_index(session);
+        let Self::Owned(slots) = self else { unreachable!("the slots were copied") };
+        &mut slots[index]
     }
 
     #[cold]
     fn copy_slots(&mut self) {
-        charge_bytes(size_of_val(&*self.0));
-        self.0 = Arc::from(&*self.0);
+        if let Self::Shared(slots) = std::mem::replace(self, Self::Owned(Box::default())) {
+            charge_bytes(size_of_val(&**slots));
+            *self = Self::Owned(Arc::unwrap_or_clone(slots));
+        }
     }
 
     #[cold]
     fn resize(&mut self, slot_count: usize) {
         let slots = (0..slot_count).map(|_| None).collect();
-        for record in std::mem::replace(&mut self.0, slots).iter().flatten() {
+        for record in std::mem::replace(self, Self::Owned(slots)).iter().flatten() {
             *self.find_slot_mut(record.get_session()) = Some(*record);
         }
     }
 
     fn iterate_records(&self) -> impl Iterator<Item = &T> {
-        self.0.iter().flatten()
+        self.iter().flatten()
     }
 }
 
@@ -98,7 +121,7 @@ pub(super) struct SessionMap<T> {
 
 impl<T> Default for SessionMap<T> {
     fn default() -> Self {
-        let shards = Box::new(std::array::from_fn(|_| Shard([None].into_iter().collect())));
+        let shards = Box::new(std::array::from_fn(|_| Shard::Owned([None].into())));
         Self { shards, record_counts: Box::new([0; SHARD_COUNT]) }
     }
 }
@@ -113,16 +136,16 @@ impl<T: SessionKey> SessionMap<T> {
     #[inline]
     pub fn prefetch(&self, session: SessionId) {
         let shard = &self.shards[get_shard_index(session)];
-        shard.0[shard.get_first_index(session)..].iter().take(2).for_each(prefetch);
+        shard[shard.get_first_index(session)..].iter().take(2).for_each(prefetch);
     }
 
     #[inline]
     pub fn get(&self, session: SessionId) -> Option<&T> {
         let shard = &self.shards[get_shard_index(session)];
-        shard.0[shard.find_index(session)].as_ref()
+        shard[shard.find_index(session)].as_ref()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_mut(&mut self, session: SessionId) -> Option<&mut T> {
         self.shards[get_shard_index(session)].find_slot_mut(session).as_mut()
     }
@@ -134,7 +157,7 @@ impl<T: SessionKey> SessionMap<T> {
             (&mut self.shards[shard_index], &mut self.record_counts[shard_index]);
         // At most five slots in eight are occupied.
         let min_slot_count = (*record_count + 1) * 8 / 5;
-        if shard.0.len() <= min_slot_count {
+        if shard.len() <= min_slot_count {
             shard.resize(compute_slot_count(shard_index, min_slot_count));
         }
         let slot = shard.find_slot_mut(initial.get_session());
@@ -145,6 +168,15 @@ impl<T: SessionKey> SessionMap<T> {
     /// Inserts `record`, or replaces the one of its session.
     pub fn insert(&mut self, record: T) {
         *self.get_or_insert(record) = record;
+    }
+
+    /// Lets the next clone share the slots.
+    pub fn share_slots(&mut self) {
+        for shard in self.shards.iter_mut() {
+            if let Shard::Owned(slots) = shard {
+                *shard = Shard::Shared(Arc::new(std::mem::take(slots)));
+            }
+        }
     }
 
     pub fn count_records(&self) -> usize {
@@ -164,7 +196,7 @@ impl<T: SessionKey> SessionMap<T> {
                 return Some(index);
             }
             shard.iterate_records().for_each(&mut visit);
-            slot_count = slot_count.saturating_sub(shard.0.len());
+            slot_count = slot_count.saturating_sub(shard.len());
         }
         None
     }
@@ -226,10 +258,10 @@ mod tests {
     fn spreads_its_growth_over_the_insertions() {
         let mut map = SessionMap::default();
         for first_id in (0..250_000).step_by(100) {
-            let old_sizes = map.shards.each_ref().map(|shard| shard.0.len());
+            let old_sizes = map.shards.each_ref().map(|shard| shard.len());
             (first_id..first_id + 100).for_each(|id| _ = map.get_or_insert((id, 0)));
 
-            let sizes = map.shards.iter().map(|shard| shard.0.len());
+            let sizes = map.shards.iter().map(|shard| shard.len());
             let changes = sizes.clone().zip(old_sizes).filter(|(size, old_size)| size != old_size);
             let allocated_count: usize = changes.map(|(size, _)| size).sum();
             assert!(allocated_count < 10_000, "{allocated_count} slots from id {first_id}");

@@ -25,7 +25,11 @@ impl Ledger {
     }
 
     /// Returns a copy for [`encode_capture`](Self::encode_capture), which shares the large tables.
-    pub fn capture_state(&self) -> Box<Self> {
+    pub fn capture_state(&mut self) -> Box<Self> {
+        self.sessions.records.share_slots();
+        self.sessions.idle_sessions.share_slots();
+        self.sessions.initial_positions.share_slots();
+        self.sessions.id_history.last_entries.share_slots();
         let (instruments, days) = (&self.instruments[..], &self.trading_day.instruments[..]);
         lotus_types::charge_reductions(100);
         lotus_types::charge_bytes(size_of_val(instruments) + size_of_val(days));

@@ -117,14 +117,14 @@ impl Snapshotter {
 
     /// Starts a capture if one is due at the entry that has just been applied.
     #[inline]
-    pub fn handle_entry_end(&mut self, ledger: &Ledger, pool: &mut OrderPool) {
+    pub fn handle_entry_end(&mut self, ledger: &mut Ledger, pool: &mut OrderPool) {
         if self.schedule.advance(ledger, pool) {
             self.start_capture(ledger, pool);
         }
     }
 
     #[cold]
-    fn start_capture(&mut self, ledger: &Ledger, pool: &mut OrderPool) {
+    fn start_capture(&mut self, ledger: &mut Ledger, pool: &mut OrderPool) {
         if self.scan.is_some() || self.captures.len() == MAX_QUEUE_LENGTH {
             return self.schedule.missed_index = Some(ledger.applied_index);
         }

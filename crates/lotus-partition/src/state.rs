@@ -195,7 +195,7 @@ impl OutputSink for LiveSink<'_> {
     }
 
     #[inline]
-    fn handle_entry_end(&mut self, ledger: &Ledger, pool: &mut OrderPool) {
+    fn handle_entry_end(&mut self, ledger: &mut Ledger, pool: &mut OrderPool) {
         self.snapshotter.handle_entry_end(ledger, pool);
     }
 

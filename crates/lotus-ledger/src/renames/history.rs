@@ -30,7 +30,7 @@ struct Entry {
 
 /// The value of `IdHistory::entry_count` after a session's last entry.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct LastEntry {
+pub(crate) struct LastEntry {
     session: SessionId,
     position: u64,
 }
@@ -55,7 +55,7 @@ pub(crate) struct IdHistory {
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     entry_count: u64,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
-    last_entries: SessionMap<LastEntry>,
+    pub last_entries: SessionMap<LastEntry>,
 }
 
 impl IdHistory {
