@@ -66,3 +66,25 @@ and non-temporal prefetches for the report ring 442, 506 and 485. Neither is kep
 would save about two of the 22 lines, and needs a second layout for trades, replaces and labels.
 
 On real nodes the standbys' batches gained nothing ([peer-datagrams.md](peer-datagrams.md)). They are in `7f16b4a`, and were removed.
+
+## Which prefetches pay
+
+A temporary benchmark switched between variants every 12,000 requests inside one process, on a busy EPYC host, so only the ratios mean anything. It
+stored reports and feed messages in rings, and its replaces changed their ids. Figures are ns per request.
+
+| Variant | 12 partitions of 333 books with 25 orders | 4 of 1,000 with 400 | One book of 2,000 | One of 37,000 |
+|---|---|---|---|---|
+| All prefetches | 478 | 518 | 324 | 201 |
+| None | 1,179 | 1,273 | 239 | 263 |
+| Only the bucket of the order id | 908 | 1,045 | 266 | 225 |
+| Not the way to a new order's level, nor an emptied level's branch | 761 | 762 | 283 | 183 |
+| Not an emptied level's branch | 534 | 553 | 322 | 206 |
+
+So "prefetching takes a third of applying" is the wait for memory, moved; removing any stage costs more than it saves, except in one book. Each change by itself:
+
+| Change | Gain | Kept |
+|---|---|---|
+| After 16 requests in one book, skip its levels, and everything if it has up to 4,096 orders | 18% with 2,000 orders, 6% with 37,000, nothing elsewhere | yes |
+| Prefetch the id history's entry of a session that changes ids | 11 to 16% on 12 partitions, nothing elsewhere | yes |
+| Rings of 64 slots in place of 32,768, as a bound on what their stores cost | 2 to 7% | no |
+| Prefetch a removed order's extension and list, or a branch's parent | within the noise | no |

@@ -22,6 +22,11 @@ removal, a reduction and a change of id alter an order, and a new one is recogni
 
 The ledger is cloned. Its large tables are in shards behind reference counts, and a change copies one shard. `Arc::make_mut` of the standard library
 takes a locked instruction on every call, which waits for the stores that miss the cache; that of `triomphe` takes one load.
+The guess that this load is free was wrong for the session table: it missed the cache, and took about 30 ns of each request on each replica. Those shards now say in their
+own header whether they are shared.
+
+At 300,000 requests/s on three nodes, the snapshot thread had 3,585 `perf` samples of 0.5 ms for 2.4 million requests, which is 730 ns each. Afterwards it was below 113 samples of 0.33 ms for 1.8 million, or 20 ns.
+The scan and the copied shards add to the scheduler, where neither was among the 60 largest functions. Both are single runs on a busy host.
 
 ## The schedule
 

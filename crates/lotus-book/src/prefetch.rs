@@ -17,6 +17,10 @@ pub const PREFETCH_ROUND_LENGTH: usize = 8;
 pub const PREFETCH_ROUND_COUNT: usize = 5;
 /// Further actions are not prefetched.
 const MAX_PROBE_COUNT: usize = 2 * PREFETCH_ROUND_LENGTH * PREFETCH_ROUND_COUNT;
+/// After this many consecutive actions in one book, the way to its levels is in the cache.
+const HOT_RUN_LENGTH: u32 = 16;
+/// So is all of such a book, if it has at most this many orders.
+const CACHED_ORDER_COUNT: u32 = 4096;
 
 /// What the previous round has prefetched for a [`Probe`].
 #[derive(Clone, Copy)]
@@ -52,6 +56,8 @@ struct Probe {
 #[derive(Default)]
 pub struct Prefetcher {
     probes: ArrayVec<Probe, MAX_PROBE_COUNT>,
+    /// The book of the last action, and how many directly before it were in that book too.
+    run: (BookIndex, u32),
 }
 
 impl Prefetcher {
@@ -64,6 +70,11 @@ impl Prefetcher {
         session: SessionId,
         action: &Action,
     ) {
+        self.run = (book, if self.run.0 == book { self.run.1.saturating_add(1) } else { 0 });
+        let is_hot = self.run.1 >= HOT_RUN_LENGTH;
+        if is_hot && pool.roots[book].order_count <= CACHED_ORDER_COUNT {
+            return;
+        }
         pool.roots.prefetch_slot(book);
         if let Action::Cancel { order_id, side } | Action::Replace { order_id, side, .. } = *action
         {
@@ -84,6 +95,9 @@ impl Prefetcher {
         {
             pool.index.prefetch_bucket(pool.hash_order(book, session, order_id));
             let index = pool.levels.prefetch_index(Ladder::create_id(book, side, None), price);
+            if is_hot {
+                return;
+            }
             let list = pool.owners.hash_session(session);
             pool.owners.session_index.prefetch_bucket(list);
             _ = self.probes.try_push(Probe {

@@ -142,6 +142,7 @@ impl SessionTable {
     #[inline]
     pub(crate) fn prefetch(&self, session: SessionId) {
         self.records.prefetch(session);
+        self.id_history.prefetch_session(session);
     }
 
     #[inline]

@@ -283,6 +283,6 @@ impl Books for OwnedBooks<'_> {
             symbol = owner.book.as_ref().map(BookHead::get_symbol);
             owner.handle_action(origin, action, self.pool, events)
         });
-        symbol.zip(result.ok()?)
+        Some((symbol?, result.ok()??))
     }
 }

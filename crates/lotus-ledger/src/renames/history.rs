@@ -59,6 +59,14 @@ pub(crate) struct IdHistory {
 }
 
 impl IdHistory {
+    /// Starts loading what the next report of `session` reads.
+    #[inline]
+    pub fn prefetch_session(&self, session: SessionId) {
+        if self.sessions.may_contain(session) {
+            self.last_entries.prefetch(session);
+        }
+    }
+
     #[inline(always)]
     pub fn handle_report(&mut self, routed: &RoutedReport, rules_version: u16) {
         if rules_version == 3 || self.sessions.may_contain(routed.session) {
