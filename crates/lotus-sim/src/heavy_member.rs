@@ -283,6 +283,8 @@ mod tests {
             let last_kind = simulation.members[other].reports.last().unwrap().kind;
             assert!(matches!(last_kind, ReportKind::Canceled { .. }), "{last_kind:?}");
             assert!(!simulation.members[OWNER].is_idle(), "the mass cancel is complete");
+            let purchase = create_order(1, Side::Buy, DEPTH, 1, TimeInForce::ImmediateOrCancel, 0);
+            simulation.send_heavy_requests(other, [purchase]);
             simulation.check_history()
         });
         assert_eq!(result.violations, Vec::<String>::new());
