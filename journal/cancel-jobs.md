@@ -33,3 +33,13 @@ The limit alone left a gap: the event allowance admits 100,000 events at once, w
 bucket counts only the trades of long matches, and holds 1,000.
 
 The limits are logged, and there are none before the first such command, so old logs need no rule of their own. The simulator draws limits as low as one order.
+
+## Results
+
+Single runs on a busy host, with three nodes on four shared CPUs and one step in flight. Beside a mass cancel of a million orders, the other firm's slowest cancel took 15 ms,
+and the mass cancel 4.7 s, which is a thousand commit latencies. Three steps are now in flight. An earlier run under more load had one cancel of 2.2 s, whose cause is unknown; a fence that completed the job would explain it.
+With 300,000 orders and each node killed in turn 0.4 s after the start, the slowest took 7 to 15 ms.
+
+The simulator found that the outcome of a FIX request had lost its `ClOrdID`, which the ledger kept only until the next request. The job now stores it.
+
+**Not solved.** A mass cancel in one small book stays one command, and a session's first one still groups all of its orders. Making it a job would refuse the quotes that follow it.
