@@ -37,7 +37,8 @@ The limits are logged, and there are none before the first such command, so old 
 ## Results
 
 Single runs on a busy host, with three nodes on four shared CPUs and one step in flight. Beside a mass cancel of a million orders, the other firm's slowest cancel took 15 ms,
-and the mass cancel 4.7 s, which is a thousand commit latencies. Three steps are now in flight. An earlier run under more load had one cancel of 2.2 s, whose cause is unknown; a fence that completed the job would explain it.
+and the mass cancel 4.7 s, which is a thousand commit latencies. Three steps are now in flight. An earlier run under more load had one cancel of 2.2 s, and a run on a quiet host one of 206 ms.
+A review found a cause that explains both: the gateway fenced any request after 500 ms without an outcome, which completed the job at once. A mass cancel now has 5 s.
 With 300,000 orders and each node killed in turn 0.4 s after the start, the slowest took 7 to 15 ms.
 
 The simulator found that the outcome of a FIX request had lost its `ClOrdID`, which the ledger kept only until the next request. The job now stores it.

@@ -22,6 +22,9 @@ use std::time::Duration;
 
 /// A request without an outcome for this long, on a stream that seems healthy, causes a fence.
 const FENCE_AFTER: Duration = Duration::from_millis(500);
+/// The same for a mass cancel or kill switch. A large one runs in steps, and a fence would make its
+/// partition complete it at once.
+const FENCE_MASS_CANCEL_AFTER: Duration = Duration::from_secs(5);
 /// Timeouts are checked no more often than this, so that a stall cannot cause a storm of timers.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_micros(500);
 /// Emptied request queues that a gateway keeps for reuse.
@@ -331,7 +334,14 @@ impl Member {
                 None => entry.deadline,
                 Some(_) if is_in_doubt || has_gap => now + FENCE_AFTER,
                 Some((_, send_time)) => {
-                    let fence_time = send_time + FENCE_AFTER.max(options.order_deadline * 4);
+                    let fence_after = match entry.request.action {
+                        Action::Protection(
+                            ProtectionAction::MassCancel { .. }
+                            | ProtectionAction::KillSwitch { is_engaged: true },
+                        ) => FENCE_MASS_CANCEL_AFTER,
+                        _ => FENCE_AFTER,
+                    };
+                    let fence_time = send_time + fence_after.max(options.order_deadline * 4);
                     if now >= fence_time {
                         member.gateway.close_route(partition);
                         // The ledger also drops the requests of a superseded connection, whose

@@ -263,7 +263,7 @@ mod tests {
         let create_plan = |plan: &mut Plan| {
             plan.enable_heavy_member(HeavyCommand::MassCancel, &mut Random::new(0));
             let limits = &mut plan.market.work_limits;
-            (limits.max_atomic_cancel_count, limits.cancel_step_length) = (1000, 64);
+            (limits.max_atomic_cancel_count, limits.cancel_step_length) = (1000, 8);
         };
         let result = run_simulation(0, create_plan, |simulation, _| {
             let (plan, other) =
@@ -274,7 +274,8 @@ mod tests {
             simulation.wait_for_outcomes(other)?;
             let action = ProtectionAction::MassCancel { scope: CancelScope::Firm, side: None };
             simulation.send_heavy_requests(OWNER, [Action::Protection(action)]);
-            simulation.run_for(20 * MILLISECOND)?;
+            // Any other request would have caused a fence by then.
+            simulation.run_for(700 * MILLISECOND)?;
 
             let cancel = Action::Cancel { order_id: offer.get_order_id(), side: Side::Sell };
             simulation.send_heavy_requests(other, [cancel]);
