@@ -1,13 +1,13 @@
 //! The file of one chunk. Its name states its span, so a listing suffices to select chunks.
 //!
-//! The file has the end offset of each section, the sections, and then the LZ4 blocks. Section 0 is
+//! The file has the end offset of each section, the sections, and then the blocks. Section 0 is
 //! the [`BlockTable`]. The others are the buckets of the index, whose entries have 16 bits of a key
 //! and the distance from the block of the previous entry. Every section and block ends with a
 //! checksum that also covers the name and its own number, so any other bytes read as damage.
 
 use super::block::OutputCounts;
 use super::key::Key;
-use super::recorder::{ItchBarrier, MemoryChunk, OutputPosition, Span};
+use super::recorder::{Block, ItchBarrier, MemoryChunk, OutputPosition, Span};
 use crc_fast::{CrcAlgorithm, Digest};
 use lotus_journal::{Archive, DerivedFile, Result};
 use serde::{Deserialize, Serialize};
@@ -94,7 +94,7 @@ impl StoredChunk {
         let mut blocks = Vec::with_capacity(length);
         for (index, block) in chunk.blocks.iter().enumerate() {
             let start = blocks.len();
-            blocks.extend_from_slice(&lz4_flex::block::compress_prepend_size(&block.bytes));
+            append_block(block, &mut blocks);
             table.starts.push(block.start);
             table.end_offsets.push(append_checksum(&mut blocks, start, SECTION_COUNT + index));
             for &key in &block.keys {
@@ -207,7 +207,25 @@ impl ChunkFile {
     }
 }
 
+/// Replaces the length with which an LZ4 block starts.
+const PLAIN_PREFIX: [u8; 4] = [0; 4];
+
+/// Only the text of FIX labels repays LZ4. Other blocks shrink by a sixth, for three quarters of the
+/// job's time (`journal/recorded-history.md`).
+fn append_block(block: &Block, output: &mut Vec<u8>) {
+    if block.has_labels {
+        output.extend_from_slice(&lz4_flex::block::compress_prepend_size(&block.bytes));
+    } else {
+        output.extend_from_slice(&PLAIN_PREFIX);
+        output.extend_from_slice(&block.bytes);
+    }
+}
+
 fn decompress_block(compressed: &[u8], output: &mut Vec<u8>) -> Option<()> {
+    if let Some(bytes) = compressed.strip_prefix(&PLAIN_PREFIX) {
+        bytes.clone_into(output);
+        return Some(());
+    }
     let (length, compressed) = lz4_flex::block::uncompressed_size(compressed).ok()?;
     output.resize(length, 0);
     (lz4_flex::block::decompress_into(compressed, output).ok()? == length).then_some(())

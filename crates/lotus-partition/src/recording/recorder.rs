@@ -40,6 +40,7 @@ pub(super) struct Block {
     pub start: OutputCounts,
     pub bytes: Box<[u8]>,
     pub keys: Box<[Key]>,
+    pub has_labels: bool,
 }
 
 /// A chunk that is not in a file yet.
@@ -64,6 +65,7 @@ pub(crate) struct Recorder {
     block_number: u32,
     keys: Vec<Key>,
     has_trade_key: bool,
+    has_labels: bool,
     firms: FxHashMap<FirmId, FirmState>,
     /// The last drop copy number of a firm that is not in `firms`.
     generation: u64,
@@ -109,6 +111,7 @@ impl Recorder {
             block_number: 1,
             keys: Vec::with_capacity(block_length / 4),
             has_trade_key: false,
+            has_labels: false,
             firms: ledger.sessions.iterate_firm_report_counts().map(create_state).collect(),
             generation: ledger.generations.get_current_number(),
             counts: start.counts,
@@ -131,8 +134,14 @@ impl Recorder {
     fn copy_block(&self) -> Option<Arc<Block>> {
         let (start, bytes) = (self.block_start, self.encoder.get_bytes());
         charge_reductions(bytes.len() / 1024);
-        (!bytes.is_empty())
-            .then(|| Arc::new(Block { start, bytes: bytes.into(), keys: self.keys[..].into() }))
+        (!bytes.is_empty()).then(|| {
+            Arc::new(Block {
+                start,
+                bytes: bytes.into(),
+                keys: self.keys[..].into(),
+                has_labels: self.has_labels,
+            })
+        })
     }
 
     #[cold]
@@ -141,7 +150,7 @@ impl Recorder {
         self.chunk.blocks.extend(self.copy_block());
         self.encoder.start_block();
         self.keys.clear();
-        (self.block_start, self.has_trade_key) = (self.counts, false);
+        (self.block_start, self.has_trade_key, self.has_labels) = (self.counts, false, false);
         self.block_number = self.block_number.wrapping_add(1);
     }
 
@@ -216,8 +225,11 @@ impl OutputSink for Recorder {
             keys.push(Key::from_trading_firm(routed.firm));
             keys.extend((!std::mem::replace(&mut self.has_trade_key, true)).then_some(Key::TRADES));
         }
-        if let Some(request) = routed.labels.as_ref().and_then(|labels| labels.request.as_ref()) {
-            keys.push(Key::from_request_name(&request.client_order_id));
+        if let Some(labels) = &routed.labels {
+            self.has_labels = true;
+            keys.extend(
+                labels.request.iter().map(|it| Key::from_request_name(&it.client_order_id)),
+            );
         }
         self.counts.report_count = routed.position;
         if self.encoder.get_length() >= self.block_length {
