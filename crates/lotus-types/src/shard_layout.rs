@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 /// The roles of a node's shards, which are fixed until its process ends. Shard 0 owns the peer
-/// links, the write-ahead log and the control group, and has each role that has no other shard.
+/// links, the write-ahead log and the control group. Up to three shards are all gateways; more have one role each.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ShardLayout {
     gateway_shards: Range<usize>,
@@ -36,7 +36,9 @@ impl ShardLayout {
         let gateway_count = if is_gateway { other_count - partition_count } else { 0 };
         let partition_shards = if partition_count > 0 { 1..1 + partition_count } else { 0..1 };
         let gateway_shards = match gateway_count {
-            0 => 0..is_gateway.into(),
+            // With many sessions, one gateway thread saturates long before one partition thread.
+            0 if is_gateway => 0..partition_shards.end,
+            0 => 0..0,
             _ => partition_shards.end..partition_shards.end + gateway_count,
         };
         let mut shard_indexes = vec![0; partitions.len()];
@@ -98,7 +100,7 @@ mod tests {
     #[test]
     fn divides_the_threads_among_the_roles_that_the_node_has() {
         assert_eq!(count_roles(1, true, 12), [0..1, 0..1]);
-        assert_eq!(count_roles(3, true, 12), [1..3, 0..1]);
+        assert_eq!(count_roles(3, true, 12), [1..3, 0..3]);
         assert_eq!(count_roles(4, true, 12), [1..3, 3..4]);
         assert_eq!(count_roles(7, true, 12), [1..5, 5..7]);
         assert_eq!(count_roles(7, true, 1), [1..2, 2..7]);
