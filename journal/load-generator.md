@@ -51,6 +51,37 @@ help, since the profile is mostly cache misses in the order table. They made the
 A script of 10 million rows took 4 s to read and 2.1 GB in the coordinator, and ran at 500,000/s with a lag
 of 0.03 ms.
 
+## Half the cost
+
+One generator saturated below 500,000 requests/s. The first guess was the client library; `perf` showed that it was a fifth of the time outside the kernel.
+These are nanoseconds per request by symbol, without the kernel and the polling loop, in three alternating runs of
+`lotus bench --scenario throughput --nodes 1 --rate 400000 --generators 1 --sessions 6` on a host with a load average of about 30.
+
+| Part | Before | After | Change |
+|---|---|---|---|
+| Workload and order table | 596, 463, 513 | 246, 172, 198 | arrivals are drawn 12 ahead and prefetched in three stages; responses are applied after their batch; the ziggurat method replaces a logarithm |
+| Recording and samples | 358, 308, 317 | 284, 205, 239 | differences and digests; a sample is written once, at its outcome |
+| `memmove` | 248, 238, 259 | 74, 89, 58 | fewer and shorter integers, no copy into blocks, results sent as they are stored |
+| Client library | 262, 266, 211 | 192, 146, 176 | a report is passed by reference; the silence timeout is computed only when it starts |
+| **Sum** | **1,464, 1,275, 1,300** | **796, 612, 671** | |
+
+That is a factor of two, and the goal was three. The changes were timed together; each acts on its own row. The profile is now flat, with no symbol above 65 ns. Next would be
+a fixed layout instead of `postcard` for the recording, and one clock reading per iteration instead of five.
+
+A report or feed message is recorded as its number and a 64-bit digest. The checker only ever compared it with the journal's, so it checks as much as before, but a
+violation no longer shows what the client got. The simulator keeps whole events, and each test of the checker runs on both forms. From the sizes of the
+fields, a request takes about 90 bytes instead of 200.
+
+`generator_us_per_request` misleads at low rates: an iteration that sends one request counts whole, so it showed 1.5 to 1.7 µs in these runs.
+
+## CPUs and their time
+
+The pinning used to be dropped without a word unless the host was 75% idle during one 100 ms, twice. It is now one reservation, which waits up to 3 s for that, and
+otherwise warns and reports `is_pinned` false.
+
+A node that spins uses a whole core, so its CPU time says nothing. Each driver adds up its idle iterations, and the status has the process's CPU time less those. An
+idle iteration of over 20 µs counts as work, because its thread was probably descheduled; the figure can therefore only be too high.
+
 ## Steady depth
 
 A precomputed mix of adds and cancels drifts: a refused cancel leaks its order for good, and the cancel of a

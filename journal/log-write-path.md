@@ -68,9 +68,32 @@ So the piece size follows the live write size, 16 to 1, from 32 KiB to 1 MiB. Th
 a p99 of 10.4 and 11.6 ms, at load averages of 28 and 41, where the ordinary 16-node case also took
 12 to 14 ms. It has not been measured on an idle machine.
 
-At 3 million commands per second on each of 3 nodes (about 860 MB/s with the archives) the log still
-stalls for seconds. Segment preparation shares one job queue with archiving; a queue of its own,
-and smaller commands, are the next things to try.
+## Three million commands per second
+
+With three nodes at that rate (about 860 MB/s with the archives), `log_latency` used to stall for seconds. It ran segment preparation and archiving on one thread, which
+a node does not. It now has two, and a write can have 1 MiB instead of 256 KiB; the two changes were not measured apart. One run each of 3 s, at load averages of 30 to 60:
+
+| Three nodes | p50 µs | p99 µs | Maximum µs |
+|---|---|---|---|
+| 1 million/s | 642 | 7,111 | 10,711 |
+| 3 million/s | 2,195 | 9,039 | 15,367 |
+| with `write_depth` 2 | 1,611 | 7,283 | 14,207 |
+| with segments of 128 MiB, so that little is archived | 815 | 8,991 | 13,087 |
+
+So the disk carries the rate, but a p99 under 5 ms is not shown, and archiving more than doubles the median. An idle machine of this kind writes 1.6 GB/s with `dd`.
+Pieces of 16, 4, 2 and 1 live writes could not be told apart at 2.6 million/s: p99 was 4.4 to 11.7 ms in eight of twelve runs, and 44 to 874 ms in four, one for each size,
+while other work used the disk. The piece size is unchanged, and needs an idle machine.
+
+## Whole blocks under `written`
+
+A segment is evicted from the page cache when it is created, so the scheduler's `pwrite` of part of a block waited for a read of that block. A write that enters a
+block now pads it to its end, which needs no read, and later writes find it cached. Reading each segment beforehand was the alternative; memory pressure would undo it.
+At 300,000/s, one run after the change had 7, 52 and 136 µs in the call at p50, p99 and p99.9. There is no run of the old code beside it.
+
+## One log for several shards
+
+Each shard but the first encodes its records and sends them to the first, which copies them into the one log. The checksums stay there, because they cover a frame's
+offset. A log for each shard would tie the files to the thread count, and multiply the syncs on a disk that is limited by them; it was not built.
 
 ## Archive reads
 

@@ -286,3 +286,26 @@ fn reopens_without_allocating_a_segment() {
     let segments = disk.list_files().into_iter().filter(|(_, length)| *length == segment_size);
     assert_eq!(Vec::from_iter(segments.map(|(path, _)| path)), find_files(&disk, "segment-"));
 }
+
+#[test]
+fn overwrites_each_block_completely_when_an_unsynced_write_enters_it() {
+    const BLOCK_SIZE: usize = 4096;
+    let disk = create_disk();
+    let options = StoreOptions {
+        durability: Durability::Written,
+        block_size: BLOCK_SIZE,
+        segment_size: 64 << 10,
+        ..StoreOptions::for_simulation()
+    };
+    let mut node = Node::with_options(&disk, options);
+    let file = disk.open_file(&find_files(&disk, "segment-")[0], OpenMode::Write).unwrap();
+    file.write_at(&[0; 2 * BLOCK_SIZE], BLOCK_SIZE as u64).unwrap();
+
+    for (index, length) in [(1, 100), (2, BLOCK_SIZE)] {
+        node.append_each(&[create_entry(index, 1, length)]);
+
+        let mut last_byte = [0];
+        file.read_at(&mut last_byte, (index + 1) * BLOCK_SIZE as u64 - 1).unwrap();
+        assert_eq!(last_byte, [format::PADDING_BYTE], "block {index}");
+    }
+}
