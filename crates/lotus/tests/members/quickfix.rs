@@ -344,7 +344,10 @@ fn resends_three_thousand_reports_in_order_at_the_same_gateway_and_at_another() 
         let order = format!("35=D|11={id}|55=AAPL|54=1|38=100|40=2|44=100|111=1");
         fix.exchange_messages(&order, "150=0");
     }
-    submit_action(&mut seller, create_order(1, Side::Sell, 3000, "100"));
+    // One order gets at most 2,000 fills.
+    for order_id in [1, 2] {
+        submit_action(&mut seller, create_order(order_id, Side::Sell, 1500, "100"));
+    }
     let fills = Vec::from_iter((0..3000).map(|_| fix.expect_message("150=F")));
 
     for is_killed in [false, true] {
