@@ -66,6 +66,13 @@ pub struct ReplicaSummary {
 }
 
 impl ReplicaSummary {
+    /// Returns whether its recovery waits for a probe's answer or an operator, unlike a rebuild.
+    pub fn is_blocked(&self) -> bool {
+        [RecoveryPhase::Probing, RecoveryPhase::MajorityLostData, RecoveryPhase::LossProven]
+            .map(format_variant)
+            .contains(&self.state)
+    }
+
     /// Returns whether the replica leads or could take over, and holds the whole history.
     pub fn is_ready(&self) -> bool {
         ["leader", "standby", "low_on_space"].contains(&self.state.as_str())

@@ -49,18 +49,22 @@ pub(crate) struct Lineage {
     id: u64,
     /// The voters that have been asked for their ids since the last tick.
     asked_nodes: NodeSet,
+    /// Whether this process found a valid record that its disk does not reach.
+    pub is_disk_outdated: bool,
 }
 
 impl Lineage {
     /// Continues the lineage in `memory` if `stored` reaches its record. Otherwise starts one whose
     /// id comes from `random`.
     pub fn open(memory: MachineMemory, stored: &StoredGroup, random: u64) -> Self {
-        let mut lineage = Self { memory, id: 0, asked_nodes: NodeSet::default() };
+        let mut lineage =
+            Self { memory, id: 0, asked_nodes: NodeSet::default(), is_disk_outdated: false };
         lineage.id = lineage.get_word(ID_WORD).load(Relaxed);
         let is_disk_current = !detect_data_loss(stored)
             && !is_initial_state(stored)
             && stored.hard_state.term >= lineage.get_word(TERM_WORD).load(Relaxed)
             && stored.get_last_position() >= lineage.read_position(POSITION_WORD);
+        lineage.is_disk_outdated = lineage.has_record() && !is_disk_current;
         if !lineage.has_record() || !is_disk_current {
             lineage.memory.get_words().iter().for_each(|word| word.store(0, Release));
             lineage.id = random.max(1);

@@ -185,8 +185,9 @@ impl Prober {
         let is_disk_current = lineage::is_disk_current(core, &round.answers)
             && (lineage::select_later_receivers(core, last) - answerers).is_empty();
         let intact_voters = select_voters(&|answer| !answer.has_lost_data && !answer.is_initial);
-        let has_intact_quorum =
-            intact_voters.contains(core.env.node) && configuration.is_quorum(intact_voters);
+        let has_intact_quorum = !core.lineage.is_disk_outdated
+            && intact_voters.contains(core.env.node)
+            && configuration.is_quorum(intact_voters);
         let missing_nodes = match find_missing_nodes(core, round, configuration) {
             _ if is_disk_current => NodeSet::default(),
             nodes if has_intact_quorum => nodes - self.excused_nodes,

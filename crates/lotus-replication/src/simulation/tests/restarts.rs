@@ -85,6 +85,7 @@ fn waits_with_a_current_record_beside_an_old_disk() {
     scenario.inject(&[Crash(2), RollBack(1)]);
 
     scenario.start_and_assert_waiting(1, 2);
+    assert!(!scenario.resume_without(1, 2), "its record proves that the disk is outdated");
     scenario.finish();
 }
 

@@ -112,12 +112,14 @@ fn resume_groups(
                 }
             }
         }
-        let is_refused = |group: &&PartitionSummary| !ids.contains(&group.id.0);
+        let is_refused = |group: &&PartitionSummary| {
+            !ids.contains(&group.id.0) && group.replicas.iter().any(ReplicaSummary::is_blocked)
+        };
         let Some(group) = groups.first() else { return Ok(ids) };
         ensure!(
             start.elapsed() < refusal_time || !groups.iter().all(is_refused),
-            "{} groups cannot resume, and {} have. A group needs a running majority without an empty or \
-             damaged disk, a reboot under durability = \"written\" or a log that lacks a committed entry; \
+            "{} groups cannot resume, and {} have. A group needs a running majority without an empty, \
+             outdated or damaged disk, a reboot under durability = \"written\" or a log that lacks a committed entry; \
              see `lotus admin force-recovery`. The first waits for {}: {}",
             groups.len(),
             ids.len(),
