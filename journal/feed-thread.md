@@ -84,3 +84,10 @@ scheduler's CPU. That is fixed, but not shown to be the cause.
 A firm's copy number is the sum of its sessions' report numbers, which the scheduler computed in one step. A counter for each
 firm would cost every report a cache miss, and a background job would replay the log. The sum now yields, and a set of the
 sessions already counted says which of the reports in between must be added.
+
+## Runs of messages
+
+Each native message cost a map lookup and a reference count on arrival, and two divisions and a socket write call for each subscriber. A channel now holds its native stream directly, and a subscriber on the feed port
+copies up to 128 messages at once. The feed threads of three nodes take 190 ns per request without a subscriber, at 350,000 requests/s. The gain was not measured against the earlier code.
+
+A replica without readers could stop publishing, because a new reader can get the gap from [recorded output](recorded-history.md). That was not tried: a subscriber's failover would then wait for a background job.

@@ -35,3 +35,7 @@ after a restart (`catch-up-and-backfill.md`).
 The independent check saw a rarely active session wait up to 5.9 s for `ReplayComplete` on a loaded host. One pass ran from the session's first
 missed report to its last, which can be most of a day. A pass now ends at the next snapshot, and the following one searches the snapshots again, so the cost is one
 interval per missed report at most. The gain was not measured.
+
+## Since then
+
+Old output is now [recorded](recorded-history.md), and this replay reads and fills only its gaps.

@@ -40,3 +40,22 @@ The first two rows were decided by arithmetic; the alternatives were not built.
 | ITCH, per second | not finished | 2.9 to 3.3 million | 4.0 million |
 
 A read still opens every chunk of its range, which is why the first rows grow a little with the day.
+The venue's trade file misses its goal of 5 s. It has since fetched the next page while it writes the last, which was not timed.
+
+## Cost
+
+| | Log | Chunks |
+|---|---|---|
+| Three busy sessions, with LZ4 | 43 bytes per request | 23 bytes |
+| `steady` at a tenth of its sessions, with LZ4 | 43 | 32, of which the index is 5.7 |
+| The same without LZ4, computed from the blocks' lengths | 43 | 37 |
+
+The first version compressed every block with LZ4, and its job alone took 311 to 336 ns per request on three nodes. I had expected LZ4 to cost about 35 ns per replica. A profile gave it 80, three quarters of the job,
+for 16% of the blocks' bytes: the differences have already removed what repeats. Only blocks with FIX labels, which are text, still use it.
+
+The applier's share was within the noise of that benchmark, whose scheduler threads took 6.6 to 7.7 µs per request without recording and 7.1 to 8.3 µs with it.
+
+## End of day
+
+The leader expired 128 orders every 5 ms, so five million needed over three minutes. A batch now has up to twice `commit_window`, 16,384 orders or 2,048 instruments, and a deep book gets several commands in it.
+No order is accepted meanwhile, and a cancel waits for one batch. 230,000 orders in 4,000 instruments took 0.41 to 0.46 s, with a shorter pause and batches of half that size.
