@@ -81,8 +81,25 @@ a node does not. It now has two, and a write can have 1 MiB instead of 256 KiB; 
 | with segments of 128 MiB, so that little is archived | 815 | 8,991 | 13,087 |
 
 So the disk carries the rate, but a p99 under 5 ms is not shown, and archiving more than doubles the median. An idle machine of this kind writes 1.6 GB/s with `dd`.
-Pieces of 16, 4, 2 and 1 live writes could not be told apart at 2.6 million/s: p99 was 4.4 to 11.7 ms in eight of twelve runs, and 44 to 874 ms in four, one for each size,
-while other work used the disk. The piece size is unchanged, and needs an idle machine.
+On that busy machine, piece sizes could not be told apart: p99 ranged from 4 to 874 ms whatever the size.
+
+A sharded cluster then held a p99 of 1.9 ms at 2.5 million requests/s with `written`, and missed 5 ms with `synced`. The guess was `write_depth`. On an idle machine, at
+2.6 million/s for 2 s, three runs each showed that it is the piece size:
+
+| Piece, in live writes | `write_depth` | p50 µs | p99 µs |
+|---|---|---|---|
+| 16 | 1 | 714, 854, 549 | 3,299, 4,655, 3,475 |
+| 4 | 1 | 675, 751, 677 | 2,307, 3,307, 3,121 |
+| 1 | 1 | 710, 715, 806 | 1,592, 1,579, 2,004 |
+| 16 | 2 | 753, 612, 753 | 4,891, 3,239, 4,403 |
+| 4 | 2 | 820, 557, 791 | 2,677, 1,731, 2,487 |
+| 1 | 2 | 910, 651, 751 | 2,725, 1,435, 1,729 |
+| 4 | 4 | 836, 713, 882 | 2,247, 2,439, 2,907 |
+| 4, with segments of 48 MiB | 1 | 825, 498, 665 | 4,263, 2,225, 3,527 |
+
+A fixed piece of one live write would let archiving fall behind on a disk that is limited by operations, as the fixed 32 KiB did. So the piece starts there and doubles, up to
+16 live writes, for each tenth of the groups whose checkpoint is due. Copies of history, and `written`, keep 16. The table has fixed sizes; this rule was not timed on an idle machine.
+At a load average of 30, two runs of 5 s had a p99 of 5.0 and 3.5 ms with it, and 4.6 and 6.4 ms without.
 
 ## Whole blocks under `written`
 
