@@ -21,3 +21,11 @@ either end's. The existing hand-over does the rest, and moves nothing if every n
 
 Holding bytes back in the driver would only model TCP's recovery. `tc netem` needs privileges and cannot select one node of a local cluster.
 A classic socket filter that returns 0 at random needs neither, and drops segments before TCP sees them. The driver drops datagrams itself.
+
+## Results
+
+With `loss=5` on one of three real nodes at 8,000 requests/s, that node handed over its four partitions in each of three runs, with no other change of leader and an outage of 6 to 7 ms.
+The host was too busy to compare latencies: 5% of the requests missed the deadline without any fault.
+
+The datagram path stays. It gave [a lower median](peer-datagrams.md) on 16 nodes, and whether it helps a sharded node, or under loss, has not been measured. The simulator
+still does not run it. A benchmark with the fault `loss` does, on real sockets.

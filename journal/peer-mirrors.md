@@ -23,3 +23,12 @@ I proposed the first, because I expected one network thread to saturate. It cont
   taken no input, as lateness does, so a stall of the host withdraws nothing. The limit is one `order_deadline` while a link is busy, and the failure timeout otherwise.
 - **Bulk frames share the channel.** Their own connection still keeps them from delaying other frames on the network, and they are paced by the sender.
 - **A full channel resets the real link.** A reset that only the mirror saw would leave the remote replica with a gap that it does not know of.
+
+## Where a request's time goes
+
+A saturated node with one thread, on a busy host, by samples of the three scheduler threads: the kernel 36%, mostly TCP sends; replication and the journal 5%;
+the runtime 5%; the transport 2%; the driver 2%. Frames already share one write per link and iteration. One frame for all partitions could save only a part of the transport's 2%, so it was not built.
+
+Three changes were meant to shorten the hops of a sharded node: 40 µs between a link's sends instead of 200, sending before the log's write, and flushing the channels
+between activations. They were measured only together, once, with seven threads per node. At 2 million requests/s the p50 and p99 stayed at 2.1 and 4.3 ms. At 3 million, refusals fell from 6% to 1.6%
+and elections from 23 to 8, but that load misses either way, because of the synced log write. One run on a noisy host proves nothing, so they are not adopted.

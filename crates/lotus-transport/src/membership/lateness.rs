@@ -23,6 +23,31 @@ const ERRATIC_STALL_COUNT: u32 = 3;
 const STALL_CHECK_COUNT: u32 = 3 * CHECK_COUNT;
 const MAX_STALL_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The limit of silence returns to its minimum after this long without a short stall.
+const BACKOFF_DURATION: Duration = Duration::from_secs(10);
+
+/// Doubles the limit of silence while elections would not help (`journal/needless-elections.md`).
+///
+/// An election takes about as long as the limit. So it gains nothing if the stall ends within twice
+/// the limit, and a host that causes one such stall causes more.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LatenessBackoff {
+    end_time: Time,
+}
+
+impl LatenessBackoff {
+    pub fn get_limit(self, min_limit: Duration, now: Time) -> Duration {
+        if now < self.end_time { min_limit * 2 } else { min_limit }
+    }
+
+    /// Records that a silence of `length` has ended.
+    pub fn record_stall(&mut self, length: Duration, min_limit: Duration, now: Time) {
+        if (min_limit..min_limit * 2).contains(&length) {
+            self.end_time = now + BACKOFF_DURATION;
+        }
+    }
+}
+
 /// The silence of one link. It counts checks instead of time, so that a stall of the local node or
 /// of the whole host makes no peer late.
 #[derive(Default)]
@@ -104,6 +129,8 @@ impl Peers {
         let interval = options.order_deadline / CHECK_COUNT;
         let (mut late_peers, mut next_time) = (NodeSet::default(), Time::MAX);
         let monitored_peers = self.state.view.borrow().monitored_peers;
+        let (min_limit, mut backoff) =
+            (options.get_leader_timeout(), self.state.view.borrow().lateness_backoff);
         for node in monitored_peers.iter().filter(|&node| !self.is_suspected(node)) {
             let mut peer = self.get_peer(node).borrow_mut();
             let Some(link) = &mut peer.link else { continue };
@@ -113,12 +140,15 @@ impl Peers {
             }
             next_time = now + interval;
             let last_input = link.observe_last_input(now);
+            let previous_count = link.silence.check_count;
             let check_count = link.silence.record_check(last_input, now);
             // The input preceded the first check by up to one interval. One round trip is the
             // probe's, and the other allows for the cost of a needless election.
-            if interval * (check_count + 2)
-                > options.get_leader_timeout() + link.round_trip.get_upper_estimate() * 2
-            {
+            let allowance = link.round_trip.get_upper_estimate() * 2;
+            let get_silence = |count: u32| (interval * (count + 2)).saturating_sub(allowance);
+            if check_count == 0 && get_silence(previous_count) > min_limit {
+                backoff.record_stall(get_silence(previous_count), min_limit, now);
+            } else if get_silence(check_count) > backoff.get_limit(min_limit, now) {
                 late_peers = late_peers | node.into();
             }
             let Silence { stall_count, stall_end, .. } = link.silence;
@@ -135,6 +165,7 @@ impl Peers {
                 self.send_heartbeat_with_probe(node, Some(Probe::Overdue(NodeSet::default())));
             }
         }
+        self.state.view.borrow_mut().lateness_backoff = backoff;
         if std::mem::replace(&mut self.state.view.borrow_mut().late_peers, late_peers) != late_peers
         {
             self.wake_leader_subscribers();

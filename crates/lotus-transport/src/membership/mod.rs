@@ -22,7 +22,7 @@ pub use clock::WallTimeEstimate;
 pub use detector::DetectorOptions;
 pub(crate) use detector::{RoundTrip, SilentTicks};
 pub(crate) use heartbeat::MembershipProcess;
-pub(crate) use lateness::{CHECK_COUNT, Silence};
+pub(crate) use lateness::{CHECK_COUNT, LatenessBackoff, Silence};
 pub(crate) use loss::LinkLoss;
 pub use speed::LinkSpeed;
 pub use status::{LinkStatus, MembershipStatus};

@@ -19,6 +19,7 @@ pub(crate) struct View {
     /// The nodes whose links are never idle.
     pub(super) monitored_peers: NodeSet,
     pub(super) late_peers: NodeSet,
+    pub lateness_backoff: super::LatenessBackoff,
     pub(super) deadline_warning: Option<DeadlineWarning>,
     pub(super) pause: PauseDetector,
     pub(super) suspicion_count: u64,
@@ -44,6 +45,7 @@ impl View {
             last_refusal: None,
             monitored_peers: NodeSet::default(),
             late_peers: NodeSet::default(),
+            lateness_backoff: Default::default(),
             deadline_warning: None,
             pause: PauseDetector::new(options, now),
             suspicion_count: 0,

@@ -20,6 +20,10 @@ const LENGTH_RESOLUTION: usize = 16 << 10;
 
 type FrameRouter = Box<dyn Fn(Service, &[u8]) -> u64>;
 
+fn get_min_stall_timeout(peers: &Peers) -> Duration {
+    peers.state.detector.get_leader_timeout().max(MIN_STALL_TIMEOUT)
+}
+
 /// The source's end of one mirror.
 struct MirrorPort {
     shard_index: usize,
@@ -91,6 +95,10 @@ impl MirrorPort {
         let taken_length = self.written_length.get() - backlog;
         let is_silent = previous.has_backlog && taken_length == previous.taken_length;
         let silence = if is_silent { previous.silence + interval } else { Duration::ZERO };
+        if !is_silent && interval < peers.state.detector.heartbeat_interval {
+            let backoff = &mut peers.state.view.borrow_mut().lateness_backoff;
+            backoff.record_stall(previous.silence, get_min_stall_timeout(peers), peers.get_time());
+        }
         let is_stalled = is_silent && (previous.is_stalled || silence >= timeout);
         self.progress.set(Progress { taken_length, has_backlog: backlog > 0, silence, is_stalled });
         if is_stalled == previous.is_stalled {
@@ -303,7 +311,7 @@ impl SourceProcess {
         let (peers, options) = (&self.peers, &self.peers.state.detector);
         let is_busy = peers.has_busy_link();
         let timeout = if is_busy {
-            options.get_leader_timeout().max(MIN_STALL_TIMEOUT)
+            peers.state.view.borrow().lateness_backoff.get_limit(get_min_stall_timeout(peers), now)
         } else {
             options.failure_timeout
         };

@@ -5,6 +5,7 @@ mod delivery;
 mod detection;
 mod fixture;
 mod idle_links;
+mod lateness;
 mod loss;
 mod mirrors;
 mod random_faults;

@@ -190,6 +190,22 @@ fn withdraws_only_the_claims_of_a_stalled_shard_until_it_runs_again() {
 }
 
 #[test]
+fn tolerates_a_shards_short_stalls_after_one_that_an_election_could_not_shorten() {
+    let (mut fixture, [shard, _]) = start_shards();
+    shard.peers.set_leadership(GroupId(0), Some(7));
+
+    let claims = [8, 8, 13].map(|duration_ms| {
+        send_traffic(&mut fixture, milliseconds(50));
+        fixture.harness.set_paused(shard.index, true);
+        send_traffic(&mut fixture, milliseconds(duration_ms));
+        fixture.harness.set_paused(shard.index, false);
+        fixture.get_peers(1).get_claimed_term(NodeId(0), GroupId(0))
+    });
+
+    assert_eq!(claims, [None, Some(7), None]);
+}
+
+#[test]
 fn withdraws_no_claim_and_suspects_nobody_after_a_stall_of_the_whole_host() {
     let (mut fixture, [shard, _]) = start_shards();
     shard.peers.set_leadership(GroupId(0), Some(7));
