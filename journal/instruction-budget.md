@@ -19,3 +19,10 @@ rejected. The test fails if the load has no refusals, if the count exceeds the b
 
 The count is not that of a release: it overstates small functions that a release inlines, and a lost `#[inline]` goes unseen. It also leaves out the kernel, the
 driver, background jobs and cache misses. It catches added work on the path, which is what the loss of 0.3.0 was.
+
+## Changes of the budget
+
+| Count | Budget | Reason |
+|---|---|---|
+| 19,620 | 22,000 | the first |
+| 23,626 | 26,000 | Each replica now records its reports and feed messages, which takes 4,200 and replaces replays that the count never included. The test failed on that change |
