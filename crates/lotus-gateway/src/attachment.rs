@@ -354,7 +354,8 @@ impl Member {
     #[inline(always)]
     pub fn try_copy_report(&mut self, partition: PartitionId, frame: ReportFrame) -> bool {
         self.prefetch_partition(partition);
-        let has_aliases = self.has_aliases();
+        let concerns_aliases =
+            self.has_aliases() && frame.find_order_id().is_none_or(|id| self.may_have_alias(id));
         let (attachment, socket) =
             (&mut self.attachments[usize::from(partition.0)], &self.connection.socket);
         attachment.queue.in_flight.front().map(lotus_types::prefetch);
@@ -362,7 +363,7 @@ impl Member {
             || attachment.cursor.has_gap()
             || frame.number != attachment.cursor.delivered + 1
             || self.adapter.is_some()
-            || has_aliases
+            || concerns_aliases
             || !self.deferred_output.is_empty()
             || socket.get_output_length() > REPORT_OUTPUT_LIMIT
         {

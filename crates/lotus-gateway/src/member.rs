@@ -17,7 +17,7 @@ use lotus_ledger::{Attach, Login};
 use lotus_protocol::{LogoutReason, PartitionPosition, ServerMessage};
 use lotus_runtime::{Address, Time};
 use lotus_types::{
-    DisconnectPolicy, FirmId, GatewayId, PartitionId, RequestId, SessionId, Symbol,
+    DisconnectPolicy, FirmId, GatewayId, OrderId, PartitionId, RequestId, SessionId, Symbol,
     charge_reductions,
 };
 use smallvec::SmallVec;
@@ -216,6 +216,12 @@ impl Member {
     #[inline(always)]
     pub fn has_aliases(&self) -> bool {
         self.aliases.as_ref().is_some_and(|aliases| aliases.has_links())
+    }
+
+    /// Returns whether a request or a report with `order_id` can concern the aliases.
+    #[inline(always)]
+    pub fn may_have_alias(&self, order_id: OrderId) -> bool {
+        self.aliases.as_ref().is_some_and(|aliases| aliases.may_name_id(order_id))
     }
 
     #[inline]

@@ -102,7 +102,8 @@ impl Member {
         let Some(permit) = permit.flatten().or_else(|| self.try_exempt(partition, request)) else {
             return self.decline(request, DeclineReason::Refused(RefuseReason::Overloaded));
         };
-        let exceeds_rate = self.has_aliases() && self.charge_cancel(request, now);
+        let exceeds_rate =
+            self.may_have_alias(request.action.get_order_id()) && self.charge_cancel(request, now);
         let route = self.get_route(partition);
         let attachment = &mut self.attachments[usize::from(partition.0)];
         if attachment.queue.in_flight.capacity() == 0
@@ -406,7 +407,7 @@ impl Member {
     }
 
     /// Ends the request, if any, whose outcome is the report that was just delivered. `outcome` may
-    /// be `None` for a native connection without aliases.
+    /// be `None` for a native connection, if it concerns no alias.
     #[inline]
     pub fn complete_request(
         &mut self,

@@ -2,7 +2,7 @@
 
 use crate::ServerMessage;
 use crate::frame::{Frame, HEADER_LENGTH};
-use lotus_types::{Report, RequestId};
+use lotus_types::{OrderId, Report, RequestId};
 use std::mem::ManuallyDrop;
 
 /// Appends the frame of a [`ServerMessage::Report`] to `output`.
@@ -46,5 +46,17 @@ impl<'a> ReportFrame<'a> {
             request_id: (request_id != 0).then_some(RequestId(request_id)),
             is_rejection: template_id == 115,
         })
+    }
+
+    /// Returns the order's id, if it is an `Accepted`, a `Canceled` or an `Executed`.
+    #[inline]
+    pub fn find_order_id(&self) -> Option<OrderId> {
+        let Frame { template_id, body, .. } = Frame::parse(self.bytes).ok()??;
+        let offset = match template_id {
+            111 | 113 => 40,
+            114 => 32,
+            _ => return None,
+        };
+        Some(OrderId(u64::from_le_bytes(*body.get(offset..)?.first_chunk()?)))
     }
 }

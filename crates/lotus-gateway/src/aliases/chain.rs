@@ -73,16 +73,26 @@ impl Aliases {
 
     /// Returns the ids to journal with `request`, newest first, and their state if it is a cancel.
     /// `has_label` tells whether it came through FIX, and `report_number` is the last applied report.
-    #[inline(never)]
+    #[inline]
     pub fn find_chain(
         &self,
         request: &Request,
         has_label: bool,
         report_number: u64,
     ) -> (Vec<OrderId>, Option<ChainState>) {
-        if !self.has_links() && !self.has_overflowed() {
-            return (Vec::new(), None);
+        match self.may_name_id(request.action.get_order_id()) || self.has_overflowed() {
+            true => self.build_chain(request, has_label, report_number),
+            false => (Vec::new(), None),
         }
+    }
+
+    #[inline(never)]
+    fn build_chain(
+        &self,
+        request: &Request,
+        has_label: bool,
+        report_number: u64,
+    ) -> (Vec<OrderId>, Option<ChainState>) {
         let Chain { links, native_id, is_incomplete } = self.list_links(request, has_label);
         let is_cancel = matches!(request.action, Action::Cancel { .. });
         let state = (is_cancel && (is_incomplete || !links.is_empty())).then(|| {

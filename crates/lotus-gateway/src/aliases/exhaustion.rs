@@ -50,6 +50,7 @@ impl Aliases {
             matches!(outcome, ReportKind::Rejected { reason: RejectReason::UnknownOrder, .. });
         match (request.action, get_created_key(request)) {
             _ if !self.has_links() => {}
+            (Action::Cancel { order_id, .. }, _) if !self.may_name_id(order_id) => {}
             (Action::Cancel { .. }, _)
                 if is_unknown || matches!(outcome, ReportKind::Canceled { .. }) =>
             {
@@ -100,6 +101,13 @@ impl Aliases {
     /// Takes one bounded step in marking the exhausted links and removing those beyond `retained_count`.
     #[inline]
     pub(super) fn collect_links(&mut self) {
+        if !self.unmarked_keys.is_empty() || self.exhausted_keys.len() > self.retained_count {
+            self.mark_and_remove_links();
+        }
+    }
+
+    #[inline(never)]
+    fn mark_and_remove_links(&mut self) {
         for _ in 0..LINKS_PER_STEP {
             let Some(key) = self.unmarked_keys.pop_first() else { break };
             self.mark_link(key);

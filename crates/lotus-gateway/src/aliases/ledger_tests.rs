@@ -110,7 +110,13 @@ impl Connection {
         for _ in 0..count {
             let Some(report) = self.reports.unobserved.pop_front() else { break };
             let oldest_id = *self.in_flight.keys().next().unwrap_or(&RequestId(u64::MAX));
-            self.aliases.handle_report(&report, oldest_id, |_| true);
+            let mut bytes = Vec::new();
+            lotus_protocol::encode_report(&report, &mut bytes);
+            // The gateway copies a report whose frame names no id of a link.
+            let order_id = lotus_protocol::ReportFrame::parse(&bytes).unwrap().find_order_id();
+            if order_id.is_none_or(|id| self.aliases.may_name_id(id)) {
+                self.aliases.handle_report(&report, oldest_id, |_| true);
+            }
             self.observed_number = report.number;
             self.reports.undelivered.push(report);
             self.deliver_reports();

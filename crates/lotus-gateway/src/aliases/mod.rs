@@ -6,9 +6,11 @@
 
 mod chain;
 mod exhaustion;
+mod id_filter;
 
+use id_filter::{IdFilter, REBUILD_INTERVAL};
 use lotus_ledger::renames::{LinkData, LinkKey, Links, NewIdState};
-use lotus_types::{Action, OrderId, Report, Request, RequestId, Symbol};
+use lotus_types::{Action, OrderId, Report, ReportKind, Request, RequestId, Symbol};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The failed replaces of one connection that may lead to a live order, at about 200 bytes each.
@@ -46,6 +48,8 @@ impl LinkData for AliasState {
 /// The replaces of one connection that change an id, and have failed or have no outcome yet.
 pub(super) struct Aliases {
     links: Links<AliasState>,
+    /// Has the new and the previous id of each of them.
+    named_ids: IdFilter,
     capacity: usize,
     /// The first replace that found the table full.
     overflow_id: Option<RequestId>,
@@ -68,6 +72,7 @@ impl Aliases {
     pub fn new(has_labels: bool) -> Self {
         Self {
             links: Links::default(),
+            named_ids: IdFilter::default(),
             capacity: CAPACITY,
             overflow_id: None,
             unanswered_count: 0,
@@ -83,6 +88,12 @@ impl Aliases {
     #[inline(always)]
     pub fn has_links(&self) -> bool {
         self.links.get_count() > 0
+    }
+
+    /// Returns false if no link has `order_id` as its new or its previous id.
+    #[inline(always)]
+    pub fn may_name_id(&self, order_id: OrderId) -> bool {
+        self.has_links() && self.named_ids.may_contain(order_id)
     }
 
     /// Returns whether it has failed to record a replace.
@@ -106,6 +117,16 @@ impl Aliases {
 
     fn insert_replace(&mut self, request: &Request, state: NewIdState) {
         let key = get_created_key(request).expect("a replace creates an id");
+        if self.named_ids.added_count >= REBUILD_INTERVAL
+            && self.links.get_count() <= REBUILD_INTERVAL
+        {
+            self.named_ids = IdFilter::default();
+            self.links.iterate_ids().for_each(|order_id| self.named_ids.insert_id(order_id));
+        }
+        self.named_ids.added_count += 1;
+        [key.1, request.action.get_order_id()]
+            .into_iter()
+            .for_each(|id| self.named_ids.insert_id(id));
         let exempt_count = self.unanswered_count + self.exhausted_keys.len();
         if self.links.get_count() < self.capacity + exempt_count {
             return self.links.insert_link(key, Some(request.action.get_order_id()), state);
@@ -162,7 +183,13 @@ impl Aliases {
         oldest_request_id: RequestId,
         is_in_partition: impl Fn(Symbol) -> bool,
     ) {
-        if self.has_links() {
+        let is_relevant = match report.kind {
+            ReportKind::Accepted { order_id, .. }
+            | ReportKind::Canceled { order_id, .. }
+            | ReportKind::Executed { order_id, .. } => self.may_name_id(order_id),
+            _ => self.has_links(),
+        };
+        if is_relevant {
             self.links.apply_report(report, is_in_partition);
             self.record_lost_id(report, oldest_request_id);
             self.collect_links();
@@ -170,7 +197,7 @@ impl Aliases {
     }
 
     /// Ends a request. A replace counts as failed, unless its report has removed it.
-    #[inline(never)]
+    #[inline]
     pub fn handle_outcome(&mut self, request: &Request) {
         if request.action.changes_order_id() {
             self.unanswered_count = self.unanswered_count.saturating_sub(1);

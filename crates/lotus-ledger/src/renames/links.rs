@@ -65,6 +65,13 @@ impl<T: LinkData> Links<T> {
         self.links.len()
     }
 
+    /// Iterates over the new and the previous id of every link.
+    pub fn iterate_ids(&self) -> impl Iterator<Item = OrderId> {
+        let list_ids =
+            |(key, link): (&LinkKey, &Link<T>)| [Some(key.1), link.previous.map(|it| it.0)];
+        self.links.iter().flat_map(list_ids).flatten()
+    }
+
     /// Returns the link at `key`.
     pub fn get_mut(&mut self, key: LinkKey) -> Option<&mut Link<T>> {
         self.links.get_mut(&key)
