@@ -40,8 +40,7 @@ A 32-core EPYC host, runs of 2 s, alternated with `9950b59c`. The last three row
 | 600,000/s on one thread: missed | 0.8% | 5.9% |
 | 1.5 million/s with changing ids: p99 | 6.2 ms | 6.0 ms |
 
-The candidate also has the filter of `aliases/id_filter.rs`, which only the last row uses. Its gain by itself is not measured. B-tree searches and the decoding of reports had been
-about two fifths of the gateway's samples in that load.
+The candidate also has the [filter of order ids](order-ids.md#a-filter-of-the-links-ids), which only the last row uses.
 
 ## What remains
 

@@ -48,6 +48,12 @@ each replica. A session that changes ids pays about 100 more for that history th
 
 Of the 340 that remain above 0.2.0, about 90 are a timer of the trading day, which does not grow with the load. The rest is spread thinly: 72 in `apply_request`, 71 in `complete_request` and 31 in `append_request`.
 
+## A filter of the links' ids
+
+A busy session that changes ids nearly always has a link, so each of its reports was decoded and each cancel searched two B-trees. A Bloom filter of 1,024 bits now has the ids that
+the links name, and other reports are copied. In the load of the [instruction budget](instruction-budget.md), that alone took a request from 23,830 instructions to 22,448.
+A FIX connection keeps up to 4,096 exhausted links, which can fill the filter. It then gains nothing.
+
 ## Traps
 
 - A replace that keeps the id can fill its order as the taker. The rules ignored a taker's fill, because its id had always been created in the same command. With 1 and 2 live, a
