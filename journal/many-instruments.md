@@ -38,6 +38,19 @@ Resident memory of a debug build, for each of the second 100,000 instruments wit
 - An auction published an imbalance for every empty book in every interval. Instruments without an owner get one.
 - Most commands fetched every listing to read a setting or a firm: 5 s for `list-instrument` among 250,000, in a debug build on a busy host.
 
+## Result
+
+One run each of a release build, on 32 cores of an AMD EPYC. No run had a violation, and three goals were missed.
+
+| Case | Result |
+|---|---|
+| 100,000 series listed beside `steady`, 6 nodes | 7.1 s. The p99 was 3.3 to 5.3 ms before, and 6.7 to 9.1 ms meanwhile, with one second of 12,884 missed requests. The simulator's test misses none, because it bounds single activations and has no contention |
+| 250,000 instruments, 5 million orders, 60,000 sessions, 6 nodes | 87% refused at 1,000,000/s. At 400,000/s the p50 was 3.7 ms, and 4% were refused. There was no run with 4,000 instruments, so the instruments' share is unknown |
+| A million series, 3 nodes | First start 37 s, restart 13 s, end of day 0.5 s. A node had 1.25 GB, and 1.8 GB after the restart, because its heap never shrinks |
+
+The limit of two million has not been run. The likely cause of the slow listing seconds is that a commit of 256 records is validated and inserted on the
+shard that also carries all peer traffic, and decoded by every shard. That has not been profiled.
+
 ## Not done: a delisting frees only its locate code
 
 Its record, its event and its slot in the ledger stay, so the limit counts delisted instruments.
