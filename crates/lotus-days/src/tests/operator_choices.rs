@@ -222,6 +222,22 @@ fn changes_no_date_while_a_partition_has_started_the_day_after_the_one_that_othe
 }
 
 #[test]
+#[should_panic(expected = "the new plan has ended day 1")]
+fn known_issue_new_plan_follows_cut_off_partition() {
+    let overnight = Calendar { open: 1200, close: 3550, ..REGULAR };
+    let mut venues = miss_change(overnight, 1100, (3, 1010));
+    let states = venues.each_mut().map(|it| it.settle_partition());
+    assert_eq!(states, [(1, Continuous), (2, Continuous)]);
+    venues[0].register.plan = None;
+    let position = recall_both(&mut venues, RecallPurpose::FirstDays);
+
+    let now = venues[0].now;
+    venues[0].register.issue_first_days(&position, &overnight, now);
+
+    assert_eq!(settle_both(&mut venues).0, 1, "the new plan has ended day 1");
+}
+
+#[test]
 fn limits_the_uncross_after_an_operators_end_to_ten_minutes_and_the_scheduled_end() {
     let scheduled_deadline = DayEnd::from_schedule(1, create_time(2, 1700)).uncross_deadline;
     for (hhmm, expected) in [(1530, create_time(2, 1540)), (1659, scheduled_deadline)] {
