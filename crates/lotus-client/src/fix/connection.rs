@@ -165,3 +165,46 @@ impl Connection {
         Ok(deadline.min(self.link.check_timers(output).map_err(convert_disconnect)?))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lotus_fix::{CompId, Frame, split_frame};
+    use lotus_types::{Action, OrderId, PartitionId, Request, Side};
+
+    fn create_link(ids: [&str; 2]) -> Link {
+        Link::new(ids.map(|id| CompId::from(id).unwrap()), 1, 1, 30, 0)
+    }
+
+    #[test]
+    #[should_panic(expected = "reason: ProtocolError, value: 0, text: \"CopyDropped")]
+    fn known_issue_fix_client_misreports_expiry() {
+        let mut connection = Connection {
+            id: ConnectionId(0),
+            link: create_link(["1", "LOTUS"]),
+            request_ids: RequestIds::new(1, 0),
+            login_time: Some(0),
+            is_logging_out: false,
+            is_replay_complete: true,
+            timeout: None,
+        };
+        let (mut ledger, mut output) = (Ledger::new(1), Output::default());
+        let action = Action::Cancel { order_id: OrderId(1), side: Side::Buy };
+        let request = Request { request_id: RequestId(1), symbol: "A".parse().unwrap(), action };
+        ledger.send_request(&mut connection.link, &mut output, request, 0).unwrap();
+        let (mut venue_link, mut venue_output) = (create_link(["LOTUS", "1"]), Output::default());
+        venue_link.send_message(&mut venue_output, BUSINESS_MESSAGE_REJECT, |writer| {
+            writer
+                .put_value(tag::REF_SEQ_NUM, 1_u32)
+                .put_value(tag::BUSINESS_REJECT_REASON, 0_u32)
+                .put_text(tag::TEXT, "CopyDropped: x; partition=0; last_report=6; skipped=1-6");
+        });
+        let Frame::Message(message) = split_frame(&venue_output.bytes) else {
+            panic!("no message")
+        };
+
+        let result = connection.handle_message(&mut output, &message, &mut ledger, &mut Vec::new());
+
+        assert_eq!(result, Err(DisconnectReason::Expired(PartitionId(0))));
+    }
+}
