@@ -7,7 +7,7 @@ use lotus_types::{FeedMessage, Symbol};
 use rustc_hash::FxHashMap;
 use std::ops::Range;
 
-/// Continues the ITCH channel of a ledger, for as long as [`ItchState::get_revision`] of the ledger
+/// Continues the ITCH channel of a ledger, for as long as `ItchState::get_revision` of the ledger
 /// that produced the feed messages did not change.
 pub struct ItchFollower {
     state: ItchState,
