@@ -44,3 +44,10 @@ With 300,000 orders and each node killed in turn 0.4 s after the start, the slow
 The simulator found that the outcome of a FIX request had lost its `ClOrdID`, which the ledger kept only until the next request. The job now stores it.
 
 **Not solved.** A mass cancel in one small book stays one command, and a session's first one still groups all of its orders. Making it a job would refuse the quotes that follow it.
+
+On a quiet 32-core EPYC host, with six nodes under `steady` and all of these changes, in ms. These runs did not alternate with release 0.3.0.
+
+| Heavy member | The other firm's slowest cancel | p99 in that partition | The heavy member's slowest request |
+|---|---|---|---|
+| A mass cancel of a million orders | 7.5, 6.8, 6.0 | 2.8, 2.3, 2.6 | 1,434, 1,126, 1,362 |
+| Sweeps of 100,000 icebergs, throughout the run | 8.2, 5.0 | 2.7, 3.0 | 8.0, 6.1 |
