@@ -54,8 +54,9 @@ The first version compressed every block with LZ4, and its job alone took 311 to
 for 16% of the blocks' bytes: the differences have already removed what repeats. Only blocks with FIX labels, which are text, still use it.
 
 The applier's share was within the noise of that benchmark, whose scheduler threads took 6.6 to 7.7 µs per request without recording and 7.1 to 8.3 µs with it.
+The simulator's instruction budget rose by 4,200 per request with recording. Whether recording now fits its 300 ns is therefore not shown.
 
 ## End of day
 
 The leader expired 128 orders every 5 ms, so five million needed over three minutes. A batch now has up to twice `commit_window`, 16,384 orders or 2,048 instruments, and a deep book gets several commands in it.
-No order is accepted meanwhile, and a cancel waits for one batch. 230,000 orders in 4,000 instruments took 0.41 to 0.46 s, with a shorter pause and batches of half that size.
+No order is accepted meanwhile, and a cancel waits for one batch. Over 200,000 orders in 4,000 instruments took 0.41 to 0.46 s, with a shorter pause and batches of half that size. Five million orders were not timed.
