@@ -8,6 +8,7 @@ mod format_3;
 mod listings;
 mod look_ahead;
 mod preparations;
+mod renumbered_breaks;
 mod sweep_positions;
 mod used_request_ids;
 mod venue;

@@ -186,6 +186,8 @@ impl Ledger {
         }
         if let Some(state) = itch_state {
             (self.itch.message_count, *self.itch.recorder) = state;
+            // An `ItchFollower` would translate the feed message of the omitted break.
+            self.itch.revision += 1;
         }
         self.report_break(command, is_format_1_trade, step);
         Ok(())
