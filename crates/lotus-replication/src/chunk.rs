@@ -240,3 +240,19 @@ pub(super) fn apply_update(archive: &Archive, update: &ArchiveUpdate) -> Result<
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::select_start_snapshot;
+
+    #[test]
+    fn selects_the_snapshot_at_which_a_gap_ends() {
+        for (gap_end, expected) in [(199, 200), (200, 200), (201, 100)] {
+            let contains_entry = |index| !(150..=gap_end).contains(&index);
+
+            let actual = select_start_snapshot([100, 200].into_iter(), 1..=300, contains_entry);
+
+            assert_eq!(actual, Some(expected), "the gap ends at {gap_end}");
+        }
+    }
+}
