@@ -118,11 +118,15 @@ fn counts_the_cuts_with_which_a_partition_catches_up_as_one() {
 
 #[test]
 fn stops_a_node_whose_disk_fails_on_the_snapshot_of_a_closed_day() {
-    // Each operation fails in turn, until the node has completed them all.
+    (0..4).for_each(fail_disk_at_end_of_day);
+}
+
+/// Fails each disk operation in turn, until the node has completed them all.
+fn fail_disk_at_end_of_day(seed: u64) {
     let is_running = std::cell::Cell::new(false);
     for operation_count in 0..200 {
         let violations = find_violations(
-            0,
+            seed,
             |_| {},
             |simulation, Roles { third, .. }| {
                 let fault = Fault::FailDisk { node: third, operation_count };
@@ -140,7 +144,7 @@ fn stops_a_node_whose_disk_fails_on_the_snapshot_of_a_closed_day() {
                 Ok(())
             },
         );
-        assert_eq!(violations, Vec::<String>::new(), "operation {operation_count}");
+        assert_eq!(violations, Vec::<String>::new(), "seed {seed}, operation {operation_count}");
         if is_running.get() {
             return assert!(operation_count > 0);
         }
