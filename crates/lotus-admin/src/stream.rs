@@ -62,6 +62,8 @@ fn identify_report(side: &TradeSide) -> ReportIdentity {
 pub struct PartitionCursor {
     history_id: String,
     position: StreamPosition,
+    /// The day at which a cursor without `last_report` starts again in another history.
+    first_day_number: Option<u32>,
     /// The position at the last report that was yielded. If another history has that report, it has
     /// all earlier ones, but may differ from there on.
     last_report: Option<(StreamPosition, ReportIdentity)>,
@@ -140,21 +142,26 @@ impl StreamReader {
         let create_cursor = |StreamPage { history_id, .. }| PartitionCursor {
             history_id,
             position,
+            first_day_number: Some(day_number),
             last_report: None,
         };
         Ok(pages.into_iter().map(create_cursor).collect())
     }
 
-    /// Moves `cursor` to the history `history_id`, unless that lacks a report which was yielded.
+    /// Moves `cursor` to the partition's current history, unless that lacks a report which was yielded.
     fn change_history(
         &mut self,
         partition: PartitionId,
         cursor: &mut PartitionCursor,
-        history_id: String,
     ) -> Result<()> {
         let Some((position, identity)) = cursor.last_report else {
-            cursor.position.report_position = 0;
-            cursor.history_id = history_id;
+            // The new history can have reports in any day that had none in the old one, and can
+            // have ended that day again. It can also be in a day before `first_day_number`.
+            let current = self.fetch_page(partition, 0, 0)?;
+            let first_day_number = cursor.first_day_number.unwrap_or(cursor.position.day_number);
+            let day_number = first_day_number.min(current.day_number);
+            cursor.position = StreamPosition { day_number, ..Default::default() };
+            (cursor.first_day_number, cursor.history_id) = (Some(day_number), current.history_id);
             return Ok(());
         };
         let answer = self.fetch_page(partition, position.day_number, identity.0 - 1)?;
@@ -183,7 +190,7 @@ impl StreamReader {
             let StreamPage { day_number, history_id, page } =
                 self.fetch_page(partition, cursor.position.day_number, after_index)?;
             if history_id != cursor.history_id {
-                return self.change_history(partition, cursor, history_id).map(|()| true);
+                return self.change_history(partition, cursor).map(|()| true);
             }
             for side in page.sides {
                 let other_side = first_side.take();

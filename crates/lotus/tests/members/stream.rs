@@ -33,6 +33,24 @@ fn trade_quantity(directory: &Path, quantity: u64) {
     }
 }
 
+/// Stops `venue`, and starts continuous trading in the directory `restored` from `backup`.
+fn restore_venue(venue: &Venue, backup: &Path, restored: &Path) -> LocalCluster {
+    venue.cluster.stop().unwrap();
+    run_lotus(&format!("restore --from {}", backup.display()), restored, 0);
+    let cluster = LocalCluster::open(restored).unwrap().with_executable(LOTUS);
+    cluster.start().unwrap();
+    cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    run_lotus("admin phase continuous", restored, 0);
+    cluster
+}
+
+/// Ends the day, and moves the cursor past each partition's `day_ended` line.
+fn end_day_and_advance_cursor(venue: &Venue, cursor_path: &Path) {
+    venue.run_operator_command("admin end-day", 0);
+    let options = format!("--kind trades --count {PARTITION_COUNT}");
+    read_lines(venue.directory.path(), cursor_path, &options);
+}
+
 #[test]
 fn prints_each_trade_once_across_a_break_a_day_end_an_auction_and_a_failed_node() {
     let venue = Venue::start();
@@ -107,12 +125,7 @@ fn continues_after_a_restore_only_if_that_has_the_printed_trades() {
     trade_quantity(venue.directory.path(), 4);
     read_lines(venue.directory.path(), &early_cursor, "--kind trades --count 1");
     read_lines(venue.directory.path(), &late_cursor, "--kind trades --count 2");
-    venue.cluster.stop().unwrap();
-    run_lotus(&format!("restore --from {}", backup.display()), &restored, 0);
-    let cluster = LocalCluster::open(&restored).unwrap().with_executable(LOTUS);
-    cluster.start().unwrap();
-    cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
-    run_lotus("admin phase continuous", &restored, 0);
+    let _cluster = restore_venue(&venue, &backup, &restored);
     trade_quantity(&restored, 5);
 
     let lines = read_lines(&restored, &early_cursor, "--kind trades --count 1");
@@ -121,4 +134,34 @@ fn continues_after_a_restore_only_if_that_has_the_printed_trades() {
 
     assert_eq!(summarize_lines(&lines), ["1 trade 5"]);
     assert!(error[1].contains("has discarded events that were printed"), "{error:?}");
+}
+
+#[test]
+fn prints_the_trades_of_a_day_that_a_restore_has_reopened() {
+    let (venue, output_directory) = (Venue::start(), tempfile::tempdir().unwrap());
+    let [backup, restored, cursor_path] =
+        ["backup", "restored", "cursor"].map(|name| output_directory.path().join(name));
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    // A new cursor starts in the current day, so it must exist before day 1 ends.
+    let mut command = create_stream_command(venue.directory.path(), &cursor_path, "--kind trades");
+    let mut stream = command.stdout(std::process::Stdio::null()).spawn().unwrap();
+    let has_cursor = (0..600).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        cursor_path.exists()
+    });
+    stream.kill().unwrap();
+    stream.wait().unwrap();
+    assert!(has_cursor, "the stream did not save its cursor");
+    end_day_and_advance_cursor(&venue, &cursor_path);
+    let _cluster = restore_venue(&venue, &backup, &restored);
+    trade_quantity(&restored, 5);
+    run_lotus("admin end-day", &restored, 0);
+    run_lotus("admin phase continuous", &restored, 0);
+    trade_quantity(&restored, 6);
+
+    let first_trade = std::iter::repeat(())
+        .flat_map(|()| read_lines(&restored, &cursor_path, "--kind trades --count 1"))
+        .find(|line| line["type"] == "trade");
+
+    assert_eq!(summarize_lines(first_trade.as_slice()), ["1 trade 5"]);
 }
