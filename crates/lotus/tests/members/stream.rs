@@ -165,3 +165,33 @@ fn prints_the_trades_of_a_day_that_a_restore_has_reopened() {
 
     assert_eq!(summarize_lines(first_trade.as_slice()), ["1 trade 5"]);
 }
+
+#[test]
+#[should_panic(expected = "is no longer retained")]
+fn known_issue_stream_cursor_expires_at_restore() {
+    let venue = Venue::start_with(&[SYMBOL], |settings| {
+        (settings.retained_days, settings.discard_unarchived_days) = (Some(1), true);
+    });
+    let output_directory = tempfile::tempdir().unwrap();
+    let [backup, restored, cursor_path] =
+        ["backup", "restored", "cursor"].map(|name| output_directory.path().join(name));
+    trade_quantity(venue.directory.path(), 3);
+    read_lines(venue.directory.path(), &cursor_path, "--kind trades --count 1");
+    for _ in 0..3 {
+        end_day_and_advance_cursor(&venue, &cursor_path);
+        venue.run_operator_command("admin phase continuous", 0);
+    }
+    venue.wait_for_status(|status| {
+        let nodes = status.nodes.iter().flat_map(|node| &node.parsed_status);
+        nodes.flat_map(|node| &node.partitions).all(|it| it.replica.history.first_index > 1)
+    });
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    let _cluster = restore_venue(&venue, &backup, &restored);
+    trade_quantity(&restored, 5);
+    let mut command = create_command("stream --timeout 2 --kind trades --count 1 --cursor");
+    command.arg(&cursor_path).arg("--dir").arg(&restored);
+
+    let output = command.output().unwrap();
+
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
