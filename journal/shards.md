@@ -51,6 +51,24 @@ Three nodes on a 32-core EPYC host, `--scenario throughput`, one run each:
 - Shard 0 worked for 66%, 69% and 71% of the time at the three rates. Its batches grow with the load, so that share says little about its limit.
 - **The cost:** without spinning, each thread hop is a wakeup, and a lightly loaded cluster's median rises by 0.8 ms.
 
+## Where the limit went
+
+One run each, with the default of seven pinned threads unless stated:
+
+| Load | p50, p99 in ms | Refused |
+|---|---|---|
+| 2 million/s | 2.1, 4.3 | 0 |
+| 3 million/s | 3.2, miss | 6% |
+| 2.5 million/s, six threads, three runs | 2.6 to 2.7, 12 or miss | 0.7 to 4% |
+| The same with `durability=written` | 1.2, 1.9 | 0 |
+| `hot`, 1.2 million/s | 2.8, 4.9 | 0 |
+
+Above 2 million/s the limit was the synced write of the log, which waited behind the archive's writes; the shards were 45 to 75% busy. I had expected shard 0 or the partition shards to saturate.
+
+**The roles of a small node were wrong.** With two or three threads, shard 0 was at first the only gateway. Under 60,000 sessions and 1 million requests/s on six such nodes it was 97% busy, three quarters of that in the kernel,
+while the partition shards were 14% busy, and 69% of the requests were refused. The split of two fifths comes from 48 busy sessions, whose sockets are cheap. Now each shard of such a node is also a gateway.
+Larger nodes keep separate roles. Whether they should too is not measured: it would suit many sessions, and triple the frames that shard 0 routes.
+
 ## Mistakes
 
 - I first let every admin request for a shard pass through shard 0, so that a stalled node would answer nothing. That tripled the requests on the busiest thread; a test of the console's cost caught it.
@@ -61,3 +79,4 @@ Three nodes on a 32-core EPYC host, `--scenario throughput`, one run each:
 ## Not built
 
 - The planner balances nodes, not shards, and a replica never moves between shards. After moves, or on a node that has joined, the shards can have unequal shares.
+- No fault of a real node stalls a single thread. Only the simulator does that.
