@@ -51,3 +51,5 @@ On a quiet 32-core EPYC host, with six nodes under `steady` and all of these cha
 |---|---|---|---|
 | A mass cancel of a million orders | 7.5, 6.8, 6.0 | 2.8, 2.3, 2.6 | 1,434, 1,126, 1,362 |
 | Sweeps of 100,000 icebergs, throughout the run | 8.2, 5.0 | 2.7, 3.0 | 8.0, 6.1 |
+
+In release 0.3.0 the other firm's slowest cancel took 411, 668 and 513 ms beside the mass cancel, and 1,200, 638 and 732 ms beside the sweep.
