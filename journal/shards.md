@@ -84,3 +84,15 @@ With gateways on every shard, the 60,000 sessions at 1 million/s lost 0.15%, 0.1
 
 - The planner balances nodes, not shards, and a replica never moves between shards. After moves, or on a node that has joined, the shards can have unequal shares.
 - No fault of a real node stalls a single thread. Only the simulator does that.
+
+## Does recording lower the rate?
+
+Commit `2eabb2e3`, the last before the recorded history, alternated with `ce71787f` on three nodes under `throughput`. The host withheld up to 15% of the CPU time, so the
+latencies decide nothing. The later commit used more CPU time per request in five of six pairs.
+
+| Rate | Figure | `2eabb2e3` | `ce71787f` |
+|---|---|---|---|
+| 1.5 million/s | µs per request; steal in % | 9.2, 10.6, 9.3; 0.6, 13, 6.9 | 9.6, 12.3, 11.4; 1.8, 13, 10 |
+| 2 million/s | the same | 7.0, 10.8, 9.4; 0.7, 15, 12 | 8.2, 11.9, 9.1; 1.2, 13, 4.2 |
+
+In its quiet run the earlier commit had a p99 of 5.6 and 7.1 ms, so recording alone does not explain the distance from the 4.3 ms above.
