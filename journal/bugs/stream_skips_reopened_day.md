@@ -8,8 +8,6 @@ Status: fixed
 
 **Cause.** Without a `last_report`, `change_history` reset the report position but kept the day.
 
-**Fix.** The cursor stores its first day, and returns to the earlier of that and the current day. The current day alone is not sufficient: the restored venue may have ended the reopened day before the stream runs again.
-
-**Limits.** If the first day has expired, the stream now fails: see `stream_cursor_expires_at_restore.md`. A day before the cursor's first day is read only if it is still open when the stream sees the new history.
+**Fix.** The cursor returns to the first day in which the two histories may differ (see `stream_cursor_expires_at_restore.md`). The first fix returned to the earlier of the cursor's first day and the current day. That still omitted a day before the cursor's first, if the restored venue had ended it before the stream ran again. The error about discarded events named the day of the last printed report, which could also be too late. It now names the first changed day, and `--from-day` reads it again.
 
 **Test.** `prints_the_trades_of_a_day_that_a_restore_has_reopened` in `crates/lotus/tests/members/stream.rs`.

@@ -2,7 +2,7 @@
 
 use crate::AdminClient;
 use anyhow::{Context, Result, ensure};
-use lotus_partition::{TradePage, TradeQuery, TradeSide};
+use lotus_partition::{HistoryIdentity, TradePage, TradeQuery, TradeSide};
 use lotus_types::{PartitionId, ReportKind, SessionId, Timestamp};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,8 +15,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub struct StreamPage {
     /// The day that was read.
     pub day_number: u32,
-    /// See [`lotus_partition::History::format_history_id`].
-    pub history_id: String,
+    /// The history that was read.
+    pub history: HistoryIdentity,
     /// The reports.
     pub page: TradePage,
 }
@@ -60,10 +60,8 @@ fn identify_report(side: &TradeSide) -> ReportIdentity {
 /// How far a reader has come in one partition.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionCursor {
-    history_id: String,
+    history: HistoryIdentity,
     position: StreamPosition,
-    /// The day at which a cursor without `last_report` starts again in another history.
-    first_day_number: Option<u32>,
     /// The position at the last report that was yielded. If another history has that report, it has
     /// all earlier ones, but may differ from there on.
     last_report: Option<(StreamPosition, ReportIdentity)>,
@@ -133,45 +131,58 @@ impl StreamReader {
         self.send_request(partition.0.into(), |client| client.post_json(&path, &query))
     }
 
-    /// Returns a cursor for each partition, at the start of the earliest day that one is in.
-    pub fn create_cursors(&mut self) -> Result<Vec<PartitionCursor>> {
+    /// Returns a cursor for each partition, at the start of `first_day_number`. The default is the
+    /// earliest day that a partition is in.
+    pub fn create_cursors(
+        &mut self,
+        first_day_number: Option<u32>,
+    ) -> Result<Vec<PartitionCursor>> {
         let partitions = (0..self.get_partition_count() as u16).map(PartitionId);
         let pages = partitions.map(|it| self.fetch_page(it, 0, 0)).collect::<Result<Vec<_>>>()?;
-        let day_number = pages.iter().map(|page| page.day_number).min().unwrap_or(1);
+        let current_day_number = pages.iter().map(|page| page.day_number).min();
+        let day_number = first_day_number.or(current_day_number).unwrap_or(1);
         let position = StreamPosition { day_number, ..Default::default() };
-        let create_cursor = |StreamPage { history_id, .. }| PartitionCursor {
-            history_id,
-            position,
-            first_day_number: Some(day_number),
-            last_report: None,
-        };
+        let create_cursor =
+            |StreamPage { history, .. }| PartitionCursor { history, position, last_report: None };
         Ok(pages.into_iter().map(create_cursor).collect())
     }
 
-    /// Moves `cursor` to the partition's current history, unless that lacks a report which was yielded.
+    /// Moves `cursor` to `history`, which may differ from the cursor's from `changed_day_number` on.
+    /// Fails if it lacks a report that was yielded.
     fn change_history(
         &mut self,
         partition: PartitionId,
         cursor: &mut PartitionCursor,
+        history: HistoryIdentity,
+        changed_day_number: u32,
     ) -> Result<()> {
-        let Some((position, identity)) = cursor.last_report else {
-            // The new history can have reports in any day that had none in the old one, and can
-            // have ended that day again. It can also be in a day before `first_day_number`.
-            let current = self.fetch_page(partition, 0, 0)?;
-            let first_day_number = cursor.first_day_number.unwrap_or(cursor.position.day_number);
-            let day_number = first_day_number.min(current.day_number);
-            cursor.position = StreamPosition { day_number, ..Default::default() };
-            (cursor.first_day_number, cursor.history_id) = (Some(day_number), current.history_id);
-            return Ok(());
-        };
-        let answer = self.fetch_page(partition, position.day_number, identity.0 - 1)?;
-        ensure!(
-            answer.page.sides.first().map(identify_report) == Some(identity),
-            "a restore or forced recovery of partition {partition} has discarded events that were \
-             printed; discard those of day {} and later, and start again without the cursor",
-            position.day_number
-        );
-        (cursor.position, cursor.history_id) = (position, answer.history_id);
+        match cursor.last_report.filter(|(it, _)| it.day_number >= changed_day_number) {
+            Some((position, identity)) => {
+                let mut has_survived = false;
+                if position.day_number == changed_day_number {
+                    let answer = self.fetch_page(partition, changed_day_number, identity.0 - 1)?;
+                    if history.find_first_changed_day(&answer.history).is_some() {
+                        // The next page compares the cursor with that history.
+                        return Ok(());
+                    }
+                    has_survived = answer.page.sides.first().map(identify_report) == Some(identity);
+                }
+                ensure!(
+                    has_survived,
+                    "a restore or forced recovery of partition {partition} has discarded events that \
+                     were printed; discard those of day {changed_day_number} and later, delete the \
+                     cursor, and start again with --from-day {changed_day_number}"
+                );
+                cursor.position = position;
+            }
+            // Nothing was yielded from that day on, but the new history can have reports there.
+            None if cursor.position.day_number >= changed_day_number => {
+                cursor.position =
+                    StreamPosition { day_number: changed_day_number, ..Default::default() };
+            }
+            None => {}
+        }
+        cursor.history = history;
         Ok(())
     }
 
@@ -187,10 +198,15 @@ impl StreamReader {
         let (mut after_index, mut first_side) =
             (cursor.position.report_position, None::<TradeSide>);
         loop {
-            let StreamPage { day_number, history_id, page } =
+            let StreamPage { day_number, history, page } =
                 self.fetch_page(partition, cursor.position.day_number, after_index)?;
-            if history_id != cursor.history_id {
-                return self.change_history(partition, cursor).map(|()| true);
+            if let Some(changed_day_number) = cursor.history.find_first_changed_day(&history) {
+                self.change_history(partition, cursor, history, changed_day_number)?;
+                return Ok(true);
+            }
+            // A replica that lags must not hide the days that were read.
+            if history.day_number >= cursor.history.day_number {
+                cursor.history = history;
             }
             for side in page.sides {
                 let other_side = first_side.take();

@@ -47,7 +47,7 @@ pub use applier::unconfirmed::{UnconfirmedChoice, UnconfirmedRequest, Unconfirme
 pub use history::{
     ArchivedReplay, BreakSearch, OpenOrder, OrderQuery, TraceQuery, TraceSearch, TradeState,
 };
-pub use history::{History, HistoryError, TradePage, TradeQuery, TradeSide};
+pub use history::{History, HistoryError, HistoryIdentity, TradePage, TradeQuery, TradeSide};
 pub use hosted::{PartitionHost, Partitions};
 pub use inspection::Depth;
 pub use leader::intake::LoginCheck;

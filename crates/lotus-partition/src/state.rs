@@ -66,6 +66,7 @@ impl PartitionState {
     /// Returns `None` while the archive lags too far.
     pub fn capture_history(&self, partition: &Partition) -> Option<History> {
         let mut history = self.capture_log(partition, self.ledger.applied_index)?;
+        history.days.is_generation_due = partition.is_generation_due(&self.ledger);
         if let Some(recording) = &self.recording {
             recording.share_chunks(&mut history, &self.ledger, partition);
         }

@@ -19,9 +19,10 @@ const MAX_TRACE_REPORT_COUNT: usize = 1 << 18;
 #[derive(Clone, Default)]
 pub(crate) struct DaySummary {
     pub boundaries: Vec<DayBoundary>,
-    day_number: u32,
+    pub day_number: u32,
     report_count: u64,
-    generations: GenerationList,
+    pub generations: GenerationList,
+    pub is_generation_due: bool,
 }
 
 impl DaySummary {
@@ -31,6 +32,7 @@ impl DaySummary {
             day_number: trading_day.get_day_number(),
             report_count: sessions.get_report_count(),
             generations: generations.create_list(),
+            is_generation_due: false,
         }
     }
 
@@ -40,18 +42,6 @@ impl DaySummary {
 }
 
 impl History {
-    /// Returns the number of the trading day at the end of the captured log.
-    pub fn get_day_number(&self) -> u32 {
-        self.days.day_number
-    }
-
-    /// Returns a text that changes whenever a restore or a forced recovery may have changed the history.
-    pub fn format_history_id(&self) -> String {
-        let generations = &self.days.generations;
-        let (number, id) = (generations.get_last_number(), generations.find_id(u64::MAX));
-        format!("{}-{number}-{id}", self.log.archive.get_cluster_id())
-    }
-
     /// Returns the chunk that has the report after `position`, and those that follow without a gap.
     fn list_chunks_after_report(&self, position: u64) -> Option<Vec<Chunk<'_>>> {
         let chunks = self.list_chunks();

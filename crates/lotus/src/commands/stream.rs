@@ -26,6 +26,9 @@ pub struct Arguments {
     /// Continue after the events that were printed with this file, and keep it up to date
     #[arg(long = "cursor", value_name = "FILE")]
     cursor_path: Option<PathBuf>,
+    /// Start at this trading day, unless --cursor names an existing file [default: the current day]
+    #[arg(long = "from-day", value_name = "NUMBER", value_parser = clap::value_parser!(u32).range(1..))]
+    first_day_number: Option<u32>,
     /// Stop after printing this many lines
     #[arg(long)]
     count: Option<u64>,
@@ -49,13 +52,14 @@ struct Cursor {
     partitions: Vec<PartitionCursor>,
 }
 
-pub fn run(Arguments { kind, cursor_path, count, connection }: Arguments) -> Result<()> {
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { kind, cursor_path, first_day_number, count, connection } = arguments;
     let (clients, interrupt) = (connection.create_stream_clients()?, Interrupt::install()?);
     let mut reader = StreamReader::connect(clients, kind == EventKind::Orders, connection.timeout)?;
     let partition_count = reader.get_partition_count();
     let mut cursor = match cursor_path.as_deref().filter(|path| path.exists()) {
         Some(path) => read_json(path)?,
-        None => Cursor { kind, partitions: reader.create_cursors()? },
+        None => Cursor { kind, partitions: reader.create_cursors(first_day_number)? },
     };
     ensure!(
         (cursor.kind, cursor.partitions.len()) == (kind, partition_count),

@@ -134,6 +134,7 @@ fn continues_after_a_restore_only_if_that_has_the_printed_trades() {
 
     assert_eq!(summarize_lines(&lines), ["1 trade 5"]);
     assert!(error[1].contains("has discarded events that were printed"), "{error:?}");
+    assert!(error[1].contains("--from-day 1"), "{error:?}");
 }
 
 #[test]
@@ -142,17 +143,13 @@ fn prints_the_trades_of_a_day_that_a_restore_has_reopened() {
     let [backup, restored, cursor_path] =
         ["backup", "restored", "cursor"].map(|name| output_directory.path().join(name));
     venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
-    // A new cursor starts in the current day, so it must exist before day 1 ends.
-    let mut command = create_stream_command(venue.directory.path(), &cursor_path, "--kind trades");
-    let mut stream = command.stdout(std::process::Stdio::null()).spawn().unwrap();
-    let has_cursor = (0..600).any(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(50));
-        cursor_path.exists()
-    });
-    stream.kill().unwrap();
-    stream.wait().unwrap();
-    assert!(has_cursor, "the stream did not save its cursor");
-    end_day_and_advance_cursor(&venue, &cursor_path);
+    // The cursor starts in day 2, after the day that the restore reopens.
+    venue.run_operator_command("admin end-day", 0);
+    venue.run_operator_command("admin phase continuous", 0);
+    venue.run_operator_command("admin end-day", 0);
+    let options = format!("--kind trades --from-day 2 --count {PARTITION_COUNT}");
+    let lines = read_lines(venue.directory.path(), &cursor_path, &options);
+    assert!(summarize_lines(&lines).iter().all(|line| line == "2 day_ended 0"), "{lines:?}");
     let _cluster = restore_venue(&venue, &backup, &restored);
     trade_quantity(&restored, 5);
     run_lotus("admin end-day", &restored, 0);
@@ -167,8 +164,7 @@ fn prints_the_trades_of_a_day_that_a_restore_has_reopened() {
 }
 
 #[test]
-#[should_panic(expected = "is no longer retained")]
-fn known_issue_stream_cursor_expires_at_restore() {
+fn continues_after_a_restore_when_the_last_printed_trade_has_expired() {
     let venue = Venue::start_with(&[SYMBOL], |settings| {
         (settings.retained_days, settings.discard_unarchived_days) = (Some(1), true);
     });
@@ -188,10 +184,8 @@ fn known_issue_stream_cursor_expires_at_restore() {
     venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
     let _cluster = restore_venue(&venue, &backup, &restored);
     trade_quantity(&restored, 5);
-    let mut command = create_command("stream --timeout 2 --kind trades --count 1 --cursor");
-    command.arg(&cursor_path).arg("--dir").arg(&restored);
 
-    let output = command.output().unwrap();
+    let lines = read_lines(&restored, &cursor_path, "--kind trades --count 1");
 
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(summarize_lines(&lines), ["4 trade 5"]);
 }

@@ -112,7 +112,10 @@ async fn query_stream(
     Json(query): Json<TradeQuery>,
 ) -> Answer<StreamPage> {
     let history = api.capture_history(partition).await?;
-    let (current_day, history_id) = (history.get_day_number(), history.format_history_id());
+    let identity = history.create_identity().ok_or_else(|| {
+        (StatusCode::SERVICE_UNAVAILABLE, format!("partition {partition} is starting a generation"))
+    })?;
+    let current_day = identity.day_number;
     let day_number = if query.day_number == 0 { current_day } else { query.day_number };
     // A day is in the future if this replica lags, or a restore has discarded the end of the last.
     let page = match query.day_number == 0 || day_number > current_day {
@@ -121,7 +124,7 @@ async fn query_stream(
         }
         false => find_trades(&api, partition, history, query).await?,
     };
-    Ok(Json(StreamPage { day_number, history_id, page }))
+    Ok(Json(StreamPage { day_number, history: identity, page }))
 }
 
 async fn find_trades(
