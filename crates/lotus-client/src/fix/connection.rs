@@ -30,7 +30,7 @@ fn create_logout(reason: LogoutReason, text: impl ToString) -> DisconnectReason 
     DisconnectReason::Logout { reason, value: 0, text: text.to_string() }
 }
 
-fn read_logout(message: &Message) -> DisconnectReason {
+pub(super) fn read_logout(message: &Message) -> DisconnectReason {
     use LogoutReason::*;
     let text = message.get_field(tag::TEXT).unwrap_or("");
     let mut reasons =
@@ -118,11 +118,7 @@ impl Connection {
                     events.extend(ledger.skip_expired_reports(message.get_field(tag::TEXT)?));
                 }
                 BUSINESS_MESSAGE_REJECT => match message.get_field(tag::BUSINESS_REJECT_REASON)? {
-                    "0" => {
-                        if !ledger.handle_dropped_copy(message, events)? {
-                            return Ok(Some(read_logout(message)));
-                        }
-                    }
+                    "0" => return ledger.handle_dropped_copy(message, events),
                     "1" => ledger.handle_report(message, events)?,
                     _ => ledger.handle_refusal(message, read_reason(message)?, events)?,
                 },
@@ -177,8 +173,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "reason: ProtocolError, value: 0, text: \"CopyDropped")]
-    fn known_issue_fix_client_misreports_expiry() {
+    fn stops_with_expired_if_the_reports_that_may_answer_a_request_have_expired() {
         let mut connection = Connection {
             id: ConnectionId(0),
             link: create_link(["1", "LOTUS"]),

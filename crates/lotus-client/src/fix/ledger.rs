@@ -1,9 +1,11 @@
 //! Exactly-once accounting of a FIX session's requests and reports, across connections.
 
+use super::connection::read_logout;
 use super::messages::{
     RequestName, get_request_type, has_name, read_reason, read_report, read_request_name,
     read_text_value, write_request,
 };
+use crate::DisconnectReason;
 use crate::{SendError, SentRequest, SessionAnomaly, SessionEvent};
 use lotus_fix::{FieldError, Link, Message, Output, ReportId, message_type, tag};
 use lotus_types::{OrderId, PartitionId, RefuseReason, Report, Request, Timestamp};
@@ -177,31 +179,34 @@ impl Ledger {
         })
     }
 
-    /// Refuses a request that none of the reports cited by `message` has answered. Returns false if
-    /// the session lacks one that could have, because the request then has no known outcome.
+    /// Refuses a request that none of the reports cited by `message` has answered. Returns the
+    /// reason to stop if the session lacks one that could have, so that the outcome is unknown.
     pub fn handle_dropped_copy(
         &mut self,
         message: &Message,
         events: &mut Vec<SessionEvent>,
-    ) -> Result<bool, FieldError> {
+    ) -> Result<Option<DisconnectReason>, FieldError> {
         let index = self.find_by_number(message.get_field(tag::REF_SEQ_NUM)?);
         let Some(entry) = index.map(|index| &self.entries[index]).filter(|it| it.outcome.is_none())
         else {
-            return Ok(true);
+            return Ok(None);
         };
+        let partition = entry.request.symbol.get_partition(self.get_partition_count());
         let Ok(cited_number) = read_text_value::<u64>(message, "last_report=") else {
-            return Ok(false);
+            return Ok(Some(read_logout(message)));
         };
-        let partition =
-            usize::from(entry.request.symbol.get_partition(self.get_partition_count()).0);
-        let last_number = self.report_numbers[partition];
+        let last_number = self.report_numbers[usize::from(partition.0)];
         // The venue also skips reports that the session has received but not confirmed.
         let lacks_skipped_report = read_text_value::<&str>(message, "skipped=").is_ok()
-            && (last_number == 0 || self.missed_numbers[partition] > entry.previous_report_number);
-        if lacks_skipped_report || (1..cited_number).contains(&last_number) {
-            return Ok(false);
+            && (last_number == 0
+                || self.missed_numbers[usize::from(partition.0)] > entry.previous_report_number);
+        if lacks_skipped_report {
+            return Ok(Some(DisconnectReason::Expired(partition)));
         }
-        self.handle_refusal(message, RefuseReason::DeadlineExpired, events).map(|()| true)
+        if (1..cited_number).contains(&last_number) {
+            return Ok(Some(read_logout(message)));
+        }
+        self.handle_refusal(message, RefuseReason::DeadlineExpired, events).map(|()| None)
     }
 
     pub fn handle_refusal(
@@ -323,7 +328,7 @@ mod tests {
             writer.put_value(tag::REF_SEQ_NUM, 1_u32).put_text(tag::TEXT, text.as_str());
         });
         let Frame::Message(message) = split_frame(&output.bytes) else { panic!("no message") };
-        ledger.handle_dropped_copy(&message, &mut events).unwrap().then_some(events)
+        ledger.handle_dropped_copy(&message, &mut events).unwrap().is_none().then_some(events)
     }
 
     #[test]
