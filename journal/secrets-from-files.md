@@ -28,4 +28,4 @@ The restore must know whether the files in its directory are the operator's. Com
 really have the sample firms and sessions; the samples' random secrets would then lock everybody, or the real ones be overwritten. `lotus init`
 therefore records a hash of each file that it has filled with samples.
 
-A revocation after the backup that no file shows is lost with everything else that followed the backup.
+Without a file that shows the later revocations, the restore [asks the operator](bugs/restore_without_files_revives_login.md).

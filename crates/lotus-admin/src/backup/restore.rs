@@ -5,7 +5,7 @@ use super::contents::Backup;
 use super::run_in_parallel;
 use crate::copies::JournalCopy;
 use crate::recovery::create_recovery_list;
-use crate::{LocalCluster, LocalClusterOptions};
+use crate::{LocalCluster, LocalClusterOptions, UnconfirmedLogins};
 use anyhow::{Context, Result, ensure};
 use lotus_config::{ClusterConfig, ReferenceData, Settings, Transaction};
 use lotus_journal::{
@@ -21,8 +21,12 @@ use std::sync::Arc;
 /// Gives the cluster in `directory`, which must never have been started, the journals, the venue
 /// settings and the reference data of a backup. If there is none, it creates a local one. Returns a
 /// notice for each setting that it changed. A failure leaves `directory` as it was.
-pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<String>> {
-    let Backup { description, reference, copies } = Backup::open(backup_directory)?;
+pub fn restore_cluster(
+    backup_directory: &Path,
+    directory: &Path,
+    unconfirmed_logins: Option<UnconfirmedLogins>,
+) -> Result<Vec<String>> {
+    let Backup { description, mut reference, copies } = Backup::open(backup_directory)?;
     let (partition_count, mut settings) = (description.partition_count, description.settings);
     let describe_time =
         |time| format!("the backup holds every request that was acknowledged before {time}");
@@ -42,8 +46,9 @@ pub fn restore_cluster(backup_directory: &Path, directory: &Path) -> Result<Vec<
             "{} lists joined nodes; restore into a new directory, or one from a new `lotus init`",
             config.path.display()
         );
+        let login_notices = reference.resolve_unconfirmed_logins(config, unconfirmed_logins)?;
         restore_stores(config, copies, transaction)?;
-        reference.restore_files(config, transaction)
+        Ok([login_notices, reference.restore_files(config, transaction)?].concat())
     };
     // A transaction first undoes a killed restore, which may have written the cluster file.
     if Transaction::run(directory, |_| anyhow::Ok(LocalCluster::exists(directory)))? {

@@ -8,7 +8,7 @@ use super::first_start::{RestoredRecords, create_locked_login};
 use super::samples::load_operator_files;
 use super::{Directory, ReferenceFiles};
 use crate::read_json;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use lotus_access::{MissingRow, RecordKey, ReferenceRecord, SecretHashes};
 use lotus_config::{
     ClusterConfig, Credential, Settings, Transaction, WriteMode, read_firms, read_instruments,
@@ -18,7 +18,7 @@ use lotus_types::FirmId;
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// The file of a backup with the limits of firms, and with everything that is revoked or delisted.
 pub const BACKUP_RECORDS_FILE: &str = "reference.json";
@@ -104,8 +104,8 @@ fn describe_differences(backup: &Directory, restored: &Directory) -> Vec<String>
         let (key, previous) = (record.get_key(), backup.find_record(record.get_key()));
         let effect = match record {
             ReferenceRecord::Login(_, login) if login.is_locked() => {
-                "locked until `lotus admin replace-secret`, because the backup disagrees with the \
-                 logins file of this cluster or of the original one"
+                "locked until `lotus admin replace-secret`, because the logins file of this cluster \
+                 or of the original one does not confirm the backup's secret"
             }
             ReferenceRecord::Login(_, login) if login.is_suspended() => {
                 "suspended until `lotus admin keep-login`, because release 0.1.0 had no row for it"
@@ -122,12 +122,25 @@ fn describe_differences(backup: &Directory, restored: &Directory) -> Vec<String>
     keys.into_iter().map(|(effect, keys)| format!("{}: {effect}", keys.join(", "))).collect()
 }
 
+/// What a restore does with the backup's logins if no current file shows which have been revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnconfirmedLogins {
+    /// They are valid as in the backup.
+    Keep,
+    /// They keep their orders, and are refused until each has a new secret.
+    Lock,
+}
+
 /// The instruments, firms and logins of a backup.
 pub(crate) struct BackupReference {
     files: ReferenceFiles,
     records: Vec<ReferenceRecord>,
     /// The firms that the original cluster's firms file marks as revoked.
     revoked_firms: Vec<FirmId>,
+    /// The original cluster's logins file, if this machine has it and it is readable.
+    original_logins_file: Option<PathBuf>,
+    /// The same for its firms file.
+    original_firms_file: Option<PathBuf>,
 }
 
 impl BackupReference {
@@ -146,19 +159,70 @@ impl BackupReference {
         suspend_records_without_rows(&mut records, &files.create_directory());
         files.update_rows(records.iter());
         records.extend(files.add_missing_firms());
-        if let Some(path) = original_logins_file {
-            // No node needs the secrets, so a damaged file must not prevent the restore.
+        // A damaged file counts as an absent one, so that it does not prevent the restore.
+        let original_logins_file = original_logins_file.and_then(|path| {
             let _ = files.insert_secrets_from(path);
-            records.extend(lock_disputed_logins(&files, path).unwrap_or_default());
-        }
-        Ok(Self { files, records, revoked_firms: Vec::new() })
+            records.extend(lock_disputed_logins(&files, path).ok()?);
+            Some(path.to_owned())
+        });
+        let (revoked_firms, original_firms_file) = Default::default();
+        Ok(Self { files, records, revoked_firms, original_logins_file, original_firms_file })
     }
 
     /// Keeps each firm revoked that the original cluster's firms file marks so, if this machine has
     /// that file and it is readable.
     pub fn adopt_firm_revocations(&mut self, original_firms_file: &Path) {
-        let firms = read_firms(original_firms_file).into_iter().flatten();
-        self.revoked_firms = firms.filter(|firm| firm.is_revoked).map(|firm| firm.id).collect();
+        let Ok(firms) = read_firms(original_firms_file) else { return };
+        self.revoked_firms = firms.iter().filter(|it| it.is_revoked).map(|it| it.id).collect();
+        self.original_firms_file = Some(original_firms_file.to_owned());
+    }
+
+    /// Applies `choice` to the backup's valid logins unless both a logins file and a firms file show
+    /// the later revocations, and returns notices. Fails if that needs a `choice` and there is none.
+    pub fn resolve_unconfirmed_logins(
+        &mut self,
+        config: &ClusterConfig,
+        choice: Option<UnconfirmedLogins>,
+    ) -> Result<Vec<String>> {
+        let operator_files = load_operator_files(config)?;
+        let (mut notices, mut missing_tables) = (Vec::new(), Vec::new());
+        for (table, is_given, original_file) in [
+            ("firms", operator_files.firms.is_some(), &self.original_firms_file),
+            ("logins", operator_files.logins.is_some(), &self.original_logins_file),
+        ] {
+            match original_file {
+                _ if is_given => {}
+                Some(path) => notices.push(format!(
+                    "{} shows which {table} were revoked after the backup; repeat any revocation \
+                     that was made with another --dir",
+                    path.display()
+                )),
+                None => missing_tables.push(table),
+            }
+        }
+        let mut rows = self.files.logins.iter().flatten().peekable();
+        if missing_tables.is_empty() || rows.peek().is_none() {
+            return Ok(notices);
+        }
+        let tables = missing_tables.join(" and ");
+        match choice {
+            None => bail!(
+                "no file shows which {tables} were revoked after the backup, because the original \
+                 cluster's is absent or unreadable and this directory's has no rows of yours. Give \
+                 the current --firms and --logins to a new `lotus init`, or add \
+                 `--unconfirmed-logins keep` to accept every secret of the backup, or \
+                 `--unconfirmed-logins lock` to refuse each login until `lotus admin replace-secret`"
+            ),
+            Some(UnconfirmedLogins::Keep) => notices.push(format!(
+                "the {tables} are valid as in the backup; repeat each later revoke-login, \
+                 revoke-firm and replace-secret before members can reach the gateways"
+            )),
+            Some(UnconfirmedLogins::Lock) => self.records.extend(
+                rows.filter(|row| compute_hashes(row.credential) != SecretHashes::SUSPENDED)
+                    .map(|row| create_locked_login(row.session, row.firm)),
+            ),
+        }
+        Ok(notices)
     }
 
     /// Gives a cluster that was never started each file in which the operator has put no rows.
@@ -168,7 +232,7 @@ impl BackupReference {
         config: &ClusterConfig,
         transaction: &mut Transaction,
     ) -> Result<Vec<String>> {
-        let Self { mut files, mut records, revoked_firms } = self;
+        let Self { mut files, mut records, revoked_firms, .. } = self;
         let operator_files = load_operator_files(config)?;
         let mut backup = files.create_directory();
         backup.extend(records.iter().cloned());

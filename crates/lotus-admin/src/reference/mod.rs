@@ -8,7 +8,7 @@ mod first_start;
 mod samples;
 
 pub(crate) use backup::{BACKUP_FILES, BackupReference, back_up_reference};
-pub use backup::{BACKUP_RECORDS_FILE, read_reference_records};
+pub use backup::{BACKUP_RECORDS_FILE, UnconfirmedLogins, read_reference_records};
 pub use commit::{
     check_firm_unused, check_login_firms, commit_changes_since, commit_reference_changes,
     fetch_reference_version, is_new_firm,

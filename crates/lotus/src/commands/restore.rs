@@ -2,7 +2,7 @@
 
 use crate::output::{open_text_output, print_json, run_with_progress};
 use anyhow::Result;
-use lotus_admin::{BACKUP_RECORDS_FILE, restore_cluster};
+use lotus_admin::{BACKUP_RECORDS_FILE, UnconfirmedLogins, restore_cluster};
 use serde_json::json;
 use std::io::Write;
 use std::path::PathBuf;
@@ -16,10 +16,25 @@ pub struct Arguments {
     /// A new directory for a local cluster, or one from `lotus init` that was never started
     #[arg(long = "dir", value_name = "DIR")]
     directory: PathBuf,
+    /// Required if no current firms and logins files show what was revoked after the backup
+    #[arg(long, value_name = "CHOICE")]
+    unconfirmed_logins: Option<LoginChoice>,
 }
 
-pub fn run(Arguments { backup_directory, directory }: Arguments) -> Result<()> {
-    let restore = || restore_cluster(&backup_directory, &directory);
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LoginChoice {
+    /// Accept every secret of the backup, including those that were revoked or replaced since
+    Keep,
+    /// Keep the orders, and refuse each login until `lotus admin replace-secret`
+    Lock,
+}
+
+pub fn run(Arguments { backup_directory, directory, unconfirmed_logins }: Arguments) -> Result<()> {
+    let choice = unconfirmed_logins.map(|choice| match choice {
+        LoginChoice::Keep => UnconfirmedLogins::Keep,
+        LoginChoice::Lock => UnconfirmedLogins::Lock,
+    });
+    let restore = || restore_cluster(&backup_directory, &directory, choice);
     for notice in run_with_progress("Restoring the journals", restore)? {
         eprintln!("note: {notice}");
     }

@@ -16,7 +16,8 @@ fn get_partition() -> PartitionId {
 fn restore_venue(venue: Venue, backup: &Path) -> Venue {
     venue.cluster.stop().unwrap();
     let directory = tempfile::tempdir().unwrap();
-    run_lotus(&format!("restore --from {}", backup.display()), directory.path(), 0);
+    let command = format!("restore --from {} --unconfirmed-logins keep", backup.display());
+    run_lotus(&command, directory.path(), 0);
     // The backup has only hashes, and a second restore no longer finds the original directory.
     let logins_file = &venue.cluster.get_config().logins_file;
     std::fs::copy(logins_file, directory.path().join("logins.csv")).unwrap();

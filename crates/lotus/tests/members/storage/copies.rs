@@ -694,6 +694,44 @@ fn keeps_revocations_and_delistings_after_the_backup_without_write_files() {
     }
 }
 
+#[test]
+fn asks_about_the_logins_if_no_file_shows_the_revocations_after_the_backup() {
+    let venue = Venue::start();
+    let (backup, config) = (venue.write_backup("backup"), venue.cluster.get_config());
+    for session in 0..4 {
+        venue.run_operator_command(&format!("admin revoke-login {session}"), 0);
+    }
+    let [empty_file, created, initialized] =
+        ["empty.csv", "created", "initialized"].map(|name| backup.with_file_name(name));
+    fs::rename(&config.logins_file, &empty_file).unwrap();
+    let files =
+        format!("--firms {} --logins {}", config.firms_file.display(), empty_file.display());
+    run_lotus(&format!("{INIT} {files}"), &initialized, 0);
+    let backup_hashes = {
+        let rows = lotus_config::read_login_rows(&backup.join("logins.csv"), None, |_| None);
+        let lotus_config::Credential::Hashes(bytes) = rows.unwrap()[1].credential else { panic!() };
+        SecretHashes::from_bytes(bytes)
+    };
+
+    for (directory, choice, expected) in
+        [(&created, "keep", backup_hashes), (&initialized, "lock", SecretHashes::LOCKED)]
+    {
+        let output = restore_backup(&backup, directory, 1);
+        assert!(output.contains("no file shows which logins were revoked"), "{output}");
+
+        let command = format!("restore --from {} --unconfirmed-logins {choice}", backup.display());
+        run_lotus(&command, directory, 0);
+        let config = lotus_admin::load_cluster_config(directory).unwrap();
+        let records = lotus_admin::load_initial_records(&config).unwrap().unwrap();
+        // The directory's empty file is replaced, so that no login loses its orders.
+        assert_eq!(find_hashes(&records, [1, 1])[0], Some(Some(expected)));
+    }
+    fs::copy(backup.join("logins.csv"), &config.logins_file).unwrap();
+    fs::write(&config.firms_file, "damaged").unwrap();
+    let output = restore_backup(&backup, &backup.with_file_name("third"), 1);
+    assert!(output.contains("no file shows which firms were revoked"), "{output}");
+}
+
 fn find_hashes(
     records: &[ReferenceRecord],
     sessions: [u32; 2],

@@ -116,7 +116,11 @@ fn check_fixture(path: &Path) {
     let archive = fs::read_dir(directory.join("archive")).unwrap().next().unwrap().unwrap();
     assert_eq!(list_trades(&archive.path().join("day-000001")), [FIRST_DAY_TRADE]);
     let restored = &directory.join("restored");
-    run_lotus(&format!("restore --from {}/backup", directory.display()), restored, 0);
+    run_lotus(
+        &format!("restore --from {}/backup --unconfirmed-logins keep", directory.display()),
+        restored,
+        0,
+    );
     for directory in [directory, restored] {
         assert_eq!(list_trades(directory), [FIRST_DAY_TRADE, SECOND_DAY_TRADE]);
         let [book, _] =

@@ -142,7 +142,11 @@ fn links_a_relative_archive_without_a_path_through_the_old_directory() {
     run_lotus(&format!("init --host 127.0.0.1,127.0.0.1,127.0.0.1 {options}"), &initialized, 0);
 
     for directory in [local, initialized] {
-        run_lotus(&format!("restore --from {}", backup.display()), &directory, 0);
+        run_lotus(
+            &format!("restore --from {} --unconfirmed-logins keep", backup.display()),
+            &directory,
+            0,
+        );
 
         let part = directory.join(&setting).join(&cluster_id).join("day-000001-part-000001");
         assert_eq!(list_trade_quantities(&part), [3]);

@@ -294,7 +294,11 @@ fn trades_no_order_of_a_stored_record_without_a_row_until_the_operator_decides()
 fn suspends_a_login_without_a_row_also_after_a_restore_of_format_1() {
     let directory = extract_cluster("crates/lotus/tests/fixtures/format-1.tar.gz");
     let (root, restored) = (directory.path().display().to_string(), tempfile::tempdir().unwrap());
-    let output = run_lotus(&format!("restore --from {root}/backup"), restored.path(), 0);
+    let output = run_lotus(
+        &format!("restore --from {root}/backup --unconfirmed-logins keep"),
+        restored.path(),
+        0,
+    );
     assert!(output.contains("session 70: suspended"), "{output}");
     let query =
         format!("order status AAPL 1 --session 70 --secret-file {root}/70.secret {RETRIES}");
