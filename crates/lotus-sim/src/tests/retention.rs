@@ -140,6 +140,14 @@ fn fail_disk_at_end_of_day(seed: u64) {
                         was_running && simulation.nodes[third].get_status().is_some()
                     });
                 }
+                if is_running.get() {
+                    // The earlier iterations have therefore failed each operation of the snapshot.
+                    let retention =
+                        &simulation.nodes[third].get_status().unwrap().partitions[0].retention;
+                    assert_eq!(retention.finished_day_count, 1, "seed {seed}");
+                    let prefix = format!("{DATA_DIRECTORY}/group-0/snapshot-");
+                    assert!(!list_files(simulation, third, &prefix).is_empty(), "seed {seed}");
+                }
                 simulation.end_fault(&fault);
                 Ok(())
             },
