@@ -1,7 +1,7 @@
 //! Numbers the instruments of one ITCH session, from which each channel derives its locate codes.
 //!
-//! An instrument has no number if ITCH cannot name it, if it was delisted when the session started,
-//! or if all numbers are taken. It is then only on the native feed.
+//! An instrument has no number if ITCH cannot name it, if it was delisted and had no orders when the
+//! session started, or if all numbers are taken. It is then only on the native feed.
 
 use serde::{Deserialize, Serialize};
 use std::num::NonZeroU16;

@@ -175,6 +175,8 @@ impl ItchState {
         timestamp: Timestamp,
     ) {
         self.identifiers.add_instrument(book.get_last_sequence(), book.get_order_count());
+        // An order that a skipped command has left can still cause messages.
+        let is_omitted = is_omitted && book.get_order_count() == 0;
         self.locates
             .add_instrument(index, !is_omitted && !book.get_instrument().symbol.has_long_name());
         self.emit_listing(index, book, phase, timestamp);
@@ -246,7 +248,8 @@ impl ItchState {
 }
 
 impl Ledger {
-    /// Returns whether a session that starts now has no locate code for the instrument.
+    /// Returns whether a session that starts now has no locate code for the instrument, provided
+    /// that its book is empty.
     pub(super) fn is_omitted_from_itch(&self, index: InstrumentIndex) -> bool {
         self.rules_version >= 4 && self.is_delisted(index)
     }

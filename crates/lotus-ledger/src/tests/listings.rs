@@ -60,6 +60,28 @@ fn reuses_the_locate_code_of_a_delisted_instrument_after_the_day() {
 }
 
 #[test]
+fn keeps_a_delisted_instrument_on_itch_while_its_book_has_orders() {
+    let mut replay = create_empty_book();
+    let order = create_order(1, Side::Buy, 5, 1);
+    apply_commands(&mut replay, [Command::SetRules(RULES_VERSION), order]);
+    // The delisting's mass cancel leaves the order.
+    let skip = CommandPosition { index: replay.ledger.applied_index + 1, offset: 1 };
+    replay.ledger.set_skips(&[skip]).unwrap();
+    apply_commands(&mut replay, [create_delisting("S0")]);
+    assert_eq!(replay.books.get_book(0).get_order_count(), 1);
+    let cancel = Action::Cancel { order_id: OrderId(1), side: Side::Buy };
+
+    let next_day = list_locates(&mut replay, &create_day_end(1));
+    list_locates(&mut replay, &[venue::create_request(SESSION.0, 0, cancel)]);
+
+    assert_eq!(next_day, [("S0".to_owned(), 1)]);
+    assert_eq!(
+        (replay.books.get_book(0).get_order_count(), replay.ledger.itch.get_messages().len()),
+        (0, 1)
+    );
+}
+
+#[test]
 fn omits_an_instrument_from_itch_until_its_channel_has_a_free_locate_code() {
     let mut replay = create_replay(65_534);
     let halt = Command::Market(MarketCommand::Halt(65_535));
