@@ -50,7 +50,10 @@ request goes to the partition of its original, so each ledger can decide alone.
 | The highest id since the last issued one | Misses a client that returns after another has used the session |
 | The last few ranges, and refuses a stated id in none of them | Bounded, but a partition that missed the first attach refuses a correct client. The attach needs the id, and the libraries a way to change ids |
 | Ids that start with the time | A clock again, and too few random bits |
-| **The highest id in each block of 2^28, while its reports are retained** | Exact, with no change of the protocol. It takes about 60 bytes for each login that trades in the partition |
+| The highest id in each block of 2^28, while its reports are retained | Built first. [An older id executed again](bugs/expired_request_id_executes_twice.md) |
+| The same, and refuses a stated id in an unknown block once the session has lost one | Refuses a correct client at its first request to a partition after a reconnect |
+| The same, with the day in the id and a lowest day for each session | Bounded, but 18 random bits are left to tell the blocks of one day apart |
+| **The highest id in each block of 2^28, permanently** | Exact, with no change of the protocol. Each login that trades in the partition takes about 14 bytes in a snapshot and 45 in memory, which retention does not free |
 
 A first id falls into a given old block with a chance of 2^−34, and some requests are then `Invalid`. Smaller blocks would let a client that skips
 ids create one for each request. The order path compares with the session's record only. The first request of a connection, and one that a cancel has overtaken, take a lookup.

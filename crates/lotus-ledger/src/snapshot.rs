@@ -54,7 +54,7 @@ impl Ledger {
             sessions.labels.orders.count_entries() * 48,
             sessions.labels.recent_orders.entry_count * 24,
             checkpoints.copies.count_entries() * 128,
-            used_request_ids.blocks.count_entries() * 32,
+            used_request_ids.blocks.count_entries() * 16,
         ];
         lengths.iter().sum::<usize>() as u64
     }

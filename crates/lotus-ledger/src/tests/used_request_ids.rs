@@ -51,16 +51,14 @@ fn declines_used_ids_on_both_sides_of_a_block_boundary() {
 }
 
 #[test]
-fn removes_only_the_blocks_whose_reports_have_expired() {
+fn declines_used_ids_after_their_reports_have_expired() {
     let replay = &mut create_empty_book();
-    let get_id = |login: u64| FIRST_ID + login * 7919 % 1009 * BLOCK_LENGTH;
-    let mut indexes = Vec::new();
-    for login in 0..1000 {
-        indexes.push(replay.ledger.applied_index);
-        assert_eq!(send_orders(replay, &[get_id(login)]), [true]);
-        apply_commands(replay, [Command::Expire(indexes[indexes.len().saturating_sub(20)])]);
+    let ids = Vec::from_iter((0..300).map(|login| FIRST_ID + login * 7919 % 1009 * BLOCK_LENGTH));
+    for &id in &ids {
+        assert_eq!(send_orders(replay, &[id]), [true]);
+        apply_commands(replay, [Command::Expire(replay.ledger.applied_index)]);
     }
 
-    assert!(replay.ledger.count_request_id_blocks() < 100);
-    assert_eq!(send_orders(replay, &Vec::from_iter((980..1000).map(get_id))), [false; 20]);
+    assert_eq!(send_orders(replay, &ids), [false; 300]);
+    assert_eq!(send_orders(replay, &[ids[0] + 1]), [true]);
 }
