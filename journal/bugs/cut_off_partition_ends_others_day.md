@@ -9,6 +9,6 @@ Status: fixed
 - **Fix:** each answer to a recall says whether only the partition's hours caused its last end, and when its plan ends the current day. The merge
   skips a partition that ended a day earlier than another's plan does, and reads no clock. If that partition has also started the next day, a new schedule is
   refused. Only an operator's end is shared, and `lotus admin phase` refuses to end an undated day that only a removed schedule has ended.
-- **Limit:** a new plan, after a restore or a forced recovery of the control group, cannot be refused. It follows a partition that has started the next day, because only
-  that one has the day's date. This is an [open bug](new_plan_follows_cut_off_partition.md).
+- **Limit:** a new plan, after a restore or a forced recovery of the control group, cannot be refused. It [keeps the dates](new_plan_follows_cut_off_partition.md)
+  that such a partition has bound.
 - **Test:** the four tests from `ends_no_day_at_any_change_after_a_partition_has_ended_it_by_replaced_hours` on in `lotus-days`.

@@ -244,7 +244,7 @@ impl DayProgress {
             legacy_time: self.legacy_time,
             is_end_scheduled: self.is_end_scheduled(),
             planned_deadline: self.find_planned_deadline(day_number + 1),
-            is_later_day_bound: false,
+            later_days: Vec::new(),
         };
         Some((recall, position))
     }

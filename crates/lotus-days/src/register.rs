@@ -90,13 +90,18 @@ pub struct DayPosition {
     pub is_end_scheduled: bool,
     /// The [`DayEnd::uncross_deadline`] that its plan gives the day, if that has the day.
     pub planned_deadline: Option<Timestamp>,
-    /// In merged answers, whether a partition has bound a later day while the others continue this one.
-    pub is_later_day_bound: bool,
+    /// In merged answers, the later days that a partition has bound or ended while the others continue
+    /// this one, each with its record if an answer has that.
+    pub later_days: Vec<Option<DayRecord>>,
 }
 
 impl DayPosition {
     fn get_day_number(&self) -> u32 {
         self.last_end.day_number + 1
+    }
+
+    fn find_day(&self, number: u32) -> Option<&DayRecord> {
+        self.plan.as_ref()?.find_day(number)
     }
 
     fn is_manually_closed(&self) -> bool {
@@ -125,11 +130,13 @@ impl DayPosition {
         let leading = early_positions.into_iter().max_by_key(|position| get_key(position));
         if let Some(leading) = leading.filter(|leading| leading.get_day_number() > number) {
             venue.is_bound = true;
-            venue.is_later_day_bound = leading.is_bound || leading.get_day_number() > number + 1;
-            // A new plan cannot be refused, and only `leading` has the dates that it has bound.
-            if venue.is_later_day_bound && leading.plan.is_some() {
-                return leading.clone();
-            }
+            let later_numbers = number + 1..leading.get_day_number() + u32::from(leading.is_bound);
+            let find_record = |number| match (venue.find_day(number), leading.find_day(number)) {
+                // `leading` has fixed the date, but may have missed the current hours.
+                (Some(day), Some(bound_day)) if day.date != bound_day.date => Some(bound_day),
+                (day, bound_day) => day.or(bound_day),
+            };
+            venue.later_days = later_numbers.map(|number| find_record(number).cloned()).collect();
         }
         venue
     }
@@ -187,6 +194,34 @@ fn update_hours(day: &mut DayRecord, calendar: &dyn TradingCalendar, now: Timest
     {
         day.hours = delay_end(hours, now);
     }
+}
+
+/// Continues `plan` after the current day with [`DayPosition::later_days`], which keep their dates.
+fn keep_later_days(
+    plan: &mut DayPlan,
+    position: &DayPosition,
+    calendar: &dyn TradingCalendar,
+    now: Timestamp,
+) {
+    let current_number = position.get_day_number();
+    if position.later_days.is_empty() || plan.find_day(current_number).is_none() {
+        return;
+    }
+    plan.days.retain(|day| day.number <= current_number);
+    for (number, record) in (current_number + 1..).zip(&position.later_days) {
+        // A day whose date is unknown ends without opening, so its number gets no second date.
+        let mut day = record.clone().unwrap_or_else(|| DayRecord {
+            number,
+            date: plan.days.last().and_then(|previous| previous.date),
+            hours: TradingHours { segments: Vec::new(), end_time: Some(now) },
+            is_extra: false,
+        });
+        if !plan.exempt_dates.contains(&day.date) {
+            update_hours(&mut day, calendar, now);
+        }
+        plan.days.push(day);
+    }
+    plan.append_days(calendar, current_number, (now, now));
 }
 
 /// An end that a change puts into the past is due now, so that the closing auction uncrosses.
@@ -252,6 +287,7 @@ impl DayRegister {
         } else {
             plan = create_plan(plan, position, calendar, now, None);
         }
+        keep_later_days(&mut plan, position, calendar, now);
         self.end_recall(position, plan);
     }
 
@@ -294,7 +330,7 @@ impl DayRegister {
         now: Timestamp,
         start: Option<ScheduleStart>,
     ) -> Result<(), ScheduleError> {
-        if position.is_later_day_bound && calendar.is_some() {
+        if !position.later_days.is_empty() && calendar.is_some() {
             return Err(ScheduleError::DifferentDays { day_number: position.get_day_number() });
         }
         let (number, old_plan) = (position.get_day_number(), self.plan.clone().unwrap_or_default());

@@ -221,20 +221,59 @@ fn changes_no_date_while_a_partition_has_started_the_day_after_the_one_that_othe
     assert_eq!(actual, Err(ScheduleError::DifferentDays { day_number: 1 }));
 }
 
-#[test]
-#[should_panic(expected = "the new plan has ended day 1")]
-fn known_issue_new_plan_follows_cut_off_partition() {
-    let overnight = Calendar { open: 1200, close: 3550, ..REGULAR };
-    let mut venues = miss_change(overnight, 1100, (3, 1010));
+const OVERNIGHT: Calendar = Calendar { open: 1200, close: 3550, ..REGULAR };
+
+/// Returns a venue in day 1, and a partition that has missed its longer hours and trades day 2.
+fn start_next_day_in_isolation() -> [Venue; 2] {
+    let mut venues = miss_change(OVERNIGHT, 1100, (3, 1010));
     let states = venues.each_mut().map(|it| it.settle_partition());
     assert_eq!(states, [(1, Continuous), (2, Continuous)]);
+    venues
+}
+
+fn issue_new_plan(venues: &mut [Venue; 2], calendar: Calendar) {
     venues[0].register.plan = None;
-    let position = recall_both(&mut venues, RecallPurpose::FirstDays);
-
+    let position = recall_both(venues, RecallPurpose::FirstDays);
     let now = venues[0].now;
-    venues[0].register.issue_first_days(&position, &overnight, now);
+    venues[0].register.issue_first_days(&position, &calendar, now);
+    venues.iter_mut().for_each(|venue| venue.calendar = Some(calendar));
+}
 
-    assert_eq!(settle_both(&mut venues).0, 1, "the new plan has ended day 1");
+#[test]
+fn ends_no_day_at_a_new_plan_after_a_cut_off_partition_has_started_the_next_day() {
+    // The restored settings may make a holiday of the date that the partition has bound.
+    for calendar in [OVERNIGHT, Calendar { holiday: 3, ..OVERNIGHT }] {
+        let mut venues = start_next_day_in_isolation();
+
+        issue_new_plan(&mut venues, calendar);
+
+        assert_eq!(settle_both(&mut venues), (1, Continuous), "{calendar:?}");
+        assert_eq!(venues[1].settle_partition(), (2, Continuous), "{calendar:?}");
+        for venue in &mut venues {
+            assert_eq!(venue.run_until(3, 1300), (2, Continuous), "{calendar:?}");
+            let date = venue.partition.progress.find_day(2).unwrap().date;
+            assert_eq!(date, Some(jiff::civil::date(1970, 1, 3)), "{calendar:?}");
+            assert_eq!(venue.run_until(4, 1300), (3, Continuous), "{calendar:?}");
+        }
+    }
+}
+
+#[test]
+fn opens_no_day_whose_date_is_unknown_after_a_cut_off_partition_has_ended_it() {
+    let mut venue = Venue::create(Some(REGULAR), 2, 1100);
+    let mut isolated = venue.clone();
+    venue.change_schedule(None, None).unwrap();
+    assert_eq!([&mut venue, &mut isolated].map(|it| it.run_until(4, 800).0), [1, 3]);
+    let mut venues = [venue, isolated];
+    venues[1].version = venues[0].version + 10;
+    assert_eq!(settle_both(&mut venues), (1, Continuous));
+
+    issue_new_plan(&mut venues, REGULAR);
+
+    assert_eq!(settle_both(&mut venues).0, 1);
+    assert_eq!(venues[0].run_until(4, 1100), (1, Continuous));
+    assert_eq!(venues.each_mut().map(|it| it.run_until(5, 1100)), [(3, Continuous); 2]);
+    assert!(venues[0].partition.progress.has_missed_day(2));
 }
 
 #[test]
