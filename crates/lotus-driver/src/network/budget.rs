@@ -3,17 +3,21 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// One driver's number of open connections.
-#[derive(Clone, Default)]
-pub(super) struct OpenCount(Arc<AtomicUsize>);
+/// One driver's numbers of connections, which other drivers read.
+#[derive(Default)]
+pub(super) struct ConnectionCounts {
+    open_count: AtomicUsize,
+    evictable_count: AtomicUsize,
+}
 
-impl OpenCount {
-    pub fn get(&self) -> usize {
-        self.0.load(Ordering::Relaxed)
+impl ConnectionCounts {
+    pub fn get_open_count(&self) -> usize {
+        self.open_count.load(Ordering::Relaxed)
     }
 
-    pub fn is_same(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
+    /// Returns how many connections the driver may close to accept a new one.
+    pub fn get_evictable_count(&self) -> usize {
+        self.evictable_count.load(Ordering::Relaxed)
     }
 }
 
@@ -29,14 +33,14 @@ struct Totals {
 pub(crate) struct ConnectionBudget {
     total_count: usize,
     is_secondary: bool,
-    pub(super) open_count: OpenCount,
+    pub(super) counts: Arc<ConnectionCounts>,
     totals: Arc<Totals>,
 }
 
 impl ConnectionBudget {
     pub fn new(total_count: usize) -> Self {
-        let (open_count, totals) = Default::default();
-        Self { total_count, is_secondary: false, open_count, totals }
+        let (counts, totals) = Default::default();
+        Self { total_count, is_secondary: false, counts, totals }
     }
 
     pub fn create_shard(&self) -> Self {
@@ -48,9 +52,16 @@ impl ConnectionBudget {
         Self { is_secondary: true, ..self.create_shard() }
     }
 
-    pub(super) fn set_count(&self, count: usize) {
-        let change = count.wrapping_sub(self.open_count.0.swap(count, Ordering::Relaxed));
-        self.totals.counts[usize::from(self.is_secondary)].fetch_add(change, Ordering::Relaxed);
+    pub(super) fn set_open_count(&self, count: usize) {
+        let change = count.wrapping_sub(self.counts.get_open_count());
+        if change != 0 {
+            self.counts.open_count.store(count, Ordering::Relaxed);
+            self.totals.counts[usize::from(self.is_secondary)].fetch_add(change, Ordering::Relaxed);
+        }
+    }
+
+    pub(super) fn set_evictable_count(&self, count: usize) {
+        self.counts.evictable_count.store(count, Ordering::Relaxed);
     }
 
     pub(super) fn get_limit(&self) -> usize {
@@ -66,7 +77,7 @@ impl ConnectionBudget {
                 .clamp(half_count, total_count - reserved_count),
             false => total_count,
         };
-        limit.saturating_sub(shard_count - self.open_count.get())
+        limit.saturating_sub(shard_count - self.counts.get_open_count())
     }
 }
 
@@ -79,8 +90,8 @@ mod tests {
         let primary = ConnectionBudget::new(1600);
         let secondary = primary.create_secondary();
         let limits = [(0, 0), (1700, 0), (0, 800), (1000, 300)].map(|(first, second)| {
-            primary.set_count(first);
-            secondary.set_count(second);
+            primary.set_open_count(first);
+            secondary.set_open_count(second);
             (primary.get_limit(), secondary.get_limit())
         });
 
@@ -92,8 +103,8 @@ mod tests {
         let first = ConnectionBudget::new(1600);
         let (second, secondary) = (first.create_shard(), first.create_secondary());
 
-        first.set_count(900);
-        second.set_count(400);
+        first.set_open_count(900);
+        second.set_open_count(400);
 
         assert_eq!([&first, &second, &secondary].map(|it| it.get_limit()), [1100, 600, 300]);
     }

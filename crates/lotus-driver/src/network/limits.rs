@@ -67,8 +67,9 @@ impl AcceptedConnections {
 
 impl OsNetwork {
     /// Closes lingering and unauthenticated connections until a new one is within the limits.
-    /// Returns false if authenticated connections alone exceed them.
-    pub(super) fn reserve_connection(&mut self, is_peer: bool) -> bool {
+    /// Returns false if authenticated connections alone exceed them. `is_at_limit` is the result of
+    /// `is_budget_exhausted` before the accept: drivers that race for the last connection each get one.
+    pub(super) fn reserve_connection(&mut self, is_peer: bool, is_at_limit: bool) -> bool {
         if is_peer {
             let peers = &mut self.accepted.unauthenticated_peers;
             if peers.count_connections() >= self.accepted.max_unauthenticated_peers
@@ -79,12 +80,13 @@ impl OsNetwork {
             }
             return true;
         }
-        while self.is_budget_exhausted()
+        while is_at_limit
+            && self.is_budget_exhausted()
             && let Some(key) = self.accepted.lingering_clients.evict()
         {
             self.remove_connection(key);
         }
-        while self.is_budget_exhausted()
+        while (is_at_limit && self.is_budget_exhausted())
             || self.accepted.unauthenticated_clients.count_connections()
                 >= self.accepted.get_share(MAX_UNAUTHENTICATED_CLIENTS)
         {
@@ -97,9 +99,22 @@ impl OsNetwork {
         true
     }
 
-    fn is_budget_exhausted(&self) -> bool {
+    /// Unauthenticated peers use reserved descriptors instead.
+    fn count_budgeted_connections(&self) -> usize {
         self.connections.len() - self.accepted.unauthenticated_peers.count_connections()
-            >= self.budget.get_limit()
+    }
+
+    pub(super) fn is_budget_exhausted(&self) -> bool {
+        self.count_budgeted_connections() >= self.budget.get_limit()
+    }
+
+    /// Updates the counts that the other drivers read.
+    pub(super) fn publish_connection_counts(&self) {
+        let AcceptedConnections { unauthenticated_clients, lingering_clients, .. } = &self.accepted;
+        self.budget.set_open_count(self.count_budgeted_connections());
+        self.budget.set_evictable_count(
+            unauthenticated_clients.count_connections() + lingering_clients.count_connections(),
+        );
     }
 
     /// Makes the close of an accepted client wait for it. This can close any lingering connection.

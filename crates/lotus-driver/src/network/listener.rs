@@ -1,9 +1,11 @@
 //! One listening socket, which several drivers of the process can share.
 //!
 //! Each of them is told of a new connection, and one with the fewest connections accepts it. The
-//! others take over only after [`MAX_DEFERRAL`], so a stalled driver blocks no login.
+//! others take over only after [`MAX_DEFERRAL`], so a stalled driver blocks no login. At the
+//! process's connection limit, one with the most evictable connections accepts instead, because a
+//! driver can close only its own.
 
-use super::budget::OpenCount;
+use super::budget::ConnectionCounts;
 use super::warning_limiter::WarningLimiter;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -31,7 +33,7 @@ const IMBALANCE_DIVISOR: usize = 16;
 struct SharedSocket {
     socket: TcpListener,
     /// The connection counts of the drivers that listen.
-    drivers: Mutex<Vec<OpenCount>>,
+    drivers: Mutex<Vec<Arc<ConnectionCounts>>>,
 }
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -63,7 +65,7 @@ pub(super) struct Listener {
     shared: Option<Arc<SharedSocket>>,
     table: ListenerTable,
     registry: Registry,
-    open_count: OpenCount,
+    counts: Arc<ConnectionCounts>,
     /// `Some` if the backlog may hold connections, none of which is older than this time.
     pub backlog_time: Option<Time>,
     /// Since when this driver has left the backlog to others, and their fewest connections then.
@@ -75,23 +77,23 @@ pub(super) struct Listener {
 impl Listener {
     pub fn bind(
         port: ListenerPort,
-        (table, open_count): (&ListenerTable, &OpenCount),
+        (table, counts): (&ListenerTable, &Arc<ConnectionCounts>),
         registry: &Registry,
         token: Token,
     ) -> io::Result<Listener> {
         let (shared, registry) =
             (table.get_or_bind_socket(port.get_address())?, registry.try_clone()?);
-        if lock_mutex(&shared.drivers).iter().any(|count| count.is_same(open_count)) {
+        if lock_mutex(&shared.drivers).iter().any(|other| Arc::ptr_eq(other, counts)) {
             return Err(rustix::io::Errno::ADDRINUSE.into());
         }
         registry.register(&mut SourceFd(&shared.socket.as_raw_fd()), token, Interest::READABLE)?;
-        lock_mutex(&shared.drivers).push(open_count.clone());
+        lock_mutex(&shared.drivers).push(counts.clone());
         Ok(Listener {
             port,
             shared: Some(shared),
             table: table.clone(),
             registry,
-            open_count: open_count.clone(),
+            counts: counts.clone(),
             backlog_time: None,
             deferral: None,
             retry_time: Time::ZERO,
@@ -109,13 +111,17 @@ impl Listener {
         (self.backlog_time.is_some() && self.port.can_accept()).then_some(self.retry_time)
     }
 
-    /// Returns whether a driver with fewer connections should accept the next one. That ends once
-    /// none has accepted any for [`MAX_DEFERRAL`].
-    fn should_defer(&mut self, now: Time) -> Option<bool> {
+    /// Returns whether another driver should accept the next connection. Unless `is_at_limit`, that
+    /// ends once none with fewer connections has accepted any for [`MAX_DEFERRAL`].
+    fn should_defer(&mut self, is_at_limit: bool, now: Time) -> Option<bool> {
         let drivers = lock_mutex(&self.shared.as_ref()?.drivers);
-        let other_counts = drivers.iter().filter(|count| !count.is_same(&self.open_count));
-        let min_count = other_counts.map(OpenCount::get).min()?;
-        if self.open_count.get() <= min_count + min_count / IMBALANCE_DIVISOR {
+        let others = drivers.iter().filter(|other| !Arc::ptr_eq(other, &self.counts));
+        if is_at_limit {
+            let max_count = others.map(|other| other.get_evictable_count()).max()?;
+            return Some(max_count > self.counts.get_evictable_count());
+        }
+        let min_count = others.map(|other| other.get_open_count()).min()?;
+        if self.counts.get_open_count() <= min_count + min_count / IMBALANCE_DIVISOR {
             self.deferral = None;
             return Some(false);
         }
@@ -124,9 +130,13 @@ impl Listener {
     }
 
     /// Returns a connection, its remote address, and the earliest arrival time of its input.
-    pub fn accept(&mut self, now: Time) -> Option<(TcpStream, SocketAddr, Time)> {
+    pub fn accept(
+        &mut self,
+        is_at_limit: bool,
+        now: Time,
+    ) -> Option<(TcpStream, SocketAddr, Time)> {
         self.get_accept_time().filter(|&time| time <= now)?;
-        let should_defer = self.should_defer(now) == Some(true);
+        let should_defer = self.should_defer(is_at_limit, now) == Some(true);
         let socket = &self.shared.as_ref()?.socket;
         let result = if !should_defer {
             socket.accept()
@@ -165,7 +175,7 @@ impl Drop for Listener {
     fn drop(&mut self) {
         let _sockets = lock_mutex(&self.table.0);
         let Some(shared) = self.shared.take() else { return };
-        lock_mutex(&shared.drivers).retain(|count| !count.is_same(&self.open_count));
+        lock_mutex(&shared.drivers).retain(|other| !Arc::ptr_eq(other, &self.counts));
         // A stale registration only causes needless events.
         let _ = self.registry.deregister(&mut SourceFd(&shared.socket.as_raw_fd()));
     }

@@ -230,6 +230,7 @@ impl OsNetwork {
     pub fn write_output(&mut self) -> bool {
         let is_budget_exhausted = self.write_connections();
         self.datagrams.write_output(&self.system);
+        self.publish_connection_counts();
         is_budget_exhausted
     }
 
@@ -319,7 +320,7 @@ impl OsNetwork {
         let token = Token(self.listeners.vacant_key() + LISTENER_TOKEN_OFFSET);
         match Listener::bind(
             port,
-            (&self.listener_table, &self.budget.open_count),
+            (&self.listener_table, &self.budget.counts),
             &self.registry,
             token,
         ) {
@@ -341,15 +342,22 @@ impl OsNetwork {
     }
 
     fn accept_connections(&mut self, listener_key: usize, now: Time) {
-        if !self.can_accept(listener_key) {
+        let listener = self.listeners.get(listener_key);
+        if listener.and_then(Listener::get_accept_time).is_none() || !self.can_accept(listener_key)
+        {
             return;
         }
         for _ in 0..MAX_ACCEPTS_PER_LISTENER {
-            let Some(listener) = self.listeners.get_mut(listener_key) else { return };
-            let Some((stream, remote_address, input_time)) = listener.accept(now) else { return };
+            self.publish_connection_counts();
+            let is_at_limit = self.is_budget_exhausted();
+            let listener = &mut self.listeners[listener_key];
+            let Some((stream, remote_address, input_time)) = listener.accept(is_at_limit, now)
+            else {
+                return;
+            };
             let (count, address) = (self.connections.len(), listener.port.get_address());
             let is_peer = self.is_peer_listener(listener_key);
-            let is_within_limits = self.reserve_connection(is_peer);
+            let is_within_limits = self.reserve_connection(is_peer, is_at_limit);
             let listener = &mut self.listeners[listener_key];
             if !is_within_limits {
                 // Closing at once lets the client move to another node without a timeout.
@@ -378,7 +386,6 @@ impl OsNetwork {
 
     fn add_connection(&mut self, port: SocketPort) -> usize {
         port.set_token(Some(self.connections.vacant_key()));
-        self.budget.set_count(self.connections.len() + 1);
         self.connections.insert(Connection::new(port))
     }
 
@@ -399,7 +406,6 @@ impl OsNetwork {
 
     fn remove_connection(&mut self, key: usize) {
         let Connection { port, linger, .. } = self.connections.remove(key);
-        self.budget.set_count(self.connections.len());
         self.accepted.remove(port.get_id(), linger.as_deref());
         port.set_token(None);
         port.set_closed();

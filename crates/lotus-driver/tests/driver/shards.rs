@@ -88,6 +88,22 @@ fn applies_the_connection_limit_to_all_shards_together() {
 }
 
 #[test]
+fn displaces_an_idle_connection_of_another_shard_at_the_limit() {
+    let (mut shards, port) =
+        start_shards(DriverOptions { max_connections: Some(4), ..Default::default() });
+    let idle_clients = [(); 4].map(|()| TcpStream::connect(port.address).unwrap());
+    run_until(&mut shards[..1], |accepted_count| accepted_count == 4);
+
+    let client = TcpStream::connect(port.address).unwrap();
+
+    // The shard with the fewest connections, which has none to close, is told first.
+    shards.reverse();
+    let is_closed = |stream| read_available(stream, &mut Vec::new());
+    run_until(&mut shards, |_| is_closed(&client) || is_closed(&idle_clients[0]));
+    assert!(!is_closed(&client));
+}
+
+#[test]
 fn passes_batches_between_the_threads_of_two_shards() {
     let mut fixture = Fixture::new();
     let ((requests, request_receiver), (response_sender, responses)) =
