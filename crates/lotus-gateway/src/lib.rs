@@ -271,7 +271,7 @@ impl Gateway {
     fn create_throttle(&self, session: SessionId, firm: FirmId) -> Option<Box<throttle::Throttle>> {
         let buckets = (self.hub.get_session_buckets(session), self.hub.get_firm_bucket(firm));
         throttle::Throttle::new(
-            self.reference.get_rate_limits(firm),
+            (self.reference.get_rate_limits(firm), self.reference.get_version()),
             buckets,
             self.get_partition_count(),
         )

@@ -6,9 +6,9 @@ use lotus_access::Logout;
 use lotus_protocol::LogoutReason;
 use lotus_runtime::Time;
 use lotus_types::{Action, ProtectionAction, RateLimits, Request, SessionId};
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 /// An idle sender may use this much of its rate at once.
@@ -39,13 +39,18 @@ impl Bucket {
         let _ = self.0.fetch_update(Relaxed, Relaxed, |time| Some(update(Time(time)).0));
     }
 
-    /// Fills it, if `rate` differs from `stored_rate`.
-    fn apply_rate(&self, stored_rate: &AtomicU32, rate: u32) {
-        if stored_rate.swap(rate, Relaxed) != rate {
+    /// Fills it, if `rate` is newer than `stored_rate` and differs from it. Each gateway follows the
+    /// reference data by itself, so `version` can be older.
+    fn apply_rate(&self, stored_rate: &StoredRate, rate: u32, version: u64) {
+        let mut stored = stored_rate.lock().unwrap_or_else(PoisonError::into_inner);
+        if version >= stored.1 && std::mem::replace(&mut *stored, (rate, version)).0 != rate {
             self.0.store(0, Relaxed);
         }
     }
 }
+
+/// The rate at which a bucket was filled, and the last version of the reference data that has it.
+type StoredRate = Mutex<(u32, u64)>;
 
 #[derive(Clone, Copy)]
 struct Rate {
@@ -80,8 +85,8 @@ pub(super) struct SessionBuckets {
     requests: Bucket,
     mass_cancels: Bucket,
     logins: Bucket,
-    /// The rates at which the first two were filled.
-    rates: [AtomicU32; 2],
+    /// Those of the first two.
+    rates: [StoredRate; 2],
 }
 
 impl SessionBuckets {
@@ -102,8 +107,7 @@ impl SessionBuckets {
 #[repr(align(64))]
 pub(super) struct FirmBucket {
     requests: Bucket,
-    /// The rate at which it was filled.
-    rate: AtomicU32,
+    rate: StoredRate,
 }
 
 pub(super) struct Throttle {
@@ -116,17 +120,17 @@ pub(super) struct Throttle {
 }
 
 impl Throttle {
-    /// Returns `None` if `limits` limit nothing.
+    /// Returns `None` if `limits` limit nothing. `version` is that of the reference data.
     pub fn new(
-        limits: RateLimits,
+        (limits, version): (RateLimits, u64),
         (session_buckets, firm_bucket): (Arc<SessionBuckets>, Arc<FirmBucket>),
         partition_count: u16,
     ) -> Option<Box<Self>> {
         let partition_count = u32::from(partition_count);
         let SessionBuckets { requests, mass_cancels, rates, .. } = &*session_buckets;
-        requests.apply_rate(&rates[0], limits.session_rate);
-        mass_cancels.apply_rate(&rates[1], limits.mass_cancel_rate);
-        firm_bucket.requests.apply_rate(&firm_bucket.rate, limits.firm_rate);
+        requests.apply_rate(&rates[0], limits.session_rate, version);
+        mass_cancels.apply_rate(&rates[1], limits.mass_cancel_rate, version);
+        firm_bucket.requests.apply_rate(&firm_bucket.rate, limits.firm_rate, version);
         (limits != RateLimits::default()).then(|| {
             Box::new(Self {
                 session_rate: Rate::new(limits.session_rate, 1),
@@ -259,7 +263,7 @@ mod tests {
     fn admits_the_parts_of_all_partitions_after_the_delay_of_one_refused_part() {
         let mass_cancel = ProtectionAction::MassCancel { scope: CancelScope::Session, side: None };
         for action in [mass_cancel, ProtectionAction::MassStatus { side: None }] {
-            let throttle = Throttle::new(LIMITS, Default::default(), 20).unwrap();
+            let throttle = Throttle::new((LIMITS, 0), Default::default(), 20).unwrap();
             let symbol = Symbol::create_wildcard(PartitionId(0));
             let request = Request { symbol, ..create_request(Action::Protection(action)) };
             let delay = (0..).find_map(|_| throttle.admit(&request, Time(0)).err()).unwrap();
@@ -274,7 +278,7 @@ mod tests {
         let buckets = (Arc::default(), Arc::default());
         let counts = [1, 1, 100].map(|mass_cancel_rate| {
             let throttle =
-                Throttle::new(RateLimits { mass_cancel_rate, ..LIMITS }, buckets.clone(), 4);
+                Throttle::new((RateLimits { mass_cancel_rate, ..LIMITS }, 0), buckets.clone(), 4);
             count_admitted(&throttle.unwrap(), release, Time(0))
         });
         assert_eq!(counts, [8, 0, 100]);
@@ -286,7 +290,7 @@ mod tests {
         let counts = [1, 5].map(|firm_rate| {
             sessions.each_ref().map(|session| {
                 let buckets = (session.clone(), Arc::clone(&firm_bucket));
-                let throttle = Throttle::new(RateLimits { firm_rate, ..LIMITS }, buckets, 1);
+                let throttle = Throttle::new((RateLimits { firm_rate, ..LIMITS }, 0), buckets, 1);
                 count_admitted(&throttle.unwrap(), STATUS, Time(0))
             })
         });
@@ -294,9 +298,20 @@ mod tests {
     }
 
     #[test]
+    fn refills_the_firm_bucket_once_while_a_gateway_still_has_the_earlier_rate() {
+        let firm_bucket = Arc::<FirmBucket>::default();
+        let counts = [(5, 1), (8, 2), (5, 1), (8, 2)].map(|(firm_rate, version)| {
+            let limits = (RateLimits { firm_rate, ..LIMITS }, version);
+            let throttle = Throttle::new(limits, (Arc::default(), firm_bucket.clone()), 1);
+            count_admitted(&throttle.unwrap(), STATUS, Time(0))
+        });
+        assert_eq!(counts, [5, 8, 0, 0]);
+    }
+
+    #[test]
     fn charges_the_ids_of_a_long_chain_and_lets_only_cancels_borrow() {
         let limits = RateLimits { session_rate: 10_000, firm_rate: 50_000, ..LIMITS };
-        let throttle = Throttle::new(limits, Default::default(), 4).unwrap();
+        let throttle = Throttle::new((limits, 0), Default::default(), 4).unwrap();
         let order_count: usize = (0..11).map(|_| count_admitted(&throttle, STATUS, Time(0))).sum();
 
         let cancel_counts = [1008, 8].map(|id_count| {
@@ -308,7 +323,7 @@ mod tests {
 
     #[test]
     fn admits_one_second_at_once_and_then_the_rate() {
-        let throttle = Throttle::new(LIMITS, Default::default(), 4).unwrap();
+        let throttle = Throttle::new((LIMITS, 0), Default::default(), 4).unwrap();
         assert_eq!(count_admitted(&throttle, STATUS, Time(5)), 10);
         let retry_after = throttle.admit(&create_request(STATUS), Time(5)).unwrap_err();
 
@@ -335,7 +350,7 @@ mod tests {
         let firm_bucket = Arc::<FirmBucket>::default();
         let counts = [(); 3].map(|()| {
             count_admitted(
-                &Throttle::new(LIMITS, (Arc::default(), firm_bucket.clone()), 4).unwrap(),
+                &Throttle::new((LIMITS, 0), (Arc::default(), firm_bucket.clone()), 4).unwrap(),
                 STATUS,
                 Time(0),
             )
@@ -352,7 +367,7 @@ mod tests {
         let throttles = [0, 1, 2, 3].map(SessionId).map(|session| {
             let buckets =
                 (hub.get_session_buckets(session), hub.get_firm_bucket(lotus_types::FirmId(1)));
-            Throttle::new(limits, buckets, 4).unwrap()
+            Throttle::new((limits, 0), buckets, 4).unwrap()
         });
 
         let count: usize = std::thread::scope(|scope| {
@@ -366,7 +381,7 @@ mod tests {
 
     #[test]
     fn admits_cancels_when_orders_are_throttled() {
-        let throttle = Throttle::new(LIMITS, Default::default(), 4).unwrap();
+        let throttle = Throttle::new((LIMITS, 0), Default::default(), 4).unwrap();
         let counts = [
             STATUS,
             Action::Protection(ProtectionAction::MassCancel {
