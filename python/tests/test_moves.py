@@ -14,7 +14,7 @@ from lotus_exchange.gateways import GatewayDirectory
 class MockGateway:
     def __init__(self):
         self.is_silent = self.is_refusing = False
-        self.writers = {}
+        self.writers, self.lost_ids = {}, []
         self.first_request_ids = itertools.count(2**62, -(2**40))
 
     async def serve_connection(self, reader, writer):
@@ -42,12 +42,14 @@ class MockGateway:
                 yield messages.Heartbeat(
                     client_time=getattr(message, "client_time", 0), gateway_time=0
                 )
-            case messages.Cancel() if self.is_refusing:
+            case messages.LostAlias():
+                self.lost_ids.append(message.order_id)
+            case messages.Cancel() | messages.Replace() if self.is_refusing:
                 reason = messages.RefuseReason.UNAVAILABLE
                 yield messages.Refused(
                     request_id=message.request_id, retry_after_us=0, reason=reason
                 )
-            case messages.Cancel():
+            case messages.Cancel() | messages.Replace():
                 reason = messages.RejectReason.UNKNOWN_SYMBOL
                 yield messages.Invalid(request_id=message.request_id, reason=reason)
             case messages.LogoutRequest():
@@ -99,6 +101,20 @@ async def test_loses_no_request_in_a_planned_move():
 
         assert await submit_request(sessions[1]) is messages.Invalid
         assert list(gateways[1].writers) == [0]
+
+
+async def test_tells_only_the_next_gateway_that_a_cancel_names_a_failed_replace():
+    async with start_sessions() as (gateways, [session, *_]):
+        await session.replace_order("AAPL", Side.BUY, 7, quantity=10, price=100, new_order_id=1)
+        await submit_request(session)
+        gateways[0].writers[0].write(encode_message(messages.MoveRequest()))
+        await wait_for_login(gateways[1], 0)
+
+        await session.cancel_order("AAPL", Side.BUY, 7)
+        await submit_request(session)
+        await submit_request(session)
+
+        assert [gateway.lost_ids for gateway in gateways] == [[], [1]]
 
 
 def test_stays_at_a_refusing_gateway_once_most_have_refused_although_they_accept_logins():

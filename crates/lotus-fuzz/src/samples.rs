@@ -111,6 +111,7 @@ pub fn list_order_requests() -> Vec<ClientMessage> {
         ClientMessage::Logout,
         ClientMessage::Probe,
         ClientMessage::NameRequest { symbol: Symbol([0x80; 8]) },
+        ClientMessage::LostAlias { symbol: Symbol([0x80; 8]), order_id: OrderId(1) },
     ]);
     messages
 }

@@ -52,6 +52,10 @@ impl Session {
             (Some(member), ClientMessage::NameRequest { symbol }) => {
                 member.send(&ServerMessage::describe_symbol(symbol));
             }
+            (Some(member), ClientMessage::LostAlias { symbol, order_id }) => {
+                let key = (symbol, order_id, member.last_request_id);
+                member.get_aliases().record_lost_alias(key);
+            }
             (None, ClientMessage::Probe) if !self.has_answered_probe => {
                 if !self.gateway.is_ready_for_sessions() {
                     return Err(LogoutReason::Move.into());

@@ -243,6 +243,11 @@
     <field name="symbol" id="10" type="Symbol" offset="0"/>
   </sbe:message>
 
+  <sbe:message name="LostAlias" id="19" blockLength="16" sinceVersion="3" description="The order id is the new id of a replace that this connection has not carried, and that may have failed">
+    <field name="symbol" id="10" type="Symbol" offset="0"/>
+    <field name="order_id" id="12" type="uint64" offset="8"/>
+  </sbe:message>
+
   <sbe:message name="FeedLogin" id="21" blockLength="38" description="First message on the feed port">
     <field name="protocol_version" id="1" type="uint16" offset="0"/>
     <field name="session" id="2" type="uint32" offset="2"/>

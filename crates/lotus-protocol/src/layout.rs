@@ -231,6 +231,8 @@ define_codec! { ClientMessage:
 
     13 NameRequest { symbol: Symbol } = [Self::NameRequest { symbol }]
 
+    19 LostAlias { symbol: Symbol, order_id: OrderId } = [Self::LostAlias { symbol, order_id }]
+
     21 FeedLogin { protocol_version: u16, session: SessionId, secret: Secret }
     = [Self::FeedLogin { protocol_version, session, secret }]
 

@@ -57,6 +57,14 @@ pub enum ClientMessage {
         /// The key.
         symbol: Symbol,
     },
+    /// Precedes a cancel or replace that names the new id of a replace which this connection has not
+    /// carried. If that has failed, a cancel of the id is then refused instead of rejected.
+    LostAlias {
+        /// The instrument.
+        symbol: Symbol,
+        /// The new id.
+        order_id: lotus_types::OrderId,
+    },
     /// Allowed once before `Login`. A gateway that is ready for the session answers with a
     /// heartbeat of zeros, and any other with [`LogoutReason::Move`].
     Probe,

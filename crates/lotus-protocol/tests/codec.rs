@@ -90,6 +90,7 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
             ClientMessage::Logout,
             ClientMessage::Probe,
             ClientMessage::NameRequest { symbol },
+            ClientMessage::LostAlias { symbol, order_id },
             create_request(Action::Protection(ProtectionAction::MassCancel {
                 scope: CancelScope::Firm,
                 side: is_set.then_some(side),

@@ -136,6 +136,8 @@ class FailoverSession(Client[SessionEvent]):
 
     def _send_request(self, request: Request, outcome: asyncio.Future[Outcome]) -> None:
         assert self._connection is not None and self._monitor is not None
+        if lost_alias := self._ledger.renames.take_lost_alias(request, self._ledger.login_epoch):
+            self._connection.send_message(lost_alias)
         self._connection.send_message(request)
         self._ledger.add_request(request, outcome)
         self._monitor.watch_requests()
@@ -144,6 +146,8 @@ class FailoverSession(Client[SessionEvent]):
         for request, _ in batch.requests:
             # An invalid value must fail its own call, and not the next login.
             encode_message(request)
+            # It may be refused before any gateway has it.
+            self._ledger.renames.record_request(request, None)
         self._held.add_batch(batch)
         self._has_waiting_request.set()
         if self._attempt is not None:

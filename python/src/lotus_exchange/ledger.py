@@ -23,11 +23,13 @@ from .messages import (
     Report,
     ReportsExpired,
 )
+from .renames import Renames
 from .values import get_partition
 
 
 @dataclass
 class _Request:
+    message: Request
     partition: int
     outcome: Future[Outcome]
     is_pending: bool = False
@@ -51,6 +53,7 @@ class Ledger:
         self.last_report_numbers = list(position.last_report_numbers)
         self.generation_ids = dict(enumerate(position.generation_ids))
         self.has_attached = False
+        self.renames = Renames()
         self._replayed_partitions: set[int] = set()
         self._requests: dict[int, _Request] = {}
         self._partial_listings: dict[int, list[OrderStatus]] = {}
@@ -99,7 +102,8 @@ class Ledger:
     def add_request(self, request: Request, outcome: Future[Outcome]) -> None:
         """Records a request that was sent on the current connection."""
         partition = self.get_partition(request.symbol)
-        self._requests[request.request_id] = _Request(partition, outcome)
+        self._requests[request.request_id] = _Request(request, partition, outcome)
+        self.renames.record_request(request, self.login_epoch)
 
     def has_requests(self) -> bool:
         """Returns whether a request has no outcome."""
@@ -205,6 +209,7 @@ class Ledger:
                 self._resolve_request(request_id, Voided(request_id))
 
     def _resolve_request(self, request_id: int, outcome: Outcome) -> None:
-        future = self._requests.pop(request_id).outcome
-        if not future.cancelled():
-            future.set_result(outcome)
+        request = self._requests.pop(request_id)
+        self.renames.handle_outcome(request.message, outcome)
+        if not request.outcome.cancelled():
+            request.outcome.set_result(outcome)

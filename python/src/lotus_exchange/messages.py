@@ -313,6 +313,16 @@ class NameRequest:
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
+class LostAlias:
+    """The order id is the new id of a replace that this connection has not carried, and that may
+    have failed."""
+
+    TEMPLATE_ID: ClassVar[int] = 19
+    symbol: Symbol
+    order_id: Uint64
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
 class FeedLogin:
     """First message on the feed port."""
 
@@ -896,6 +906,7 @@ ClientMessage = (
     | MassStatusRequest
     | KillSwitchStatusRequest
     | NameRequest
+    | LostAlias
     | FeedLogin
     | Subscribe
     | SnapshotRequest

@@ -18,6 +18,8 @@ use std::time::Duration;
 pub(super) struct Ledger {
     pub position: SessionPosition,
     pub outstanding: OutstandingRequests,
+    /// `None` until a replace changes an id.
+    pub renames: Option<Box<super::renames::Renames>>,
     /// Whether any partition has ever attached this instance.
     pub has_attached: bool,
     /// Whether a partition without a position starts at the login.
@@ -43,6 +45,7 @@ impl Ledger {
         Self {
             position,
             outstanding: OutstandingRequests::default(),
+            renames: None,
             has_attached: false,
             skips_replay,
             started_partitions: BTreeSet::new(),
@@ -229,6 +232,9 @@ impl Ledger {
                 let anomaly = SessionAnomaly::UnexpectedResponse { message, request_id };
                 events.push(SessionEvent::Anomaly(anomaly));
             }
+        }
+        if let Some(renames) = self.renames.as_mut().filter(|_| is_outcome) {
+            renames.handle_report(report);
         }
         events.push(SessionEvent::Report { partition, report: *report, is_outcome });
         Ok(())

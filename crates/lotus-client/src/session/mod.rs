@@ -9,6 +9,7 @@ mod liveness;
 mod login;
 mod outstanding;
 mod probe;
+mod renames;
 mod selector;
 mod sending;
 mod silence;

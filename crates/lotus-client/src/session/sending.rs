@@ -76,6 +76,10 @@ impl SessionState {
             _ => {}
         }
         let deadline = expiry.unwrap_or(u64::MAX).min(now + MAX_HOLD_NS);
+        if action.changes_order_id() {
+            // It may be refused before any gateway has it.
+            self.ledger.renames.get_or_insert_default().record_replace(&request, None);
+        }
         self.held.push(HeldRequest { request, partition, deadline, expiry });
         let connection = self.assign_connection_number();
         Ok(SentRequest { request_id, partition, connection, latest_expiry: expiry })
@@ -99,6 +103,16 @@ impl SessionState {
             unreachable!("request {} is written without a login", request.request_id);
         };
         self.ledger.outstanding.push(request.request_id, partition);
+        if self.ledger.renames.is_some() || request.action.changes_order_id() {
+            let renames = self.ledger.renames.get_or_insert_default();
+            if renames.take_lost_alias(&request, connection.0) {
+                let (symbol, order_id) = (request.symbol, request.action.get_order_id());
+                self.commands.send(*connection, &ClientMessage::LostAlias { symbol, order_id });
+            }
+            if request.action.changes_order_id() {
+                renames.record_replace(&request, Some(connection.0));
+            }
+        }
         let message = ClientMessage::Request { request, expiry: expiry.unwrap_or(0) };
         self.commands.send(*connection, &message);
         liveness.record_request(now, request.request_id);

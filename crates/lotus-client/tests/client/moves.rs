@@ -3,7 +3,7 @@
 use crate::harness::*;
 use lotus_client::*;
 use lotus_protocol::{ClientMessage, LogoutReason, MOVE_ALL_SESSIONS, ServerMessage};
-use lotus_types::RefuseReason;
+use lotus_types::{Action, OrderId, Price, Quantity, RefuseReason, Side};
 
 type Session = Harness<SessionState>;
 
@@ -64,6 +64,36 @@ fn refuses_a_held_request_when_its_lifetime_ends_and_never_sends_it() {
 
     session.deliver(create_login_accepted(0));
     assert!(matches!(session.take_messages()[..], [ClientMessage::Login { .. }]));
+}
+
+#[test]
+fn announces_the_new_id_of_a_replace_that_its_connection_has_not_carried() {
+    let (mut session, side) = (Harness::log_in(), Side::Buy);
+    let create_replace = |id| Action::Replace {
+        order_id: OrderId(1),
+        new_order_id: OrderId(id),
+        side,
+        price: Price(1),
+        quantity: Quantity(1),
+    };
+    let list_lost_ids = |session: &mut Session| {
+        for order_id in [1, 2, 2, 3].map(OrderId) {
+            session.send_action(0, Action::Cancel { order_id, side });
+        }
+        Vec::from_iter(session.take_messages().iter().filter_map(|message| match message {
+            ClientMessage::LostAlias { order_id, .. } => Some(order_id.0),
+            _ => None,
+        }))
+    };
+    session.send_action(0, create_replace(2));
+    assert_eq!(list_lost_ids(&mut session), [0; 0]);
+
+    session.close();
+    session.send_action(0, create_replace(3));
+    session.advance_time(10 * MILLISECOND);
+    session.deliver(create_login_accepted(0));
+
+    assert_eq!(list_lost_ids(&mut session), [2, 3]);
 }
 
 #[test]

@@ -55,6 +55,8 @@ pub(super) struct Application {
     pub awaits_reply: bool,
     clock: MemberClock,
     pub checkpoint: Checkpoint,
+    /// Whether a cancel may name a failed replace of an earlier connection.
+    pub has_lost_aliases: bool,
     /// Whether `checkpoint.confirmed` has yet to be stored.
     pub has_new_position: bool,
     /// The `outbound_number` that the member has last confirmed, which a rewind does not lower.
@@ -107,6 +109,7 @@ impl Application {
             logon_reply_time: 0,
             awaits_reply,
             clock: MemberClock::new(logon.sending_time, output.now.saturating_sub(logon_age)),
+            has_lost_aliases: checkpoint.has_replaces,
             has_new_position: true,
             confirmed_number: confirmed.outbound_number,
             confirmation: Confirmation::default(),
@@ -245,7 +248,11 @@ impl Application {
                 self.expected_outbound = number.unwrap_or(0);
             }
             LOGON | REJECT | BUSINESS_MESSAGE_REJECT => {}
-            _ => self.handle_request(sender, received, sending_time)?,
+            kind => {
+                self.checkpoint.has_replaces |=
+                    kind == crate::message_type::ORDER_CANCEL_REPLACE_REQUEST;
+                self.handle_request(sender, received, sending_time)?
+            }
         }
         Ok(())
     }

@@ -68,6 +68,8 @@ pub(super) struct Checkpoint {
     /// The last two forks with a generation id that the session has passed, oldest first. If the
     /// latest generation is lost, they say where its history leaves the surviving one.
     pub forks: BTreeMap<PartitionId, Vec<Fork>>,
+    /// Whether the session has sent a replace. Only that connection knows what its `ClOrdID` stands for.
+    pub has_replaces: bool,
 }
 
 impl Checkpoint {
@@ -103,6 +105,7 @@ impl Checkpoint {
             omitted_requests: RequestBounds { number: 0, sending_time },
             skipped_reports: checkpoint.skipped_reports,
             forks: checkpoint.forks,
+            has_replaces: checkpoint.has_replaces,
             ..Self::new(today, checkpoint.confirmed.report_numbers)
         };
         restarted.skipped_reports.drop_ranges_before(restart_time);
@@ -133,6 +136,7 @@ impl Checkpoint {
             omitted_requests: RequestBounds::default(),
             skipped_reports: SkippedReports::default(),
             forks: BTreeMap::new(),
+            has_replaces: false,
             start_day,
             start_report_numbers: report_numbers.clone(),
             confirmed: Position { inbound_number: 1, outbound_number: 1, report_numbers },

@@ -13,7 +13,7 @@ use crate::message_type::{
 use crate::{ReportId, Writer, tag};
 use lotus_types::{
     Fork, GenerationId, LabeledReport, PartitionId, RefuseReason, RejectReason, ReportKind,
-    ReportLabels, RequestKind, RequestLabel, Timestamp,
+    ReportLabels, RequestKind, RequestLabel, TargetState, Timestamp,
 };
 use std::ops::RangeInclusive;
 
@@ -239,6 +239,12 @@ impl Application {
                 });
             }
             (Some(request), ReportKind::Rejected { reason, .. }) => {
+                let may_name_alias = self.has_lost_aliases
+                    && request.kind == RequestKind::Cancel
+                    && reason == RejectReason::UnknownOrder
+                    && labels.target == TargetState::NeverEntered;
+                let target = if may_name_alias { TargetState::Unknown } else { labels.target };
+                let response = Response { labels: &ReportLabels { target, ..*labels }, ..response };
                 self.send_response(
                     sender,
                     (response.get_rejection_type(request.kind), delivery),

@@ -30,7 +30,7 @@ struct AliasState {
     is_previous_recreated: bool,
     /// Whether the link leads to no live order. It never will again.
     is_exhausted: bool,
-    /// Whether the chain ends here because this replace may have been a duplicate.
+    /// Whether the chain ends here because this replace may have been a duplicate, or was sent elsewhere.
     is_incomplete: bool,
 }
 
@@ -115,8 +115,20 @@ impl Aliases {
         self.resend_count += 1;
     }
 
+    /// Records that after the request of `key`, its id may stand for an order that no link names.
+    pub fn record_lost_alias(&mut self, key: LinkKey) {
+        self.insert_link(key, None, NewIdState::Unused);
+        if let Some(link) = self.links.get_mut(key) {
+            link.data.is_incomplete = true;
+        }
+    }
+
     fn insert_replace(&mut self, request: &Request, state: NewIdState) {
         let key = get_created_key(request).expect("a replace creates an id");
+        self.insert_link(key, Some(request.action.get_order_id()), state);
+    }
+
+    fn insert_link(&mut self, key: LinkKey, previous_id: Option<OrderId>, state: NewIdState) {
         if self.named_ids.added_count >= REBUILD_INTERVAL
             && self.links.get_count() <= REBUILD_INTERVAL
         {
@@ -124,14 +136,12 @@ impl Aliases {
             self.links.iterate_ids().for_each(|order_id| self.named_ids.insert_id(order_id));
         }
         self.named_ids.added_count += 1;
-        [key.1, request.action.get_order_id()]
-            .into_iter()
-            .for_each(|id| self.named_ids.insert_id(id));
+        previous_id.into_iter().chain([key.1]).for_each(|id| self.named_ids.insert_id(id));
         let exempt_count = self.unanswered_count + self.exhausted_keys.len();
         if self.links.get_count() < self.capacity + exempt_count {
-            return self.links.insert_link(key, Some(request.action.get_order_id()), state);
+            return self.links.insert_link(key, previous_id, state);
         }
-        self.overflow_id.get_or_insert(request.request_id);
+        self.overflow_id.get_or_insert(key.2);
         if self.links.find_link(key).is_some_and(|(_, link)| link.get_previous().is_some()) {
             // The id no longer stands for the order of that link. This at most doubles the table.
             self.links.insert_link(key, None, state);

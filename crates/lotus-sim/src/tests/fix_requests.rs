@@ -429,6 +429,28 @@ fn reports_the_live_order_when_it_rejects_a_replace_of_a_failed_replace() {
 }
 
 #[test]
+fn gives_no_order_status_for_the_cancel_of_a_replace_that_has_failed_on_an_earlier_connection() {
+    run_scenario(|simulation| {
+        let mut connection = FixConnection::log_on(simulation, 1);
+        connection.send_request(simulation, "D", 2, "11=a|38=9");
+        connection.send_request(simulation, "G", 3, "11=b|41=a|38=0");
+        connection.send_request(simulation, "F", 4, "11=x|41=y");
+        connection.expect_message(simulation, "35=9|11=x|39=8")?;
+        simulation.run_for(SECOND)?;
+        let id = connection.receive_test_request(simulation)?;
+        connection.send_message(simulation, "0", 5, &format!("112={id}"));
+        connection.send_message(simulation, "5", 6, "");
+        connection.expect_message(simulation, "35=5")?;
+        simulation.run_for(ROUND_TRIP)?;
+
+        let mut connection = FixConnection::log_on(simulation, 7);
+        connection.send_request(simulation, "F", 8, "11=c|41=b");
+
+        connection.expect_message(simulation, "35=j|379=c|380=1")
+    });
+}
+
+#[test]
 fn cancels_an_order_behind_a_pipelined_replace_with_an_unsupported_field() {
     run_scenario(|simulation| {
         let mut connection = FixConnection::log_on(simulation, 1);

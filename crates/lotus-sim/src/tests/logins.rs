@@ -122,7 +122,7 @@ impl Connection {
         connection
     }
 
-    fn send_message(&self, simulation: &mut Simulation, message: &ClientMessage) {
+    pub fn send_message(&self, simulation: &mut Simulation, message: &ClientMessage) {
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
         assert_eq!(simulation.network.send(self.endpoint, &bytes, simulation.now), bytes.len());

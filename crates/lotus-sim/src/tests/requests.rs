@@ -9,7 +9,7 @@ use crate::fault::Fault;
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use lotus_options::VenueOptions;
-use lotus_protocol::ServerMessage;
+use lotus_protocol::{ClientMessage, ServerMessage};
 use lotus_types::{
     Action, OrderId, Price, ProtectionAction, Quantity, RefuseReason, ReportKind, Side,
 };
@@ -90,6 +90,36 @@ fn ends_the_alias_of_a_failed_replace_only_when_its_order_id_is_used_again_succe
     let (order, replace) = (create_order(1, SIDE, 10), create_replace(1, 2, 0));
     assert_canceled_ids(&[order, replace, order, create_cancel(2)], &[1]);
     assert_canceled_ids(&[order, replace, create_replace(1, 3, 9), order, create_cancel(2)], &[]);
+}
+
+#[test]
+fn refuses_the_cancel_of_a_replace_that_has_failed_on_an_earlier_connection() {
+    run_connected(set_default_limits, |simulation, mut connection| {
+        let symbol = simulation.plan.probe_symbols[0];
+        let [first, second] = [1, 5].map(|id| create_order(id, SIDE, 10));
+        let actions = [first, second, create_replace(1, 2, 0), create_replace(5, 6, 9)];
+        connection.send_requests(simulation, 1, actions.map(|action| (symbol, action)));
+        connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        let mut connection = Connection::log_in(simulation, GATEWAYS[1], 2);
+        connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+
+        for order_id in [2, 6].map(OrderId) {
+            connection.send_message(simulation, &ClientMessage::LostAlias { symbol, order_id });
+        }
+        let actions = [
+            create_cancel(2),
+            create_replace(2, 3, 9),
+            create_cancel(3),
+            create_cancel(6),
+            create_cancel(9),
+        ];
+        connection.send_requests(simulation, 11, actions.map(|action| (symbol, action)));
+
+        let messages = connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        assert_eq!(list_refusals(&messages), [11, 13].map(|id| (id, RefuseReason::Overloaded)));
+        assert_eq!(find_canceled_id(&messages), Some(6));
+        Ok(())
+    });
 }
 
 #[test]
