@@ -5,32 +5,44 @@ use std::collections::BTreeSet;
 
 /// Overflow forgets all, which only repeats their requests.
 const MAX_UNKNOWN_COUNT: usize = 4096;
+const UNKNOWN_KEY_LIFETIME_NS: u64 = 1_000_000_000;
 
 /// A state machine that can ask the venue for names.
 pub trait NameLookup {
     /// Sends a request if a connection is logged in, and otherwise may start one. Repeat it while [`needs_name`](Self::needs_name).
     fn request_name(&mut self, now: u64, symbol: Symbol);
 
-    /// Returns whether `symbol` lacks its name, and the venue has not answered that it knows none.
+    /// Returns whether `symbol` lacks its name, and the venue has not answered in the last second
+    /// that it knows none.
     fn needs_name(&self, symbol: Symbol) -> bool;
 }
 
-/// The keys for which the venue has no name.
+/// The keys for which a node has just had no name. Its reference data may have been lagging.
 #[derive(Debug, Default)]
-pub(crate) struct UnknownKeys(BTreeSet<Symbol>);
+pub(crate) struct UnknownKeys {
+    keys: BTreeSet<Symbol>,
+    expiry_time: u64,
+}
 
 impl UnknownKeys {
-    pub fn record_answer(&mut self, symbol: Symbol, name: &str) {
+    pub fn record_answer(&mut self, now: u64, symbol: Symbol, name: &str) {
         if !symbol.record_name(name) {
-            if self.0.len() == MAX_UNKNOWN_COUNT {
-                self.0.clear();
+            if self.keys.is_empty() || self.keys.len() == MAX_UNKNOWN_COUNT {
+                *self = Self { keys: BTreeSet::new(), expiry_time: now + UNKNOWN_KEY_LIFETIME_NS };
             }
-            self.0.insert(symbol);
+            self.keys.insert(symbol);
+        }
+    }
+
+    #[inline]
+    pub fn expire_keys(&mut self, now: u64) {
+        if !self.keys.is_empty() && now >= self.expiry_time {
+            self.keys.clear();
         }
     }
 
     #[inline]
     pub fn needs_name(&self, symbol: Symbol) -> bool {
-        symbol.lacks_name() && !self.0.contains(&symbol)
+        symbol.lacks_name() && !self.keys.contains(&symbol)
     }
 }

@@ -23,6 +23,7 @@ use lotus_types::{
     RequestId, SessionId,
 };
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// The most reports in one [`Downstream::Replayed`].
@@ -237,6 +238,20 @@ pub enum Downstream {
         /// Where its reports continue.
         fork: Fork,
     },
+    /// Precedes [`Downstream::Replayed`] with the long names of its instruments, which the gateway's
+    /// reference data may still lack.
+    Names(Vec<(lotus_types::Symbol, String)>),
+}
+
+impl Downstream {
+    /// Returns the [`Names`](Self::Names) for `reports`, if one of them has a known long name.
+    pub fn create_names(reports: &[LabeledReport]) -> Option<Self> {
+        let symbols = reports.iter().map(|labeled| labeled.report.symbol);
+        let symbols = BTreeSet::from_iter(symbols.filter(|symbol| symbol.has_long_name()));
+        let known_symbols = symbols.into_iter().filter(|symbol| !symbol.lacks_name());
+        let names = Vec::from_iter(known_symbols.map(|symbol| (symbol, symbol.to_string())));
+        (!names.is_empty()).then_some(Self::Names(names))
+    }
 }
 
 /// Why a request did not enter the log.

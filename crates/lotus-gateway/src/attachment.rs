@@ -15,7 +15,9 @@ use lotus_access::Logout;
 use lotus_frames::{REPLAY_CHUNK_LENGTH, REPLAY_TIME_PER_REPORT, Upstream};
 use lotus_ledger::{AttachError, Attached};
 use lotus_protocol::{LogoutReason, PartitionPosition, ReportFrame, ServerMessage};
-use lotus_types::{Fork, LabeledReport, PartitionId, ReportKind, charge_reductions};
+use lotus_types::{
+    Fork, LabeledReport, PartitionId, RejectReason, Report, ReportKind, charge_reductions,
+};
 use std::time::Duration;
 
 /// Above this much unread output, reports are not queued but replayed when the client has read it.
@@ -70,6 +72,11 @@ impl Attachment {
     pub fn has_work(&self) -> bool {
         self.is_required || !self.queue.in_flight.is_empty() || self.cursor.has_gap()
     }
+}
+
+fn lacks_listed_name(report: &Report) -> bool {
+    report.symbol.lacks_name()
+        && !matches!(report.kind, ReportKind::Rejected { reason: RejectReason::UnknownSymbol, .. })
 }
 
 /// Explains why `partition` has refused a login that claimed `report_number`.
@@ -409,7 +416,9 @@ impl Member {
                 attachment.cursor.missed_number = report.number - 1;
             }
             attachment.cursor.known = attachment.cursor.known.max(report.number);
-            if has_capacity && report.number == attachment.cursor.delivered + 1 {
+            // FIX has the name in `Symbol` and `OrderID`. A replay brings it from the leader.
+            let needs_name = !is_replay && self.adapter.is_some() && lacks_listed_name(&report);
+            if has_capacity && !needs_name && report.number == attachment.cursor.delivered + 1 {
                 attachment.cursor.delivered = report.number;
                 self.send_report(report, labels);
                 match report.number > initial_number {

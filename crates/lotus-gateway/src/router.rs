@@ -113,6 +113,10 @@ impl Router {
                 self.gateway
                     .call_member(session, |member| member.handle_reports(partition, reports, true));
             }
+            Downstream::Names(names) => {
+                charge_reductions(names.len());
+                names.iter().for_each(|(symbol, name)| _ = symbol.record_name(name));
+            }
             Downstream::ReportsExpired { session, last_report_number } => {
                 self.gateway.call_member(session, |member| {
                     member.handle_expiry(partition, last_report_number)

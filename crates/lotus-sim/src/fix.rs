@@ -43,6 +43,7 @@ impl Plan {
             percent,
             is_enabled: false,
             scripted_fields: Vec::new(),
+            transcript: None,
         };
         let state = FixSessionState::new(options, self.partition_count, 0, wall_time);
         (OrderSession::Fix(Box::new(state)), Some(garbler))
@@ -57,12 +58,16 @@ pub(crate) struct Garbler {
     pub is_enabled: bool,
     /// Each `tag=value` damages the next message that contains it, in either direction.
     pub scripted_fields: Vec<&'static str>,
+    /// If set, it collects the messages of both directions.
+    pub transcript: Option<String>,
 }
 
 impl Garbler {
     /// May damage one message of `bytes`. It is never the last, so the receiver sees the gap soon.
     pub fn damage_message(&mut self, bytes: &mut [u8]) {
-        tracing::debug!(bytes = %String::from_utf8_lossy(bytes).replace('\x01', "|"));
+        let format_bytes = || String::from_utf8_lossy(bytes).replace('\x01', "|");
+        tracing::debug!(bytes = %format_bytes());
+        self.transcript.iter_mut().for_each(|transcript| *transcript += &format_bytes());
         self.scripted_fields.retain(|field| damage_message_with_field(bytes, field).is_none());
         if !self.is_enabled || !self.random.draw_chance(self.percent) {
             return;

@@ -160,9 +160,15 @@ impl Simulation {
             self.access_subscriber(index, Subscriber::run);
         } else if let Some(index) = host.checked_sub(self.plan.get_member_host(0)) {
             self.access_member(index, Member::run);
-        } else if let Err(violation) = self.nodes[host].run(&self.plan, &mut self.network, self.now)
-        {
-            self.violations.push(violation);
+        } else {
+            let node = &mut self.nodes[host];
+            #[cfg(test)]
+            lotus_types::replace_hidden_key(node.hidden_key);
+            self.violations.extend(node.run(&self.plan, &mut self.network, self.now).err());
+            #[cfg(test)]
+            {
+                node.hidden_key = lotus_types::replace_hidden_key(None);
+            }
         }
     }
 

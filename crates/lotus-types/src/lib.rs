@@ -64,6 +64,8 @@ pub use scalar::{
 pub use secret::{LoginVersion, ParseSecretError, Secret};
 pub use send_limiter::SendLimiter;
 pub use shard_layout::ShardLayout;
+#[cfg(feature = "testing")]
+pub use symbol::replace_hidden_key;
 pub use symbol::{
     MAX_INSTRUMENT_COUNT, MAX_NAME_LENGTH, MAX_PARTITION_COUNT, PROBE_ORDER, ParseSymbolError,
     Symbol,

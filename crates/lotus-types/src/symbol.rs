@@ -3,6 +3,8 @@
 mod names;
 mod serialization;
 
+#[cfg(feature = "testing")]
+pub use names::replace_hidden_key;
 pub(crate) use serialization::with_name;
 
 use crate::{Action, OrderId, OrderOptions, PartitionId, Price, Quantity, Side, TimeInForce};

@@ -1,6 +1,8 @@
 """Holds a connection's messages until the long names of their keys are known."""
 
 import dataclasses
+import math
+import time
 from collections import deque
 from collections.abc import Callable
 
@@ -8,15 +10,18 @@ from .codec import Message
 from .messages import InstrumentName, NameRequest
 from .symbols import decode_symbol, encode_symbol, is_key_text
 
+# A node without a name may have been lagging, so the request is repeated after this many seconds.
+_EMPTY_ANSWER_LIFETIME = 1.0
+
 
 class NameResolver:
-    """A queue that keeps the order of the messages, and asks for each unknown name once."""
+    """A queue that keeps the order of the messages, and asks for each unknown name."""
 
     def __init__(self, send_request: Callable[[NameRequest], None]) -> None:
         self._send_request = send_request
         self._held_messages: deque[Message] = deque()
-        # Whether the node has answered, by the text of each key that was requested.
-        self._is_answered: dict[str, bool] = {}
+        # When each requested key's answer expires. It is infinite until the answer arrives.
+        self._expiry_times: dict[str, float] = {}
 
     def has_messages(self) -> bool:
         """Returns whether any message is held."""
@@ -27,12 +32,13 @@ class NameResolver:
         symbol = getattr(message, "symbol", "")
         if isinstance(message, InstrumentName):
             encode_symbol(message.name)  # This remembers it.
-            self._is_answered[f"#{encode_symbol(symbol).hex()}"] = True
+            key_text = f"#{encode_symbol(symbol).hex()}"
+            self._expiry_times[key_text] = time.monotonic() + _EMPTY_ANSWER_LIFETIME
             return True
         if not is_key_text(symbol) and not self._held_messages:
             return False
-        if is_key_text(symbol) and symbol not in self._is_answered:
-            self._is_answered[symbol] = False
+        if is_key_text(symbol) and self._expiry_times.get(symbol, -math.inf) <= time.monotonic():
+            self._expiry_times[symbol] = math.inf
             self._send_request(NameRequest(symbol=symbol))
         self._held_messages.append(message)
         return True
@@ -44,7 +50,7 @@ class NameResolver:
         symbol = getattr(self._held_messages[0], "symbol", "")
         if not is_key_text(symbol):
             return self._held_messages.popleft()
-        if not self._is_answered[symbol] and not is_final:
+        if self._expiry_times[symbol] == math.inf and not is_final:
             return None
         changes = {"symbol": decode_symbol(encode_symbol(symbol))}
         return dataclasses.replace(self._held_messages.popleft(), **changes)  # type: ignore[arg-type]

@@ -53,7 +53,7 @@ impl SessionState {
                 true
             }
             (_, ServerMessage::InstrumentName { symbol, name }) => {
-                self.unknown_keys.record_answer(*symbol, name);
+                self.unknown_keys.record_answer(now, *symbol, name);
                 true
             }
             (_, ServerMessage::MoveRequest) => {
@@ -109,6 +109,7 @@ impl StateMachine for SessionState {
                 liveness.silence.record_input();
             }
         }
+        self.unknown_keys.expire_keys(now);
         let mut consumed_length = 0;
         while self.get_connection() == Some(connection) {
             let result = match ServerMessage::decode(&bytes[consumed_length..]) {

@@ -296,7 +296,7 @@ impl SubscriberState {
             }
             ServerMessage::Heartbeat { .. } => return Ok(()),
             ServerMessage::InstrumentName { symbol, name } => {
-                self.unknown_keys.record_answer(symbol, &name);
+                self.unknown_keys.record_answer(now, symbol, &name);
                 return Ok(());
             }
             ServerMessage::ChannelInfo { partition, addresses }
@@ -409,6 +409,7 @@ impl StateMachine for SubscriberState {
         events: &mut Vec<SubscriberEvent>,
     ) -> usize {
         let Some(link_index) = self.find_link(connection) else { return bytes.len() };
+        self.unknown_keys.expire_keys(now);
         let mut consumed_length = 0;
         let reason = loop {
             match ServerMessage::decode(&bytes[consumed_length..]) {

@@ -7,6 +7,7 @@ mod failover;
 mod gathering;
 mod harness;
 mod moves;
+mod names;
 mod outcomes;
 mod sockets;
 mod stream;

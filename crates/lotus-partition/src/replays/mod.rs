@@ -251,7 +251,7 @@ impl Replays {
         lane_index: usize,
         state: &PartitionState,
         partition: &Partition,
-        streams: Option<&mut Streams>,
+        mut streams: Option<&mut Streams>,
         now: Time,
     ) -> bool {
         let lane = &mut self.lanes[lane_index];
@@ -269,6 +269,11 @@ impl Replays {
                 if let Downstream::Replayed { reports, .. } = &answer {
                     report_count = reports.len();
                     charge_reductions(report_count);
+                    if let Some(streams) = query.nonce.and(streams.as_deref_mut())
+                        && let Some(names) = Downstream::create_names(reports)
+                    {
+                        streams.send(query.gateway, &names);
+                    }
                 }
                 match query.nonce.and(streams) {
                     Some(streams) => streams.send(query.gateway, &answer),

@@ -128,6 +128,13 @@ impl Member {
         self.driver.garbler.as_mut().expect("the member uses FIX").scripted_fields.extend(fields);
     }
 
+    /// Returns the FIX messages of both directions since the last call.
+    #[cfg(test)]
+    pub fn take_transcript(&mut self) -> String {
+        let garbler = self.driver.garbler.as_mut().expect("the member uses FIX");
+        garbler.transcript.replace(String::new()).unwrap_or_default()
+    }
+
     /// Continues the native session in a new process that knows only the gateway at `address`.
     #[cfg(test)]
     pub fn restart_at_gateway(

@@ -87,6 +87,9 @@ pub(crate) struct SimulatedNode {
     pub is_operator_present: bool,
     /// What that operator chooses for them.
     pub unconfirmed_choice: Option<UnconfirmedChoice>,
+    /// A key whose long name the node lacks, although all simulated nodes share one table of names.
+    #[cfg(test)]
+    pub hidden_key: Option<Symbol>,
     host: HostIndex,
     random: Random,
     disk: Disk,
@@ -115,6 +118,8 @@ impl SimulatedNode {
             turn_duration: Duration::ZERO,
             is_operator_present: false,
             unconfirmed_choice: Some(UnconfirmedChoice::Keep),
+            #[cfg(test)]
+            hidden_key: None,
             host,
             disk: Disk::new(files),
             incarnation: None,

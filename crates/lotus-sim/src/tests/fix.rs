@@ -138,3 +138,33 @@ fn delivers_a_long_backlog_to_a_member_that_loses_part_of_every_resend() {
         assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
     }
 }
+
+#[test]
+fn names_a_long_symbol_that_the_gateway_has_never_seen() {
+    let (name, symbol) = ("LISTED-JUST-NOW", "LISTED-JUST-NOW".parse().unwrap());
+    let list_long_name = |plan: &mut Plan| {
+        enable_scripted_fix(plan);
+        plan.instruments[0].symbol = symbol;
+    };
+    let violations = find_violations(0, list_long_name, |simulation, _| {
+        simulation.wait_until(SECOND, |simulation| {
+            simulation.members[0].is_logged_in().then_some(()).ok_or("no login".to_owned())
+        })?;
+        send_actions(simulation, &[create_order(1, Side::Buy, 10)]);
+        simulation.run_for(ROUND_TRIP)?;
+        simulation.members[0].take_transcript();
+        simulation.nodes[GATEWAY].hidden_key = Some(symbol);
+
+        simulation.access_member(1, |member, context| {
+            member.send_request(symbol, create_order(1, Side::Sell, 10), context)
+        });
+        simulation.run_for(2 * ROUND_TRIP)?;
+
+        let transcript = simulation.members[0].take_transcript();
+        for field in ["|150=F|".to_owned(), format!("|55={name}|"), format!("|37={name}-1|")] {
+            assert!(transcript.contains(&field), "{field} is not in {transcript}");
+        }
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}

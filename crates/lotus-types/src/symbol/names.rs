@@ -19,6 +19,26 @@ static TABLES: [RwLock<FxHashMap<Symbol, Name>>; TABLE_COUNT] =
 /// Names from untrusted input. Overflow overwrites an earlier one.
 static RECENT_NAMES: Mutex<[Option<(Symbol, Name)>; RECENT_NAME_COUNT]> = Mutex::new([None; _]);
 
+#[cfg(feature = "testing")]
+thread_local! {
+    static HIDDEN_KEY: std::cell::Cell<Option<Symbol>> = const { std::cell::Cell::new(None) };
+}
+
+/// Makes this thread lack the name of `key` until it receives that again, like a process that has
+/// never seen it. Returns the key that was still hidden.
+#[cfg(feature = "testing")]
+pub fn replace_hidden_key(key: Option<Symbol>) -> Option<Symbol> {
+    HIDDEN_KEY.replace(key)
+}
+
+fn is_hidden(_key: Symbol) -> bool {
+    #[cfg(feature = "testing")]
+    if HIDDEN_KEY.get() == Some(_key) {
+        return true;
+    }
+    false
+}
+
 fn get_table(key: Symbol) -> &'static RwLock<FxHashMap<Symbol, Name>> {
     &TABLES[usize::from(key.0[1]) % TABLE_COUNT]
 }
@@ -28,10 +48,13 @@ fn get_recent_index(key: Symbol) -> usize {
 }
 
 pub(super) fn find_name(key: Symbol) -> Option<Name> {
-    get_table(key).read().unwrap_or_else(PoisonError::into_inner).get(&key).copied()
+    let table = get_table(key).read().unwrap_or_else(PoisonError::into_inner);
+    table.get(&key).copied().filter(|_| !is_hidden(key))
 }
 
 pub(super) fn insert_name(key: Symbol, name: Name) {
+    #[cfg(feature = "testing")]
+    HIDDEN_KEY.set(HIDDEN_KEY.get().filter(|&hidden_key| hidden_key != key));
     if find_name(key) != Some(name) {
         get_table(key).write().unwrap_or_else(PoisonError::into_inner).insert(key, name);
     }
@@ -39,7 +62,7 @@ pub(super) fn insert_name(key: Symbol, name: Name) {
 
 pub(super) fn find_recent_name(key: Symbol) -> Option<Name> {
     let entry = RECENT_NAMES.lock().unwrap_or_else(PoisonError::into_inner)[get_recent_index(key)];
-    entry.filter(|&(other, _)| other == key).map(|(_, name)| name)
+    entry.filter(|&(other, _)| other == key && !is_hidden(key)).map(|(_, name)| name)
 }
 
 pub(super) fn insert_recent_name(key: Symbol, name: Name) {
