@@ -44,3 +44,13 @@ Half of its seeds now kill processes, move nodes to other machines and back, and
 
 - The leader demoted a blocked voter while the others were no quorum. The demotion never committed, and the group lost the one vote that could have resumed it. It now checks that first.
 - A removed voter leaves four, so two further permanent failures need `--majority-lost` and not the plain override. The simulated operator now knows that.
+
+## Second reading of the changed tests
+
+| Change | Verdict |
+|---|---|
+| The simulated operator, after group seeds 22756 and 44723 | The test was wrong. In both, damage to all three survivors returned their logs to a configuration of four voters, of which two were lost. That is no quorum, and the survivors offered `--majority-lost`. The first replacement was too broad: after any removal of a voter it never tested the plain override again. It now does, unless the survivors' logs may end in such a configuration |
+| The simulator stops at a supervisor with a chance of 15% instead of 5% | The test was wrong: its assertion that each kind of process crashes held by luck. No check or limit changed, and the assertion gained a kind. About a quarter fewer crashes hit a leaf |
+| The wait for a backfill | [Wrong, and now as strict as before](bugs/replica_recovers_after_faults_end.md) for everything but the backfill itself |
+
+A cut-off standby is [fenced](bugs/resume_without_leaves_standby_unfenced.md) now.

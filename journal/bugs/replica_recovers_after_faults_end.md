@@ -9,4 +9,6 @@ Status: fixed
   A backfill's duration grows with the history, and this seed had traded for 20 s.
 - **Wrong guess.** That the two incomplete replicas asked each other forever. Every request went to the complete one.
 - **Fix.** A wait gets another period only if the last has fetched a quarter of the missing entries. A stall, or a replica that waits for anything else, fails at 20 s as before.
+- **Second reading.** The check was wrong, and the replicas were right. Its first replacement was weaker than stated, however: any backfill that advanced also excused a partition without a leader, or a replica in Recovery.
+  A further period now requires that every node runs, every replica has recovered and every partition has a leader. Seed 7021709 passes.
 - **Test.** `outlasts_a_timeout_only_while_a_backfill_advances`.

@@ -51,6 +51,11 @@ impl AdminClient {
         self.post_json(&format!("/partitions/{id}/resume-without"), &nodes)
     }
 
+    /// Tells the node's replica that others may have resumed without it, in `term` or later.
+    pub fn raise_fence_term(&self, id: PartitionId, term: u64) -> Result<()> {
+        self.post_json(&format!("/partitions/{id}/fence-term"), &term)
+    }
+
     /// Returns the requests for which the node, as the leader, awaits the operator's choice.
     pub fn fetch_unconfirmed_requests(
         &self,

@@ -26,6 +26,13 @@ impl Node {
         is_accepted
     }
 
+    /// Calls [`Group::raise_fence_term`](lotus_replication::Group::raise_fence_term), if the node has a replica.
+    pub fn raise_fence_term(&self, group: GroupId, term: u64) {
+        if let Some(group) = self.find_group(group) {
+            group.raise_fence_term(term);
+        }
+    }
+
     /// Fails if the node is isolated because its data comes from another recovery than its peers'.
     pub fn check_recoveries(&self) -> Result<(), RecoveryConflict> {
         if self.peers.list_excluding_nodes().is_empty() { Ok(()) } else { Err(RecoveryConflict) }

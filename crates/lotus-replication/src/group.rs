@@ -287,6 +287,12 @@ impl Group {
         self.call(|consensus, now| consensus.resume_without(now, nodes)) == Some(true)
     }
 
+    /// Reports, before an override, that other replicas may have [resumed](Self::resume_without) in `term`
+    /// or later. The override then treats this replica's uncommitted entries of earlier terms as unconfirmed.
+    pub fn raise_fence_term(&self, term: u64) {
+        self.call(|consensus, _| consensus.raise_fence_term(term));
+    }
+
     /// An operator's override: makes Recovery proceed without the voters that it is waiting for.
     /// Acknowledged entries that only those voters held are lost. Returns false, and changes
     /// nothing, unless [`GroupStatus::can_force_recovery`].

@@ -52,6 +52,8 @@ pub(super) struct Log {
     answered_commit: LogPosition,
     /// The highest position that a replica has found to be held by a majority, committed or not.
     majority_position: LogPosition,
+    /// A leader may have replaced the uncommitted entries of earlier terms that a majority had.
+    fence_term: u64,
     /// The position before the first entry in memory.
     base: LogPosition,
     base_configuration: Configuration,
@@ -220,14 +222,27 @@ impl Log {
     }
 
     pub fn get_majority_position(&self) -> LogPosition {
-        self.majority_position.max(self.get_unforced_position())
+        self.find_unfenced_position().unwrap_or_default().max(self.get_unforced_position())
+    }
+
+    fn find_unfenced_position(&self) -> Option<LogPosition> {
+        Some(self.majority_position).filter(|position| position.term >= self.fence_term)
+    }
+
+    /// Records that a quorum may have resumed in `term` without entries that a leader had sent.
+    pub fn raise_fence_term(&mut self, term: u64) {
+        self.fence_term = self.fence_term.max(term);
+    }
+
+    pub fn get_fence_term(&self) -> u64 {
+        self.fence_term
     }
 
     /// Returns the entries before `end_index` at whose indexes others may have been committed.
     pub fn compute_forced_range(&self, end_index: u64) -> ForcedRange {
         // A commit in a later term can mean that the majority position is from an outdated disk.
         let majority_position =
-            Some(self.majority_position).filter(|own| own.term >= self.reported_commit.term);
+            self.find_unfenced_position().filter(|own| own.term >= self.reported_commit.term);
         let final_index =
             (majority_position.into_iter().chain([self.reported_commit, self.answered_commit]))
                 .filter(|&position| self.contains_position(position))

@@ -5,7 +5,7 @@ use crate::network::HostIndex;
 use crate::node::Damage;
 use crate::random::{MICROSECOND, Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_replication::GroupStatus;
+use lotus_replication::{GroupStatus, Readiness};
 use lotus_transport::{CONTROL_GROUP, GroupId};
 
 const TIMEOUT: u64 = 20 * SECOND;
@@ -38,7 +38,8 @@ impl Simulation {
     }
 
     /// Like [`poll_until`](Self::poll_until). A backfill's duration grows with the history, so `timeout`
-    /// starts again if entries are still missing after it, but a quarter fewer than during it.
+    /// starts again if entries are still missing after it, but a quarter fewer than during it. Every
+    /// replica must then have recovered, and every partition must have a leader.
     pub fn poll_during_backfill(
         &mut self,
         timeout: u64,
@@ -57,10 +58,21 @@ impl Simulation {
                 condition(simulation)
             });
             let has_advanced = || (1..max_count * 3 / 4).contains(&self.count_missing_entries());
-            if result.is_ok() || !is_overdue || !has_advanced() {
+            if result.is_ok() || !is_overdue || !has_advanced() || !self.is_only_backfilling() {
                 return result;
             }
         }
+    }
+
+    fn is_only_backfilling(&self) -> bool {
+        let is_backfilling = |(_, replica): &(GroupId, GroupStatus)| {
+            replica.recovery.is_none() && replica.readiness >= Readiness::Backfilling
+        };
+        self.plan.iterate_partitions().all(|partition| self.find_leader(partition).is_some())
+            && (0..self.nodes.len()).filter(|&node| !self.nodes[node].is_absent).all(|node| {
+                self.nodes[node].is_running(self.now)
+                    && self.list_replicas(node).iter().all(is_backfilling)
+            })
     }
 
     fn count_missing_entries(&self) -> u64 {

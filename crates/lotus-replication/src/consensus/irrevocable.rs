@@ -8,6 +8,10 @@
 //! - So does the leader, until it restarts. It then needs the standby's answer, or first
 //!   [regains](super::lineage) what it has sent to that standby.
 //!
+//! An operator can let a rebooted leader resume without that standby, which may be only cut off. The
+//! leader then skips to the next [fence term](get_next_fence_term), and a replica that adopts such a
+//! term withdraws what it has concluded about earlier ones.
+//!
 //! The argument holds only for this OS process, and only until an override. Unlike the
 //! [majority position](super::forcing::update_majority_position), this one is therefore never passed on.
 
@@ -16,10 +20,23 @@ use lotus_journal::{LogPosition, get_fork_count};
 use super::core::Core;
 use crate::configuration::ConfigurationExt;
 
+/// Every multiple is a fence term. One that a group reaches for another reason only ends a shortcut.
+const FENCE_TERM_INTERVAL: u64 = 1 << 20;
+
+/// Returns the first fence term after `term`.
+pub fn get_next_fence_term(term: u64) -> u64 {
+    (term + 1).next_multiple_of(FENCE_TERM_INTERVAL)
+}
+
 /// Must precede each change of the log's term, and the first entry of a leadership.
 pub fn update_irrevocable_position(core: &mut Core) {
     let term = core.raft.get_term();
-    if term != core.raft.get_log().hard_state.term {
+    let old_term = core.raft.get_log().hard_state.term;
+    if term != old_term {
+        let fence_term = get_next_fence_term(old_term);
+        if term >= fence_term && get_fork_count(term) == get_fork_count(old_term) {
+            core.raft.get_log_mut().raise_fence_term(fence_term);
+        }
         core.raft.get_log_mut().irrevocable_position = find_irrevocable_position(core);
     }
     if core.raft.is_leader() {
@@ -38,5 +55,6 @@ pub fn find_irrevocable_position(core: &Core) -> Option<LogPosition> {
         && configuration.get_members().len() <= 3
         && configuration == log.get_committed_configuration();
     (is_irrevocable.then_some(last).or(log.irrevocable_position))
+        .filter(|position| position.term >= log.get_fence_term())
         .filter(|position| get_fork_count(position.term) == get_fork_count(core.raft.get_term()))
 }

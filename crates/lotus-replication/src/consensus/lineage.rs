@@ -18,6 +18,7 @@
 //! even those that the leader had yet to sync. So the record also has what was sent to each voter,
 //! and a resumed leader first regains that.
 
+use std::slice::SliceIndex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
@@ -38,8 +39,12 @@ const POSITION_WORD: usize = 2;
 /// Each node has the id that is held, and the term and index of the last entry sent to it.
 const FIRST_PEER_WORD: usize = 4;
 const PEER_WORD_COUNT: usize = 3;
+/// The term and the position of an erased record that a disk did not reach. They outlast the process
+/// that found this, until Recovery ends.
+const REQUIRED_TERM_WORD: usize = FIRST_PEER_WORD + PEER_WORD_COUNT * MAX_NODE_COUNT;
+const REQUIRED_POSITION_WORD: usize = REQUIRED_TERM_WORD + 1;
 /// The length of a record. Another layout needs another file name.
-pub const RECORD_WORD_COUNT: usize = FIRST_PEER_WORD + PEER_WORD_COUNT * MAX_NODE_COUNT;
+pub const RECORD_WORD_COUNT: usize = REQUIRED_POSITION_WORD + 2;
 /// With more members, no uncommitted entry can stem from a configuration of three.
 const MAX_IRREVOCABLE_MEMBER_COUNT: usize = 4;
 
@@ -49,7 +54,7 @@ pub(crate) struct Lineage {
     id: u64,
     /// The voters that have been asked for their ids since the last tick.
     asked_nodes: NodeSet,
-    /// Whether this process found a valid record that its disk does not reach.
+    /// Whether the disk does not reach the last valid record, and Recovery has not ended since.
     pub is_disk_outdated: bool,
 }
 
@@ -62,14 +67,28 @@ impl Lineage {
         lineage.id = lineage.get_word(ID_WORD).load(Relaxed);
         let is_disk_current = !detect_data_loss(stored)
             && !is_initial_state(stored)
-            && stored.hard_state.term >= lineage.get_word(TERM_WORD).load(Relaxed)
-            && stored.get_last_position() >= lineage.read_position(POSITION_WORD);
-        lineage.is_disk_outdated = lineage.has_record() && !is_disk_current;
+            && lineage.is_reached(stored, TERM_WORD, POSITION_WORD);
+        if lineage.has_record() && !is_disk_current {
+            let term = lineage.get_word(TERM_WORD).load(Relaxed);
+            lineage.get_word(REQUIRED_TERM_WORD).store(term, Release);
+            lineage.raise_position(REQUIRED_POSITION_WORD, lineage.read_position(POSITION_WORD));
+        }
+        lineage.is_disk_outdated =
+            !lineage.is_reached(stored, REQUIRED_TERM_WORD, REQUIRED_POSITION_WORD);
         if !lineage.has_record() || !is_disk_current {
-            lineage.memory.get_words().iter().for_each(|word| word.store(0, Release));
+            lineage.clear_words(..REQUIRED_TERM_WORD);
             lineage.id = random.max(1);
         }
         lineage
+    }
+
+    fn is_reached(&self, stored: &StoredGroup, term_word: usize, position_word: usize) -> bool {
+        stored.hard_state.term >= self.get_word(term_word).load(Relaxed)
+            && stored.get_last_position() >= self.read_position(position_word)
+    }
+
+    fn clear_words(&self, range: impl SliceIndex<[AtomicU64], Output = [AtomicU64]>) {
+        self.memory.get_words()[range].iter().for_each(|word| word.store(0, Release));
     }
 
     #[inline]
@@ -101,7 +120,9 @@ impl Lineage {
     }
 
     /// Makes the record valid. The disk must have every promise of the node.
-    pub fn start_record(&self) {
+    pub fn start_record(&mut self) {
+        self.is_disk_outdated = false;
+        self.clear_words(REQUIRED_TERM_WORD..);
         self.get_word(ID_WORD).store(self.id, Release);
     }
 

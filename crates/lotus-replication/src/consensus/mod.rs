@@ -670,6 +670,10 @@ impl Consensus {
         is_accepted
     }
 
+    pub fn raise_fence_term(&mut self, term: u64) {
+        self.core.raft.get_log_mut().raise_fence_term(term);
+    }
+
     pub fn force_recovery(&mut self, now: Time, wall_time_ns: u64) -> bool {
         self.core.env.now = now;
         forcing::force_recovery(&mut self.core, &mut self.recovery, wall_time_ns)

@@ -24,7 +24,7 @@ use super::loss::Loss;
 use super::probe::{Prober, RoundSummary};
 use super::transfer::Transfers;
 use super::vote_gate::{Floor, VoteGate};
-use super::{forcing, lineage};
+use super::{forcing, irrevocable, lineage};
 use crate::RecoveryPhase;
 use crate::configuration::ConfigurationExt;
 use crate::log::Log;
@@ -45,6 +45,11 @@ const MARKER_COUNT: u64 = 4;
 const MIN_MARKER_VOTE: u64 = 1 << 63;
 /// The terms at the end of a fork count that only elections use, so that no skip raises that count.
 const RESERVED_TERM_COUNT: u64 = 1 << 30;
+
+/// The result is a fence term.
+fn get_max_skipped_term(term: u64) -> u64 {
+    get_next_fork_term(term) - RESERVED_TERM_COUNT
+}
 
 /// Returns the marker in the vote of `state`, and the unforced commit index that it stores.
 fn decode_marker(HardState { vote, .. }: HardState) -> Option<(u64, Option<u64>)> {
@@ -180,6 +185,7 @@ impl Recovery {
         let reachable_nodes = core.peers.select_nodes(|peer| peer.view.is_reachable());
         let is_possible = core.gate.is_probing()
             && summary.has_intact_quorum
+            && summary.term < get_max_skipped_term(summary.term)
             && !summary.is_loss_proven
             && !core.persistence.markers.is_loss_proven
             && !self.loss.has_diverged()
@@ -206,8 +212,12 @@ impl Recovery {
             core.lineage.erase_record();
         }
         forcing::update_majority_position(core);
-        let max_skipped_term = get_next_fork_term(summary.term) - RESERVED_TERM_COUNT;
-        let term = summary.term.max(max_skipped_term.min(summary.term + summary.term_increment));
+        let first_term = match is_first_round && !self.prober.excused_nodes.is_empty() {
+            true => irrevocable::get_next_fence_term(summary.term),
+            false => summary.term,
+        };
+        let max_skipped_term = get_max_skipped_term(summary.term);
+        let term = summary.term.max(max_skipped_term.min(first_term + summary.term_increment));
         let is_term_adopted = term > core.raft.get_term();
         if is_term_adopted {
             core.become_follower(term);

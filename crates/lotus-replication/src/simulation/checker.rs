@@ -25,6 +25,8 @@ pub(super) struct Checker {
     pub leaders: BTreeMap<u64, usize>,
     /// Every configuration that a log has ended with.
     pub configurations: Vec<Configuration>,
+    /// The running nodes without which an operator has resumed the group.
+    pub cut_off_nodes: Vec<usize>,
 }
 
 impl Checker {
@@ -73,6 +75,10 @@ impl Checker {
         consensus: &Consensus,
     ) -> Result<(), Failure> {
         let Some(position) = consensus.find_irrevocable_position() else { return Ok(()) };
+        // A catch-up first adopts its source's term.
+        if self.cut_off_nodes.contains(&node) && consensus.get_term() == position.term {
+            return Ok(());
+        }
         let last_term = self.leaders.keys().next_back().copied().unwrap_or(0);
         match self.committed.get((position.index as usize).wrapping_sub(1)) {
             Some((entry, _))

@@ -37,7 +37,12 @@ impl World {
         // A leader may have removed a blocked voter, without which these are no quorum.
         let majority =
             nodes[..node_count / 2 + 1].iter().map(|&node| NodeId(node as u16)).collect();
-        let is_quorum = self.checker.configurations.iter().all(|it| it.is_quorum(majority));
+        let logs = (0..node_count).filter_map(|node| Some(self.get_consensus(node)?.get_log()));
+        // Damage can return a log to any earlier configuration.
+        let earlier = self.checker.configurations.iter().filter(|_| self.has_damaged_survivors);
+        let is_quorum = (logs.map(|log| log.get_configuration()).chain(earlier.copied()))
+            .chain(self.checker.committed.last().map(|(entry, _)| entry.configuration))
+            .all(|it| !it.is_known() || it.is_quorum(majority));
         let survivor_count =
             if self.random.random() || !is_quorum { 1 } else { node_count / 2 + 1 };
         let (survivors, failed_nodes) = nodes.split_at(survivor_count);

@@ -272,4 +272,17 @@ fn resumes_after_a_crash_beside_a_dead_node_and_after_a_power_cut_on_request() {
     cluster.assert_failure(&format!("{resume} --disks-are-current"), 1, "5 groups cannot resume");
     nodes.start_node(2).unwrap();
     cluster.wait_until(ClusterStatus::is_replicated);
+
+    // A forced recovery sends the stored terms first.
+    nodes.kill_nodes(&[0, 1]).unwrap();
+    cluster.wait_until(|status| {
+        !status.nodes[2].status.to_string().contains(r#""can_force_sole_voter":false"#)
+    });
+    let force = "admin force-recovery --dir cluster --majority-lost --accept-data-loss";
+    let path = cluster.get_path("cluster/fence-terms.json");
+    let terms = std::fs::read(&path).unwrap();
+    std::fs::write(&path, "{").unwrap();
+    cluster.assert_failure(force, 1, "fence-terms.json");
+    std::fs::write(&path, terms).unwrap();
+    cluster.run_command(&format!("{force} --unconfirmed keep"));
 }

@@ -35,6 +35,26 @@ impl Scenario {
         result.map(|()| is_accepted).unwrap()
     }
 
+    /// Resumes nodes 0 and 2 after a power loss, while node 1 is cut off with the only copy of an entry.
+    /// Returns that entry, which the others have replaced.
+    fn resume_without_running_standby(&mut self) -> lotus_journal::Entry {
+        self.stop_load();
+        self.inject(&[SetDiskHung(0, true), SetCongested(0, 2, true)]);
+        let entry = self.propose(0);
+        self.advance(MILLISECOND / 5);
+        self.set_isolated(1, true);
+        self.advance(2 * MILLISECOND);
+        assert_eq!(self.get_status(1).last_index, entry.index);
+        self.inject(&[Stop(0), Crash(0), Crash(2), SetDiskHung(0, false), Start(2)]);
+        self.start_and_assert_waiting(0, 1);
+        self.0.checker.cut_off_nodes.push(1);
+        assert!(self.resume_without(0, 1) && self.resume_without(2, 1));
+        self.0.is_proposing = true;
+        self.start_and_await_commits(0);
+        assert!(!self.is_committed(&entry));
+        entry
+    }
+
     fn set_link_cut(&mut self, first: usize, second: usize, is_cut: bool) {
         self.inject(&[SetCut(first, second, is_cut), SetCut(second, first, is_cut)]);
     }
@@ -84,8 +104,30 @@ fn waits_with_a_current_record_beside_an_old_disk() {
 
     scenario.inject(&[Crash(2), RollBack(1)]);
 
+    for _ in 0..3 {
+        scenario.start_and_assert_waiting(1, 2);
+        assert!(!scenario.resume_without(1, 2), "its record proves that the disk is outdated");
+        scenario.inject(&[Kill(1)]);
+    }
+    scenario.finish();
+}
+
+#[test]
+fn resumes_on_the_word_of_an_operator_once_its_current_disk_is_back() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[SaveDisk(1)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    scenario.inject(&[Crash(2), Kill(1)]);
+    let current_disk = scenario.0.nodes[1].disk.clone();
+    scenario.inject(&[RollBack(1)]);
     scenario.start_and_assert_waiting(1, 2);
-    assert!(!scenario.resume_without(1, 2), "its record proves that the disk is outdated");
+
+    scenario.inject(&[Kill(1)]);
+    scenario.0.nodes[1].disk = current_disk;
+
+    scenario.start_and_assert_waiting(1, 2);
+    assert!(scenario.resume_without(1, 2));
+    scenario.start_and_await_commits(1);
     scenario.finish();
 }
 
@@ -276,4 +318,32 @@ fn refuses_to_resume_with_an_empty_disk_or_before_a_committed_position() {
         }
         scenario.finish();
     }
+}
+
+#[test]
+fn withdraws_its_irrevocable_position_when_it_meets_a_group_that_has_resumed_without_it() {
+    let mut scenario = Scenario::start();
+    let entry = scenario.resume_without_running_standby();
+
+    scenario.set_isolated(1, false);
+
+    scenario.wait_until(5 * ELECTION_TIMEOUT, |world| {
+        world.get_consensus(1).unwrap().get_term() > entry.term
+    });
+    assert_eq!(scenario.0.get_consensus(1).unwrap().find_irrevocable_position(), None);
+    scenario.finish();
+}
+
+#[test]
+fn renumbers_the_last_entries_of_a_sole_survivor_without_which_the_group_has_resumed() {
+    let mut scenario = Scenario::start();
+    let entry = scenario.resume_without_running_standby();
+    scenario.inject(&[Crash(0), Crash(2)]);
+    scenario.0.checker.committed.truncate(entry.index as usize - 1);
+
+    scenario.0.apply_input(1, |replica, _| replica.raise_fence_term(entry.term + 1)).unwrap();
+    scenario.0.force_survivors(&[1]).unwrap();
+
+    let configuration = scenario.0.get_consensus(1).unwrap().get_log().get_configuration();
+    assert_eq!(configuration.forced_range.get_first_index(), Some(entry.index));
 }

@@ -5,6 +5,7 @@ mod unconfirmed;
 
 use self::survivors::{Survivor, find_survivors, find_unrecoverable_partitions, list_replicas};
 use self::unconfirmed::{Choice, resolve_requests};
+use super::fence_terms::send_fence_terms;
 use crate::commands::UsageError;
 use crate::commands::status::write_waits;
 use crate::output::{open_text_output, print_json};
@@ -108,6 +109,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
         writeln!(output, "The control group's replica on node {node} waits for an operator.")?;
     }
     confirm_data_loss(&mut output, arguments)?;
+    send_fence_terms(&arguments.directory, config, &status)?;
     let needs_override = !control_replicas.is_empty()
         || waiting().any(|partition| partition.find_node_awaiting_choice().is_none());
     let start = || start_recovery(config, &status, arguments.get_timeout());
@@ -230,6 +232,7 @@ fn force_survivors(
     writeln!(output, "{MAJORITY_WARNING}")?;
     confirm_data_loss(&mut output, arguments)?;
     if !survivors.is_empty() {
+        send_fence_terms(&arguments.directory, config, status)?;
         let recovery = start_recovery(config, status, arguments.get_timeout())?;
         let request = ForceRecoveryRequest { recovery, is_majority_lost: true };
         for Survivor { group, node, .. } in &survivors {

@@ -1,5 +1,6 @@
 //! `lotus admin resume-without`.
 
+use super::fence_terms::store_fence_terms;
 use crate::commands::UsageError;
 use crate::output::{open_text_output, print_json};
 use anyhow::{Result, bail, ensure};
@@ -22,7 +23,7 @@ const WARNING: &str = "\
 A restarted replica cannot tell whether its disk is current, so it waits for every other replica. Nothing
 is lost by resuming if no running node's data directory was restored from a copy or a snapshot. If one
 was, orders that only it and the absent nodes had acknowledged are lost.
-Make sure that the absent nodes are stopped, and not merely cut off. They can return with their disks.";
+The absent nodes can return with their disks, whether they were stopped or cut off.";
 
 /// Resume the groups that wait for stopped nodes after a restart, without closing the market
 ///
@@ -103,7 +104,10 @@ fn resume_groups(
     let refusal_time = config.settings.election_timeout * EVIDENCE_TIMEOUT_COUNT;
     loop {
         let groups = arguments.list_waiting_groups(&status);
-        for group in &groups {
+        let mut resumable_groups = groups.clone();
+        resumable_groups.retain(|group| group.replicas.iter().any(|it| arguments.is_resumable(it)));
+        store_fence_terms(&arguments.directory, &resumable_groups)?;
+        for group in resumable_groups {
             for replica in group.replicas.iter().filter(|it| arguments.is_resumable(it)) {
                 let address = status.nodes[usize::from(replica.node)].admin_address;
                 let client = AdminClient::for_cluster(config, address);

@@ -16,6 +16,7 @@ pub(super) fn create_routes() -> Router<Api> {
         .route("/recoveries", post(merge_recoveries))
         .route("/partitions/{partition}/force-recovery", post(force_recovery))
         .route("/partitions/{partition}/resume-without", post(resume_without))
+        .route("/partitions/{partition}/fence-term", post(raise_fence_term))
         .route(
             "/partitions/{partition}/unconfirmed-requests",
             get(list_unconfirmed_requests).post(resolve_unconfirmed_requests),
@@ -63,6 +64,15 @@ async fn resume_without(
 ) -> Answer<bool> {
     let resume = move |node: &Node| node.resume_without(GroupId(partition), &nodes);
     api.execute_on_partition(PartitionId(partition), resume).await.map(Json)
+}
+
+async fn raise_fence_term(
+    State(api): State<Api>,
+    Path(partition): Path<u16>,
+    Json(term): Json<u64>,
+) -> Answer<()> {
+    let raise = move |node: &Node| node.raise_fence_term(GroupId(partition), term);
+    api.execute_on_partition(PartitionId(partition), raise).await.map(Json)
 }
 
 async fn list_unconfirmed_requests(
