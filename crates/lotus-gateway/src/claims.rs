@@ -4,8 +4,8 @@
 //! A leader confirms a number from its applied state. It refuses one only through its log, because it
 //! may be deposed. A partition that does not answer in time is left to the check in its attach.
 //! The login waits for a slow leader as long as its node is heard from. If the session has a
-//! connection here, it waits for every leader whose stream stays open. A stream that is about to
-//! open gets its claim when it does.
+//! connection at any gateway of this node, it waits for every leader whose stream stays open. A
+//! stream that is about to open gets its claim when it does.
 
 use crate::Gateway;
 use crate::generations::explain_claim_refusal;
@@ -69,7 +69,7 @@ impl ClaimCheck {
             let send_time = if self.unsent.is_empty() { Time::MAX } else { now + POLL_INTERVAL };
             return Some(self.deadline.min(send_time));
         }
-        let is_extended = self.expects_refusal || self.gateway.find_session(self.session).is_some();
+        let is_extended = self.expects_refusal || self.gateway.hub.has_connection(self.session);
         let find_end_time = |(partition, &stream): (&PartitionId, &Stream)| {
             let route = self.gateway.routes[usize::from(partition.0)].get();
             (find_claim_stream(route) == Some(stream)).then(|| match is_extended {

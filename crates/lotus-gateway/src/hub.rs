@@ -116,6 +116,11 @@ impl GatewayHub {
         HubEntry { hub: self.clone(), key, record }
     }
 
+    /// Returns whether a connection of `session` is logged in at any of the gateways.
+    pub(crate) fn has_connection(&self, session: SessionId) -> bool {
+        self.lock_tables().connections.range((session, 0)..=(session, u64::MAX)).next().is_some()
+    }
+
     /// Returns whether a FIX connection of `session` is logged on at a gateway other than `shard`.
     pub(crate) fn is_logged_on_elsewhere(&self, session: SessionId, shard: u8) -> bool {
         let tables = self.lock_tables();

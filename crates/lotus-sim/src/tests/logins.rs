@@ -663,6 +663,35 @@ fn keeps_the_live_connection_at_another_gateway_when_a_slow_leader_refuses_a_cla
     refuse_claim_slowly(GATEWAYS[1]);
 }
 
+/// The node's connections go to its gateways in turn.
+#[test]
+fn keeps_the_live_connection_at_another_shard_when_an_overdue_leader_refuses_a_claim() {
+    let add_shards = |plan: &mut Plan| {
+        plan.thread_counts = vec![3];
+        plan.venue.order_deadline = Duration::from_millis(10);
+    };
+    let violations = run_script_with_plan(0, add_shards, |simulation| {
+        let mut live = Connection::log_in(simulation, GATEWAYS[0], 1);
+        live.receive_messages(simulation, 10 * ROUND_TRIP)?;
+        let links = list_links(&[find_leader(simulation, TARGET)], &GATEWAYS);
+        simulation.start_fault(&Fault::Delay { links, delay: 50 * MILLISECOND });
+        let position = PartitionPosition {
+            partition: PartitionId(TARGET),
+            last_report_number: 1,
+            is_urgent: true,
+            generation_id: Default::default(),
+        };
+
+        let mut refused =
+            Connection::log_in_with_positions(simulation, GATEWAYS[0], 2, vec![position]);
+
+        let messages = refused.receive_messages(simulation, SECOND)?;
+        check_messages(&describe_messages(&messages), &["InvalidReportNumber"])?;
+        check_messages(&describe_messages(&live.receive_messages(simulation, 0)?), &[])
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
 #[test]
 fn accepts_a_login_within_three_heartbeat_intervals_although_the_leader_of_a_claim_is_paused() {
     let shorten_deadline =
