@@ -119,7 +119,8 @@ pub fn open_store(
     Ok(Store {
         contents,
         device: LogDevice::new(options.durability, is_direct),
-        log: Some((writer, lock)),
+        log: Some(writer),
+        lock: Arc::new(lock),
     })
 }
 
@@ -251,7 +252,8 @@ impl StoreContents {
 pub struct Store {
     contents: StoreContents,
     device: LogDevice,
-    log: Option<(LogWriter, DirectoryLock)>,
+    log: Option<LogWriter>,
+    lock: Arc<DirectoryLock>,
 }
 
 impl Store {
@@ -260,12 +262,18 @@ impl Store {
         self.device.clone()
     }
 
+    /// Keeps the directory locked until the process ends or executes another program. A caller
+    /// with threads that write to the directory and are not joined must call it.
+    pub fn retain_lock_until_exit(&self) {
+        std::mem::forget(self.lock.clone());
+    }
+
     pub(crate) fn get_root(&self) -> (Directory, StoreOptions) {
         (self.contents.root.clone(), self.contents.options.expect("an open store has options"))
     }
 
     pub(crate) fn take_log(&mut self) -> (LogWriter, DirectoryLock) {
-        self.log.take().expect("a store starts one journal")
+        (self.log.take().expect("a store starts one journal"), Box::new(self.lock.clone()))
     }
 }
 

@@ -121,3 +121,15 @@ fn locks_the_directory_until_the_journal_is_dropped() {
     drop((journal, runtime));
     assert!(reopen().is_ok());
 }
+
+#[test]
+fn keeps_a_retained_lock_after_the_journal_is_dropped() {
+    let directory = tempfile::tempdir().unwrap();
+    let reopen = || open_on_disk(directory.path(), StoreOptions::for_simulation());
+    let store = reopen().unwrap();
+    store.retain_lock_until_exit();
+
+    drop(Node::start(store));
+
+    assert!(matches!(reopen(), Err(Error::Locked { .. })));
+}

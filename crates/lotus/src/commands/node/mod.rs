@@ -230,6 +230,8 @@ fn start_node(
     let store_options = options::create_store_options(&config.settings);
     let mut store = open_store(file_system.clone(), directory, identity, store_options)
         .with_context(|| format!("cannot open the journal in {}", directory.display()))?;
+    // Job threads, and after a failure the other shards, can write until the process ends.
+    store.retain_lock_until_exit();
     let placement = compute_placement(config);
     check_founding(&store, NodeId(node_id), &placement)?;
     record_founding(&store.get_state_file(), &placement)?;
