@@ -14,6 +14,7 @@ use hex::FromHex;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde_json::Value;
 
 use crate::client::Credentials;
 use crate::client::stream::load_tls_config;
@@ -142,6 +143,15 @@ impl Cluster {
                 result => return Ok(serde_json::from_slice(&result?)?),
             }
         }
+    }
+
+    /// Returns the version of the layout, unless a replica is moving.
+    pub fn find_settled_layout_version(&self) -> Option<u64> {
+        let status: Value =
+            serde_json::from_slice(&self.run_command("status --json").ok()?).ok()?;
+        let is_settled =
+            status["partitions"].as_array()?.iter().all(|it| it["is_settled"] != false);
+        status["layout"]["version"].as_u64().filter(|_| is_settled)
     }
 
     fn run_script(&self, script: &str) -> Result<()> {

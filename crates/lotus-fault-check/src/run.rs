@@ -34,6 +34,8 @@ use crate::workload::Workload;
 /// The timeout of each wait, to which the time since the start is added: replays and backfills
 /// grow with the history.
 const BASE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The planner starts the next move of a replica within this time of the previous one.
+const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(3);
 const REQUESTS_PER_SECOND_AND_THREAD: u32 = 25_000;
 /// At a low rate, the gap limit of a partition is at least the mean time of this many requests.
 const MIN_GAP_REQUEST_COUNT: f64 = 80.0;
@@ -241,8 +243,17 @@ impl Run<'_, '_> {
     }
 
     fn check_journal(&mut self) -> Result<()> {
-        log_progress("verifying and exporting the journal");
         let cluster = self.cluster;
+        // Replicas return to a node after its drain. One that is on its way lacks entries.
+        if self.summary.fault_counts.contains_key(&FaultKind::Drain) {
+            log_progress("waiting until no replica moves");
+            self.wait_until("no replica moves", || {
+                let version = cluster.find_settled_layout_version();
+                thread::sleep(MAX_MOVE_INTERVAL);
+                version.is_some() && version == cluster.find_settled_layout_version()
+            })?;
+        }
+        log_progress("verifying and exporting the journal");
         cluster.stop_nodes()?;
         let exports = [export_requests, export_trades].map(|export| {
             let recorder = self.recorder.clone();
