@@ -80,6 +80,23 @@ With gateways on every shard, the 60,000 sessions at 1 million/s lost 0.15%, 0.1
 - With `order_deadline=1us`, every shard counted as stalled and no partition kept a leader. The limit is now at least 2 ms.
 - Dealing partition `p` to shard `p % n` puts all leaderships of one of three nodes on one of three shards. They are dealt in order of the node's rank among the founding voters.
 
+## Directed tests on shards
+
+The simulator's directed tests had one thread. With four, 46 of 378 failed. None was a wrong answer.
+
+| Tests | Cause | Change |
+|---|---|---|
+| 40 | the harness reached only shard 0, or one gateway | the helpers reach the partition's shard, or all |
+| 2 | the scenario needs one thread to be the bottleneck | they set one thread |
+| 1 | a mirror learned only from a peer's next heartbeat that a request had ended the link's idleness, so a login waited for a paused leader until it was suspected | the source sends the view after such a request |
+| 1 | a mirror learned of a congested link only at the periodic check: 4.3 MB unsent, against under 2 MB with one thread | also after each 256 KiB: 2.5 MB |
+| 2 | an election takes one more sync, presumably because the votes of two shards do not share a write | sharded runs allow it |
+
+Odd seeds of directed tests now run on four threads.
+
+**The fault check that "did not finish"** had a timeout of 200 s. A repetition of its minute of load took 165 s, of which 85 were the replays and the export.
+It found a race in the check itself, which stopped the cluster while a replica was returning to a drained node. It now waits for such moves.
+
 ## Not built
 
 - The planner balances nodes, not shards, and a replica never moves between shards. After moves, or on a node that has joined, the shards can have unequal shares.

@@ -8,7 +8,7 @@ mod budget;
 use crate::network::NetworkOptions;
 use crate::plan::Plan;
 use crate::random::{MICROSECOND, MILLISECOND, Random, SECOND};
-use crate::runner::run_simulation;
+use crate::runner::run_plan;
 use crate::simulation::{Simulation, Verdict};
 use lotus_client::OrderLifetime;
 use lotus_types::{Action, OrderId, OrderOptions, Price, Quantity, Side, Symbol, TimeInForce};
@@ -189,7 +189,7 @@ fn sum_costs(simulation: &Simulation) -> Cost {
 pub fn measure_cost(load: Load) -> Result<Cost, Vec<String>> {
     let mut totals = Vec::new();
     let adjust_plan = |plan: &mut Plan| configure_plan(plan, load);
-    let result = run_simulation(0, adjust_plan, |simulation, mut random| {
+    let result = run_plan(0, adjust_plan, |simulation, mut random| {
         simulation.wait_until_healthy()?;
         spread_sessions(simulation, load, &mut random)?;
         for node in &mut simulation.nodes {

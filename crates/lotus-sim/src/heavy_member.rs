@@ -225,7 +225,7 @@ impl Simulation {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::runner::run_simulation;
+    use crate::runner::run_plan;
     use lotus_days::{Date, TradingCalendar, TradingHours};
     use lotus_types::{Liquidity, Timestamp, charge_reductions};
     use std::sync::Arc;
@@ -240,7 +240,7 @@ mod tests {
             plan.enable_heavy_member(command, &mut Random::new(seed));
             adjust_plan(plan);
         };
-        let result = run_simulation(seed, create_plan, |simulation, _| {
+        let result = run_plan(seed, create_plan, |simulation, _| {
             let plan = simulation.plan.heavy_member.unwrap();
             simulation.build_heavy_book(plan)?;
             simulation.start_heavy_command(plan)?;
@@ -265,7 +265,7 @@ mod tests {
             let limits = &mut plan.market.work_limits;
             (limits.max_atomic_cancel_count, limits.cancel_step_length) = (1000, 8);
         };
-        let result = run_simulation(0, create_plan, |simulation, _| {
+        let result = run_plan(0, create_plan, |simulation, _| {
             let (plan, other) =
                 (simulation.plan.heavy_member.unwrap(), simulation.plan.member_count);
             simulation.build_heavy_book(plan)?;

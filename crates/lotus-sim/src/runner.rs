@@ -50,7 +50,7 @@ pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
                 plan.thread_counts = vec![1, 3, 5];
             }
         };
-        let impaired = run_simulation(seed, adjust_plan, run_impairments);
+        let impaired = run_plan(seed, adjust_plan, run_impairments);
         let mut result = simulate_overlapping_faults(seed);
         result.violations.extend(impaired.violations);
         result.applied_faults.extend(impaired.applied_faults);
@@ -102,11 +102,30 @@ fn simulate_overlapping_faults(seed: u64) -> SeedResult {
             plan.enable_shards(&mut random);
         }
     };
-    run_simulation(seed, adjust_plan, run_schedule)
+    run_plan(seed, adjust_plan, run_schedule)
+}
+
+/// Runs a directed `script` on the plan of `seed`, after `adjust_plan` has changed it. The nodes of
+/// an odd seed are sharded, and `LOTUS_SIM_THREADS` gives those of every seed that many threads.
+#[cfg(test)]
+pub(crate) fn run_simulation(
+    seed: u64,
+    adjust_plan: impl FnOnce(&mut Plan),
+    script: impl FnOnce(&mut Simulation, Random) -> Verdict,
+) -> SeedResult {
+    let thread_count = match std::env::var("LOTUS_SIM_THREADS") {
+        Ok(text) => text.parse().expect("LOTUS_SIM_THREADS is a number"),
+        Err(_) => [1, 4][seed as usize % 2],
+    };
+    let add_shards = |plan: &mut Plan| {
+        plan.thread_counts = vec![thread_count];
+        adjust_plan(plan);
+    };
+    run_plan(seed, add_shards, script)
 }
 
 /// Runs `script` on the plan of `seed`, after `adjust_plan` has changed it.
-pub(crate) fn run_simulation(
+pub(crate) fn run_plan(
     seed: u64,
     adjust_plan: impl FnOnce(&mut Plan),
     script: impl FnOnce(&mut Simulation, Random) -> Verdict,

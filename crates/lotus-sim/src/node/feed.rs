@@ -88,9 +88,10 @@ impl super::SimulatedNode {
         self.incarnation.as_mut().unwrap().feed.resume_time = resume_time;
     }
 
-    /// Stalls only the scheduler of the running node, between two turns.
+    /// Stalls only the shards of the running node, between two turns.
     pub fn stall_scheduler(&mut self, resume_time: u64) {
-        self.incarnation.as_ref().unwrap().clock.advance_to(resume_time);
+        let shards = self.incarnation.as_ref().unwrap().iterate_shards();
+        shards.for_each(|(_, _, clock)| clock.advance_to(resume_time));
     }
 
     /// Returns how often the scheduler of the running node has woken its feed thread, and the true

@@ -49,14 +49,17 @@ impl Jobs {
 
 #[cfg(test)]
 impl super::SimulatedNode {
-    /// Adds a job that occupies `queue` for `duration`. The node must be running.
+    /// Adds a job that occupies `queue` for `duration` on every shard. The node must be running.
     pub fn occupy_job_queue(&mut self, queue: JobQueue, now: u64, duration: u64) {
-        let super::Incarnation { runtime, jobs, .. } = self.incarnation.as_mut().unwrap();
-        // An operator's call can have spawned jobs since the last turn.
-        while let Some(job) = runtime.pop_job() {
-            jobs.add_job(job, now, || 0);
+        let super::Incarnation { runtime, jobs, shards, .. } = self.incarnation.as_mut().unwrap();
+        let others = shards.iter_mut().map(|shard| (&mut shard.runtime, &mut shard.jobs));
+        for (runtime, jobs) in others.chain([(runtime, jobs)]) {
+            // An operator's call can have spawned jobs since the last turn.
+            while let Some(job) = runtime.pop_job() {
+                jobs.add_job(job, now, || 0);
+            }
+            runtime.get_system().spawn_job(queue, lotus_runtime::Waker::noop(), || {});
+            jobs.add_job(runtime.pop_job().unwrap(), now, || duration / 2);
         }
-        runtime.get_system().spawn_job(queue, lotus_runtime::Waker::noop(), || {});
-        jobs.add_job(runtime.pop_job().unwrap(), now, || duration / 2);
     }
 }

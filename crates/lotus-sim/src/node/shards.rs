@@ -18,7 +18,7 @@ pub(super) struct ShardThread {
     pub node: Node,
     pub runtime: Runtime,
     pub clock: MachineClock,
-    jobs: Jobs,
+    pub jobs: Jobs,
     has_unflushed_output: bool,
 }
 

@@ -420,6 +420,11 @@ fn waits_for_two_attempts_of_a_stock_fix_engine_if_the_venue_ended_its_connectio
             _ => Fault::Pause { nodes: vec![GATEWAY] },
         };
         simulation.start_fault(&fault);
+        if kind == 3 {
+            // The fault has reached one gateway, and the session can be at another.
+            simulation.nodes[GATEWAY]
+                .access_shards(fault_time, |node| node.crash_process("router"));
+        }
         simulation.run_for(SECOND)?;
         simulation.access_member(0, |member, context| member.pause_until(context.now, context));
         stop_client(simulation);

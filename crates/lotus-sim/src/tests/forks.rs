@@ -286,7 +286,7 @@ fn copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones() {
         }
         let count_open_orders = |simulation: &mut Simulation| {
             let leader = simulation.find_leader(partition)?;
-            simulation.nodes[leader].access_venue(simulation.now, |node| {
+            simulation.nodes[leader].access_partition(simulation.now, partition, |node| {
                 node.find_partition(partition)?.access_ledger(|ledger| {
                     sessions.map(|session| ledger.sessions.get(session).unwrap().open_order_count)
                 })
@@ -304,9 +304,10 @@ fn copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones() {
         assert_eq!(count_listings(simulation), listing_count);
         assert_eq!(count_open_orders(simulation), Some([1, 0]));
         let leader = simulation.find_leader(partition).expect("the partition has a leader");
-        let versions = simulation.nodes[leader].access_venue(simulation.now, |node| {
-            (node.list_reference_versions(), node.get_reference().get_version())
-        });
+        let versions =
+            simulation.nodes[leader].access_partition(simulation.now, partition, |node| {
+                (node.list_reference_versions(), node.get_reference().get_version())
+            });
         let (ledger_versions, version) = versions.expect("the leader is running");
         assert!(ledger_versions.contains(&(partition, version)), "{ledger_versions:?}, {version}");
         Ok(())

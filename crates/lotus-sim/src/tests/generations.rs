@@ -295,7 +295,11 @@ fn awaits_the_operator_for_the_requests_of_a_deposed_leader_whose_successor_is_u
                 let waiting = REPLICAS.iter().find_map(|&node| {
                     Some((
                         node,
-                        simulation.nodes[node].access_venue(simulation.now, list_requests)??,
+                        simulation.nodes[node].access_partition(
+                            simulation.now,
+                            PARTITION,
+                            list_requests,
+                        )??,
                     ))
                 });
                 let (leader, unconfirmed) = waiting.expect("a leader awaits the choice");
@@ -401,7 +405,7 @@ fn discards_the_requests_of_a_deposed_leader_that_entries_of_an_earlier_term_hav
                 isolate(successor, [leader, third, GATEWAY]),
             ];
             simulation.start_fault(&isolations[0]);
-            simulation.nodes[leader].access_venue(simulation.now, |node| {
+            simulation.nodes[leader].access_partition(simulation.now, PARTITION, |node| {
                 let (group, mut entry) = (node.find_group(GroupId(0)).unwrap(), Vec::new());
                 append_encoded(&mut entry, &EntryHeader::Commands { timestamp: Timestamp(0) });
                 (0..8).for_each(|_| _ = group.propose(&entry).unwrap());

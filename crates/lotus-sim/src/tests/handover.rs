@@ -90,7 +90,7 @@ fn moves_leadership_in_under_five_milliseconds_without_a_refusal() {
         |simulation, Roles { leader, successor, third }| {
             let nodes: [HostIndex; 3] = [third, successor, leader];
             for node in nodes {
-                simulation.nodes[node].access_venue(simulation.now, |venue| {
+                simulation.nodes[node].access_partition(simulation.now, PARTITION, |venue| {
                     let group = venue.find_group(GroupId(PARTITION.0)).unwrap();
                     group.set_target_voters(&nodes.map(|node| NodeId(node as u16)));
                 });

@@ -12,7 +12,18 @@ const BATCH_SIZE: u64 = 100;
 
 #[test]
 fn replays_the_reports_of_a_mass_cancel_that_the_link_cannot_take() {
+    check_link_backlog(1, 2 << 20);
+}
+
+/// The leader's shard continues until it learns from shard 0 that the link is congested.
+#[test]
+fn bounds_the_backlog_of_a_link_that_another_shard_fills() {
+    check_link_backlog(4, 3 << 20);
+}
+
+fn check_link_backlog(thread_count: usize, length_limit: usize) {
     let adjust_plan = |plan: &mut Plan| {
+        plan.thread_counts = vec![thread_count];
         plan.set_typical_timing(MILLISECOND);
         (plan.protection.risk_limits, plan.protection.rate_limits) = Default::default();
         plan.venue.order_deadline *= 100;
@@ -44,7 +55,7 @@ fn replays_the_reports_of_a_mass_cancel_that_the_link_cannot_take() {
             max_length = max_length.max(links.last().unwrap().output_length);
         }
 
-        assert!((1 << 20..2 << 20).contains(&max_length), "{max_length} unsent bytes");
+        assert!((1 << 20..length_limit).contains(&max_length), "{max_length} unsent bytes");
         let reports = list_reports(simulation);
         let is_cancel = |report: &&_| matches!(report, ReportKind::Canceled { .. });
         assert_eq!(reports.iter().filter(is_cancel).count() as u64, ORDER_COUNT);

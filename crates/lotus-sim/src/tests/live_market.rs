@@ -74,7 +74,7 @@ fn attempt_break(
     let partition = symbol.get_partition(simulation.plan.partition_count);
     let leader = simulation.find_leader(partition).ok_or("the partition has no leader")?;
     let mut search = BreakSearch::new(symbol, sequence);
-    let is_broken = simulation.nodes[leader].access_venue(simulation.now, |node| {
+    let is_broken = simulation.nodes[leader].access_partition(simulation.now, partition, |node| {
         let Some(history) = node.capture_history(partition) else { return false };
         loop {
             match search.run_step(&history).unwrap() {

@@ -214,7 +214,7 @@ fn wait_for_release(simulation: &mut Simulation, node: usize) -> Verdict {
 /// Returns the index from which the archive of `node` has no gap.
 fn find_history_start(simulation: &mut Simulation, node: usize) -> u64 {
     let mut start_index = 0;
-    simulation.nodes[node].access_venue(simulation.now, |venue| {
+    simulation.nodes[node].access_partition(simulation.now, PARTITION, |venue| {
         let archive = venue.find_partition(PARTITION).unwrap().group.get_archive();
         start_index = archive.find_consecutive_start(archive.get_last_position().index);
     });
@@ -436,7 +436,8 @@ fn regains_history_whose_last_holder_was_drained_while_it_was_unavailable() {
 fn is_ineligible_while_it_holds_the_log_but_is_far_from_having_applied_it() {
     let keep_log_in_memory = |plan: &mut Plan| {
         set_small_files(plan);
-        plan.replica = ReplicaOptions::default();
+        // A slow shard 0 would deliver the log no faster than another shard applies it.
+        (plan.replica, plan.thread_counts) = (ReplicaOptions::default(), vec![1]);
     };
     run_cluster((3, 1), keep_log_in_memory, |simulation| {
         let [_, node, _] = get_voters(simulation);

@@ -1,6 +1,8 @@
 //! The venue has one set of rules and logins, whatever the nodes' files say.
 
-use super::scenarios::{Roles, create_order, find_violations, list_reports, send_action};
+use super::scenarios::{
+    PARTITION, Roles, create_order, find_violations, list_reports, send_action,
+};
 use super::trading_day::issued_days::execute_command;
 use crate::days::SettingsCommand;
 use crate::fault::Fault;
@@ -210,7 +212,7 @@ fn confirms_changed_settings_only_once_their_rules_are_applied() {
             assert!(simulation.now < 10 * SECOND, "the change is not confirmed");
             simulation.run_for(SECOND / 1000)?;
             value = simulation.nodes[leader]
-                .access_venue(simulation.now, read_confirmed_value)
+                .access_partition(simulation.now, PARTITION, read_confirmed_value)
                 .flatten();
         }
 
@@ -257,7 +259,9 @@ fn applies_changed_settings_at_once_and_follows_their_schedule_after_a_failover(
         simulation.start_fault(&kill);
         simulation.run_for(CLOSE_TIME)?;
         let statuses = simulation.nodes.iter_mut().filter_map(|node| {
-            node.access_venue(simulation.now, |node| crate::market::run_market_pass(node, None))
+            node.access_partition(simulation.now, PARTITION, |node| {
+                crate::market::run_market_pass(node, None)
+            })
         });
         assert_eq!(
             Vec::from_iter(statuses.flatten().map(|status| status.phase)),

@@ -362,6 +362,8 @@ fn sequences_a_cancel_and_a_kill_switch_while_another_firm_fills_the_commit_wind
 #[test]
 fn reads_another_firms_request_before_the_backlogs_of_a_firm_with_many_sessions() {
     let adjust_plan = |plan: &mut crate::plan::Plan| {
+        // The backlogs must exceed one turn of the gateway that has the other firm's session.
+        plan.thread_counts = vec![1];
         (plan.idle_login_count, plan.activation_cost) = (60, 20_000);
         (plan.network.window_size, plan.network.split_percent, plan.network.jitter) =
             (256 << 10, 0, 1);

@@ -213,7 +213,7 @@ fn awaits_and_archives_none_of_the_days_that_expired_while_it_was_down() {
 /// Makes `nodes` remove the first day without a boundary, as releases before 0.4.0 did.
 pub(super) fn remove_day_locally(simulation: &mut Simulation, nodes: &[usize]) {
     for &node in nodes {
-        simulation.nodes[node].access_venue(simulation.now, |venue| {
+        simulation.nodes[node].access_partition(simulation.now, PARTITION, |venue| {
             let partition = venue.find_partition(PARTITION).unwrap();
             let index = partition.access_ledger(|ledger| ledger.trading_day.boundaries[0].index);
             let archive = partition.group.get_archive();
@@ -467,7 +467,7 @@ fn sequences_no_command_behind_the_end_of_a_day_in_its_entry() {
     run_scenario(|simulation, Roles { leader, .. }| {
         let old_index = get_status(simulation, leader).last_index;
 
-        simulation.nodes[leader].access_venue(simulation.now, |venue| {
+        simulation.nodes[leader].access_partition(simulation.now, PARTITION, |venue| {
             let command = Command::Market(MarketCommand::FinishDay);
             venue.find_partition(PARTITION).unwrap().propose_commands(|_, _| [command])
         });

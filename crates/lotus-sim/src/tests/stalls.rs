@@ -213,6 +213,8 @@ fn check_orders_across_an_election(
             create_kill(&[roles.leader]),
         ];
         faults.iter().for_each(|fault| simulation.start_fault(fault));
+        // Shard 0 writes the control group's vote before another shard's vote reaches the log.
+        let max_sync_count = max_sync_count + u64::from(simulation.plan.thread_counts != [1]);
         let end_time = simulation.now + SYNC_DELAY * max_sync_count + SYNC_DELAY / 2;
         simulation.run_for(delay)?;
         (2..=11).try_for_each(|order_id| send_order(simulation, order_id))?;

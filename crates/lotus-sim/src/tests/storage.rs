@@ -158,8 +158,8 @@ fn keeps_its_restart_and_its_log_in_memory_as_small_after_ten_times_the_history(
 pub(super) fn write_backup(simulation: &mut Simulation, node: usize) -> Option<StoreContents> {
     let Simulation { nodes, now, plan, .. } = simulation;
     let directory = PathBuf::from(format!("/backup-{now}"));
-    let backup =
-        nodes[node].access_venue(*now, |venue| venue.capture_backup(PARTITION, None))??;
+    let backup = nodes[node]
+        .access_partition(*now, PARTITION, |venue| venue.capture_backup(PARTITION, None))??;
     backup.is_final().then_some(backup)?.write(&directory, || {}).unwrap();
     let name = CopyName { partition: PARTITION, partition_count: 1, node: node as u16 };
     let (files, path) = (Arc::new(nodes[node].copy_disk()), directory.join(name.to_string()));

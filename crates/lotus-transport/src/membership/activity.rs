@@ -96,6 +96,11 @@ impl LinkActivity {
         self.request_time.map_or(idle_end, |time| time.min(idle_end))
     }
 
+    #[inline]
+    pub fn is_peer_idle(&self) -> bool {
+        self.peer_declaration.is_some()
+    }
+
     pub(super) fn is_busy(&self) -> bool {
         self.busy_tick_count > 0
     }

@@ -17,6 +17,8 @@ use std::time::Duration;
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(2);
 /// A mirror learns of an output length that has changed by about this much.
 const LENGTH_RESOLUTION: usize = 16 << 10;
+/// It learns of it at each check, and after the mirrors have sent this much.
+const MAX_UNREPORTED_LENGTH: usize = 256 << 10;
 
 type FrameRouter = Box<dyn Fn(Service, &[u8]) -> u64>;
 
@@ -242,6 +244,10 @@ impl Peers {
             }
             Request::Send { node, service, ref payload, .. } => {
                 lotus_types::charge_reductions(1 + (payload.len() >> 12));
+                // A request to an idle peer brings its overdue time forward.
+                if self.read_link(node, |link| link.activity.is_peer_idle()) == Some(true) {
+                    port.outdated_nodes.update(|nodes| nodes | node.into());
+                }
                 // A failure has reset the link, of which the mirror learns.
                 let _ = self.send(node, service, |output| {
                     output.extend_from_slice(&bytes[payload.clone()])
@@ -275,6 +281,8 @@ pub(crate) struct SourceProcess {
     next_check: (Time, Duration),
     /// The unsent bytes of each node that the mirrors were last told, in units of the resolution.
     sent_lengths: Vec<(usize, usize)>,
+    /// The bytes that the mirrors have sent since then.
+    unreported_length: usize,
 }
 
 impl SourceProcess {
@@ -287,12 +295,14 @@ impl SourceProcess {
             next_tick_time,
             next_check,
             sent_lengths,
+            unreported_length: 0,
         }
     }
 
     /// Returns whether the mirrors were told of unsent bytes, whose end they must learn soon.
     fn update_lengths(&mut self) -> bool {
         let (peers, placement) = (&self.peers, self.peers.get_placement());
+        self.unreported_length = 0;
         self.sent_lengths.resize(placement.get_node_count(), (0, 0));
         for (node, sent) in placement.iterate_nodes().zip(&mut self.sent_lengths) {
             let lengths = (
@@ -348,6 +358,9 @@ impl Process for SourceProcess {
             let mut reader = port.reader.borrow_mut();
             while let Some((request, bytes)) = reader.take_item() {
                 peers.execute_request(port, request, bytes);
+                if let Request::Send { payload, .. } = request {
+                    self.unreported_length += payload.len();
+                }
                 if context.get_system().should_yield() {
                     context.wake();
                     break 'ports;
@@ -357,6 +370,8 @@ impl Process for SourceProcess {
         self.is_executing = false;
         if now >= self.next_check.0 {
             self.check_mirrors(now);
+        } else if self.unreported_length >= MAX_UNREPORTED_LENGTH {
+            self.update_lengths();
         }
         if now >= self.next_tick_time {
             // This is also the mirrors' heartbeat.

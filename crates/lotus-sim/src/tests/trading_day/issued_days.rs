@@ -294,7 +294,7 @@ fn rejects_an_opening_whose_day_has_ended_while_it_waited() {
             (simulation.find_leader(PARTITION).unwrap(), lotus_node::MarketPass::default());
         pass.day_number = Some(1);
 
-        simulation.nodes[leader].access_venue(simulation.now, |node| {
+        simulation.nodes[leader].access_partition(simulation.now, PARTITION, |node| {
             node.continue_market_pass(
                 &mut pass,
                 Some(MarketRequest::SetPhase { phase: Continuous }),

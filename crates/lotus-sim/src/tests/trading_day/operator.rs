@@ -13,7 +13,7 @@ fn poll_request(
     let mut statuses = Vec::new();
     for (host, node) in simulation.nodes.iter_mut().enumerate() {
         let mut pass = lotus_node::MarketPass::new(Some(command_id));
-        node.access_venue(simulation.now, |node| {
+        node.access_shards(simulation.now, |node| {
             while !node.continue_market_pass(&mut pass, Some(request)) {}
         });
         simulation.network.wake_host(host, simulation.now);
@@ -131,7 +131,7 @@ fn sends_no_request_to_a_partition_that_has_confirmed_and_forgotten_it() {
             pass.confirmed_partitions.push(PARTITION);
             let symbol = simulation.plan.instruments[0].symbol;
 
-            simulation.nodes[leader].access_venue(simulation.now, |node| {
+            simulation.nodes[leader].access_partition(simulation.now, PARTITION, |node| {
                 assert!(node.continue_market_pass(&mut pass, Some(MarketRequest::Halt { symbol })));
             });
 

@@ -426,7 +426,7 @@ fn restart_with_wrong_clocks(
 fn assert_day_number(simulation: &mut Simulation, time_seconds: u64, expected: u32) -> Verdict {
     run_until(simulation, time_seconds * SECOND)?;
     let leader = simulation.find_leader(PARTITION).unwrap();
-    let day_number = simulation.nodes[leader].access_venue(simulation.now, |node| {
+    let day_number = simulation.nodes[leader].access_partition(simulation.now, PARTITION, |node| {
         node.find_partition(PARTITION)?.access_ledger(|ledger| ledger.trading_day.get_day_number())
     });
     assert_eq!(day_number.flatten(), Some(expected), "the day number at {time_seconds} s");

@@ -18,7 +18,7 @@ fn send_request(
     for host in 0..simulation.nodes.len() {
         let mut pass = MarketPass::new(Some(command_id));
         pass.observed_ids = Some(observed_ids.iter().copied().collect());
-        simulation.nodes[host].access_venue(simulation.now, |node| {
+        simulation.nodes[host].access_shards(simulation.now, |node| {
             node.continue_market_pass(&mut pass, Some(request))
         });
         simulation.network.wake_host(host, simulation.now);
@@ -129,7 +129,7 @@ fn uncrosses_nothing_after_an_outage_in_which_a_restriction_reached_one_node() {
             [&control_outage, &outage, &cut].into_iter().for_each(|it| simulation.start_fault(it));
             simulation.run_for(SECOND)?;
 
-            simulation.nodes[voters[0]].access_venue(simulation.now, |node| {
+            simulation.nodes[voters[0]].access_shards(simulation.now, |node| {
                 let action = OperatorAction::KillSwitch { firm, is_engaged: true };
                 let (command, ids) = (OperatorCommand { command_id: 1, action }, [].into());
                 let request = Some(MarketRequest::HaltAll);
