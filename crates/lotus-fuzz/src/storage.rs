@@ -148,7 +148,7 @@ fn encode(value: &impl serde::Serialize) -> Vec<u8> {
 }
 
 fn create_entry(index: u64) -> Entry {
-    Entry { index, term: 1, configuration: Default::default(), data: "data".into() }
+    Entry { index, term: 1, configuration: Default::default(), data: "\0data".into() }
 }
 
 pub fn create_seeds() -> Vec<Vec<u8>> {
@@ -171,7 +171,7 @@ pub fn create_seeds() -> Vec<Vec<u8>> {
     let stream = [
         encode_record(RecordKind::FirstAppend, 2),
         encode_record(RecordKind::Checkpoint(LogPosition { term: 1, index: 2 }), 3),
-        encode_record(RecordKind::Append, 4),
+        encode_record(RecordKind::CompressedAppend, 4),
     ]
     .concat();
     let label =

@@ -26,22 +26,25 @@
 //! | 8 | 8 | segment number, or the first index of an entries file |
 //! | 16 | 8 | position of the payload |
 //! | 24 | 8 | synced position: everything before it was synced before this frame was written |
-//! | 32 | 8 | replay position: recovery needs nothing before it (0 in an archive) |
+//! | 32 | 8 | replay position: recovery needs nothing before it. In an archive, 1 if the entries are compressed |
 //!
 //! The log's payloads form one stream of records, each with a group, a kind, an optional hard state
 //! and entries. From format 3 on, no frame of a segment crosses a 512-byte sector boundary. An archive's
-//! payloads are whole entries.
+//! payloads are whole entries. From format 4 on, the data of entries is [compressed](CompressionState):
+//! in an archive frame by frame, and in the log from a group's first record or checkpoint on.
 
+mod compression;
 mod sectors;
 
 use std::borrow::Cow;
 use std::path::Path;
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use crc_fast::CrcAlgorithm;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::compression::CompressionState;
 pub use self::sectors::PADDING_BYTE;
 pub(crate) use self::sectors::{SECTOR_SIZE, compute_framed_length, compute_payload_capacity};
 use crate::{
@@ -228,7 +231,8 @@ pub struct FrameHeader {
     /// Everything before this position was synced before the frame was written, so a gap before
     /// it is damage and not a torn tail.
     pub synced_position: u64,
-    /// Replay needs nothing before this position, which is the start of a record. 0 in an archive.
+    /// Replay needs nothing before this position, which is the start of a record. In an archive, 1
+    /// if the entries are compressed.
     pub replay_position: u64,
 }
 
@@ -361,6 +365,25 @@ pub enum RecordKind {
     FirstAppend,
     /// Replaces everything earlier. The entries follow this position, which is archived.
     Checkpoint(LogPosition),
+    /// An `Append` whose compression continues that of the group's previous record. Formats 1 to 3
+    /// have only the kinds above, and later ones only those from here on.
+    CompressedAppend,
+    /// A `FirstAppend` whose compression starts anew.
+    CompressedFirstAppend,
+    /// A `Checkpoint` whose compression starts anew.
+    CompressedCheckpoint(LogPosition),
+}
+
+impl RecordKind {
+    /// Returns the kind that the record has once its entries are decompressed.
+    pub fn to_decompressed(self) -> Self {
+        match self {
+            Self::CompressedAppend => Self::Append,
+            Self::CompressedFirstAppend => Self::FirstAppend,
+            Self::CompressedCheckpoint(base) => Self::Checkpoint(base),
+            _ => self,
+        }
+    }
 }
 
 /// The atomic unit of the log's byte stream. It may span frames and segments.
@@ -377,15 +400,16 @@ pub struct Record<'a> {
 }
 
 /// Appends the encoding of a [`Record`] with these fields, without collecting its `entries`.
+/// It compresses their data with `state`, so `kind` must be a compressed one.
 pub fn encode_record<'a>(
-    group: GroupId,
-    kind: RecordKind,
+    (group, kind): (GroupId, RecordKind),
     hard_state: Option<HardState>,
     entries: impl ExactSizeIterator<Item = &'a Entry>,
+    state: &mut CompressionState,
     output: &mut Vec<u8>,
 ) {
     encode_record_header(group, kind, hard_state, entries.len() as u64, output);
-    encode_entries(entries, output);
+    entries.for_each(|entry| encode_entry(entry, state, output));
 }
 
 /// Appends the part of a [`Record`] that precedes its `count` entries.
@@ -397,26 +421,49 @@ pub(crate) fn encode_record_header(
     output: &mut Vec<u8>,
 ) {
     match (kind, hard_state) {
-        (RecordKind::Append, Some(HardState { term, vote, commit })) => {
-            append_varints(&[group.0.into(), 0, 1, term, vote, commit, count], output)
+        (RecordKind::CompressedAppend, Some(HardState { term, vote, commit })) => {
+            append_varints(&[group.0.into(), 3, 1, term, vote, commit, count], output)
         }
         _ => encode_value(&(group, kind, hard_state, count), output),
     }
 }
 
-/// Appends the rest of a [`Record`].
-pub(crate) fn encode_entries<'a>(entries: impl Iterator<Item = &'a Entry>, output: &mut Vec<u8>) {
-    for entry @ Entry { index, term, configuration, data } in entries {
-        let Configuration { voters, nonvoters, forced_range } = *configuration;
-        if let (Ok(voters), 0, Ok(range)) =
-            (u64::try_from(voters), nonvoters, u64::try_from(forced_range.0))
-        {
-            append_varints(&[*index, *term, voters, 0, range, data.len() as u64], output);
-            output.extend_from_slice(data);
-        } else {
-            encode_value(entry, output);
+/// Appends the encoding of `entry` with compressed data.
+pub(crate) fn encode_entry(entry: &Entry, state: &mut CompressionState, output: &mut Vec<u8>) {
+    let &Entry { index, term, configuration, ref data } = entry;
+    let Configuration { voters, nonvoters, forced_range } = configuration;
+    // `postcard` accepts a varint with high zero bytes, so the length can overwrite its upper bound.
+    let max_length = CompressionState::get_max_length(data.len()) as u64;
+    match (u64::try_from(voters), nonvoters, u64::try_from(forced_range.0)) {
+        (Ok(voters), 0, Ok(range)) => {
+            append_varints(&[index, term, voters, 0, range, max_length], output)
         }
+        _ => encode_value(&(index, term, configuration, max_length), output),
     }
+    let start = output.len();
+    state.compress_data(data, output);
+    let mut length = output.len() - start;
+    for byte in &mut output[start - 1 - max_length.ilog2() as usize / 7..start] {
+        *byte = *byte & 0x80 | length as u8 & 0x7f;
+        length >>= 7;
+    }
+    assert_eq!(length, 0, "entry {index} exceeds max_length {max_length}");
+}
+
+/// Replaces the compressed data of `entries` with slices of one buffer. Returns `None` if it is
+/// malformed.
+pub fn decompress_entries(entries: &mut [Entry], state: &mut CompressionState) -> Option<()> {
+    let stored_length: usize = entries.iter().map(|entry| entry.data.len()).sum();
+    let (mut buffer, mut ends) = (Vec::with_capacity(3 * stored_length), Vec::new());
+    for entry in &*entries {
+        state.decompress_data(&entry.data, &mut buffer)?;
+        ends.push(buffer.len());
+    }
+    let (buffer, mut start) = (Bytes::from(buffer.into_boxed_slice()), 0);
+    for (entry, end) in entries.iter_mut().zip(ends) {
+        entry.data = buffer.slice(std::mem::replace(&mut start, end)..end);
+    }
+    Some(())
 }
 
 /// Equals `encode_value` for each of `values`. One copy of the loop saves cache misses.

@@ -14,7 +14,6 @@ use std::time::Duration;
 use lotus_runtime::{ProcessHandle, Supervisor, System, Waker};
 
 use crate::disk_monitor::{DiskLevel, DiskMonitor, DiskStatus, SharedDisk};
-use crate::format::encode_entries;
 use crate::log::record_header::RecordHeader;
 use crate::{Entry, GroupId, HardState, LogPosition, Result, Store, Ticket};
 use mirror::Mirror;
@@ -96,11 +95,12 @@ impl Journal {
         entries: impl ExactSizeIterator<Item = &'a Entry> + Clone,
     ) -> Ticket {
         let header = RecordHeader::new(group, hard_state, checkpoint_base, entries.clone());
-        let encode = |output: &mut Vec<u8>| encode_entries(entries, output);
         match &self.backend {
             Backend::Owner(state) => {
                 let state = &mut *state.borrow_mut();
-                state.writer.add_record(&header, encode);
+                let encode =
+                    |output: &mut _| state.encoder.encode_entries(&header, entries, output);
+                state.writer.add_record(&header, None, encode);
                 let ticket = state.writer.get_last_ticket();
                 state.waiters.add_append(ticket, group, self.system.get_time());
                 state.request_flush();
@@ -108,7 +108,7 @@ impl Journal {
             }
             Backend::Mirror(mirror) => {
                 let mirror = &mut *mirror.borrow_mut();
-                mirror.add_record(header, encode);
+                mirror.add_record(header, entries);
                 mirror.waiters.add_append(mirror.last_ticket, group, self.system.get_time());
                 mirror.last_ticket
             }

@@ -1,5 +1,6 @@
 //! A node's storage: one write-ahead log shared by all its replica groups, and for each group an
-//! archive of committed entries and snapshots. It knows nothing of consensus or trading.
+//! archive of committed entries and snapshots. It knows nothing of consensus, and of trading only
+//! the layout of the entries that it [compresses](format::CompressionState) best.
 //!
 //! 1. [`open_store`] recovers every group's state, before the scheduler starts.
 //! 2. The driver connects [`Store::get_log_device`] to an [`OsLogBackend`] or, in simulation, a

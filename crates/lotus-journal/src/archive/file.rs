@@ -10,15 +10,17 @@ use bytes::Bytes;
 
 use crate::directory::Directory;
 use crate::format::{
-    FILE_HEADER_SIZE, FRAME_ALIGNMENT, FRAME_HEADER_SIZE, FileKind, FileLabel, Frame, FrameCodec,
-    FrameHeader, encode_value,
+    CompressionState, FILE_HEADER_SIZE, FRAME_ALIGNMENT, FRAME_HEADER_SIZE, FileKind, FileLabel,
+    Frame, FrameCodec, FrameHeader, decompress_entries, encode_entry,
 };
 use crate::open_file::OpenFile;
 use crate::read_window::ReadWindow;
 use crate::{Configuration, Entry, Error, GroupId, Result};
 
-/// A frame ends after this many bytes.
+/// A frame ends after this many bytes, or after twice as many before their compression.
 const FRAME_SIZE: usize = 32 << 10;
+/// The `replay_position` of a frame whose entries are compressed.
+const COMPRESSED_MARK: u64 = 1;
 /// The largest valid index in a file name. It leaves room for arithmetic.
 pub(super) const MAX_INDEX: u64 = 1 << 62;
 
@@ -87,13 +89,17 @@ impl EntriesFile {
         loop {
             let position = self.last_index + 1;
             frame.resize(FRAME_HEADER_SIZE, 0);
+            let (mut state, mut data_length) = (CompressionState::default(), 0);
             while frame.len() < FRAME_SIZE
+                && data_length < 2 * FRAME_SIZE
                 && let Some(entry) = entries.split_off_first()
             {
-                encode_value(entry, &mut frame);
+                encode_entry(entry, &mut state, &mut frame);
+                data_length += entry.data.len();
                 self.last_index += 1;
             }
-            let header = FrameHeader { position, synced_position, replay_position: 0 };
+            let header =
+                FrameHeader { position, synced_position, replay_position: COMPRESSED_MARK };
             codec.seal_frame(&mut frame, offset, header);
             frame.resize(frame.len().next_multiple_of(FRAME_ALIGNMENT), 0);
             handle.write_paced(&frame, offset)?;
@@ -139,6 +145,22 @@ pub(super) fn visit_frames(
 /// Returns the entries of a frame, which share one buffer, or `None` unless there are some and they
 /// are consecutive from its position.
 pub(super) fn decode_entries(frame: &Frame) -> Option<Vec<Entry>> {
+    decode_entries_from(frame, 0)
+}
+
+/// Like [`decode_entries`], but returns no entry if all precede `first_index`, which is cheaper.
+pub(super) fn decode_entries_from(frame: &Frame, first_index: u64) -> Option<Vec<Entry>> {
+    let mut entries = parse_entries(frame)?;
+    if entries.last()?.index < first_index {
+        entries.clear();
+    } else if frame.header.replay_position == COMPRESSED_MARK {
+        decompress_entries(&mut entries, &mut CompressionState::default())?;
+    }
+    Some(entries)
+}
+
+/// Like [`decode_entries`], but leaves their data as it is stored.
+pub(super) fn parse_entries(frame: &Frame) -> Option<Vec<Entry>> {
     let buffer = Bytes::copy_from_slice(frame.payload);
     let (mut input, mut entries) = (&buffer[..], Vec::new());
     for expected_index in frame.header.position..=MAX_INDEX {

@@ -5,7 +5,7 @@
 use std::ops::ControlFlow;
 
 use super::contents::Contents;
-use super::file::{EntriesFile, MAX_INDEX, decode_entries, new_unreadable_entry, visit_frames};
+use super::file::{EntriesFile, MAX_INDEX, new_unreadable_entry, parse_entries, visit_frames};
 use super::retention::START_MARKER_PREFIX;
 use super::snapshots::{SNAPSHOT_PREFIX, get_snapshot_label, get_snapshot_name, read_verified_end};
 use crate::directory::Directory;
@@ -90,7 +90,7 @@ fn scan_file(directory: &Directory, group: GroupId, file: EntriesFile) -> Result
         let window = ReadWindow::new(&handle, u64::MAX)?.without_eviction();
         visit_frames(window, label, 0, |frame| {
             let next_index = intact.last_index + 1;
-            let entries = decode_entries(frame).filter(|_| frame.header.position == next_index);
+            let entries = parse_entries(frame).filter(|_| frame.header.position == next_index);
             if let Some(last) = entries.as_ref().and_then(|entries| entries.last()) {
                 (intact.last_index, intact.open_length) =
                     (last.index, Some(frame.get_end_offset()));

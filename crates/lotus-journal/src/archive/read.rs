@@ -3,7 +3,7 @@
 
 use std::ops::ControlFlow;
 
-use super::file::{EntriesFile, decode_entries, new_unreadable_entry, visit_frames};
+use super::file::{EntriesFile, decode_entries_from, new_unreadable_entry, visit_frames};
 use super::{Archive, lock};
 use crate::format::FILE_HEADER_SIZE;
 use crate::read_window::ReadWindow;
@@ -90,7 +90,9 @@ impl Archive {
         let window = ReadWindow::new(&handle, file.open_length.unwrap_or(u64::MAX))?;
         visit_frames(window, label, cursor.offset, |frame| {
             let index = frame.header.position;
-            let Some(entries) = decode_entries(frame).filter(|_| index <= *next_index) else {
+            let Some(entries) =
+                decode_entries_from(frame, *next_index).filter(|_| index <= *next_index)
+            else {
                 return Ok(ControlFlow::Break(()));
             };
             (cursor.index, cursor.offset) = (index, frame.offset);

@@ -19,9 +19,9 @@ use super::process::State;
 use super::waiters::Waiters;
 use super::{Backend, Journal};
 use crate::disk_monitor::SharedDisk;
-use crate::log::record_header::{AppendIndexes, RecordHeader};
+use crate::log::record_header::{AppendIndexes, RecordEncoder, RecordHeader};
 use crate::log::writer::LogWriter;
-use crate::{GroupId, Ticket};
+use crate::{Entry, GroupId, Ticket};
 
 /// The records of one turn.
 #[derive(Default)]
@@ -51,6 +51,7 @@ enum Notice {
 
 /// The owner's end of the channels to one mirror.
 pub(super) struct MirrorPort {
+    index: usize,
     records: Inbox<RecordBatch>,
     notices: Outbox<Vec<Notice>>,
     record_count: u64,
@@ -69,7 +70,8 @@ impl MirrorPort {
             let mut start = 0;
             for (header, end) in &batch.headers {
                 let bytes = &batch.entry_bytes[std::mem::replace(&mut start, *end)..*end];
-                writer.add_record(header, |output| output.extend_from_slice(bytes));
+                writer
+                    .add_record(header, Some(self.index), |output| output.extend_from_slice(bytes));
             }
             self.record_count += batch.headers.len() as u64;
             self.pending_batches.push_back((writer.get_last_ticket(), Ticket(self.record_count)));
@@ -94,6 +96,7 @@ impl JournalLink {
     pub(super) fn new(system: &System, owner: &mut State, disk: Arc<SharedDisk>) -> Self {
         let (records, notices) = (create_channel(), create_channel());
         owner.mirrors.push(MirrorPort {
+            index: owner.mirrors.len(),
             records: records.1.attach(system, owner.address.get_waker()),
             notices: notices.0.attach(system),
             record_count: 0,
@@ -111,6 +114,7 @@ impl JournalLink {
             records: self.records.attach(&system),
             notices: self.notices.attach(&system, address.get_waker()),
             append_indexes: self.append_indexes,
+            encoder: RecordEncoder::default(),
             waiters: Waiters::new(&system),
             last_ticket: Ticket(0),
             durable_ticket: Ticket(0),
@@ -128,6 +132,7 @@ pub(super) struct Mirror {
     notices: Inbox<Vec<Notice>>,
     /// Makes an invalid record crash its writer instead of the owner of the log.
     append_indexes: AppendIndexes,
+    encoder: RecordEncoder,
     pub waiters: Waiters,
     pub last_ticket: Ticket,
     pub durable_ticket: Ticket,
@@ -137,13 +142,17 @@ pub(super) struct Mirror {
 }
 
 impl Mirror {
-    pub fn add_record(&mut self, header: RecordHeader, encode_entries: impl FnOnce(&mut Vec<u8>)) {
+    pub fn add_record<'a>(
+        &mut self,
+        header: RecordHeader,
+        entries: impl Iterator<Item = &'a Entry>,
+    ) {
         self.append_indexes.add_record(&header);
         if header.checkpoint_base.is_some() {
             self.due_groups.remove(&header.group);
         }
         self.records.write(|batch| {
-            encode_entries(&mut batch.entry_bytes);
+            self.encoder.encode_entries(&header, entries, &mut batch.entry_bytes);
             batch.headers.push((header, batch.entry_bytes.len()));
         });
         self.last_ticket.0 += 1;

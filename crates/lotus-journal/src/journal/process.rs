@@ -17,6 +17,7 @@ use super::mirror::MirrorPort;
 use super::waiters::Waiters;
 use crate::disk_monitor::SharedDisk;
 use crate::error::IoContext;
+use crate::log::record_header::RecordEncoder;
 use crate::log::segments::Segment;
 use crate::log::writer::LogWriter;
 use crate::{DirectoryLock, LogDevice, Result, Store};
@@ -27,6 +28,7 @@ const MARKER_UPDATE_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct State {
     pub writer: LogWriter,
+    pub encoder: RecordEncoder,
     pub waiters: Waiters,
     pub mirrors: Vec<MirrorPort>,
     pub address: Address<JournalProcess>,
@@ -65,6 +67,7 @@ impl State {
         device.set_waker(address.get_waker());
         let state = Rc::new(RefCell::new(State {
             writer,
+            encoder: RecordEncoder::default(),
             device,
             disk,
             waiters: Waiters::new(system),

@@ -1,7 +1,8 @@
 //! Decides when each group takes a checkpoint, and how much of the stream replay still needs.
 //!
 //! Groups take turns, evenly spaced, so that their archive writes do not coincide. The clock is
-//! the disk space that appends use. Checkpoints do not advance it, so a large uncommitted tail
+//! the disk space that appends would use without compression, which also bounds the memory of
+//! unarchived entries. Checkpoints do not advance it, so a large uncommitted tail
 //! cannot make an idle log rewrite itself forever.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -13,6 +14,7 @@ struct GroupState {
     /// Start of the group's last synced checkpoint, or of its first record.
     replay_position: u64,
     is_due: bool,
+    mirror_index: Option<usize>,
 }
 
 pub(super) struct CheckpointSchedule {
@@ -41,17 +43,25 @@ impl CheckpointSchedule {
     }
 
     /// Notes a record of `group` at `position`, and returns whether it is the group's first.
-    pub fn add_record(&mut self, group: GroupId, position: u64) -> bool {
-        let is_first = !self.groups.contains_key(&group);
-        if is_first {
-            self.groups.insert(group, GroupState { replay_position: position, is_due: false });
-            self.turns.push_back(group);
+    /// Panics if another shard has appended to it, whose compression the record would not continue.
+    pub fn add_record(
+        &mut self,
+        group: GroupId,
+        position: u64,
+        mirror_index: Option<usize>,
+    ) -> bool {
+        if let Some(state) = self.groups.get(&group) {
+            assert_eq!(state.mirror_index, mirror_index, "two shards append to group {group}");
+            return false;
         }
-        is_first
+        let state = GroupState { replay_position: position, is_due: false, mirror_index };
+        self.groups.insert(group, state);
+        self.turns.push_back(group);
+        true
     }
 
+    /// Notes that the last record of `group` is a checkpoint.
     pub fn add_checkpoint(&mut self, group: GroupId, positions: Range<u64>) {
-        self.add_record(group, positions.start);
         self.get_group(group).is_due = false;
         self.turns.retain(|other| *other != group);
         self.turns.push_back(group);

@@ -1,9 +1,10 @@
-//! What the log must know of a record without decoding its entries.
+//! Encodes the entries of a record, and states what the log must know without decoding them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::manifest::Manifest;
+use crate::format::{CompressionState, encode_entry};
 use crate::types::assert_consecutive;
 use crate::{Entry, GroupId, HardState, LogPosition};
 
@@ -15,6 +16,8 @@ pub(crate) struct RecordHeader {
     pub checkpoint_base: Option<LogPosition>,
     pub entry_count: u64,
     first_index: Option<u64>,
+    /// The length of the entries' data before its compression.
+    pub data_length: usize,
 }
 
 impl RecordHeader {
@@ -26,11 +29,32 @@ impl RecordHeader {
         mut entries: impl ExactSizeIterator<Item = &'a Entry> + Clone,
     ) -> Self {
         assert_consecutive(entries.clone());
+        let data_length = entries.clone().map(|entry| entry.data.len()).sum();
         let (entry_count, first_index) = (entries.len() as u64, entries.next().map(|it| it.index));
         if let Some((base, index)) = checkpoint_base.zip(first_index) {
             assert_eq!(index, base.index + 1, "group {group}: entries do not follow {base:?}");
         }
-        Self { group, hard_state, checkpoint_base, entry_count, first_index }
+        Self { group, hard_state, checkpoint_base, entry_count, first_index, data_length }
+    }
+}
+
+/// Compresses the records of one shard's groups. Every record that it encodes must reach the log.
+#[derive(Default)]
+pub(crate) struct RecordEncoder(BTreeMap<GroupId, Box<CompressionState>>);
+
+impl RecordEncoder {
+    /// Appends the part of a record that follows its header.
+    pub fn encode_entries<'a>(
+        &mut self,
+        header: &RecordHeader,
+        entries: impl Iterator<Item = &'a Entry>,
+        output: &mut Vec<u8>,
+    ) {
+        let state = self.0.entry(header.group).or_default();
+        if header.checkpoint_base.is_some() {
+            **state = CompressionState::default();
+        }
+        entries.for_each(|entry| encode_entry(entry, state, output));
     }
 }
 

@@ -4,7 +4,7 @@
 //! states that a later position had been synced, the next frame is corrupt, or a segment is
 //! missing, truncated, unreadable or misnamed; then it is damage.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use super::end_marker::LogEnd;
@@ -13,7 +13,10 @@ use super::segments::{
     INITIAL_SEGMENT_COUNT, get_segment_label, get_segment_name, list_generations, verify_segment,
 };
 use crate::directory::Directory;
-use crate::format::{FILE_HEADER_SIZE, FrameCodec, FrameHeader, Record, RecordKind, decode_value};
+use crate::format::{
+    CompressionState, FILE_HEADER_SIZE, FrameCodec, FrameHeader, Record, RecordKind, decode_value,
+    decompress_entries,
+};
 use crate::{ArchiveEnd, Error, GroupId, Result, StoredGroup};
 
 pub(crate) struct LogReplay {
@@ -200,10 +203,10 @@ fn join_frames(
 
 fn apply_records(mut stream: &[u8], manifest: &mut Manifest) -> Result<(), String> {
     // An `Append` that continues a recycled record is skipped; a checkpoint must supersede it.
-    let mut complete_groups = BTreeSet::<GroupId>::new();
+    let mut complete_groups = BTreeMap::<GroupId, Box<CompressionState>>::new();
     let mut incomplete_groups = BTreeSet::new();
     while !stream.is_empty() {
-        let record: Record = match decode_value(&mut stream) {
+        let mut record: Record = match decode_value(&mut stream) {
             Ok(record) => record,
             Err(postcard::Error::DeserializeUnexpectedEnd) => {
                 tracing::info!("ignoring an incomplete last record");
@@ -211,14 +214,21 @@ fn apply_records(mut stream: &[u8], manifest: &mut Manifest) -> Result<(), Strin
             }
             Err(error) => return Err(format!("a record is malformed: {error}")),
         };
-        if record.kind == RecordKind::Append && !complete_groups.contains(&record.group) {
-            incomplete_groups.insert(record.group);
-            continue;
+        let (group, kind) = (record.group, record.kind.to_decompressed());
+        if kind != RecordKind::Append {
+            complete_groups.insert(group, Box::default());
         }
-        complete_groups.insert(record.group);
-        apply_record(manifest.groups.entry(record.group).or_default(), record);
+        let Some(state) = complete_groups.get_mut(&group) else {
+            incomplete_groups.insert(group);
+            continue;
+        };
+        if kind != record.kind {
+            decompress_entries(record.entries.to_mut(), state)
+                .ok_or_else(|| format!("a record of group {group} has malformed data"))?;
+        }
+        apply_record(manifest.groups.entry(group).or_default(), Record { kind, ..record });
     }
-    match incomplete_groups.difference(&complete_groups).next() {
+    match incomplete_groups.iter().find(|group| !complete_groups.contains_key(group)) {
         Some(group) => Err(format!("the checkpoint of group {group} is missing")),
         None => Ok(()),
     }

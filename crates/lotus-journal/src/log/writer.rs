@@ -56,6 +56,8 @@ pub(crate) struct LogWriter {
     queue_offset: usize,
     /// How many unsubmitted bytes are not checkpoints.
     queued_append_bytes: usize,
+    /// By how many bytes compression has shortened those.
+    saved_append_bytes: usize,
     free_buffers: Vec<AlignedBuffer>,
 
     /// Oldest first; the last one is being written, at `write_offset`.
@@ -102,6 +104,7 @@ impl LogWriter {
             queue,
             queue_offset: 0,
             queued_append_bytes: 0,
+            saved_append_bytes: 0,
             free_buffers: (0..write_depth).map(new_buffer).collect(),
             used_segments: VecDeque::with_capacity(segments.len()),
             write_offset: options.segment_size,
@@ -144,20 +147,30 @@ impl LogWriter {
     }
 
     /// Panics on invalid arguments before it changes anything, so the caller's crash is contained.
-    pub fn add_record(&mut self, header: &RecordHeader, encode_entries: impl FnOnce(&mut Vec<u8>)) {
+    pub fn add_record(
+        &mut self,
+        header: &RecordHeader,
+        mirror_index: Option<usize>,
+        encode_entries: impl FnOnce(&mut Vec<u8>),
+    ) {
         self.append_indexes.add_record(header);
         let (group, start_position) = (header.group, self.get_last_ticket().0);
+        let is_first = self.schedule.add_record(group, start_position, mirror_index);
         let kind = match header.checkpoint_base {
-            Some(base) => RecordKind::Checkpoint(base),
-            None if self.schedule.add_record(group, start_position) => RecordKind::FirstAppend,
-            None => RecordKind::Append,
+            Some(base) => RecordKind::CompressedCheckpoint(base),
+            None if is_first => RecordKind::CompressedFirstAppend,
+            None => RecordKind::CompressedAppend,
         };
         encode_record_header(group, kind, header.hard_state, header.entry_count, &mut self.queue);
         encode_entries(&mut self.queue);
         let end_position = self.get_last_ticket().0;
         match header.checkpoint_base {
             Some(_) => self.schedule.add_checkpoint(group, start_position..end_position),
-            None => self.queued_append_bytes += (end_position - start_position) as usize,
+            None => {
+                let length = (end_position - start_position) as usize;
+                self.queued_append_bytes += length;
+                self.saved_append_bytes += header.data_length.saturating_sub(length);
+            }
         }
     }
 
@@ -225,7 +238,9 @@ impl LogWriter {
         let append_bytes = self.queued_append_bytes.min(payload_length);
         if append_bytes > 0 {
             self.queued_append_bytes -= append_bytes;
-            self.schedule.add_used_bytes(get_write_length(append_bytes) as u64, notify_due);
+            let length =
+                get_write_length(append_bytes + std::mem::take(&mut self.saved_append_bytes));
+            self.schedule.add_used_bytes(length as u64, notify_due);
         }
         if durability == Durability::Written {
             match self.unsynced_ranges.last_mut() {

@@ -15,7 +15,13 @@ pub const WRITE_LATENCY: Duration = Duration::from_micros(500);
 
 /// Returns an entry whose data depends on its position.
 pub fn create_entry(index: u64, term: u64, length: usize) -> Entry {
-    let data = (0..length as u64).map(|offset| (offset * 31 + index * 7 + term) as u8).collect();
+    // The tags of a timestamp and of a record make the stored form depend on the earlier entries.
+    let get_byte = |offset| match offset {
+        0 => 0xff,
+        9 => 0x81,
+        _ => (offset * 31 + index * 7 + term) as u8,
+    };
+    let data = (0..length as u64).map(get_byte).collect();
     let configuration =
         lotus_journal::Configuration { voters: (index % 3).into(), ..Default::default() };
     Entry { index, term, configuration, data }

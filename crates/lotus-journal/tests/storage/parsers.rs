@@ -134,13 +134,15 @@ fn reports_damage_for_a_manifest_with_impossible_generations() {
 
 #[test]
 fn encodes_borrowed_entries_as_the_record_that_holds_them() {
-    use lotus_journal::format::{Record, RecordKind, encode_record, encode_value};
+    use lotus_journal::format::{
+        CompressionState, Record, RecordKind, decode_value, decompress_entries, encode_record,
+    };
     use lotus_journal::{Configuration, Entry, ForcedRange, GroupId, HardState, LogPosition};
 
     let kinds = [
-        RecordKind::Append,
-        RecordKind::FirstAppend,
-        RecordKind::Checkpoint(LogPosition { term: 3, index: 300 }),
+        RecordKind::CompressedAppend,
+        RecordKind::CompressedFirstAppend,
+        RecordKind::CompressedCheckpoint(LogPosition { term: 3, index: 300 }),
     ];
     for (shift, kind) in (0..128).flat_map(|shift| kinds.map(|kind| (shift, kind))) {
         let (group, value) = (GroupId(u16::MAX >> (shift % 16)), 1 << (shift % 64));
@@ -155,10 +157,14 @@ fn encodes_borrowed_entries_as_the_record_that_holds_them() {
             Entry { index: value, term: value - 1, configuration, data: vec![7; 3 * shift].into() };
         let entries = vec![entry; shift % 3];
 
-        let (mut actual, mut expected) = (Vec::new(), Vec::new());
-        encode_record(group, kind, hard_state, entries.iter(), &mut actual);
-        encode_value(&Record { group, kind, hard_state, entries: entries.into() }, &mut expected);
-        assert_eq!(actual, expected, "shift {shift}, {kind:?}");
+        let (mut bytes, create_state) = (Vec::new(), CompressionState::default);
+        encode_record((group, kind), hard_state, entries.iter(), &mut create_state(), &mut bytes);
+
+        let mut input = &bytes[..];
+        let mut actual: Record = decode_value(&mut input).unwrap();
+        decompress_entries(actual.entries.to_mut(), &mut create_state()).unwrap();
+        let expected = Record { group, kind, hard_state, entries: entries.into() };
+        assert_eq!((actual, input.len()), (expected, 0), "shift {shift}, {kind:?}");
     }
 }
 

@@ -2,10 +2,10 @@
 
 use super::*;
 use crate::journal_copy::CopyName;
-use crate::testing::{TestLog, create_order};
+use crate::testing::{TestLog, create_order, create_request};
 use lotus_journal::{FileSystem, get_next_fork_term};
-use lotus_ledger::{Command, MarketCommand};
-use lotus_types::{PartitionId, Side};
+use lotus_ledger::{Command, EntryHeader, MarketCommand, encoding::Item};
+use lotus_types::{PartitionId, Side, Timestamp};
 
 const ARCHIVE_DIRECTORY: &str = "/archive";
 
@@ -549,4 +549,18 @@ fn counts_no_day_toward_retention_that_has_ended_without_opening() {
     let ends = list_period_ends(&log.apply_entries(&mut ()).ledger);
 
     assert_eq!(Vec::from_iter(ends.iter().map(|end| end.is_counted)), [true, false]);
+}
+
+/// `lotus-journal` has its own description of the request record, which must stay current.
+#[test]
+fn compresses_ordinary_requests_to_less_than_half() {
+    let (mut data, mut compressed) = (Vec::new(), Vec::new());
+    EntryHeader::Commands { timestamp: Timestamp(1 << 60) }.append_to(&mut data);
+    for id in 1..=100 {
+        Command::Request(create_request(1, create_order(id, Side::Sell, id))).append_to(&mut data);
+    }
+
+    lotus_journal::format::CompressionState::default().compress_data(&data, &mut compressed);
+
+    assert!(compressed.len() < data.len() / 2, "{} bytes", compressed.len());
 }

@@ -485,7 +485,8 @@ fn frees_a_full_disk_that_cannot_store_the_boundary_only_once_that_has_committed
             plan.retention.retained_day_count = retained_day_count;
         };
         let violations = find_violations(0, adjust_plan, |simulation, roles| {
-            send_traffic(simulation, 2000)?;
+            // The day's removal must free an eighth of `disk_reserve_size` and more.
+            send_traffic(simulation, 6000)?;
             simulation.run_for(SECOND)?;
             let reserve_size = simulation.plan.store.disk_reserve_size;
             simulation.nodes[roles.third].set_free_bytes(Some(reserve_size / 8));
@@ -518,6 +519,8 @@ fn expires_no_day_until_a_second_replica_has_archived_it() {
                 10 * SECOND,
             );
         }
+        // The first day must exceed one file.
+        send_traffic(simulation, 500)?;
         (1..=2).try_for_each(|day_number| trade_day(simulation, day_number))?;
         simulation.run_for(5 * SECOND)?;
 
