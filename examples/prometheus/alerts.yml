@@ -71,6 +71,10 @@ groups:
         expr: lotus_disk_level > 1
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} is below disk_reserve_size" }
+      - alert: LotusOutputDiffers
+        expr: max by (instance) (lotus_partition_output_differs) > 0
+        labels: { severity: critical }
+        annotations: { summary: "A replica on {{ $labels.instance }} computes other reports than its leader" }
       - alert: LotusArchiveFailing
         expr: max by (instance) (lotus_partition_archive_failing) > 0
         for: 5m

@@ -215,6 +215,17 @@ impl NodeAdministration {
         Ok(())
     }
 
+    /// Raises the cluster version to `version`. Fails unless every member has said in the last status
+    /// that it supports it.
+    pub fn finalize_version(&mut self, version: u16) -> Result<()> {
+        let answers = self.status.iterate_answers();
+        let supporters = answers.filter(|(_, it)| it.control.supported_versions.max >= version);
+        let ids = Vec::from_iter(supporters.map(|(node, _)| node.id));
+        self.status.layout =
+            self.select_client()?.post_json("/cluster-version", &(version, ids))?;
+        Ok(())
+    }
+
     /// Drains, undrains or removes `node`, without waiting for replicas to move.
     pub fn set_node_state(&mut self, node: u16, state: NodeState) -> Result<()> {
         let path = format!("/nodes/{node}/state");

@@ -83,6 +83,7 @@ struct ClusterFile {
     cluster_id: Spanned<String>,
     partition_count: Spanned<u16>,
     initial_replicas: Option<Spanned<u8>>,
+    initial_version: Option<u16>,
     peer_secret_file: Spanned<PathBuf>,
     admin_secret_file: Spanned<PathBuf>,
     instruments_file: PathBuf,
@@ -113,6 +114,8 @@ pub struct ClusterConfig {
     pub partition_count: u16,
     /// The setting `replicas` at creation, which gives the first layout.
     pub initial_replica_count: u8,
+    /// The cluster version at creation. `lotus admin upgrade finalize` raises it only in the layout.
+    pub initial_version: u16,
     /// Authenticates nodes to each other.
     pub peer_secret: Secret,
     /// Bearer token of the admin API.
@@ -280,6 +283,7 @@ impl ClusterConfig {
             cluster_id,
             partition_count,
             initial_replica_count: file.initial_replicas.map_or(3, Spanned::into_inner),
+            initial_version: file.initial_version.unwrap_or(lotus_types::FIRST_CLUSTER_VERSION),
             peer_secret: load_secret(&file.peer_secret_file)?,
             admin_secret: load_secret(&file.admin_secret_file)?,
             instruments_file: path.with_file_name(file.instruments_file),

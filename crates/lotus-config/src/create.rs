@@ -94,6 +94,7 @@ pub fn create_cluster_files<E: From<ConfigError>>(
     let cluster_id = hex::encode(generate_bytes::<16>());
     let mut text = format!("cluster_id = \"{cluster_id}\"\npartition_count = {partition_count}\n");
     text += concat!("created_by = \"", env!("CARGO_PKG_VERSION"), "\"\n");
+    text += &format!("initial_version = {}\n", lotus_types::MAX_CLUSTER_VERSION);
     if settings.replicas != Settings::default().replicas {
         text += &format!("initial_replicas = {}\n", settings.replicas);
     }

@@ -20,6 +20,7 @@ use crate::client::Credentials;
 use crate::client::stream::load_tls_config;
 use crate::options::Options;
 use crate::population::{FIRM_COUNT, Population, get_firm};
+use crate::upgrade::{UpgradeStep, install_binary};
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -82,7 +83,10 @@ pub struct Cluster {
 impl Cluster {
     pub fn start(options: &Options, population: &Population, run_directory: &Path) -> Result<Self> {
         let mut cluster = Self {
-            binary: options.lotus.clone(),
+            binary: match options.next_lotus {
+                Some(_) => install_binary(&options.lotus, run_directory)?,
+                None => options.lotus.clone(),
+            },
             directory: run_directory.join("cluster"),
             stop_command: options.stop_command.clone(),
             is_stopped: AtomicBool::new(false),
@@ -180,6 +184,11 @@ impl Cluster {
 
     pub fn run_command(&self, arguments: &str) -> Result<Vec<u8>> {
         capture_output(self.create_command(arguments))
+    }
+
+    pub fn run_upgrade_step(&self, (binary, arguments): UpgradeStep) -> Result<()> {
+        install_binary(binary, &self.binary.with_file_name(""))?;
+        self.run_command(&arguments).map(drop)
     }
 
     pub fn is_ready(&self) -> bool {

@@ -19,6 +19,7 @@ mod population;
 pub mod record;
 mod run;
 mod summary;
+mod upgrade;
 mod workload;
 
 pub use faults::FaultKind;

@@ -32,6 +32,9 @@ pub struct Options {
     /// The binary to check [default in scripts/fault-check: a release build of this checkout]
     #[arg(long, value_name = "BINARY")]
     pub(crate) lotus: PathBuf,
+    /// Upgrade to this binary between the faults, go back, upgrade again and finalize
+    #[arg(long, value_name = "BINARY", conflicts_with = "hosts")]
+    pub(crate) next_lotus: Option<PathBuf>,
     /// Inject only these kinds of fault, each at least once [default: all, while time remains]
     #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
     pub(crate) faults: Vec<FaultKind>,

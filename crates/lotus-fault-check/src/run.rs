@@ -29,6 +29,7 @@ use crate::population::{
 };
 use crate::record::{FeedStream, MILLISECOND, Record, SECOND, compute_hash, read_clock};
 use crate::summary::Summary;
+use crate::upgrade::list_upgrade_steps;
 use crate::workload::Workload;
 
 /// The timeout of each wait, to which the time since the start is added: replays and backfills
@@ -202,11 +203,17 @@ impl Run<'_, '_> {
         let kinds =
             if selected_kinds.is_empty() { FaultKind::value_variants() } else { selected_kinds };
         let mut remaining_kinds = Vec::new();
+        let mut upgrade_steps =
+            list_upgrade_steps(self.options, self.cluster.nodes.len()).into_iter();
         self.set_gap_limit(true);
         loop {
             thread::sleep(Duration::from_millis(random.random_range(200..2000)));
             ensure!(!self.is_interrupted.load(SeqCst), "interrupted");
-            if start.elapsed() >= self.options.minutes
+            if let Some(step) = upgrade_steps.next() {
+                log_progress(&format!("{} {}", step.0.display(), step.1));
+                self.summary.findings.count_check(Rule::Operations);
+                self.cluster.run_upgrade_step(step)?;
+            } else if start.elapsed() >= self.options.minutes
                 && selected_kinds.iter().all(|kind| self.summary.fault_counts.contains_key(kind))
             {
                 return Ok(());

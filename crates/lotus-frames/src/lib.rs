@@ -68,6 +68,19 @@ pub enum FrameHeader {
     PeerReplay(PartitionId),
     /// One [`RetentionReport`] follows.
     RetentionReport(PartitionId),
+    /// From a serving leader to the other replicas. Nothing follows.
+    OutputDigest(PartitionId, OutputDigest),
+}
+
+/// A leader's [digest](lotus_ledger::Ledger::compute_output_digest) at the end of an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputDigest {
+    /// The term that it leads.
+    pub term: u64,
+    /// The index of the entry.
+    pub index: u64,
+    /// The digest.
+    pub value: u64,
 }
 
 /// What a replica tells the others of its partition about its closed days.

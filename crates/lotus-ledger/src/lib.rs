@@ -12,6 +12,7 @@ mod continuation;
 mod copy_on_write;
 mod day_end;
 mod days;
+mod digest;
 pub mod encoding;
 mod entries;
 mod event_allowance;
@@ -93,6 +94,11 @@ pub enum ApplyError {
     /// The entry has a command of unbounded cost, which only a background job may apply.
     #[error("entry {0} needs a sink that may block")]
     WouldBlock(u64),
+    /// The log sets a rules version above [`RULES_VERSION`].
+    #[error(
+        "the log uses rules version {0}, but this release has {RULES_VERSION}; install the newer one"
+    )]
+    UnknownRules(u16),
     /// The entry is not in this version's format.
     #[error("entry {0} cannot be decoded")]
     Malformed(u64),

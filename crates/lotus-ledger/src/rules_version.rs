@@ -7,7 +7,8 @@ use crate::versioned::{AddedIn, ChangedIn};
 use crate::{ApplyError, Books, Ledger, OutputSink, Step};
 use serde::{Deserialize, Deserializer};
 
-/// The newest rules that this build applies. It is independent of the file and protocol versions.
+/// The newest rules that this build applies. It is the last cluster version that has changed a rule, a
+/// command or the state.
 pub const RULES_VERSION: u16 = 4;
 
 impl Ledger {
@@ -24,7 +25,7 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         if version > RULES_VERSION {
-            return Err(ApplyError::Malformed(step.position.index));
+            return Err(ApplyError::UnknownRules(version));
         } else if version <= self.rules_version {
             return Ok(());
         }
@@ -88,6 +89,6 @@ mod tests {
         assert_eq!(apply_command(replay, Command::SetRules(4)), Ok(4));
         assert_eq!(apply_command(replay, Command::StartFormat3), Ok(4));
         let actual = apply_command(replay, Command::SetRules(RULES_VERSION + 1));
-        assert_eq!(actual, Err(ApplyError::Malformed(4)));
+        assert_eq!(actual, Err(ApplyError::UnknownRules(RULES_VERSION + 1)));
     }
 }

@@ -133,6 +133,8 @@ pub struct SessionTable {
     pub(crate) exempt_orders: ExemptOrders,
     /// The number that precedes the first report of a new session or firm.
     pub(crate) generation: u64,
+    #[serde(deserialize_with = "crate::versioned::AddedIn::<4>::deserialize")]
+    pub(crate) digest: crate::digest::OutputDigest,
     /// A snapshot has it after the ledger, because format 2 shares the layout of this table.
     #[serde(skip)]
     pub(crate) id_history: IdHistory,
@@ -362,6 +364,9 @@ impl SessionTable {
                 record.open_order_count -= 1;
             }
             _ => {}
+        }
+        if self.labels.rules_version >= 4 {
+            self.digest.add_report(session, symbol, &kind);
         }
         self.report_count += 1;
         let position = self.report_count;

@@ -3,6 +3,7 @@
 use crate::encoding::append_encoded;
 use crate::{Ledger, PlainBooks, format1, versioned};
 use lotus_book::{BookHead, OrderPool, PoolCapture, SNAPSHOT_VERSION};
+use lotus_types::FIRST_CLUSTER_VERSION;
 
 /// The state after some prefix of the log.
 pub struct Replay {
@@ -18,9 +19,12 @@ fn append_book(snapshot: &mut Vec<u8>, book_bytes: &[u8]) {
 }
 
 impl Ledger {
+    /// The version follows the rules, so every release that can apply the log so far writes the same
+    /// bytes, and reads them.
     fn start_snapshot(&self) -> Vec<u8> {
+        let version = self.rules_version.clamp(FIRST_CLUSTER_VERSION, SNAPSHOT_VERSION);
         let mut output = Vec::new();
-        append_encoded(&mut output, &(SNAPSHOT_VERSION, self, &self.sessions.id_history));
+        versioned::append_value(version, &mut output, &(version, self, &self.sessions.id_history));
         output
     }
 
@@ -78,9 +82,9 @@ impl Replay {
         output
     }
 
-    /// Converts a snapshot of an earlier version to the current one, which it returns unchanged.
+    /// Converts a snapshot of a version that this release does not write, and returns any other unchanged.
     pub fn upgrade_snapshot(bytes: Vec<u8>) -> Result<Vec<u8>, String> {
-        if postcard::from_bytes(&bytes) == Ok(SNAPSHOT_VERSION) {
+        if matches!(postcard::from_bytes(&bytes), Ok(FIRST_CLUSTER_VERSION..=SNAPSHOT_VERSION)) {
             return Ok(bytes);
         }
         Ok(Self::decode_snapshot(&bytes, 0)?.encode_snapshot())

@@ -13,8 +13,8 @@ use std::cell::Cell;
 use std::marker::PhantomData;
 
 thread_local! {
-    /// The version of the snapshot that is being decoded. Derived deserializers take no context.
-    static DECODED_VERSION: Cell<u16> = const { Cell::new(SNAPSHOT_VERSION) };
+    /// The version of the snapshot that is being encoded or decoded. Derived implementations take no context.
+    static LAYOUT_VERSION: Cell<u16> = const { Cell::new(SNAPSHOT_VERSION) };
 }
 
 /// Decodes a value in the layout of snapshot `version`, and returns it with the remaining bytes.
@@ -22,21 +22,33 @@ pub(crate) fn take_value<T: DeserializeOwned>(
     version: u16,
     bytes: &[u8],
 ) -> postcard::Result<(T, &[u8])> {
-    DECODED_VERSION.set(version);
+    LAYOUT_VERSION.set(version);
     let result = postcard::take_from_bytes(bytes);
-    DECODED_VERSION.set(SNAPSHOT_VERSION);
+    LAYOUT_VERSION.set(SNAPSHOT_VERSION);
     result
 }
 
+/// Appends `value` in the layout of snapshot `version`.
+pub(crate) fn append_value(version: u16, output: &mut Vec<u8>, value: &impl Serialize) {
+    LAYOUT_VERSION.set(version);
+    crate::encoding::append_encoded(output, value);
+    LAYOUT_VERSION.set(SNAPSHOT_VERSION);
+}
+
 /// With `#[serde(deserialize_with = "AddedIn::<4>::deserialize")]`, a field has its default value in
-/// snapshots before version 4. It must keep that value until the rules version is 4.
+/// snapshots before version 4. It must keep that value until the rules version is 4. From version 5 on,
+/// it also needs `skip_serializing_if = "AddedIn::<5>::is_absent"`.
 pub(crate) struct AddedIn<const VERSION: u16>;
 
 impl<const VERSION: u16> AddedIn<VERSION> {
+    pub(crate) fn is_absent<T>(_: &T) -> bool {
+        LAYOUT_VERSION.get() < VERSION
+    }
+
     pub(crate) fn deserialize<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
         deserializer: D,
     ) -> Result<T, D::Error> {
-        match DECODED_VERSION.get() < VERSION {
+        match Self::is_absent(&()) {
             true => Ok(T::default()),
             false => T::deserialize(deserializer),
         }
@@ -51,7 +63,7 @@ impl<const VERSION: u16, Old: DeserializeOwned> ChangedIn<VERSION, Old> {
     pub(crate) fn deserialize<'de, D: Deserializer<'de>, T: Deserialize<'de> + From<Old>>(
         deserializer: D,
     ) -> Result<T, D::Error> {
-        match DECODED_VERSION.get() < VERSION {
+        match LAYOUT_VERSION.get() < VERSION {
             true => Old::deserialize(deserializer).map(T::from),
             false => T::deserialize(deserializer),
         }
@@ -71,9 +83,34 @@ impl<const VERSION: u16, Old> Default for RemovedIn<VERSION, Old> {
 
 impl<'de, const VERSION: u16, Old: Deserialize<'de>> Deserialize<'de> for RemovedIn<VERSION, Old> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if DECODED_VERSION.get() < VERSION {
+        if LAYOUT_VERSION.get() < VERSION {
             Old::deserialize(deserializer)?;
         }
         Ok(Self::default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct State {
+        #[serde(deserialize_with = "AddedIn::<5>::deserialize")]
+        #[serde(skip_serializing_if = "AddedIn::<5>::is_absent")]
+        added: u8,
+        original: u8,
+    }
+
+    #[test]
+    fn writes_an_added_field_only_from_its_version_on() {
+        for (version, added, expected) in [(4, 0, &[7][..]), (5, 0, &[0, 7]), (5, 9, &[9, 7])] {
+            let (state, mut bytes) = (State { added, original: 7 }, Vec::new());
+
+            append_value(version, &mut bytes, &state);
+
+            assert_eq!(bytes, expected);
+            assert_eq!(take_value(version, &bytes), Ok((state, &[][..])));
+        }
     }
 }

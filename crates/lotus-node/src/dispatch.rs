@@ -29,6 +29,7 @@ pub(crate) fn route_frame(layout: &ShardLayout, service: Service, frame: &[u8]) 
         Ok(
             FrameHeader::Upstream(StreamId { partition, .. })
             | FrameHeader::SkipVote(partition, _)
+            | FrameHeader::OutputDigest(partition, _)
             | FrameHeader::PeerReplay(partition)
             | FrameHeader::RetentionReport(partition),
         ) => 1 << layout.get_partition_shard(partition),
@@ -104,6 +105,11 @@ impl Dispatcher {
                 let partition = self.partitions.find_partition(partition)?;
                 Ok(postcard::from_bytes(body)
                     .map(|report| partition.handle_retention_report(from, report)))
+            }
+            FrameHeader::OutputDigest(partition, digest) => {
+                (self.partitions.find_partition(partition)?.applier)
+                    .call(|applier, _| applier.handle_digest(digest))
+                    .map(Ok)
             }
             FrameHeader::SkipVote(partition, position) => {
                 (self.partitions.find_partition(partition)?.applier)

@@ -149,6 +149,8 @@ impl NodeStatus {
             Err("the disk is full or has stalled")
         } else if !self.has_reference_data {
             Err("the node is fetching the reference data")
+        } else if self.has_different_output() {
+            Err("the output of a replica differs from its leader's")
         } else if !self.partitions.iter().all(can_serve) {
             Err("a replica is rebuilding its books")
         } else if self.gateway.is_some_and(|gateway| gateway.open_partition_count == 0) {
@@ -163,6 +165,11 @@ impl NodeStatus {
     pub fn has_diverged(&self) -> bool {
         !self.diverged_tombstones.is_empty()
             || self.iterate_replicas().any(GroupStatus::has_diverged)
+    }
+
+    /// Returns whether a replica has stopped applying, because its output differs from its leader's.
+    pub fn has_different_output(&self) -> bool {
+        self.partitions.iter().any(|partition| partition.phase == PartitionPhase::OutputDiffers)
     }
 
     fn iterate_replicas(&self) -> impl Iterator<Item = &GroupStatus> {

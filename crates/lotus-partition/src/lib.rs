@@ -134,6 +134,8 @@ pub struct Partition {
     trade_count: Counter,
     /// The command on which a book failed last, until a rebuild gets past it.
     last_failure: Cell<Option<CommandPosition>>,
+    /// Whether the replica has stopped applying, because its digest differs from its leader's.
+    has_different_output: Cell<bool>,
 }
 
 impl Partition {
@@ -184,6 +186,7 @@ impl Partition {
             archive_directory: options.archive_directory,
             hash_seed: system.generate_random(),
             last_failure: Cell::new(None),
+            has_different_output: Cell::new(false),
         });
         partition.group.subscribe(partition.applier.get_waker());
         let shared = partition.clone();
@@ -216,6 +219,7 @@ impl Partition {
             wait_cause: self.get_wait_cause().filter(|_| replica.is_serving),
             instrument_count,
             feed_number,
+            rules_version: self.access_ledger(Ledger::get_rules_version).unwrap_or(0),
             is_generation_current: self.is_generation_current(),
             replica,
             retention: self.get_retention_status(),

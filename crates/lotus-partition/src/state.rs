@@ -6,6 +6,7 @@ use super::instrument::OwnedBooks;
 use super::leader::streams::Streams;
 use super::publication::Publisher;
 use super::snapshots::Snapshotter;
+use crate::applier::digests::DigestCheck;
 use crate::history::{DaySummary, History, LogView, Rebuilt, Ring};
 use crate::recording::{Recorder, Recording};
 use lotus_book::OrderPool;
@@ -30,6 +31,7 @@ pub(super) struct PartitionState {
     pub snapshotter: Snapshotter,
     /// `None` if nothing is recorded.
     pub recording: Option<Recording>,
+    pub digests: DigestCheck,
     meter: Meter,
     /// The number of feed messages in the last slice that had any.
     message_count: usize,
@@ -57,6 +59,7 @@ impl PartitionState {
             pool: replay.books.pool,
             reports,
             snapshotter,
+            digests: DigestCheck::default(),
             meter: Meter::default(),
             publisher: Publisher::new(feed),
             message_count: 0,
@@ -121,7 +124,7 @@ impl PartitionState {
         if commit_index > self.ledger.applied_index {
             self.prefetch_tables(partition);
         }
-        let Self { ledger, pool, reports, meter, snapshotter, recording, .. } = self;
+        let Self { ledger, pool, reports, meter, snapshotter, recording, digests, .. } = self;
         let recorder = recording.as_mut().map(|recording| &mut *recording.recorder);
         let mut messages = partition.feed_queue.message_buffer.take();
         let mut books = OwnedBooks { partition, pool };
@@ -132,6 +135,7 @@ impl PartitionState {
             recorder,
             meter,
             snapshotter,
+            digests,
             trade_count: 0,
         };
         let entries = group.borrow_entries();
@@ -179,6 +183,7 @@ struct LiveSink<'a> {
     recorder: Option<&'a mut Recorder>,
     meter: &'a mut Meter,
     snapshotter: &'a mut Snapshotter,
+    digests: &'a mut DigestCheck,
     trade_count: usize,
 }
 
@@ -197,6 +202,7 @@ impl OutputSink for LiveSink<'_> {
 
     #[inline]
     fn handle_entry_end(&mut self, ledger: &mut Ledger, pool: &mut OrderPool) {
+        self.digests.handle_entry_end(ledger);
         self.snapshotter.handle_entry_end(ledger, pool);
     }
 

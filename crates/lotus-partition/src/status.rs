@@ -17,6 +17,9 @@ pub struct PartitionStatus {
     pub instrument_count: usize,
     /// The number of the last feed message.
     pub feed_number: u64,
+    /// The rules that it applies, or 0 during a rebuild.
+    #[serde(default)]
+    pub rules_version: u16,
     /// Whether its ledger has started the generation of the latest restore or forced recovery.
     #[serde(default)]
     pub is_generation_current: bool,
@@ -49,4 +52,6 @@ pub enum PartitionPhase {
     Standby,
     /// It also accepts orders.
     Trading,
+    /// It only stores entries, because it has computed other reports from them than its leader.
+    OutputDiffers,
 }

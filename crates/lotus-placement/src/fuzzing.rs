@@ -49,7 +49,6 @@ pub fn create_control_messages() -> Vec<Vec<u8>> {
         Message::Report(Report {
             dependent_groups: vec![1],
             layout_version: 1,
-            max_protocol_version: 1,
             disk_level: lotus_journal::DiskLevel::Low,
             groups: Vec::new(),
         }),

@@ -38,8 +38,10 @@ pub struct ControlOptions {
     pub heal_delay: Duration,
     /// The least load, in the application's units per second, that a move must take off a node.
     pub balance_threshold: u64,
-    /// The protocol versions that this node supports.
+    /// The cluster versions that this node supports.
     pub versions: VersionRange,
+    /// The cluster version at the cluster's creation.
+    pub initial_version: u16,
     /// The entries between two snapshots of the control log; positive, and equal on all nodes.
     pub snapshot_interval: u64,
 }
@@ -50,6 +52,7 @@ impl Default for ControlOptions {
             heal_delay: Duration::from_secs(10),
             balance_threshold: 10_000,
             versions: SUPPORTED_VERSIONS,
+            initial_version: SUPPORTED_VERSIONS.max,
             snapshot_interval: 256,
         }
     }
@@ -67,7 +70,10 @@ pub struct ControlStatus {
     pub has_synchronized_layout: bool,
     /// The stage of the node's own membership.
     pub state: NodeState,
-    /// The protocol versions that the node supports.
+    /// See [`Peers::get_cluster_version`].
+    #[serde(default)]
+    pub cluster_version: u16,
+    /// The cluster versions that the node supports.
     pub supported_versions: VersionRange,
     /// The leader of the control group.
     pub leader: Option<NodeId>,
@@ -170,7 +176,6 @@ impl Control {
             ..ControlState::new(system, peers, (options, listed_nodes), pending_values)
         }));
         let address = control.0.address.clone();
-        peers.set_versions(options.versions);
         control.follow_layout_record();
         peers.register(Service::Control, Rc::new(Handler(address.clone())));
         peers.subscribe_leaders(address.get_waker());
@@ -292,6 +297,7 @@ impl Control {
             layout_version: self.get_layout().version,
             has_synchronized_layout: self.0.startup.get() == Startup::Complete,
             state: self.0.peers.get_placement().get_node_state(self.0.peers.get_local_node()),
+            cluster_version: self.0.peers.get_cluster_version(),
             supported_versions: self.0.options.versions,
             leader: self.0.peers.get_leader(CONTROL_GROUP).map(|(node, _)| node),
             replica: self.get_group().as_ref().map(Group::get_status),
@@ -384,28 +390,22 @@ impl Control {
         self.follow_layout_record();
     }
 
-    fn follow_layout_record(&self) {
-        let records = self.0.records.borrow();
-        let record = records.get_record(LAYOUT_KEY);
-        if let Some(record) = record.filter(|record| record.version > self.get_layout().version) {
-            let layout = decode_value(&record.value).ok_or("the layout is malformed".to_owned());
-            if let Err(cause) = layout.and_then(|layout| self.install_layout(layout)) {
-                self.0.system.stop_node(ExitReason::Error(cause));
-            }
+    pub(super) fn follow_layout_record(&self) {
+        if let Err(cause) = self.adopt_layout_record() {
+            self.0.system.stop_node(ExitReason::Error(cause));
         }
     }
 
-    fn install_layout(&self, layout: Layout) -> Result<(), String> {
-        let (VersionRange { min, max }, version) =
-            (self.0.options.versions, layout.protocol_version);
-        if version > max {
-            return Err(format!(
-                "the cluster uses protocol version {version}, but this release supports at most {max}"
-            ));
-        }
+    fn adopt_layout_record(&self) -> Result<(), String> {
+        let (records, peers) = (self.0.records.borrow(), &self.0.peers);
+        let is_current = self.0.startup.get() == Startup::Complete;
+        peers.set_versions(self.0.options.select_versions(&records, is_current)?);
+        let record = records.get_record(LAYOUT_KEY);
+        let Some(record) = record.filter(|it| it.version > self.get_layout().version) else {
+            return Ok(());
+        };
+        let layout: Layout = decode_value(&record.value).ok_or("the layout is malformed")?;
         tracing::info!(version = layout.version, "the layout changed");
-        let peers = &self.0.peers;
-        peers.set_versions(VersionRange { min: min.max(version), max });
         peers.set_placement(layout.placement.clone(), |node| {
             layout.joined_nodes[&node].peer_address
         });

@@ -77,6 +77,9 @@ impl Hosting {
         let (layout, startup) = (self.control.get_layout(), &self.control.0.startup);
         if startup.get() == Startup::StartingReplicas {
             startup.set(Startup::Complete);
+            if self.control.0.main_shard.is_none() {
+                self.control.follow_layout_record();
+            }
         }
         if self.layout_version == Some(layout.version) {
             return false;
@@ -191,7 +194,6 @@ impl Hosting {
         let groups = self.groups.values().map(|hosted| &hosted.group);
         Report {
             layout_version: self.layout_version.unwrap_or(0),
-            max_protocol_version: self.control.0.options.versions.max,
             disk_level: if is_stalled { DiskLevel::Full } else { self.replicas.get_disk_level() },
             groups: self.groups.values().filter_map(create_group_report).collect(),
             dependent_groups: groups.filter(is_dependent).map(|group| group.get_id().0).collect(),

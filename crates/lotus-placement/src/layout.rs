@@ -3,7 +3,6 @@
 use super::message::decode_value;
 use super::storage::Storage;
 use lotus_journal::StoreContents;
-use lotus_transport::handshake::SUPPORTED_VERSIONS;
 use lotus_transport::{GroupId, MAX_NODE_COUNT, NodeState, Placement, PlacementNode};
 use lotus_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -28,7 +27,9 @@ pub struct JoinedNode {
 pub struct Layout {
     /// The control version that last changed the layout; 0 in a new cluster.
     pub version: u64,
-    /// The protocol version that every node supports, and so may use.
+    /// The last version that was [finalized](LayoutChange::FinalizeVersion), if it exceeds
+    /// [`ControlOptions::initial_version`](crate::ControlOptions::initial_version). It stays the second
+    /// field, so that every release can read it.
     pub protocol_version: u16,
     /// The nodes and the target voters.
     pub placement: Placement,
@@ -54,8 +55,6 @@ pub enum LayoutChange {
         targets: Vec<(u16, Vec<NodeId>)>,
         /// The ids of the groups that no longer need their retiring replicas.
         settled_groups: Vec<u16>,
-        /// The new [`Layout::protocol_version`].
-        protocol_version: u16,
     },
     /// An operator's override: gives up the node's retiring replicas, and with them any history that
     /// their replacements lack.
@@ -69,6 +68,13 @@ pub enum LayoutChange {
         /// The nodes that count as gateways, which the placement does not record.
         gateways: Vec<NodeId>,
     },
+    /// Raises the cluster version, which no later change lowers.
+    FinalizeVersion {
+        /// The new [`Layout::protocol_version`].
+        version: u16,
+        /// The nodes that are known to support it. Every member must be among them.
+        supporting_nodes: Vec<NodeId>,
+    },
 }
 
 impl Layout {
@@ -76,7 +82,7 @@ impl Layout {
     pub fn new(placement: Placement) -> Self {
         Self {
             version: 0,
-            protocol_version: SUPPORTED_VERSIONS.min,
+            protocol_version: 0,
             placement,
             joined_nodes: BTreeMap::new(),
             retiring_replicas: BTreeSet::new(),
@@ -129,11 +135,18 @@ impl Layout {
                     return Err(format!("node {node} is the last active gateway"));
                 }
             }
+            LayoutChange::FinalizeVersion { version, supporting_nodes } => {
+                let mut members =
+                    self.placement.iterate_nodes().filter(|&id| self.placement.is_member(id));
+                if let Some(node) = members.find(|id| !supporting_nodes.contains(id)) {
+                    return Err(format!("node {node} is not known to support version {version}"));
+                }
+                layout.protocol_version = self.protocol_version.max(version);
+            }
             LayoutChange::Plan { base_version, .. } if base_version != self.version => {
                 return Err(format!("layout version {base_version} is outdated"));
             }
-            LayoutChange::Plan { targets, settled_groups, protocol_version, .. } => {
-                layout.protocol_version = protocol_version;
+            LayoutChange::Plan { targets, settled_groups, .. } => {
                 layout.retiring_replicas.retain(|(group, _)| !settled_groups.contains(group));
                 for (group, voters) in targets {
                     layout.set_target(GroupId(group), voters);

@@ -27,6 +27,7 @@ mod records;
 mod storage;
 mod submission;
 mod synchronization;
+mod versions;
 mod voter;
 
 pub use change::{Change, ChangeError, MAX_CHANGE_LENGTH, RecordWrite};

@@ -32,6 +32,7 @@ mod schedule;
 mod simulation;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod verification;
 
 pub use cost::{Cost, Load, measure_cost};

@@ -45,6 +45,8 @@ pub(crate) struct Plan {
     pub listed_spare_count: usize,
     /// Whether the schedule adds, drains, removes and loses nodes.
     pub has_administration: bool,
+    /// During an upgrade, the chance that a node starts with the next release.
+    pub new_release_percent: Option<u8>,
     pub control: ControlOptions,
     pub partition_count: u16,
     /// The voters of each partition at first, and under the [other](Self::other_calendar) settings.
@@ -114,6 +116,7 @@ impl Plan {
             spare_count: 0,
             listed_spare_count: 0,
             has_administration: false,
+            new_release_percent: None,
             control: ControlOptions { snapshot_interval: 3, ..ControlOptions::default() },
             partition_count,
             replica_counts: [3; 2],
@@ -303,7 +306,7 @@ impl Plan {
                     ..self.detector
                 },
             },
-            control: self.control,
+            control: self.draw_control_options(random),
             replica: self.replica,
             venue: self.venue,
             rules_parser: self.create_rules_parser(),

@@ -19,6 +19,8 @@ use std::time::Duration;
 const IMPAIRMENT_SEED_INTERVAL: u64 = 25;
 /// One seed in this many has five replicas.
 const FIVE_REPLICA_SEED_INTERVAL: u64 = 8;
+/// One seed in this many upgrades its nodes during the faults.
+const UPGRADE_SEED_INTERVAL: u64 = 7;
 
 const LONG_NAME: &str = "S0    270115C00150000";
 
@@ -64,6 +66,9 @@ fn simulate_overlapping_faults(seed: u64) -> SeedResult {
         let mut random = Random::new(!seed);
         if seed.is_multiple_of(FIVE_REPLICA_SEED_INTERVAL) {
             plan.enable_five_replicas(&mut random.fork());
+        }
+        if seed % UPGRADE_SEED_INTERVAL == 1 {
+            plan.new_release_percent = Some(80);
         }
         if random.draw_chance(50) {
             plan.enable_protection(&mut random);

@@ -25,6 +25,7 @@ pub(crate) fn run_schedule(simulation: &mut Simulation, mut random: Random) -> V
     }
     simulation.complete_administration()?;
     simulation.wait_until_healthy()?;
+    simulation.complete_upgrade()?;
     if simulation.plan.has_administration && random.draw_chance(50) {
         simulation.lose_random_node(&mut random)?;
     }
@@ -80,6 +81,9 @@ fn run_overlapping_faults(simulation: &mut Simulation, random: &mut Random) -> V
             };
             simulation.start_fault(&fault);
             operator.draw_command(simulation);
+            if remaining_count % 4 == 2 {
+                simulation.submit_upgrade(time as usize % simulation.nodes.len());
+            }
             active_faults.push((time + duration, fault));
             remaining_count -= 1;
             next_start_time += random.draw_logarithmic(max_gap / 64..=max_gap);

@@ -25,6 +25,7 @@ mod send_limiter;
 mod shard_layout;
 mod symbol;
 mod trade_break;
+mod versions;
 
 pub use audit::{AppliedRequest, JournalRecord};
 pub use cache::prefetch;
@@ -71,3 +72,4 @@ pub use symbol::{
     Symbol,
 };
 pub use trade_break::{BreakAttempt, BreakCommand, BrokenSide, CrossTrade, OrderChange};
+pub use versions::{FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION};

@@ -3,6 +3,7 @@
 mod files;
 mod partition;
 mod restrictions;
+mod versions;
 
 pub use files::FileReport;
 pub use partition::{PartitionSummary, ReplicaSummary, has_working_disks};
@@ -310,6 +311,18 @@ fn list_warnings(StatusResponse { status, files, .. }: &StatusResponse) -> Vec<S
     let retention_warning = status.partitions.iter().find_map(|partition| {
         Some(format!("a closed day is not archived: {}", partition.retention.error.as_ref()?))
     });
+    let differing_partitions = status
+        .partitions
+        .iter()
+        .filter(|it| it.phase == lotus_partition::PartitionPhase::OutputDiffers);
+    let differing_ids = Vec::from_iter(differing_partitions.map(|it| it.partition.0));
+    let output_warning = (!differing_ids.is_empty()).then(|| {
+        format!(
+            "its replicas of partitions {differing_ids:?} have stopped applying, because their output \
+             differs from their leaders'; restart it with the leaders' release, and with an empty data \
+             directory if that does not help"
+        )
+    });
     let reference_warning = (!status.has_reference_data).then(|| {
         "it has no reference data yet; a first start needs the control group and a node with the \
          instruments, firms and logins files"
@@ -320,6 +333,7 @@ fn list_warnings(StatusResponse { status, files, .. }: &StatusResponse) -> Vec<S
         .into_iter()
         .chain((!excluding_ids.is_empty()).then(|| describe_conflict(&excluding_ids)))
         .chain(status.has_diverged().then(|| DIVERGENCE_WARNING.to_owned()))
+        .chain(output_warning)
         .chain(reference_warning)
         .chain(status.membership.deadline_warning.map(|warning| warning.to_string()))
         .chain(files.list_warnings())

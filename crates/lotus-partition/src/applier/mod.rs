@@ -1,5 +1,6 @@
 //! The process that follows a partition's committed log and, on the leader, serves the gateways.
 
+pub(crate) mod digests;
 mod generation;
 mod lag;
 pub(crate) mod unconfirmed;
@@ -30,7 +31,7 @@ const SINGLE_SLICE_COUNT: u64 = 64;
 const SLICES_PER_TURN: u64 = 4;
 
 enum Phase {
-    /// Before the start, and between a book's failure and the restart that follows it.
+    /// Before the start, between a book's failure and the restart that follows it, and once the output differs.
     Stopped,
     /// The log is being captured up to this index, to continue this state if there is one.
     Capturing(LogView, u64, Option<Box<Rebuilt>>),
@@ -108,6 +109,7 @@ impl Applier {
 
     pub(crate) fn get_phase(&self) -> PartitionPhase {
         match &self.phase {
+            _ if self.partition.has_different_output.get() => PartitionPhase::OutputDiffers,
             Phase::Running(_) if self.get_unconfirmed_requests().is_some() => {
                 PartitionPhase::AwaitingChoice
             }
@@ -203,6 +205,14 @@ impl Applier {
         self.partition.applier.wake();
     }
 
+    /// Does what a leader does periodically.
+    pub(crate) fn tick_leader(&mut self) {
+        if let (Some(leader), Some(state)) = (&self.leader, self.get_state()) {
+            leader.propose_rules(&state.ledger);
+        }
+        self.request_digest();
+    }
+
     pub(super) fn request_market_poll(&mut self) {
         if let Some(leader) = &mut self.leader {
             leader.market.request_poll();
@@ -292,7 +302,9 @@ impl Applier {
         self.replays.reset(&self.partition);
         self.lag = lag::ApplyLag::default();
         self.partition.group.set_eligible(false);
-        self.start_capture(None);
+        if !self.partition.has_different_output.get() {
+            self.start_capture(None);
+        }
     }
 
     fn start_capture(&mut self, previous: Option<Box<Rebuilt>>) {
@@ -397,6 +409,10 @@ impl Applier {
             Ok(Progress::Trimmed) | Err(ApplyError::SkipMissed(_) | ApplyError::WouldBlock(_)) => {
                 self.start_rebuild()
             }
+            Ok(_) if state.digests.has_result() => {
+                self.poll_digests();
+                context.wake();
+            }
             Ok(progress) => {
                 if state.snapshotter.poll(&state.ledger, &mut state.pool, partition)? {
                     context.set_timer(context.get_time());
@@ -449,7 +465,9 @@ impl Applier {
                 self.stop_serving();
                 self.discard_state();
             }
-            Err(error @ ApplyError::Malformed(_)) => return Err(partition.stop_node(&error.into())),
+            Err(error @ (ApplyError::Malformed(_) | ApplyError::UnknownRules(_))) => {
+                return Err(partition.stop_node(&error.into()));
+            }
         }
         Ok(())
     }

@@ -45,13 +45,17 @@ impl Leader {
             cancel_pacer: Default::default(),
             partition,
         };
-        leader.call_sequencer(|sequencer| {
-            sequencer.set_term(Some(term));
-            if ledger.get_rules_version() < RULES_VERSION {
-                sequencer.append_command(&Command::SetRules(RULES_VERSION));
-            }
-        });
+        leader.call_sequencer(|sequencer| sequencer.set_term(Some(term)));
+        leader.propose_rules(ledger);
         leader
+    }
+
+    /// Logs the rules of the cluster version, unless `ledger` has them.
+    pub fn propose_rules(&self, ledger: &Ledger) {
+        let version = self.partition.peers.get_cluster_version().min(RULES_VERSION);
+        if ledger.get_rules_version() < version {
+            self.propose_command(&Command::SetRules(version));
+        }
     }
 
     /// Drops the commands that are not proposed yet, and closes the streams. Returns the requested

@@ -42,7 +42,7 @@ const FIRST_SEARCH_DELAY: Duration = Duration::from_secs(1);
 const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
 
 fn compute_stamp(archive: &Archive, ledger: &Ledger) -> u64 {
-    let versions = (FORMAT_VERSION, lotus_ledger::RULES_VERSION, archive.get_cluster_id().0);
+    let versions = (FORMAT_VERSION, archive.get_cluster_id().0);
     let bytes = postcard::to_extend(&versions, ledger.get_amendments().encode());
     crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &bytes.expect("integers serialize"))
 }

@@ -131,6 +131,7 @@ impl Process for RetentionCoordinator {
         context.set_timer(context.get_time() + POLL_INTERVAL);
         let partition = self.partition.clone();
         partition.maintain_recording();
+        let _ = partition.applier.call(|applier, _| applier.tick_leader());
         let generation = partition.access_ledger(|ledger| {
             partition.group.set_retention_boundary(ledger.retention_boundary);
             (!partition.is_generation_due(ledger)).then(|| self.follow_ledger(ledger))

@@ -35,17 +35,9 @@ pub(super) fn plan_change(
         draft.balance_groups(balance_threshold);
     }
     let Draft { targets, settled_groups, .. } = draft;
-    let protocol_version = layout.protocol_version.max(observation.common_version);
-    let is_unchanged = targets.is_empty()
-        && settled_groups.is_empty()
-        && protocol_version == layout.protocol_version;
+    let is_unchanged = targets.is_empty() && settled_groups.is_empty();
     let base_version = layout.version;
-    (!is_unchanged).then_some(LayoutChange::Plan {
-        base_version,
-        targets,
-        settled_groups,
-        protocol_version,
-    })
+    (!is_unchanged).then_some(LayoutChange::Plan { base_version, targets, settled_groups })
 }
 
 /// The layout with the decisions of the current round.

@@ -29,7 +29,6 @@ const MAX_FAILURE_COUNT: u32 = 7;
 pub(crate) struct Report {
     /// The version of the layout that the node's replicas follow.
     pub layout_version: u64,
-    pub max_protocol_version: u16,
     /// A stalled disk counts as full.
     pub disk_level: DiskLevel,
     /// The groups that the node leads.
@@ -100,8 +99,6 @@ pub(crate) struct Observation {
     pub(super) unfit_nodes: NodeSet,
     /// The groups whose leader follows the current layout.
     pub(super) groups: BTreeMap<GroupId, GroupView>,
-    /// The newest protocol version of all members, or 0 unless each has reported.
-    pub(super) common_version: u16,
 }
 
 struct NodeHistory {
@@ -241,9 +238,6 @@ impl Observer {
             Some((group, view))
         });
         let groups = groups.collect();
-        let members = placement.iterate_nodes().filter(|&node| placement.is_member(node));
-        let versions =
-            members.map(|node| get_report(node).map_or(0, |report| report.max_protocol_version));
         let get_disk_level = |node| {
             self.reports.get(&node).map_or(DiskLevel::Normal, |(_, report)| report.disk_level)
         };
@@ -251,7 +245,6 @@ impl Observer {
         let unfit_nodes =
             self.unfit_times.iter().filter(|&(_, &time)| now - time >= self.heal_delay);
         let unfit_nodes = unfit_nodes.map(|(&node, _)| node).collect();
-        let common_version = versions.min().unwrap_or(0);
-        Observation { common_version, health, disk_levels, unfit_nodes, groups }
+        Observation { health, disk_levels, unfit_nodes, groups }
     }
 }

@@ -14,7 +14,6 @@ struct Model {
     observer: Observer,
     now: Time,
     down_nodes: BTreeSet<u16>,
-    old_nodes: BTreeSet<u16>,
     /// The running nodes whose replicas are never ready, because their disks hang or are critical.
     impaired_nodes: BTreeSet<u16>,
     disk_levels: BTreeMap<u16, DiskLevel>,
@@ -39,7 +38,6 @@ impl Model {
             observer: Observer::new(Duration::from_secs(10)),
             now: Time::ZERO,
             down_nodes: BTreeSet::new(),
-            old_nodes: (0..node_count).collect(),
             impaired_nodes: BTreeSet::new(),
             disk_levels: BTreeMap::new(),
             loads: BTreeMap::new(),
@@ -78,7 +76,6 @@ impl Model {
                 let groups = self.layout.iterate_hosted_groups(node);
                 let report = Report {
                     layout_version: self.layout.version,
-                    max_protocol_version: if self.old_nodes.contains(&node.0) { 4 } else { 5 },
                     disk_level: *self.disk_levels.get(&node.0).unwrap_or(&DiskLevel::Normal),
                     groups: groups.filter_map(|id| self.create_group_report(id, node)).collect(),
                     dependent_groups: Vec::new(),
@@ -426,19 +423,6 @@ fn drains_only_the_leaderships_of_the_last_node_of_a_zone() {
     model.apply_change(LayoutChange::SetNodeState(NodeId(2), NodeState::Active));
     model.run_for(5);
     assert_eq!(model.list_led_groups(2).len(), 4);
-}
-
-#[test]
-fn raises_the_protocol_version_only_when_every_member_supports_it() {
-    let mut model = Model::new(3, 3);
-    model.old_nodes = [2].into();
-    model.run_for(2);
-    model.down_nodes = std::mem::take(&mut model.old_nodes);
-    model.run_for(20);
-    assert_eq!(model.layout.protocol_version, 4);
-    model.down_nodes.clear();
-    model.run_for(1);
-    assert_eq!(model.layout.protocol_version, 5);
 }
 
 #[test]

@@ -9,7 +9,6 @@ use crate::runner::run_simulation;
 use crate::simulation::{Simulation, Verdict};
 use lotus_journal::Durability;
 use lotus_placement::{Change, ChangeError, Control, RecordWrite};
-use lotus_transport::handshake::VersionRange;
 use lotus_transport::{CONTROL_GROUP, GroupId};
 use lotus_types::{NodeId, PartitionId, Symbol};
 use std::time::Duration;
@@ -214,38 +213,6 @@ fn detects_a_control_write_that_was_applied_twice() {
         },
     );
     assert!(result.violations[0].contains("write 0 has Ok"), "{result:?}");
-}
-
-#[test]
-fn raises_the_protocol_version_after_a_rolling_upgrade_and_then_refuses_the_old_release() {
-    run_cluster(
-        (3, 2),
-        |_| {},
-        |simulation| {
-            simulation.plan.control.versions = VersionRange { min: 4, max: 5 };
-            for node in 0..3 {
-                assert_eq!(simulation.refresh_layout().protocol_version, 4);
-                restart_nodes(simulation, &[node], None);
-                simulation.run_for(2 * SECOND)?;
-                simulation.wait_until_healthy()?;
-            }
-            assert_eq!(simulation.refresh_layout().protocol_version, 5);
-
-            simulation.plan.control.versions.max = 4;
-            restart_nodes(simulation, &[0], None);
-            let violations = simulation.run_for(SECOND).unwrap_err();
-            assert!(violations[0].contains("uses protocol version 5"), "{violations:?}");
-            restart_nodes(simulation, &[0], Some(Damage::Wipe));
-            simulation.run_for(SECOND)?;
-            let membership = simulation.nodes[1].get_status().unwrap().membership;
-            assert!(membership.last_refusal.unwrap().contains("versions 4 to 4"));
-            assert!(!membership.links[0].is_connected);
-
-            simulation.plan.control.versions.max = 5;
-            restart_nodes(simulation, &[0], None);
-            Ok(())
-        },
-    );
 }
 
 #[test]

@@ -38,3 +38,4 @@ mod stale_feed;
 mod stalls;
 mod storage;
 mod trading_day;
+mod upgrades;

@@ -12,7 +12,7 @@ const EXPECTED_FAULTS: &str = "Delay, Cut full, Cut one way, Cut single link, Re
     Market end of day, Market halt, Market phase, ChangeSchedule, \
     Admin Join, Admin Drain, Admin Remove, Admin WriteRecord, PermanentLoss, LossDuringBackfill, \
     SlowNode, StutteringNode, FlappingNode, \
-    HeavyMember, Operator, ChangeReference, CrashConnection session, CrashConnection subscriber";
+    HeavyMember, Operator, Upgrade, ChangeReference, CrashConnection session, CrashConnection subscriber";
 /// Every kind of permanent process, and some supervisors.
 const EXPECTED_CRASHES: &str = "journal, membership, peer-listener, peer-loopback, peer-relay, \
     peer-bulk, peer-link, replica, applier, sequencer, publisher, instrument, router, \

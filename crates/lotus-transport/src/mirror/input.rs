@@ -178,6 +178,7 @@ impl Peers {
         lotus_types::charge_reductions(update.peers.len());
         let mirror = self.get_mirror();
         if let Some(placement) = &update.placement {
+            self.set_versions(update.versions);
             self.adopt_placement(placement.clone());
         }
         let mut has_changed = self.adopt_node_view(&update.node_view) || update.placement.is_some();

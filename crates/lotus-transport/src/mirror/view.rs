@@ -37,6 +37,8 @@ pub(super) struct ViewUpdate {
     pub version: u64,
     /// Present if it has changed.
     pub placement: Option<Placement>,
+    /// They change only together with the placement.
+    pub versions: crate::handshake::VersionRange,
     pub node_view: NodeView,
     /// The nodes whose state may have changed.
     pub peers: Vec<(NodeId, PeerView)>,
@@ -48,6 +50,7 @@ impl Peers {
         ViewUpdate {
             version: self.get_view_version(),
             placement: has_new_placement.then(|| Placement::clone(&self.get_placement())),
+            versions: self.get_versions(),
             node_view: self.capture_node_view(),
             peers: nodes.iter().map(|node| (node, self.capture_peer(node))).collect(),
         }

@@ -73,9 +73,19 @@ impl Peers {
         }
     }
 
-    /// Sets the protocol versions that later handshakes offer.
+    /// Sets the versions that later handshakes offer. The lowest is the cluster version.
     pub fn set_versions(&self, versions: VersionRange) {
         self.state.authenticator.borrow_mut().set_versions(versions);
+    }
+
+    pub(crate) fn get_versions(&self) -> VersionRange {
+        self.state.authenticator.borrow().get_identity().versions
+    }
+
+    /// Returns the version that every node supports, as far as this node knows. It must send, log and
+    /// store nothing that a later version adds. Its peers may already know of a later one.
+    pub fn get_cluster_version(&self) -> u16 {
+        self.get_versions().min
     }
 
     /// Starts the link process of each remote node that has none.

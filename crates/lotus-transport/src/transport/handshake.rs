@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 /// The version of the handshake itself.
 pub const FORMAT_VERSION: u16 = 1;
 
-/// The protocol versions of this release. They cover everything that nodes send to each other after
+/// The cluster versions of this release. They cover everything that nodes send to each other after
 /// the handshake, including log entries. A node uses what a version adds only once
-/// `Layout::protocol_version` has reached it.
-pub const SUPPORTED_VERSIONS: VersionRange = VersionRange { min: 4, max: 4 };
+/// [`Peers::get_cluster_version`](crate::Peers::get_cluster_version) has reached it.
+pub const SUPPORTED_VERSIONS: VersionRange =
+    VersionRange { min: lotus_types::MIN_CLUSTER_VERSION, max: lotus_types::MAX_CLUSTER_VERSION };
 
 /// An inclusive range of protocol versions. Two nodes connect if their ranges overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

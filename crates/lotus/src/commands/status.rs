@@ -66,6 +66,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 writeln!(output, "Not every replica is {state}.")?;
             }
             write_tolerance(&mut output, &status)?;
+            status.describe_upgrade().iter().try_for_each(|text| writeln!(output, "{text}"))?;
             write_waits(&mut output, status.partitions.iter())?;
             missing_restrictions.iter().try_for_each(|it| write_restriction(&mut output, it))?;
             let directory = arguments.directory.display();
@@ -169,8 +170,9 @@ fn write_partitions(output: &mut impl Write, status: &ClusterStatus) -> io::Resu
             "{id:>9}  {leader:>6}  {term:>4}  {commit_index:>10}  {lag:>3}  {failure_count:>8}  {replicas}"
         )?;
     }
-    let (control, version) = (status.control.describe_replicas(), status.layout.protocol_version);
-    writeln!(output, "\nControl group (protocol version {version}): {control}")?;
+    let (control, version) =
+        (status.control.describe_replicas(), format_optional(status.get_cluster_version()));
+    writeln!(output, "\nControl group (cluster version {version}): {control}")?;
     let trading_count = status.partitions.iter().filter(|partition| partition.is_trading).count();
     let state = match status.partitions.iter().any(|partition| partition.is_unknown) {
         true => "known to be trading",

@@ -15,6 +15,7 @@ mod schedule;
 mod settings;
 mod target;
 mod trade_file;
+mod upgrade;
 
 use anyhow::Result;
 use target::Target;
@@ -48,6 +49,9 @@ enum Command {
     #[command(flatten)]
     Nodes(nodes::Command),
     RollingRestart(restart::Arguments),
+    /// Complete a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     ResumeWithout(resume_without::Arguments),
     ForceRecovery(recovery::ForceRecoveryArguments),
 }
@@ -69,6 +73,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::TradeFile(arguments) => trade_file::run(arguments),
         Command::Nodes(command) => nodes::run(command),
         Command::RollingRestart(arguments) => restart::run(arguments),
+        Command::Upgrade(command) => upgrade::run(command),
         Command::ResumeWithout(arguments) => resume_without::run(&arguments),
         Command::ForceRecovery(arguments) => recovery::force_recovery(&arguments),
     }

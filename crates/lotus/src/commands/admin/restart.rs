@@ -225,7 +225,9 @@ fn check_readiness(status: &ClusterStatus, node: u16, stage: Stage) -> Result<()
     let is_ready = |replica: &ReplicaSummary| {
         let may_lag = stage == Stage::BeforeStop && replica.node == node;
         let is_full = replica.node == node && status.is_disk_full(node);
-        (replica.is_ready() || is_full || (may_lag && replica.state == "lagging"))
+        (replica.is_ready()
+            || is_full
+            || (may_lag && ["lagging", "output_differs"].contains(&&*replica.state)))
             && !replica.is_retiring
     };
     iterate_groups(status, node).try_for_each(|group| {

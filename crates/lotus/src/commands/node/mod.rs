@@ -199,7 +199,7 @@ fn hand_over_groups(running: &mut RunningNode) -> Result<()> {
 fn check_start(config: &ClusterConfig, node_id: u16) -> Result<()> {
     upgrade::check_rolling_upgrade(config, node_id)?;
     options::create_driver_options(config, node_id)?;
-    options::create_node_options(config, node_id, 1)?;
+    let control_options = options::create_node_options(config, node_id, 1)?.control;
     let directory = &config.nodes[usize::from(node_id)].data_directory;
     let identity = Identity { cluster_id: ClusterId(config.cluster_id), node_id };
     let file_system = Arc::new(OsFileSystem);
@@ -214,7 +214,8 @@ fn check_start(config: &ClusterConfig, node_id: u16) -> Result<()> {
         );
     }
     let state_file = StateFile::new(file_system, directory, identity);
-    Ok(check_founding_record(&state_file, &compute_placement(config))?)
+    check_founding_record(&state_file, &compute_placement(config))?;
+    control_options.check_saved_version(state_file).map_err(anyhow::Error::msg)
 }
 
 fn start_node(

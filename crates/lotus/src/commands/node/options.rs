@@ -54,6 +54,7 @@ pub fn create_node_options(
         control: ControlOptions {
             heal_delay: settings.heal_delay,
             balance_threshold: settings.balance_threshold.into(),
+            initial_version: config.initial_version,
             ..ControlOptions::default()
         },
         replica: ReplicaOptions {

@@ -43,7 +43,10 @@ const NODE_GAUGES: [Gauge<NodeStatus>; 7] = [
     ("resident_memory_bytes", "Resident memory of the process", |_| read_rss_bytes()),
 ];
 
-const PARTITION_GAUGES: [Gauge<PartitionStatus>; 10] = [
+const PARTITION_GAUGES: [Gauge<PartitionStatus>; 11] = [
+    ("partition_output_differs", "1 if the replica's output differs from its leader's", |status| {
+        Some((status.phase == PartitionPhase::OutputDiffers).into())
+    }),
     ("partition_archive_failing", "1 while a closed day cannot be archived", |status| {
         Some(status.retention.error.is_some().into())
     }),
@@ -329,6 +332,7 @@ mod tests {
                 readiness,
             };
             let status = PartitionStatus {
+                rules_version: 0,
                 partition: PartitionId(0),
                 phase: PartitionPhase::Trading,
                 wait_cause: None,

@@ -1,7 +1,7 @@
 //! The node directory: `GET /layout`, `GET /cluster-files`, `POST /nodes`,
 //! `GET /nodes/{node}/has-certificate`, `POST /nodes/{node}/state`,
-//! `POST /nodes/{node}/discard-replicas`, `POST /release-reserve`, `POST /disk-probe`, `/restart`
-//! and `POST /restart-lease`.
+//! `POST /nodes/{node}/discard-replicas`, `POST /release-reserve`, `POST /disk-probe`, `/restart`,
+//! `POST /cluster-version` and `POST /restart-lease`.
 
 use super::{Answer, Api, ApiError};
 use axum::extract::{Path, State};
@@ -26,6 +26,7 @@ pub(super) fn create_routes(config: &ClusterConfig) -> Router<Api> {
         .route("/nodes", post(add_node))
         .route("/nodes/{node}/state", post(set_node_state))
         .route("/nodes/{node}/discard-replicas", post(discard_replicas))
+        .route("/cluster-version", post(finalize_version))
         .route("/release-reserve", post(release_reserve))
         .route("/disk-probe", post(probe_disk))
         .route("/restart", get(check_restart).post(restart_node))
@@ -124,6 +125,19 @@ async fn set_node_state(
 async fn discard_replicas(State(api): State<Api>, Path(id): Path<u16>) -> Answer<Layout> {
     tracing::warn!(node = id, "an operator discards the retiring replicas of a node");
     api.submit_change(Change::Layout(LayoutChange::DiscardRetiringReplicas(NodeId(id)))).await?;
+    get_layout(State(api)).await
+}
+
+async fn finalize_version(
+    State(api): State<Api>,
+    Json((version, supporting_nodes)): Json<(u16, Vec<NodeId>)>,
+) -> Answer<Layout> {
+    if version > lotus_types::MAX_CLUSTER_VERSION {
+        return Err(create_refusal(format!("this node does not support version {version}")));
+    }
+    tracing::warn!(version, "an operator finalizes an upgrade");
+    let change = LayoutChange::FinalizeVersion { version, supporting_nodes };
+    api.submit_change(Change::Layout(change)).await?;
     get_layout(State(api)).await
 }
 

@@ -1,0 +1,28 @@
+//! How far an upgrade is.
+
+use super::ClusterStatus;
+
+impl ClusterStatus {
+    /// Returns the highest cluster version that a node has reported.
+    pub fn get_cluster_version(&self) -> Option<u16> {
+        self.iterate_answers().map(|(_, node)| node.control.cluster_version).max()
+    }
+
+    /// Returns the highest cluster version that a node supports.
+    pub fn get_supported_version(&self) -> Option<u16> {
+        self.iterate_answers().map(|(_, node)| node.control.supported_versions.max).max()
+    }
+
+    /// Returns the operator's next step, if some node supports a later version than the cluster has.
+    pub fn describe_upgrade(&self) -> Option<String> {
+        let version =
+            self.get_supported_version().filter(|&it| Some(it) > self.get_cluster_version())?;
+        let answers = self.iterate_answers();
+        let old_nodes = answers.filter(|(_, node)| node.control.supported_versions.max < version);
+        let step = match &Vec::from_iter(old_nodes.map(|(node, _)| node.id))[..] {
+            [] => "`lotus admin upgrade finalize` completes it".to_owned(),
+            ids => format!("Nodes {ids:?} run the previous release"),
+        };
+        Some(format!("The upgrade to version {version} can still be reversed. {step}."))
+    }
+}

@@ -1,0 +1,93 @@
+//! `lotus admin upgrade`.
+
+use super::nodes::{open_cluster, wait_until};
+use crate::output::print_result;
+use anyhow::{Result, bail, ensure};
+use lotus_admin::ClusterStatus;
+use lotus_ledger::RULES_VERSION;
+use lotus_transport::NodeState;
+use lotus_types::MAX_CLUSTER_VERSION;
+use serde_json::json;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Switch to the rules and formats of this release; the previous release cannot run afterwards
+    ///
+    /// Install this release first, with `lotus admin rolling-restart`. Until this command, the nodes behave
+    /// as the previous release did, and it can be installed again in the same way.
+    Finalize {
+        /// Directory of the cluster
+        #[arg(long = "dir", value_name = "DIR")]
+        directory: PathBuf,
+        /// How long to wait until every partition uses the new rules
+        #[arg(long = "timeout", value_name = "SECONDS", default_value_t = 60)]
+        timeout_seconds: u64,
+    },
+}
+
+/// Fails unless every member runs a release with this command's cluster version, and applies its log.
+fn check_releases(status: &ClusterStatus) -> Result<()> {
+    for node in status.nodes.iter().filter(|node| node.state != NodeState::Removed) {
+        let (id, Some(answer)) = (node.id, &node.parsed_status) else {
+            bail!(
+                "node {} does not answer, so its release is unknown; start or remove it",
+                node.id
+            );
+        };
+        let version = answer.control.supported_versions.max;
+        ensure!(
+            version >= MAX_CLUSTER_VERSION,
+            "node {id} supports only version {version}; install this release there, and run \
+             `lotus admin rolling-restart`"
+        );
+        ensure!(
+            version == MAX_CLUSTER_VERSION,
+            "node {id} supports version {version}, but this program only {MAX_CLUSTER_VERSION}; \
+             run this command with the nodes' release"
+        );
+        ensure!(
+            !answer.has_different_output(),
+            "the output of a replica on node {id} differs from its leader's; see `lotus status`"
+        );
+    }
+    Ok(())
+}
+
+fn check_completion(status: &ClusterStatus) -> Result<()> {
+    for (node, answer) in status.iterate_answers() {
+        let version = answer.control.cluster_version;
+        ensure!(version >= MAX_CLUSTER_VERSION, "node {} still has version {version}", node.id);
+    }
+    for partition in &status.partitions {
+        let mut replicas = status.iterate_answers().flat_map(|(_, answer)| &answer.partitions);
+        ensure!(
+            replicas.any(|it| it.partition == partition.id && it.rules_version >= RULES_VERSION),
+            "the new rules start with its next leader: {}",
+            partition.describe_group()
+        );
+    }
+    Ok(())
+}
+
+pub fn run(Command::Finalize { directory, timeout_seconds }: Command) -> Result<()> {
+    let mut cluster = open_cluster(&directory)?;
+    if cluster.status.get_cluster_version() != Some(MAX_CLUSTER_VERSION) {
+        // A rolling restart could be installing the previous release again.
+        let (config, timeout) = (cluster.config.clone(), Duration::from_secs(timeout_seconds));
+        lotus_admin::run_with_restart_lease(&config, timeout, |_| {
+            cluster.refresh()?;
+            check_releases(&cluster.status)
+                .map_err(|error| error.context("nothing was changed"))?;
+            cluster.finalize_version(MAX_CLUSTER_VERSION)
+        })?;
+    } else if cluster.status.get_supported_version() > Some(MAX_CLUSTER_VERSION) {
+        check_releases(&cluster.status)?;
+    }
+    wait_until(&mut cluster, timeout_seconds, check_completion)?;
+    print_result(
+        format!("The cluster has version {MAX_CLUSTER_VERSION}."),
+        json!({ "cluster_version": MAX_CLUSTER_VERSION }),
+    )
+}

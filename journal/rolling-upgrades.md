@@ -1,0 +1,43 @@
+# Rolling upgrades
+
+## Problem
+
+Every upgrade so far stopped the venue. A new leader logged its newest rules unconditionally, every snapshot had the newest layout, and the planner raised the protocol
+version by itself as soon as the last node had restarted, which left no time to go back. No trading code read that version. A release that changed a rule by mistake
+would have given members other reports after a failover, and nothing would have noticed.
+
+## One version, three switches
+
+| Option | Verdict |
+|---|---|
+| Separate negotiated versions for the wire, the files and the rules | An operator gains nothing from finalizing them separately, and each combination needs tests |
+| Lengths and optional tails on rare messages | Not built. A new variant that is sent only after the finalization does the same, and costs no byte until then |
+| **One cluster version** | Chosen. Messages and files follow it directly. Rules follow it through `SetRules`, and a snapshot follows the rules at its index |
+
+A node that meets unknown rules exits. The plan was that it keeps storing entries. But it can get there only if it is downgraded during the finalization, and its peers then refuse its hello and
+send messages that it cannot decode, so it could not store them for long. `finalize` takes the lease of `rolling-restart` to close that window.
+
+A layout that has never changed is not stored, so a new release cannot tell its own new cluster from an old one. The cluster file therefore has `initial_version`.
+
+## Digests
+
+| Option | Verdict |
+|---|---|
+| Compare the checksums of snapshots | Free, but a quiet partition writes one a day, and a wrong price of a trade may leave no trace in the state |
+| The leader logs its digest | It would also check offline replays. But a wrong digest is then in the log for good: after going back, no replica could replay past it |
+| A digest of windows of the live output | No state, but it misses what the new release has replayed at its start, and a restart forgets a difference |
+| **A chained digest in the ledger, compared in a peer message** | Chosen. Three multiplications for each report |
+
+`derive(Hash)` was rejected, because its value may change with the compiler or with an added field, and two releases must agree.
+
+The standby stops, even if both standbys agree with each other. A majority would pick the right rules more often, but members have already seen the leader's reports, and
+a vote would replace them silently. A stopped standby keeps replicating, so a false alarm costs redundancy and no trading.
+
+The comparison is bound to the leader's term. A digest from before a forced recovery can name an index that has since got another entry.
+
+**Limits.** A standby that is elected within 250 ms of a difference has not compared it; the other replicas then stop. The stop is not stored, so a restart repeats the comparison.
+
+## The test release
+
+A Cargo feature would be enabled by `--all-features`, and a `cfg` flag rebuilds every dependency. The next release is therefore a list of edits to a copy of the sources, which is also
+the next author's example. Its build takes minutes, so the ordinary tests run the procedure in the simulator with a version that changes nothing.
