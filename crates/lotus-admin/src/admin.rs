@@ -30,7 +30,7 @@ pub struct AdminClient {
 impl AdminClient {
     /// Creates a client for a node's `admin_address`, with the cluster's secret and authorities.
     pub fn for_cluster(config: &ClusterConfig, address: SocketAddr) -> Self {
-        Self::new(address, config.admin_secret, config.get_tls_options())
+        Self::new(address, config.admin_secret.current, config.get_tls_options())
     }
 
     /// Creates a client on a machine that has no cluster file yet.

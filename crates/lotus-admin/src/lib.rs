@@ -25,6 +25,7 @@ mod recovery;
 mod reference;
 mod replicas;
 mod restart_lease;
+mod secrets;
 mod status;
 mod stream;
 mod threads;
@@ -72,6 +73,7 @@ pub use reference::{
     record_sample_files, wait_for_reference_version,
 };
 pub use restart_lease::{LeaseRequest, RestartLease, run_with_restart_lease};
+pub use secrets::{NodeSecrets, SecretReport};
 pub use status::{
     ClusterStatus, FileReport, MissingRestriction, NodeReport, PartitionSummary, ReplicaSummary,
     StatusResponse, has_working_disks,

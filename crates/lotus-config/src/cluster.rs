@@ -1,14 +1,17 @@
 //! The cluster file and the node file.
 
-use crate::files::{parse_toml, read_secret, read_text};
+use crate::files::{parse_toml, read_text};
 use crate::operator_secrets::{read_secrets_directory, resolve_secret_file};
 use crate::validation::{Location, validate_cluster};
-use crate::{ConfigError, ReferenceData, Settings, reference};
+use crate::{ConfigError, ReferenceData, RotatingSecret, Settings, reference};
 use lotus_types::Secret;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use toml::Spanned;
+
+const METRICS_SECRET_PURPOSE: &str = "Lotus Exchange metrics secret";
+const STREAM_SECRET_PURPOSE: &str = "Lotus Exchange stream secret";
 
 /// What a node does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,9 +120,9 @@ pub struct ClusterConfig {
     /// The cluster version at creation. `lotus admin upgrade finalize` raises it only in the layout.
     pub initial_version: u16,
     /// Authenticates nodes to each other.
-    pub peer_secret: Secret,
+    pub peer_secret: RotatingSecret,
     /// Bearer token of the admin API.
-    pub admin_secret: Secret,
+    pub admin_secret: RotatingSecret,
     /// CSV file with the columns `symbol`, `tick_size` and `lot_size`.
     pub instruments_file: PathBuf,
     /// CSV file with the columns `firm` and `name`.
@@ -193,12 +196,19 @@ impl ClusterConfig {
 
     /// Returns the bearer token that is valid only for `GET /metrics`.
     pub fn derive_metrics_secret(&self) -> Secret {
-        self.admin_secret.derive_secret("Lotus Exchange metrics secret")
+        self.admin_secret.current.derive_secret(METRICS_SECRET_PURPOSE)
     }
 
     /// Returns the bearer token that is valid only for the routes of `lotus stream`.
     pub fn derive_stream_secret(&self) -> Secret {
-        self.admin_secret.derive_secret("Lotus Exchange stream secret")
+        self.admin_secret.current.derive_secret(STREAM_SECRET_PURPOSE)
+    }
+
+    /// Returns the tokens of `GET /metrics` and of `lotus stream` for each accepted admin secret.
+    pub fn list_read_only_secrets(&self) -> [Vec<Secret>; 2] {
+        [METRICS_SECRET_PURPOSE, STREAM_SECRET_PURPOSE].map(|purpose| {
+            self.admin_secret.iterate_accepted().map(|it| it.derive_secret(purpose)).collect()
+        })
     }
 
     /// Returns whether all nodes are on this machine's loopback interface.
@@ -275,7 +285,7 @@ impl ClusterConfig {
                 let cause = "expected the path of a file that holds the secret, not the secret";
                 return Err(create_error(value.span().start, cause));
             }
-            read_secret(&path.with_file_name(value.get_ref()))
+            RotatingSecret::load(path.with_file_name(value.get_ref()))
         };
         let secrets_directory = read_secrets_directory(&path)?;
         let logins_file = path.with_file_name(file.logins_file);

@@ -16,6 +16,7 @@ mod percentage;
 mod reference;
 mod removed_settings;
 mod retention_upgrade;
+mod rotation;
 mod schedule;
 mod setting_keys;
 mod settings;
@@ -43,6 +44,7 @@ pub use reference::{
 };
 pub use removed_settings::RemovedSetting;
 pub use retention_upgrade::PendingRetention;
+pub use rotation::{RotatingSecret, SecretFingerprints};
 pub use schedule::Schedule;
 pub use setting_keys::{SettingError, SettingOverride};
 pub use settings::{Durability, Settings};

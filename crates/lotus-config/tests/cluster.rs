@@ -49,7 +49,7 @@ fn loads_what_it_created_with_sixty_thousand_logins() {
 
     assert_eq!(config.load_reference_data().unwrap(), data);
     assert_eq!(config.nodes[2].data_directory, directory.path().join("node-2/data"));
-    assert_ne!(config.peer_secret, config.admin_secret);
+    assert_ne!(config.peer_secret.current, config.admin_secret.current);
     assert!(fs::read_to_string(&config.firms_file).unwrap().contains("\"'=Müller"));
 }
 

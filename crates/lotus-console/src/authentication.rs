@@ -57,7 +57,8 @@ pub(crate) async fn log_in(
     State(console): State<Arc<Console>>,
     headers: HeaderMap,
 ) -> Result<Json<String>, ApiError> {
-    if parse_bearer_token(&headers) != Some(console.config.admin_secret) {
+    let token = parse_bearer_token(&headers);
+    if !console.config.admin_secret.iterate_accepted().any(|secret| Some(secret) == token) {
         return Err((StatusCode::UNAUTHORIZED, "That is not this cluster's admin secret.".into()));
     }
     tracing::info!("an operator logged in to the console");

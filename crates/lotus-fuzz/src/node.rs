@@ -57,6 +57,7 @@ fn start_node(harness: &mut Harness, node: u16) -> Node {
             node: NodeId(node),
             cluster_id: identity.cluster_id,
             secret: [2; 32],
+            other_secrets: Vec::new(),
             random_seed: [node as u8; 32],
             addresses: list_addresses(0),
             placement,

@@ -298,6 +298,7 @@ impl Plan {
                 node: NodeId(node as u16),
                 cluster_id: self.cluster_id,
                 secret: SECRET.0,
+                other_secrets: Vec::new(),
                 random_seed: std::array::from_fn(|_| random.generate_seed() as u8),
                 addresses: list_addresses(Service::Peer),
                 placement,

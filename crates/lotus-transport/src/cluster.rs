@@ -16,6 +16,8 @@ pub struct ClusterOptions {
     pub cluster_id: ClusterId,
     /// The secret with which nodes authenticate each other.
     pub secret: [u8; 32],
+    /// The secrets that peers may use in its place, during a rotation.
+    pub other_secrets: Vec<[u8; 32]>,
     /// Seeds the generator of nonces and of the incarnation. On a real node it must come from the
     /// operating system's generator at every start.
     pub random_seed: [u8; 32],

@@ -29,15 +29,15 @@ const MAX_HEADER_LENGTH: usize = 64 << 10;
 /// How long to wait after `accept` fails, typically because no descriptor is free.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// Returns whether `headers` have `secret` as their bearer token. Secrets compare in constant time.
-pub fn has_bearer_token(headers: &HeaderMap, secret: Secret) -> bool {
-    lotus_console::parse_bearer_token(headers) == Some(secret)
+/// Returns whether `headers` have one of `secrets` as their bearer token. Secrets compare in constant time.
+pub fn has_bearer_token(headers: &HeaderMap, secrets: &[Secret]) -> bool {
+    lotus_console::parse_bearer_token(headers).is_some_and(|token| secrets.contains(&token))
 }
 
 struct Server {
     router: TowerToHyperService<Router>,
     tls: Option<TlsAcceptor>,
-    secret: Secret,
+    secrets: Vec<Secret>,
     unauthenticated_tasks: RefCell<ConnectionGroups<IpAddr, AbortHandle>>,
     warning_limiter: RefCell<WarningLimiter>,
     start_time: Instant,
@@ -62,18 +62,18 @@ impl HttpListener {
     }
 
     /// Serves `router` on a new thread until the process exits. A connection that has not presented
-    /// `secret` can be closed to admit another. The router must check each request's secret itself.
+    /// one of `secrets` can be closed to admit another. The router must check each request's secret itself.
     pub fn start_server(
         self,
         router: Router,
         tls: Option<TlsServer>,
-        secret: Secret,
+        secrets: Vec<Secret>,
     ) -> io::Result<()> {
         let serve = move || {
             let server = Rc::new(Server {
                 router: TowerToHyperService::new(router),
                 tls: tls.map(|server| server.get_config().into()),
-                secret,
+                secrets,
                 unauthenticated_tasks: RefCell::default(),
                 warning_limiter: RefCell::default(),
                 start_time: Instant::now(),
@@ -127,7 +127,7 @@ impl Server {
 
     async fn serve_requests(&self, id: u64, stream: impl AsyncRead + AsyncWrite + Unpin) {
         let service = service_fn(|request: Request<_>| {
-            if has_bearer_token(request.headers(), self.secret) {
+            if has_bearer_token(request.headers(), &self.secrets) {
                 self.unauthenticated_tasks.borrow_mut().remove(id);
             }
             self.router.call(request)

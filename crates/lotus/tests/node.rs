@@ -98,7 +98,7 @@ fn exits_successfully_on_sigterm_and_sigint() {
 
         let (code, log) = node.wait_for_exit();
         assert!(code == Some(0) && log.contains("stopping on a signal"), "{code:?}: {log}");
-        assert!(!log.contains(&node.cluster.get_config().admin_secret.expose_hex()));
+        assert!(!log.contains(&node.cluster.get_config().admin_secret.current.expose_hex()));
     }
 }
 
@@ -135,7 +135,7 @@ fn fails_with_the_cause_when_the_root_supervisor_exceeds_its_restart_intensity()
 fn refuses_requests_with_another_secret() {
     let (node, _) = TestNode::start(true);
     let mut config = node.cluster.get_config().clone();
-    config.admin_secret = generate_secret();
+    config.admin_secret.current = generate_secret();
     let client =
         AdminClient::for_cluster(&config, config.nodes[0].admin_address).with_timeout(TIMEOUT);
 

@@ -107,6 +107,7 @@ impl Fixture {
             node: NodeId(node as u16),
             cluster_id: CLUSTER_ID,
             secret: [2; 32],
+            other_secrets: Vec::new(),
             random_seed: [self.start_count as u8; 32],
             addresses: self.placement.iterate_nodes().map(get_address).collect(),
             placement: self.placement.clone(),

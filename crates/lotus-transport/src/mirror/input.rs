@@ -50,6 +50,7 @@ impl PeersLink {
             node,
             cluster_id: ClusterId([0; 16]),
             secret: [0; 32],
+            other_secrets: Vec::new(),
             random_seed: [0; 32],
             addresses: Vec::new(),
             placement: view.placement.clone().expect("the first view has the placement"),

@@ -142,10 +142,15 @@ impl Hello {
     }
 }
 
+fn derive_proof_key(secret: &[u8; 32]) -> [u8; 32] {
+    blake3::derive_key("lotus-cluster peer handshake proof v1", secret)
+}
+
 /// Starts handshakes. It holds the node's identity, the key and the nonce generator.
 pub struct Authenticator {
     identity: Identity,
-    key: [u8; 32],
+    /// The first makes the proofs. Each verifies them.
+    keys: Vec<[u8; 32]>,
     random: blake3::OutputReader,
 }
 
@@ -166,11 +171,16 @@ impl Authenticator {
                 incarnation: 0,
                 versions: SUPPORTED_VERSIONS,
             },
-            key: blake3::derive_key("lotus-cluster peer handshake proof v1", secret),
+            keys: vec![derive_proof_key(secret)],
             random: blake3::Hasher::new_keyed(random_seed).finalize_xof(),
         };
         authenticator.identity.incarnation = authenticator.generate_token();
         authenticator
+    }
+
+    /// Also accepts the proofs that peers make with `secret`.
+    pub fn accept_secret(&mut self, secret: &[u8; 32]) {
+        self.keys.push(derive_proof_key(secret));
     }
 
     /// Returns what this node says about itself.
@@ -206,13 +216,13 @@ impl Authenticator {
         let mut nonce = [0; 32];
         self.random.fill(&mut nonce);
         let local = Hello { identity: self.identity, nonce, request };
-        Handshake { key: self.key, local, remote: None }
+        Handshake { keys: self.keys.clone(), local, remote: None }
     }
 }
 
 /// One end of a handshake.
 pub struct Handshake {
-    key: [u8; 32],
+    keys: Vec<[u8; 32]>,
     local: Hello,
     remote: Option<Hello>,
 }
@@ -232,7 +242,7 @@ impl Handshake {
                 }
                 let remote = Hello::decode(frame.payload)?;
                 self.check_hello(&remote)?;
-                let proof = self.compute_proof(&self.local, &remote);
+                let proof = Self::compute_proof(&self.keys[0], &self.local, &remote);
                 wire::encode_frame(output, FrameKind::Proof, |output| {
                     output.extend_from_slice(proof.as_bytes());
                 });
@@ -241,7 +251,9 @@ impl Handshake {
             }
             // `blake3::Hash` compares in constant time.
             (FrameKind::Proof, Some(remote)) => {
-                if self.compute_proof(&remote, &self.local) == *frame.payload {
+                let is_valid =
+                    |key| Self::compute_proof(key, &remote, &self.local) == *frame.payload;
+                if self.keys.iter().any(is_valid) {
                     Ok(Some(remote))
                 } else {
                     Err(HandshakeError::WrongProof(remote.identity.node))
@@ -279,10 +291,10 @@ impl Handshake {
     }
 
     /// The prover's hello comes first, and only the dialer's has a request, which binds the roles.
-    fn compute_proof(&self, prover: &Hello, verifier: &Hello) -> blake3::Hash {
+    fn compute_proof(key: &[u8; 32], prover: &Hello, verifier: &Hello) -> blake3::Hash {
         let mut transcript = Vec::new();
         prover.encode(&mut transcript);
         verifier.encode(&mut transcript);
-        blake3::keyed_hash(&self.key, &transcript)
+        blake3::keyed_hash(key, &transcript)
     }
 }

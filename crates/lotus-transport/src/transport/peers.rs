@@ -138,6 +138,7 @@ impl Peers {
             node,
             cluster_id,
             secret,
+            other_secrets,
             random_seed,
             addresses,
             placement,
@@ -159,7 +160,8 @@ impl Peers {
             last_error: None,
             direct_path_expiry: Time::ZERO,
         };
-        let authenticator = Authenticator::new(cluster_id, digest, node, &secret, &random_seed);
+        let mut authenticator = Authenticator::new(cluster_id, digest, node, &secret, &random_seed);
+        other_secrets.iter().for_each(|secret| authenticator.accept_secret(secret));
         let state = Rc::new(State {
             system: system.clone(),
             local_node: node,

@@ -97,6 +97,7 @@ impl Fixture {
                 node: NodeId(node),
                 cluster_id: ClusterId([1; 16]),
                 secret: [2; 32],
+                other_secrets: Vec::new(),
                 random_seed: [0; 32],
                 addresses: (0..node_count).map(get_address).collect(),
                 placement: create_placement(node_count, 4 * node_count),

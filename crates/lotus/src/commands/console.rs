@@ -49,7 +49,7 @@ pub(super) fn start_console(
     let address = listener.get_address()?;
     let console = Console::new(config, address, demo);
     let (router, token) = (console.create_router(), console.create_session());
-    listener.start_server(router, None, token)?;
+    listener.start_server(router, None, vec![token])?;
     // A browser does not send the fragment to any server.
     Ok(format!("http://{address}/console/#token={}", token.expose_hex()))
 }

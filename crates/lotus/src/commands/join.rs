@@ -53,7 +53,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
             write_cluster_files(&directory, &files)?;
         }
         let mut config = transaction.load_cluster_config()?;
-        ensure!(config.admin_secret == secret, "{} holds another cluster", directory.display());
+        ensure!(
+            config.admin_secret.iterate_accepted().any(|it| it == secret),
+            "{} holds another cluster",
+            directory.display()
+        );
         // The seed may be the only way to the running nodes, if they joined after that file was written.
         if let Ok(layout) = AdminClient::for_cluster(&config, address).get_json("/layout") {
             config.nodes = lotus_admin::merge_nodes(&config, &layout);

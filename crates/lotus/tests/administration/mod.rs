@@ -226,6 +226,69 @@ fn survives_two_failures_with_five_replicas_and_changes_their_number_under_load(
 }
 
 #[test]
+fn restarts_four_of_five_replicas_while_the_fifth_is_down() {
+    let cluster = Cluster::start("--nodes 5 --replicas 5");
+    cluster.wait_until(|status| status.tolerated_failure_count == 2);
+    let nodes = cluster.open_cluster();
+    nodes.kill_nodes(&[4]).unwrap();
+    cluster.wait_until(|status| status.nodes[4].is_down && status.tolerated_failure_count == 1);
+
+    let output = cluster.run_command("admin rolling-restart --dir cluster");
+
+    assert!(output.contains("Restarted node 3") && output.contains("Skipped node 4"), "{output}");
+    cluster.wait_until(|status| status.is_trading && status.tolerated_failure_count == 1);
+    cluster.assert_failure("admin rotate-secrets --dir cluster", 1, "node 4 does not answer");
+    nodes.kill_nodes(&[3]).unwrap();
+    cluster.assert_failure(
+        "admin rolling-restart --dir cluster --node 0",
+        1,
+        "refusing to restart",
+    );
+}
+
+#[test]
+fn rotates_the_secrets_under_load_and_refuses_a_secret_that_was_only_replaced() {
+    let cluster = Cluster::start("--nodes 3");
+    cluster.wait_until(ClusterStatus::is_replicated);
+    let load_config = || cluster.open_cluster().get_config().clone();
+    let old = load_config();
+    let call_node = |secret, path: &str| {
+        let client = lotus_admin::AdminClient::new(
+            old.nodes[0].admin_address,
+            secret,
+            old.get_tls_options(),
+        );
+        client.get_json::<serde_json::Value>(path).map_err(|error| format!("{error:#}"))
+    };
+    let write_peer_secret = |secret: lotus_types::Secret| {
+        std::fs::write(&old.peer_secret.path, secret.expose_hex()).unwrap();
+    };
+    write_peer_secret(lotus_config::generate_secret());
+    cluster.assert_failure(
+        "admin rolling-restart --dir cluster",
+        1,
+        "another peer or admin secret",
+    );
+    write_peer_secret(old.peer_secret.current);
+
+    cluster.run_under_load(&format_load(2), || {
+        // As after an interruption between the two files.
+        old.peer_secret.add_next().unwrap();
+        cluster.run_command("admin rotate-secrets --dir cluster");
+        assert!(call_node(old.admin_secret.current, "/layout").is_ok());
+        let error = call_node(old.admin_secret.current, "/cluster-files").unwrap_err();
+        assert!(error.contains("being rotated"), "{error}");
+    });
+    cluster.run_command("admin rotate-secrets --dir cluster --retire");
+
+    let new = load_config();
+    assert_ne!(new.peer_secret.current, old.peer_secret.current);
+    assert!(!new.peer_secret.is_rotating() && !new.admin_secret.is_rotating());
+    assert!(call_node(old.admin_secret.current, "/layout").unwrap_err().contains("401"));
+    assert!(call_node(new.admin_secret.current, "/cluster-files").is_ok());
+}
+
+#[test]
 fn refuses_five_replicas_without_five_nodes() {
     let cluster = Cluster::start("--nodes 4");
 

@@ -39,7 +39,7 @@ fn browser_logs_in_to_a_node_and_operates_the_cluster() {
     let crash = NodeFault::CrashProcess { target: CrashTarget::Name("disk-monitor".into()) };
     venue.cluster.get_admin_client(0).inject_fault(&crash).unwrap();
     let config = venue.cluster.get_config();
-    let secret = config.admin_secret.expose_hex();
+    let secret = config.admin_secret.current.expose_hex();
 
     let mut command = create_browser_command("operator.js");
     command.arg(format!("https://{}", config.nodes[1].admin_address));
@@ -67,7 +67,7 @@ fn browser_shows_trades_after_a_restart_and_cancels_a_refilled_iceberg() {
 
     let mut command = create_browser_command("orders.js");
     command.arg(format!("http://{}", config.nodes[1].admin_address)).arg(venue.directory.path());
-    command.env("LOTUS_ADMIN_SECRET", config.admin_secret.expose_hex());
+    command.env("LOTUS_ADMIN_SECRET", config.admin_secret.current.expose_hex());
     run_tool(command.env("LOTUS_EXECUTABLE", LOTUS));
 }
 

@@ -27,6 +27,9 @@ impl Venue {
     }
 
     pub fn format_admin_header(&self) -> String {
-        format!("Authorization: Bearer {}", self.cluster.get_config().admin_secret.expose_hex())
+        format!(
+            "Authorization: Bearer {}",
+            self.cluster.get_config().admin_secret.current.expose_hex()
+        )
     }
 }

@@ -192,7 +192,8 @@ fn list_encodings(secret: Secret) -> [Vec<u8>; 4] {
 fn secrets_appear_only_in_their_own_private_files() {
     let venue = restart_with_shell_setup(start_tls_venue(), "export LOTUS_LOG_LEVEL=trace");
     let (config, directory) = (venue.cluster.get_config(), venue.directory.path());
-    let secrets = [config.peer_secret, config.admin_secret, venue.get_credentials(0).secret];
+    let secrets =
+        [config.peer_secret.current, config.admin_secret.current, venue.get_credentials(0).secret];
     submit_action(&mut venue.connect_client(0, 0), create_order(1, Side::Sell, 1, "10.00"));
     venue.connect_subscriber();
     // A misconfigured client sends a secret to the wrong port, and an operator types it as a path.

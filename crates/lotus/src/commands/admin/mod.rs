@@ -11,6 +11,7 @@ mod recovery;
 mod reference;
 mod restart;
 mod resume_without;
+mod rotation;
 mod schedule;
 mod settings;
 mod target;
@@ -49,6 +50,7 @@ enum Command {
     #[command(flatten)]
     Nodes(nodes::Command),
     RollingRestart(restart::Arguments),
+    RotateSecrets(rotation::Arguments),
     /// Complete a rolling upgrade
     #[command(subcommand)]
     Upgrade(upgrade::Command),
@@ -73,6 +75,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::TradeFile(arguments) => trade_file::run(arguments),
         Command::Nodes(command) => nodes::run(command),
         Command::RollingRestart(arguments) => restart::run(arguments),
+        Command::RotateSecrets(arguments) => rotation::run(&arguments),
         Command::Upgrade(command) => upgrade::run(command),
         Command::ResumeWithout(arguments) => resume_without::run(&arguments),
         Command::ForceRecovery(arguments) => recovery::force_recovery(&arguments),

@@ -17,15 +17,22 @@ use std::time::{Duration, Instant};
 /// Restart the nodes one at a time, which also starts a newly installed binary
 ///
 /// A node restarts only while every other replica of each of its groups is ready. Otherwise the group
-/// would lose its quorum, or the restarted replica would wait for a missing one.
+/// would lose its quorum, or the restarted replica would wait for a missing one. A group of five may
+/// have one node down, which is skipped.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Directory of the cluster
-    #[arg(long = "dir", value_name = "DIR")]
-    directory: PathBuf,
-    /// Only this node; repeatable. The default is every node
+    /// Only this node; repeatable. The default is every node that runs
     #[arg(long = "node", value_name = "N")]
     nodes: Vec<u16>,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Directory of the cluster
+    #[arg(long = "dir", value_name = "DIR")]
+    pub directory: PathBuf,
     /// Shell command that restarts node $LOTUS_NODE on $LOTUS_HOST. By default a node restarts itself
     #[arg(long)]
     command: Option<String>,
@@ -41,18 +48,29 @@ enum Stage {
     AfterStart,
 }
 
-pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) -> Result<()> {
-    let mut cluster = open_cluster(&directory)?;
-    let mut nodes: Vec<_> = match nodes.is_empty() {
+pub fn run(Arguments { nodes, options }: Arguments) -> Result<()> {
+    restart_cluster(&options, &nodes)
+}
+
+/// Restarts the nodes `ids`, or all that run if there are none.
+pub(super) fn restart_cluster(options: &Options, ids: &[u16]) -> Result<()> {
+    let &Options { ref directory, ref command, timeout_seconds } = options;
+    let mut cluster = open_cluster(directory)?;
+    let mut nodes: Vec<_> = match ids.is_empty() {
         true => cluster.list_nodes().into_iter().filter(|node| !node.removed).collect(),
-        false => nodes.iter().map(|&id| find_member(&cluster, id)).collect::<Result<Vec<_>>>()?,
+        false => ids.iter().map(|&id| find_member(&cluster, id)).collect::<Result<Vec<_>>>()?,
     };
     // A restart can free a full disk, for which the other nodes would wait.
     nodes.sort_by_key(|node| !cluster.status.is_disk_full(node.id));
     for node in &nodes {
         check_redundancy(&cluster.status, node.id)?;
     }
-    nodes.iter().try_for_each(|node| check_start(&cluster.config, node))?;
+    let has_answer = cluster.status.iterate_answers().next().is_some();
+    let is_skipped = |node: &mut NodeConfig| {
+        ids.is_empty() && has_answer && cluster.status.nodes[usize::from(node.id)].is_down
+    };
+    let skipped_nodes = Vec::from_iter(nodes.extract_if(.., is_skipped));
+    nodes.iter().try_for_each(|node| check_start(&cluster, node))?;
     let (config, timeout) = (cluster.config.clone(), Duration::from_secs(timeout_seconds));
     while !nodes.is_empty() {
         repeat_until_timeout(timeout_seconds, |_| {
@@ -63,7 +81,12 @@ pub fn run(Arguments { directory, nodes, command, timeout_seconds }: Arguments) 
             Ok((count == 0).then(|| anyhow!("another rolling restart may have taken the lease")))
         })?;
     }
-    Ok(())
+    skipped_nodes.iter().try_for_each(|NodeConfig { id, .. }| {
+        print_result(
+            format!("Skipped node {id}, which is down."),
+            json!({ "node": id, "state": "down" }),
+        )
+    })
 }
 
 /// Returns how many of `nodes` it has restarted. That is all of them, unless it loses the lease.
@@ -82,7 +105,7 @@ fn restart_nodes(
             Some(status.nodes.get(usize::from(id))?.parsed_status.as_ref()?.membership.incarnation)
         };
         let incarnation = get_incarnation(&cluster.status);
-        check_start(&cluster.config, node)?;
+        check_start(cluster, node)?;
         if !has_lease() {
             return Ok(index);
         }
@@ -142,20 +165,28 @@ fn repeat_until_timeout(
     Ok(())
 }
 
-fn check_start(config: &ClusterConfig, node: &NodeConfig) -> Result<()> {
-    (AdminClient::for_cluster(config, node.admin_address).get_json("/restart"))
-        .with_context(|| format!("refusing to stop node {}, which might not start again", node.id))
+fn check_start(cluster: &NodeAdministration, node: &NodeConfig) -> Result<()> {
+    (AdminClient::for_cluster(&cluster.config, node.admin_address).get_json::<()>("/restart"))
+        .with_context(|| {
+            format!("refusing to stop node {}, which might not start again", node.id)
+        })?;
+    cluster.check_stored_secrets(node.id)
 }
 
 fn restart_node(config: &ClusterConfig, node: &NodeConfig, command: Option<&str>) -> Result<()> {
     let Some(command) = command else {
         return AdminClient::for_cluster(config, node.admin_address).post_json("/restart", &());
     };
+    run_node_command("--command", command, node)
+}
+
+/// Runs the shell `command` of `option` for `node`.
+pub(super) fn run_node_command(option: &str, command: &str, node: &NodeConfig) -> Result<()> {
     let mut shell = Command::new("sh");
     shell.args(["-c", command]).env("LOTUS_NODE", node.id.to_string());
     let status = shell.env("LOTUS_HOST", node.peer_address.ip().to_string()).status();
     let status = status.context("cannot run sh")?;
-    ensure!(status.success(), "--command failed for node {} ({status})", node.id);
+    ensure!(status.success(), "{option} failed for node {} ({status})", node.id);
     Ok(())
 }
 
@@ -165,12 +196,20 @@ fn iterate_groups(status: &ClusterStatus, node: u16) -> impl Iterator<Item = &Pa
         .filter(move |group| group.replicas.iter().any(|replica| replica.node == node))
 }
 
+/// Returns whether three replicas remain if one more stops, or else none is down. Those three are a
+/// quorum, and take the stopped one back even if its machine reboots.
+fn has_enough_replicas(group: &PartitionSummary) -> bool {
+    let target_count = group.replicas.iter().filter(|replica| !replica.is_retiring).count();
+    let max_down_count = target_count.saturating_sub(REPLICATION_FACTOR + 1);
+    group.replicas.len() >= REPLICATION_FACTOR
+        && group.list_unreachable_nodes().len() <= max_down_count
+}
+
 /// Fails for a cause that waiting does not remove.
 fn check_redundancy(status: &ClusterStatus, node: u16) -> Result<()> {
     iterate_groups(status, node).try_for_each(|group| {
-        let is_up = |replica: &ReplicaSummary| replica.state != "unreachable";
         ensure!(
-            group.replicas.len() >= REPLICATION_FACTOR && group.replicas.iter().all(is_up),
+            has_enough_replicas(group),
             "refusing to restart node {node}, which could cost a group its quorum or leave its \
              Recovery waiting: {}",
             group.describe_group()
@@ -235,6 +274,11 @@ fn check_readiness(status: &ClusterStatus, node: u16, stage: Stage) -> Result<()
         if status.depends_on_full_disks(group) {
             return Ok(());
         }
+        let is_ready = |replica: &ReplicaSummary| {
+            let is_spare =
+                replica.state == "unreachable" && replica.node != node && !replica.is_retiring;
+            is_ready(replica) || (is_spare && has_enough_replicas(group))
+        };
         let mut blocking_replicas = group.replicas.iter().filter(|replica| !is_ready(replica));
         let remark = match blocking_replicas.any(|replica| status.is_disk_full(replica.node)) {
             true => "; free the full disk, with `lotus admin cut-journal` if no day has closed",

@@ -41,7 +41,8 @@ pub fn create_node_options(
         cluster: ClusterOptions {
             node: NodeId(node_id),
             cluster_id: ClusterId(config.cluster_id),
-            secret: config.peer_secret.0,
+            secret: config.peer_secret.current.0,
+            other_secrets: config.peer_secret.iterate_accepted().skip(1).map(|it| it.0).collect(),
             random_seed: generate_seed()?,
             addresses: config.nodes.iter().map(|node| node.peer_address).collect(),
             placement: lotus_admin::compute_placement(config),

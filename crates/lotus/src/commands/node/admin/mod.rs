@@ -47,9 +47,9 @@ type Answer<T> = Result<axum::Json<T>, ApiError>;
 
 #[derive(Clone)]
 struct Api {
-    secret: Secret,
-    metrics_secret: Secret,
-    stream_secret: Secret,
+    secrets: Vec<Secret>,
+    metrics_secrets: Vec<Secret>,
+    stream_secrets: Vec<Secret>,
     allows_faults: bool,
     archive_directory: Option<std::path::PathBuf>,
     file_report: watch::Receiver<lotus_admin::FileReport>,
@@ -115,10 +115,12 @@ pub(super) fn start_server(
 ) -> Result<mpsc::Receiver<SchedulerRequest>> {
     let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
     let allows_faults = config.settings.fault_injection;
+    let secrets = Vec::from_iter(config.admin_secret.iterate_accepted());
+    let [metrics_secrets, stream_secrets] = config.list_read_only_secrets();
     let api = Api {
-        secret: config.admin_secret,
-        metrics_secret: config.derive_metrics_secret(),
-        stream_secret: config.derive_stream_secret(),
+        secrets: secrets.clone(),
+        metrics_secrets,
+        stream_secrets,
         allows_faults,
         archive_directory: super::options::get_archive_directory(config),
         file_report: file_monitor::start_monitor(config, node_id, requests.clone())?,
@@ -148,18 +150,18 @@ pub(super) fn start_server(
         lotus_console::Console::new(config.clone(), address, None).create_router().merge(router);
     let tls = tls.filter(|tls| tls.client.get_scope().contains(address));
     let tls = tls.map(|tls| tls.server.clone());
-    HttpListener::bind(address)?.start_server(router, tls, config.admin_secret)?;
+    HttpListener::bind(address)?.start_server(router, tls, secrets)?;
     Ok(receiver)
 }
 
 async fn authenticate_request(State(api): State<Api>, request: Request, next: Next) -> Response {
-    let read_only_secret = match request.uri().path() {
-        "/metrics" => Some(api.metrics_secret),
-        path if path == "/stream" || path.starts_with("/stream/") => Some(api.stream_secret),
+    let read_only_secrets = match request.uri().path() {
+        "/metrics" => Some(&api.metrics_secrets),
+        path if path == "/stream" || path.starts_with("/stream/") => Some(&api.stream_secrets),
         _ => None,
     };
-    if read_only_secret.is_some_and(|secret| has_bearer_token(request.headers(), secret))
-        || has_bearer_token(request.headers(), api.secret)
+    if read_only_secrets.is_some_and(|secrets| has_bearer_token(request.headers(), secrets))
+        || has_bearer_token(request.headers(), &api.secrets)
     {
         return next.run(request).await;
     }

@@ -1,14 +1,14 @@
 //! The node directory: `GET /layout`, `GET /cluster-files`, `POST /nodes`,
 //! `GET /nodes/{node}/has-certificate`, `POST /nodes/{node}/state`,
 //! `POST /nodes/{node}/discard-replicas`, `POST /release-reserve`, `POST /disk-probe`, `/restart`,
-//! `POST /cluster-version` and `POST /restart-lease`.
+//! `GET /secrets`, `POST /cluster-version` and `POST /restart-lease`.
 
 use super::{Answer, Api, ApiError};
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use lotus_admin::{LeaseRequest, convert_node, merge_nodes};
+use lotus_admin::{LeaseRequest, NodeSecrets, SecretReport, convert_node, merge_nodes};
 use lotus_config::{ClusterConfig, ClusterFiles, NodeConfig, Role};
 use lotus_journal::{FileSystem, OpenMode};
 use lotus_placement::{Change, JoinedNode, Layout, LayoutChange};
@@ -23,6 +23,7 @@ pub(super) fn create_routes(config: &ClusterConfig) -> Router<Api> {
     Router::new()
         .route("/layout", get(get_layout))
         .route("/cluster-files", get(get_cluster_files))
+        .route("/secrets", get(get_secret_report))
         .route("/nodes", post(add_node))
         .route("/nodes/{node}/state", post(set_node_state))
         .route("/nodes/{node}/discard-replicas", post(discard_replicas))
@@ -44,7 +45,23 @@ async fn get_layout(State(api): State<Api>) -> Answer<Layout> {
     Ok(Json(Arc::unwrap_or_clone(layout)))
 }
 
+async fn get_secret_report(Extension(config): Config) -> Answer<SecretReport> {
+    let stored = ClusterConfig::load(&config.path).ok().as_ref().map(NodeSecrets::new);
+    Ok(Json(SecretReport { active: NodeSecrets::new(&config), stored }))
+}
+
+/// The holder of an old admin secret must not get the secrets that replace it.
 async fn get_cluster_files(Extension(config): Config) -> Answer<ClusterFiles> {
+    let Json(SecretReport { active, stored }) =
+        get_secret_report(Extension(config.clone())).await?;
+    if stored.is_some_and(|stored| stored != active)
+        || config.peer_secret.is_rotating()
+        || config.admin_secret.is_rotating()
+    {
+        return Err(create_refusal(
+            "the secrets are being rotated; complete `lotus admin rotate-secrets` first",
+        ));
+    }
     tracing::warn!("sending the cluster's configuration and secrets to a joining machine");
     let files = config.collect_files();
     files.map(Json).map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))

@@ -1,0 +1,131 @@
+//! The files of a secret that is being replaced.
+//!
+//! A node sends the secret in `NAME`, and also accepts those in `NAME.next` and `NAME.previous`. So two
+//! nodes understand each other while they are at most one step of a rotation apart.
+
+use crate::{ConfigError, WriteMode, generate_secret, read_secret, write_file, write_secret};
+use lotus_types::Secret;
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::path::PathBuf;
+
+/// The peer secret or the admin secret.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RotatingSecret {
+    /// The file of `current`.
+    pub path: PathBuf,
+    /// The secret that is sent.
+    pub current: Secret,
+    /// Its successor, before the switch.
+    pub next: Option<Secret>,
+    /// Its predecessor, until that is retired.
+    pub previous: Option<Secret>,
+}
+
+/// Identifies the secrets of a [`RotatingSecret`], without revealing them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SecretFingerprints {
+    current: String,
+    accepted: std::collections::BTreeSet<String>,
+}
+
+impl SecretFingerprints {
+    /// Returns whether the holder of these secrets accepts what the holder of `other` sends.
+    pub fn accepts_sender(&self, other: &Self) -> bool {
+        self.accepted.contains(&other.current)
+    }
+}
+
+impl RotatingSecret {
+    /// Reads the file at `path`, and those of a rotation.
+    pub fn load(path: PathBuf) -> Result<Self, ConfigError> {
+        let read_optional = |extension| {
+            let path = path.with_added_extension(extension);
+            path.exists().then(|| read_secret(&path)).transpose()
+        };
+        let (next, previous) = (read_optional("next")?, read_optional("previous")?);
+        Ok(Self { current: read_secret(&path)?, next, previous, path })
+    }
+
+    /// Iterates over the secrets that are accepted, starting with the current one.
+    pub fn iterate_accepted(&self) -> impl Iterator<Item = Secret> + use<> {
+        [Some(self.current), self.next, self.previous].into_iter().flatten()
+    }
+
+    /// Returns whether a rotation has started, and its old secret is not retired.
+    pub fn is_rotating(&self) -> bool {
+        self.next.or(self.previous).is_some()
+    }
+
+    /// Returns the fingerprints of the secrets.
+    pub fn compute_fingerprints(&self) -> SecretFingerprints {
+        let compute = |secret: Secret| {
+            secret.derive_secret("Lotus Exchange secret fingerprint").expose_hex()[..16].to_owned()
+        };
+        let accepted = self.iterate_accepted().map(compute).collect();
+        SecretFingerprints { current: compute(self.current), accepted }
+    }
+
+    /// The first step: writes a random next secret, unless a rotation has started.
+    pub fn add_next(&self) -> Result<(), ConfigError> {
+        if self.is_rotating() {
+            return Ok(());
+        }
+        write_secret(&self.path.with_added_extension("next"), &generate_secret())
+    }
+
+    /// The second step: makes the next secret the current one. It can be repeated after an interruption.
+    pub fn switch_to_next(&self) -> Result<(), ConfigError> {
+        if self.next.is_none() {
+            return Ok(());
+        }
+        let contents = format!("{}\n", self.current.expose_hex());
+        let previous_path = self.path.with_added_extension("previous");
+        write_file(&previous_path, contents.as_bytes(), WriteMode::Replace)?;
+        self.sync_change(fs::rename(self.path.with_added_extension("next"), &self.path))
+    }
+
+    /// The last step: removes the previous secret.
+    pub fn retire_previous(&self) -> Result<(), ConfigError> {
+        if self.previous.is_none() {
+            return Ok(());
+        }
+        self.sync_change(fs::remove_file(self.path.with_added_extension("previous")))
+    }
+
+    fn sync_change(&self, result: std::io::Result<()>) -> Result<(), ConfigError> {
+        let result =
+            result.and_then(|()| fs::File::open(self.path.with_file_name("."))?.sync_all());
+        result.map_err(|error| ConfigError::new(&self.path, error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_the_adjacent_steps_of_a_rotation_and_no_others() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("peer.secret");
+        write_secret(&path, &generate_secret()).unwrap();
+        let load = || RotatingSecret::load(path.clone()).unwrap();
+        let mut states = vec![load().compute_fingerprints()];
+
+        for step in [
+            RotatingSecret::add_next,
+            RotatingSecret::switch_to_next,
+            RotatingSecret::retire_previous,
+        ] {
+            (0..2).for_each(|_| step(&load()).unwrap());
+            states.push(load().compute_fingerprints());
+        }
+
+        for (first, second) in (0..4).flat_map(|first| (0..4).map(move |second| (first, second))) {
+            let [left, right] = [&states[first], &states[second]];
+            let is_compatible = left.accepts_sender(right) && right.accepts_sender(left);
+            assert_eq!(is_compatible, first.abs_diff(second) <= 1, "steps {first} and {second}");
+        }
+        assert!(!load().is_rotating());
+    }
+}

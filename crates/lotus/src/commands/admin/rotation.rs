@@ -1,0 +1,106 @@
+//! `lotus admin rotate-secrets`.
+
+use super::nodes::open_cluster;
+use super::restart::{self, run_node_command};
+use crate::output::print_result;
+use anyhow::{Result, ensure};
+use lotus_admin::{NodeAdministration, NodeSecrets};
+use lotus_config::{ClusterConfig, ConfigError, RotatingSecret};
+use serde_json::json;
+
+/// Replace the peer secret and the admin secret while the venue trades
+///
+/// Two rolling restarts make every node accept new secrets, and then use them. The old ones stay valid
+/// until you run the command with --retire, which takes a third. Run an interrupted command again.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Stop accepting the old secrets
+    #[arg(long)]
+    retire: bool,
+    /// Shell command that mirrors the files *.secret* of DIR, with deletions, to node $LOTUS_NODE on
+    /// $LOTUS_HOST. Without it, the command stops whenever a node needs them
+    #[arg(long, value_name = "COMMAND")]
+    copy_command: Option<String>,
+    #[command(flatten)]
+    restart: restart::Options,
+}
+
+fn list_secrets(config: &ClusterConfig) -> [&RotatingSecret; 2] {
+    [&config.peer_secret, &config.admin_secret]
+}
+
+impl Arguments {
+    /// Restarts the nodes that do not use the secrets of the local directory.
+    fn deploy_secrets(&self) -> Result<NodeAdministration> {
+        let cluster = open_cluster(&self.restart.directory)?;
+        let (expected, reports) =
+            (NodeSecrets::new(&cluster.config), cluster.fetch_secret_reports()?);
+        let mut nodes = cluster.list_nodes();
+        nodes.retain(|node| !node.removed);
+        for node in &nodes {
+            let (id, report) = (node.id, reports.get(&node.id));
+            ensure!(
+                report.is_some(),
+                "node {id} does not answer, or refuses this directory's admin secret; start or remove it"
+            );
+            if let Some(command) = &self.copy_command
+                && report.is_some_and(|report| report.stored.as_ref() != Some(&expected))
+            {
+                run_node_command("--copy-command", command, node)?;
+            }
+        }
+        let mut reports = cluster.fetch_secret_reports()?;
+        let outdated_ids = Vec::from_iter(
+            reports.iter().filter(|it| it.1.stored.as_ref() != Some(&expected)).map(|it| it.0),
+        );
+        ensure!(
+            outdated_ids.is_empty(),
+            "give nodes {outdated_ids:?} exactly the files *.secret* of {}, and run this command again",
+            self.restart.directory.display()
+        );
+        reports.retain(|_, report| report.active != expected);
+        if !reports.is_empty() {
+            restart::restart_cluster(&self.restart, &Vec::from_iter(reports.into_keys()))?;
+        }
+        Ok(cluster)
+    }
+
+    /// Takes `step` for both secrets, and deploys them.
+    fn take_step(
+        &self,
+        cluster: &NodeAdministration,
+        step: fn(&RotatingSecret) -> Result<(), ConfigError>,
+    ) -> Result<NodeAdministration> {
+        let lock = cluster.lock_directory()?;
+        let config = ClusterConfig::load(&cluster.config.path)?;
+        ensure!(
+            list_secrets(&config) == list_secrets(&cluster.config),
+            "another command has changed the secrets; run this one again"
+        );
+        list_secrets(&config).into_iter().try_for_each(step)?;
+        drop(lock);
+        self.deploy_secrets()
+    }
+}
+
+pub fn run(arguments: &Arguments) -> Result<()> {
+    let cluster = arguments.deploy_secrets()?;
+    if arguments.retire {
+        ensure!(
+            list_secrets(&cluster.config).iter().all(|secret| secret.next.is_none()),
+            "the nodes do not use the new secrets yet; run this command without --retire first"
+        );
+        arguments.take_step(&cluster, RotatingSecret::retire_previous)?;
+        return print_result(
+            "The nodes accept only the current secrets.",
+            json!({ "state": "retired" }),
+        );
+    }
+    let cluster = arguments.take_step(&cluster, RotatingSecret::add_next)?;
+    arguments.take_step(&cluster, RotatingSecret::switch_to_next)?;
+    print_result(
+        "The nodes use the new secrets. Give other operators the new admin secret, and write new ones \
+         with `lotus admin metrics-secret` and `stream-secret`. Then run this command with --retire.",
+        json!({ "state": "switched" }),
+    )
+}
