@@ -14,7 +14,7 @@ message, and its hash selects the partition, so widening it would add 24 bytes t
 | 62 bits of FNV-1a | Chosen. A million names collide with a probability of 1 in 9 million, which refuses the second listing. A mistyped name hits a listed key once in 4 trillion |
 
 The key is a pure function of the name, so it is never reused, survives every restore, and routes like a short symbol. Clients already
-implement that hash. The cost is a binary value in a field that was text, and no ITCH messages.
+implement that hash. The cost is a binary value in a field that was text, and no ITCH messages. [Products](mass-quotes.md#products) later took 22 of the bits.
 
 ## From the key back to the name
 

@@ -1,7 +1,9 @@
-"""Quotes both sides of one instrument around its last trade, within an inventory limit.
+"""Quotes both sides of a product's instruments around their last trades, within inventory limits.
 
-LOTUS_SECRET=... python market_maker.py AAPL 187.50 --session 1 \\
+LOTUS_SECRET=... python market_maker.py AAPL 187.50 [SYMBOL PRICE]... --session 1 \\
     --order-addresses HOST:PORT,HOST:PORT --feed-addresses HOST:PORT,HOST:PORT
+
+`@FILE` stands for the lines of that file, one argument each.
 """
 
 import argparse
@@ -9,6 +11,8 @@ import asyncio
 import os
 import signal
 import sys
+import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -19,6 +23,8 @@ from lotus_exchange import (
     FeedSubscriber,
     LoggedIn,
     LotusError,
+    MassQuoteEntry,
+    Outcome,
     Session,
     Side,
     Snapshot,
@@ -27,16 +33,12 @@ from lotus_exchange import (
     parse_price,
 )
 from lotus_exchange.messages import (
-    Accepted,
-    Canceled,
     Executed,
     FeedExecuted,
     FeedUncrossed,
-    Invalid,
     MassCanceled,
-    Rejected,
+    QuoteProtectionState,
     RejectReason,
-    Replaced,
     ReplayComplete,
     ReportsExpired,
     SnapshotInstrument,
@@ -48,39 +50,66 @@ SNAPSHOT_INTERVAL = 1
 HALF_SPREAD_TICKS = 5
 QUOTE_LOTS = 100
 MAX_INVENTORY_LOTS = 500
+PROTECTION_WINDOW_MS = 1000
+PROTECTION_FILL_COUNT = 10
+PROTECTION_PAUSE = 2
 SIZE_REJECT_REASONS = (RejectReason.INVALID_PRICE, RejectReason.INVALID_QUANTITY)
 
 
-@dataclass(frozen=True)
-class Quote:
-    """A live order."""
+@dataclass
+class Series:
+    """One quoted instrument."""
 
-    order_id: int
-    price: int
+    fair_price: int
+    instrument: SnapshotInstrument | None = None
+    inventory: int = 0
+
+    def create_entry(self) -> MassQuoteEntry:
+        """Returns the quotes. Each full quote of inventory lowers both sides by a tick."""
+        assert self.instrument is not None
+        tick_size, lot_size = self.instrument.tick_size, self.instrument.lot_size
+        quantity, limit = QUOTE_LOTS * lot_size, MAX_INVENTORY_LOTS * lot_size
+        middle_ticks = self.fair_price // tick_size - round(self.inventory / quantity)
+        return MassQuoteEntry(
+            symbol=self.instrument.symbol,
+            bid_price=max(middle_ticks - HALF_SPREAD_TICKS, 1) * tick_size,
+            bid_quantity=quantity if quantity + self.inventory <= limit else 0,
+            offer_price=max(middle_ticks + HALF_SPREAD_TICKS, 2) * tick_size,
+            offer_quantity=quantity if quantity - self.inventory <= limit else 0,
+        )
 
 
-async def receive_instrument(feed: FeedSubscriber) -> SnapshotInstrument:
-    """Returns the instrument of the snapshot with which `feed` starts."""
-    snapshot = await feed.receive_event()
-    assert isinstance(snapshot, Snapshot)
-    return snapshot.instrument
+async def repeat_request(
+    send_request: Callable[[], Awaitable[list[Outcome]]], success_class: type
+) -> None:
+    """Repeats a request until every partition has applied it."""
+    while not all(isinstance(outcome, success_class) for outcome in await send_request()):
+        await asyncio.sleep(QUOTE_INTERVAL)
 
 
 class MarketMaker:
-    """Takes its state from reports alone, so it repeats any request that had no effect."""
+    """Sends all of its quotes in each round, which repeats whatever had no effect."""
 
-    def __init__(self, session: Session, instrument: SnapshotInstrument, fair_price: int) -> None:
-        self.session, self.instrument, self.fair_price = session, instrument, fair_price
-        self.quotes: dict[Side, Quote] = {}
-        self.inventory = 0
+    def __init__(self, session: Session, fair_prices: dict[str, int]) -> None:
+        self.session = session
+        self.series = {symbol: Series(price) for symbol, price in fair_prices.items()}
         self.replay_complete = asyncio.Event()
         self.sizes_outdated = asyncio.Event()
+        self.reset_time: float | None = None
+
+    async def receive_instruments(self, feed: FeedSubscriber) -> None:
+        """Reads the snapshots with which `feed` starts."""
+        missing_symbols = set(self.series)
+        while missing_symbols:
+            if isinstance(event := await feed.receive_event(), Snapshot):
+                self.series[event.instrument.symbol].instrument = event.instrument
+                missing_symbols.discard(event.instrument.symbol)
 
     async def follow_sizes(self, options: ConnectionOptions) -> None:
         """Reads the tick and lot sizes again after a rejection. The feed announces no change."""
         while await self.sizes_outdated.wait():
-            async with FeedSubscriber(options, [self.instrument.symbol]) as feed:
-                self.instrument = await receive_instrument(feed)
+            async with FeedSubscriber(options, self.series) as feed:
+                await self.receive_instruments(feed)
             await asyncio.sleep(SNAPSHOT_INTERVAL)
             self.sizes_outdated.clear()
 
@@ -88,97 +117,78 @@ class MarketMaker:
         """Takes the price of each trade as the fair price."""
         async for event in feed:
             if isinstance(event, FeedExecuted | FeedUncrossed):
-                self.fair_price = event.price
+                self.series[event.symbol].fair_price = event.price
 
-    async def follow_reports(self, expired_inventory: int | None) -> None:
-        """Tracks the quotes and the inventory. The replay at login restores earlier fills."""
-        partition = None
+    async def follow_reports(self, expired_inventories: list[int] | None) -> None:
+        """Tracks the inventories. The replay at login restores earlier fills."""
+        partitions: dict[str, int] = {}
+        replayed_partitions: set[int] = set()
         async for event in self.session:
             match event:
-                case LoggedIn():
-                    partition = get_partition(self.instrument.symbol, event.partition_count)
+                case LoggedIn(partition_count=count):
+                    partitions = {symbol: get_partition(symbol, count) for symbol in self.series}
                     print(event, file=sys.stderr)
-                case Disconnected() | Rejected():
+                case Disconnected() | QuoteProtectionState(request_id=None):
                     print(event, file=sys.stderr)
-                case ReplayComplete() if event.partition == partition:
-                    self.replay_complete.set()
-                case ReportsExpired() if event.partition == partition:
-                    if expired_inventory is None or self.replay_complete.is_set():
+                case ReplayComplete():
+                    replayed_partitions.add(event.partition)
+                    if replayed_partitions.issuperset(partitions.values()):
+                        self.replay_complete.set()
+                case ReportsExpired() if event.partition in partitions.values():
+                    if expired_inventories is None or event.partition in replayed_partitions:
                         raise LotusError(
                             f"the reports up to {event.last_report_number} have expired; "
                             "pass the inventory after them as --expired-inventory"
                         )
-                    self.inventory = expired_inventory
-                case Accepted(symbol=self.instrument.symbol, price=int(price)):
-                    self.quotes[event.side] = Quote(event.order_id, price)
-                case Replaced(symbol=self.instrument.symbol):
-                    self.quotes[event.side] = Quote(event.new_order_id, event.price)
-                case Canceled(symbol=self.instrument.symbol):
-                    self.quotes.pop(event.side, None)
-                case Executed(symbol=self.instrument.symbol):
-                    self.inventory += event.quantity if event.side is Side.BUY else -event.quantity
-                    if event.open_quantity == 0:
-                        self.quotes.pop(event.side, None)
+                    for symbol, inventory in zip(self.series, expired_inventories, strict=True):
+                        if partitions[symbol] == event.partition:
+                            self.series[symbol].inventory = inventory
+                case Executed() if series := self.series.get(event.symbol):
+                    series.inventory += event.quantity * (1 if event.side is Side.BUY else -1)
                     fill = f"{event.side.name} {event.quantity} at {format_price(event.price)}"
-                    print(f"{fill}, inventory {self.inventory}", flush=True)
-                case TradeBroken(symbol=self.instrument.symbol):
-                    self.inventory -= event.quantity if event.side is Side.BUY else -event.quantity
+                    print(f"{event.symbol}: {fill}, inventory {series.inventory}", flush=True)
+                case TradeBroken() if series := self.series.get(event.symbol):
+                    series.inventory -= event.quantity * (1 if event.side is Side.BUY else -1)
 
     async def quote_until(self, stop: asyncio.Event) -> None:
-        """Quotes until `stop` is set, starting and ending without orders."""
-        await self.cancel_quotes()
+        """Quotes until `stop` is set, starting and ending without quotes."""
+        await repeat_request(self.session.cancel_quotes, MassCanceled)
+        await repeat_request(self.set_limits, QuoteProtectionState)
         await self.replay_complete.wait()
         while not stop.is_set():
             await asyncio.sleep(QUOTE_INTERVAL)
-            # The side that moves away goes first, so that the two quotes never cross.
-            bid = self.quotes.get(Side.BUY)
-            is_rising = bid is None or self.compute_price(Side.BUY) > bid.price
-            for side in (Side.SELL, Side.BUY) if is_rising else (Side.BUY, Side.SELL):
-                await self.update_quote(side)
-        await self.cancel_quotes()
+            entries = [series.create_entry() for series in self.series.values()]
+            results = await self.session.send_quotes(entries)
+            rejections = {it.reason: it.symbol for result in results for it in result.rejections}
+            if any(reason in rejections for reason in SIZE_REJECT_REASONS):
+                self.sizes_outdated.set()
+            if symbol := rejections.get(RejectReason.QUOTE_PROTECTION):
+                await self.reset_after_pause(symbol)
+        await repeat_request(self.session.cancel_quotes, MassCanceled)
 
-    def compute_price(self, side: Side) -> int:
-        """Returns the price to quote. Each full quote of inventory lowers both sides by a tick."""
-        skew_ticks = round(self.inventory / (QUOTE_LOTS * self.instrument.lot_size))
-        offset_ticks = -HALF_SPREAD_TICKS if side is Side.BUY else HALF_SPREAD_TICKS
-        tick_size = self.instrument.tick_size
-        return max(self.fair_price // tick_size + offset_ticks - skew_ticks, 1) * tick_size
+    async def set_limits(self) -> list[Outcome]:
+        """Makes the venue withdraw a product's quotes when a sweep fills many of them."""
+        return await self.session.set_quote_limits(
+            window_ms=PROTECTION_WINDOW_MS, max_fill_count=PROTECTION_FILL_COUNT
+        )
 
-    async def update_quote(self, side: Side) -> None:
-        """Enters, moves or cancels the quote of `side`."""
-        symbol, lot_size = self.instrument.symbol, self.instrument.lot_size
-        quote, price = self.quotes.get(side), self.compute_price(side)
-        quantity = QUOTE_LOTS * lot_size
-        exposure = quantity + (self.inventory if side is Side.BUY else -self.inventory)
-        outcome = None
-        if exposure > MAX_INVENTORY_LOTS * lot_size:
-            if quote is not None:
-                await self.session.cancel_order(symbol, side, quote.order_id)
-        elif quote is None:
-            outcome = await self.session.enter_order(
-                symbol, side, quantity=quantity, price=price, is_post_only=True
-            )
-        elif quote.price != price:
-            outcome = await self.session.replace_order(
-                symbol, side, quote.order_id, quantity=quantity, price=price
-            )
-        if isinstance(outcome, Rejected | Invalid) and outcome.reason in SIZE_REJECT_REASONS:
-            self.sizes_outdated.set()
-
-    async def cancel_quotes(self) -> None:
-        """Cancels the session's orders in the instrument, repeating a request without effect."""
-        while True:
-            [outcome] = await self.session.cancel_all_orders(self.instrument.symbol)
-            if isinstance(outcome, MassCanceled):
-                return
-            await asyncio.sleep(QUOTE_INTERVAL)
+    async def reset_after_pause(self, symbol: str) -> None:
+        """Lets the fair prices follow a sweep before it quotes the product of `symbol` again."""
+        self.reset_time = self.reset_time or time.monotonic() + PROTECTION_PAUSE
+        if time.monotonic() >= self.reset_time:
+            state, self.reset_time = await self.session.reset_quote_protection(symbol), None
+            if isinstance(state, QuoteProtectionState):
+                await self.session.reset_quote_protection(symbol, state.trigger_id)
 
 
 def parse_arguments() -> argparse.Namespace:
     """Parses the command line."""
-    parser = argparse.ArgumentParser(description="Quotes one instrument. Set LOTUS_SECRET.")
-    parser.add_argument("symbol")
-    parser.add_argument("price", type=parse_price, help="the fair price until the first trade")
+    parser = argparse.ArgumentParser(
+        description="Quotes instruments. Set LOTUS_SECRET.", fromfile_prefix_chars="@"
+    )
+    parser.add_argument(
+        "pairs", nargs="+", metavar="SYMBOL PRICE", help="each fair price until the first trade"
+    )
     parser.add_argument("--session", type=int, required=True)
     parser.add_argument("--order-addresses", metavar="HOST:PORT,...", required=True)
     parser.add_argument("--feed-addresses", metavar="HOST:PORT,...", required=True)
@@ -187,10 +197,16 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--expired-inventory",
         type=int,
+        action="append",
         metavar="QUANTITY",
-        help="the net quantity bought in the reports that the venue no longer retains",
+        help="once for each symbol: the net quantity bought in the reports that have expired",
     )
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if len(arguments.pairs) % 2 == 1:
+        parser.error("each symbol needs a price")
+    if len(arguments.expired_inventory or arguments.pairs[::2]) != len(set(arguments.pairs[::2])):
+        parser.error("each symbol, and any --expired-inventory for it, must appear once")
+    return arguments
 
 
 async def run_market_maker(arguments: argparse.Namespace) -> None:
@@ -202,12 +218,11 @@ async def run_market_maker(arguments: argparse.Namespace) -> None:
         )
         for text in (arguments.order_addresses, arguments.feed_addresses)
     )
-    async with (
-        FeedSubscriber(feed_options, [arguments.symbol]) as feed,
-        Session(order_options) as session,
-    ):
-        instrument = await receive_instrument(feed)
-        maker, stop = MarketMaker(session, instrument, arguments.price), asyncio.Event()
+    symbols, prices = arguments.pairs[::2], map(parse_price, arguments.pairs[1::2])
+    fair_prices = dict(zip(symbols, prices, strict=True))
+    async with FeedSubscriber(feed_options, symbols) as feed, Session(order_options) as session:
+        maker, stop = MarketMaker(session, fair_prices), asyncio.Event()
+        await maker.receive_instruments(feed)
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
         reports = maker.follow_reports(arguments.expired_inventory)

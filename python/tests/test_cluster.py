@@ -15,6 +15,8 @@ import pytest
 from conftest import SETTINGS, Venue
 
 from lotus_exchange import (
+    BID_QUOTE_ID,
+    OFFER_QUOTE_ID,
     Credentials,
     Disconnected,
     DropCopySubscriber,
@@ -24,6 +26,7 @@ from lotus_exchange import (
     LoggedIn,
     LoggedOutError,
     LotusError,
+    MassQuoteEntry,
     NotConnectedError,
     SelfTradePrevention,
     Session,
@@ -42,6 +45,7 @@ from lotus_exchange.messages import (
     CancelReason,
     Executed,
     Invalid,
+    MassQuoteApplied,
     Refused,
     RejectReason,
     ReplayComplete,
@@ -141,6 +145,36 @@ async def test_names_the_long_symbols_that_the_program_has_never_used(venue):
 
     assert sorted(order.symbol for order in orders) == names
     assert (canceled.symbol, canceled.reason) == (names[0], RejectReason.UNKNOWN_ORDER)
+
+
+async def test_splits_quotes_and_names_the_rejected_sides(venue):
+    name = "MSFT  270115P00150000"
+    venue.run_command("admin", "list-instrument", name, "--tick-size=1", "--lot-size=1")
+    entries = [
+        MassQuoteEntry(
+            symbol=symbol, bid_price=bid, bid_quantity=5, offer_price=2 * PRICE, offer_quantity=5
+        )
+        for symbol, bid in [("AAPL", PRICE), (name, PRICE + TICK)] * 150
+    ]
+    async with Session(venue.create_options(1)) as session:
+        results = await session.send_quotes(entries)
+        while not all(isinstance(result.outcome, MassQuoteApplied) for result in results):
+            await asyncio.sleep(0.05)
+            results = await session.send_quotes(entries)
+        quotes = await session.fetch_open_orders()
+        outcomes = await session.cancel_quotes()
+
+    rejections = [it for result in results for it in result.rejections]
+    assert {(it.symbol, it.side, it.reason) for it in rejections} == {
+        (name, Side.BUY, RejectReason.INVALID_PRICE)
+    }
+    assert len(rejections) == 150
+    assert sorted((it.symbol, it.order_id) for it in quotes) == [
+        ("AAPL", BID_QUOTE_ID),
+        ("AAPL", OFFER_QUOTE_ID),
+        (name, OFFER_QUOTE_ID),
+    ]
+    assert sum(outcome.canceled_count for outcome in outcomes) == 3
 
 
 async def test_cancels_after_a_chosen_grace_period_while_an_auxiliary_login_watches(venue):
@@ -332,7 +366,7 @@ async def test_market_maker_moves_its_quotes_after_a_fill_and_cancels_them_on_ex
         await asyncio.to_thread(venue.run_command, *arguments)
         await follow_book(feed, has_quotes(PRICE, PRICE + 10 * TICK))
         maker.terminate()
-        assert await maker.communicate() == (b"SELL 100 at 100.05, inventory -100\n", None)
+        assert await maker.communicate() == (b"AAPL: SELL 100 at 100.05, inventory -100\n", None)
         assert maker.returncode == 0
         await follow_book(feed, has_quotes(None, None))
 

@@ -21,6 +21,8 @@ pub enum Scenario {
     Throughput,
     /// steady, while one firm floods S0000
     Overload,
+    /// steady, in which the 48 busy sessions requote products of 250 instruments; rates and counts are in entries
+    Quotes,
 }
 
 /// An order-entry protocol.

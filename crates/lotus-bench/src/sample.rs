@@ -32,6 +32,8 @@ pub(crate) enum RequestKind {
     New,
     Cancel,
     Replace,
+    /// One entry of a mass quote.
+    Quote,
 }
 
 /// One offered request. Delays run from the scheduled send time and saturate at 71 minutes.

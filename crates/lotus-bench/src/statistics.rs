@@ -262,7 +262,10 @@ impl Statistics {
         match sample.outcome {
             Outcome::Accepted => {
                 let arrival_time = feed.find_time(sample);
-                if arrival_time != Some(FeedArrival::NO_MESSAGE) {
+                // An entry has no sequence number of its own.
+                if arrival_time != Some(FeedArrival::NO_MESSAGE)
+                    && sample.kind != RequestKind::Quote
+                {
                     record(
                         Series::Feed,
                         arrival_time

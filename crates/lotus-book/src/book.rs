@@ -339,7 +339,9 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
     ) -> Result<(), RejectReason> {
         let key = self.store.create_key(origin.session, action.get_order_id());
         match *action {
-            Action::Protection(_) => unreachable!("the partition answers {action:?} itself"),
+            Action::Protection(_) | Action::MassQuote { .. } => {
+                unreachable!("the partition answers {action:?} itself")
+            }
             Action::New { order_id, side, price: limit, quantity, time_in_force, options } => {
                 self.validate_order(Some(key), limit, quantity)?;
                 let can_rest = limit.is_some() && time_in_force.can_rest();

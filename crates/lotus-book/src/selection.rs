@@ -154,6 +154,14 @@ impl Selection {
     }
 }
 
+impl BookRef<'_> {
+    /// Returns the order that `session` calls `order_id`, for a [`BookCommand::Cancel`](crate::BookCommand::Cancel).
+    #[inline]
+    pub fn select_order(&self, session: SessionId, order_id: OrderId) -> Option<SelectedOrder> {
+        self.find_slot(session, order_id).map(|slot| SelectedOrder { session, order_id, slot })
+    }
+}
+
 impl OrderPool {
     /// Takes one step in indexing the orders of `owner`, and returns whether that is complete. No
     /// [`Selection`] may be in use.

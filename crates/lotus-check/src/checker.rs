@@ -139,7 +139,14 @@ impl PartitionChecker {
                 }
                 self.model.check_control(*timestamp, *symbol, *control, &mut self.violations);
             }
+            &JournalRecord::QuoteEntry(entry, rejection) => {
+                self.model.check_quote_entry(entry, rejection, &mut self.violations)
+            }
+            JournalRecord::QuoteAction(action) => {
+                self.model.quotes.check_action(action, &mut self.violations)
+            }
             JournalRecord::Skipped(symbol) => {
+                self.model.quotes.skipped_symbol = Some(*symbol);
                 if !self.options.has_poisoned_commands {
                     add_violation!(self.violations, "a command was skipped in {symbol}");
                 }
@@ -205,6 +212,7 @@ impl PartitionChecker {
         for history in self.sessions.values() {
             history.check_end(&mut self.violations);
         }
+        self.model.quotes.check_complete(&mut self.violations);
         self.subscribers.check_end(&self.model, &mut self.violations);
         self.drop_copies.check_end(&mut self.violations);
         self.finish_prefix()

@@ -25,6 +25,7 @@ pub(crate) struct JournalModel {
     pub(crate) protection: ProtectionModel,
     pub(crate) work_limits: lotus_types::WorkLimits,
     pub(crate) cancel_jobs: crate::cancel_jobs::CancelJobModel,
+    pub(crate) quotes: crate::quotes::QuoteModel,
     pub(crate) day: DayModel,
     pub(crate) breaks: BreakModel,
     pub(crate) output: ExpectedOutput,
@@ -102,6 +103,7 @@ impl JournalModel {
 
     pub(crate) fn check_request(&mut self, applied: &AppliedRequest, violations: &mut Violations) {
         self.check_output_complete(violations);
+        self.quotes.check_complete(violations);
         let AppliedRequest { timestamp, session, firm, request, .. } = *applied;
         let previous = std::mem::replace(&mut self.last_timestamp, timestamp);
         if timestamp < previous {
@@ -121,6 +123,11 @@ impl JournalModel {
             applied.outcome
         } else if let Action::Protection(action) = request.action {
             self.apply_protection_request(applied, action)
+        } else if let Action::MassQuote { .. } = request.action {
+            self.start_mass_quote(applied);
+            Ok(lotus_types::Sequence(0))
+        } else if request.action.names_quote_id() && self.rules_version >= 4 {
+            Err(RejectReason::ReservedOrderId)
         } else if let Some(reason) = self.find_limit_violation(applied) {
             Err(reason)
         } else if let Some(terms) = applied.restated_terms
@@ -164,6 +171,12 @@ impl JournalModel {
         self.protection.count_report(actual.0, &actual.1);
         self.cancel_jobs.check_report(actual.0, &actual.1, violations);
         self.breaks.add_report(actual);
+        if let ReportKind::Executed { order_id, .. } = actual.1.kind
+            && order_id.is_quote()
+        {
+            self.quotes
+                .count_fill(self.protection.get_firm(actual.0).unwrap_or_default(), &actual.1);
+        }
         let expected = self.output.reports.pop_front();
         if expected != Some(actual) {
             add_violation!(violations, "journal report {actual:?}, expected {expected:?}");
@@ -193,9 +206,13 @@ impl JournalModel {
             && generation != self.output.generation
         {
             (self.output.generation, self.output.last_feed_number) = (generation, generation);
+            self.quotes.last_journaled_feed_number = generation;
         }
         for event in book.apply_control(control) {
             self.output.add_event(timestamp, symbol, event);
+        }
+        if let BookControl::SetPhase(phase) = control {
+            self.withdraw_if_halted(timestamp, symbol, phase);
         }
     }
 
@@ -239,6 +256,7 @@ impl JournalModel {
     }
 
     pub(crate) fn check_feed_message(&mut self, actual: FeedMessage, violations: &mut Violations) {
+        self.quotes.last_journaled_feed_number = actual.number;
         let expected = self.output.feed_messages.pop_front();
         if expected != Some(actual) {
             add_violation!(violations, "journal feed message {actual:?}, expected {expected:?}");

@@ -28,6 +28,7 @@ mod drop_copy;
 mod gaps;
 mod journal;
 mod protection;
+mod quotes;
 mod recording;
 mod reference_book;
 mod session;

@@ -53,6 +53,11 @@ impl ProtectionModel {
         self.sessions.get(&session).map(|session| session.firm)
     }
 
+    /// Counts an order that may have entered its book without a report.
+    pub(crate) fn count_order(&mut self, session: SessionId) {
+        self.sessions.entry(session).or_default().accepted_count += 1;
+    }
+
     /// Counts a journaled report, which the caller has compared with the reference book's.
     pub(crate) fn count_report(&mut self, session: SessionId, report: &Report) {
         if let Some(orders) = self.auxiliary_orders.get_mut(&session) {
@@ -217,6 +222,15 @@ impl JournalModel {
                 let owners = match scope {
                     CancelScope::Session => Owners::Sessions(vec![session]),
                     CancelScope::Firm => Owners::Firm(firm),
+                    CancelScope::Quotes => {
+                        let symbols =
+                            symbol.map_or_else(|| self.protection.symbols.clone(), |it| vec![it]);
+                        let cause = (timestamp, CancelReason::MassCancel);
+                        let count = self.withdraw_quotes(cause, session, &symbols, side);
+                        let requester = Requester { switched_firm: None, ..requester };
+                        self.complete_request(timestamp, requester, count);
+                        return Ok(Sequence(0));
+                    }
                 };
                 let cause = (
                     CancelReason::MassCancel,
@@ -228,6 +242,9 @@ impl JournalModel {
             }
             ProtectionAction::KillSwitch { is_engaged } => {
                 self.set_kill_switch(timestamp, firm, Some(requester), is_engaged)
+            }
+            ProtectionAction::SetQuoteLimits(_) | ProtectionAction::ResetQuoteProtection { .. } => {
+                self.change_quote_protection(applied)
             }
             ProtectionAction::KillSwitchStatus => self.complete_request(timestamp, requester, 0),
             ProtectionAction::OrderStatus { order_id } => {
@@ -289,6 +306,9 @@ impl JournalModel {
                     model.auxiliary_orders.remove(&session);
                     (state.policy, state.attach_time, state.node) = (policy, timestamp, Some(node));
                 }
+            }
+            ProtectionEvent::QuoteTrigger(firm, symbol) => {
+                self.check_quote_trigger(timestamp, (firm, symbol), violations)
             }
             ProtectionEvent::WorkLimits(limits) => self.work_limits = limits,
             ProtectionEvent::CancelStep { job_number, max_count } => {

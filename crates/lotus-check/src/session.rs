@@ -331,6 +331,11 @@ impl SessionHistory {
 fn is_selected_by(order: &Request, protection: &Request) -> bool {
     match (order.action, protection.action) {
         (_, Action::Protection(ProtectionAction::KillSwitch { .. })) => true,
+        (Action::MassQuote { .. }, Action::Protection(action)) => matches!(
+            action,
+            ProtectionAction::MassCancel { .. } | ProtectionAction::ResetQuoteProtection { .. }
+        ),
+        _ if protection.action.is_quote_cancel() => false,
         (
             Action::New { side, .. } | Action::Replace { side, .. },
             Action::Protection(ProtectionAction::MassCancel { side: only_side, .. }),

@@ -52,6 +52,18 @@ impl OrderSession {
         delegate!(self, send(now, symbol, action))
     }
 
+    /// See [`SessionState::send_quotes`]. The FIX session lacks it.
+    pub fn send_quotes(
+        &mut self,
+        now: u64,
+        entries: Vec<lotus_types::QuoteEntry>,
+    ) -> Result<SentRequest, SendError> {
+        match self {
+            Self::Native(state) => state.send_quotes(now, entries),
+            Self::Fix(_) => Err(SendError::Unsupported),
+        }
+    }
+
     /// See [`SessionState::is_logged_in`].
     pub fn is_logged_in(&self) -> bool {
         delegate!(self, is_logged_in())

@@ -19,7 +19,7 @@ use serde_json::Value;
 use crate::client::Credentials;
 use crate::client::stream::load_tls_config;
 use crate::options::Options;
-use crate::population::{FIRM_COUNT, Population, get_firm};
+use crate::population::{FIRM_COUNT, MAKER_COUNT, Population, get_firm};
 use crate::upgrade::{UpgradeStep, install_binary};
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -99,10 +99,14 @@ impl Cluster {
             [] => format!("up --detach --enable-faults --nodes {}", options.nodes),
             hosts => format!("init --host {}", hosts.join(",")),
         });
-        let instruments = population.symbols.iter().map(|symbol| format!("{symbol:?},0.01,1\n"));
-        let firms = (1..=FIRM_COUNT).map(|firm| format!("{firm},Firm {firm}\n"));
-        let logins =
-            (1..=population.get_session_count()).map(|id| format!("{id},{},\n", get_firm(id)));
+        let sessions = 1..=population.get_session_count() + MAKER_COUNT;
+        let products = sessions.clone().filter_map(|id| population.find_product(id)).flatten();
+        let symbols = population.symbols.iter().copied().chain(products);
+        let instruments = symbols.map(|symbol| format!("{symbol:?},0.01,1\n"));
+        // The market makers have a firm of their own.
+        let firms = (1..=FIRM_COUNT + 1).map(|firm| format!("{firm},Firm {firm}\n"));
+        let get_firm = |id| population.find_product(id).map_or(get_firm(id), |_| FIRM_COUNT + 1);
+        let logins = sessions.map(|id| format!("{id},{},\n", get_firm(id)));
         for (name, header, rows) in [
             ("instruments", "symbol,tick_size,lot_size", instruments.collect::<String>()),
             ("firms", "firm,name", firms.collect()),

@@ -48,6 +48,12 @@ fn export_rows<const COUNT: usize>(
         while reader.read_byte_record(&mut row)? {
             let fields = std::array::from_fn(|index| &row[indexes[index]]);
             let symbol = Symbol::parse(fields[0]).context("a symbol exceeds 32 bytes")?;
+            // The market makers' rows have their own check. In the other kind, that field is a number.
+            let is_maker_request =
+                matches!(fields[4], b"mass_quote" | b"quote_cancel" | b"mass_status");
+            if is_maker_request || fields[0].contains(&b' ') {
+                continue;
+            }
             let parsed =
                 parse_row(symbol, fields).with_context(|| format!("unexpected row {row:?}"))?;
             recorder.push(recorder.get_partition(symbol), Record::Journal(parsed));

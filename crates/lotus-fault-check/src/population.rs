@@ -11,6 +11,8 @@ pub const FIRM_COUNT: u32 = 41;
 pub const MONITORED_FIRM: u32 = get_firm(KILL_SWITCH_SESSION);
 pub const KILL_SWITCH_SESSION: u32 = 1;
 pub const ZONE_COUNT: usize = 3;
+pub const MAKER_COUNT: u32 = 3;
+const PRODUCT_SIZE: usize = 20;
 const BUSY_SHARE: f64 = 0.8;
 const QUIET_SESSIONS_PER_BUSY_SESSION: u32 = 10;
 
@@ -58,6 +60,14 @@ impl Population {
     /// Session ids start at 1, with the busy sessions.
     pub fn get_session_count(&self) -> u32 {
         self.busy_session_count * (1 + QUIET_SESSIONS_PER_BUSY_SESSION)
+    }
+
+    /// Returns the product of `session`, if it is one of the market makers that follow the other sessions.
+    pub fn find_product(&self, session: u32) -> Option<Vec<Symbol>> {
+        let create_symbol =
+            |index| Symbol::parse(format!("Q{session} 270115C{index:03}").as_bytes());
+        (session > self.get_session_count())
+            .then(|| (0..PRODUCT_SIZE).filter_map(create_symbol).collect())
     }
 
     pub fn get_session_rate(&self, session: u32) -> f64 {

@@ -46,6 +46,8 @@ impl Symbol {
             return Some(Self(bytes));
         }
         bytes = compute_fnv_hash(text).to_le_bytes();
+        let product = text.split(|&byte| byte == b' ').next()?;
+        bytes[..3].copy_from_slice(&compute_fnv_hash(product).to_le_bytes()[..3]);
         bytes[0] = bytes[0] & 0x3f | 0x80;
         let name = str::from_utf8(text).ok().filter(|name| name.len() <= 32)?;
         LONG_NAMES.lock().unwrap().entry(bytes).or_insert_with(|| name.to_owned());
@@ -61,6 +63,11 @@ impl Symbol {
         Self::parse(format!("*{partition}").as_bytes()).expect("partition has at most four digits")
     }
 
+    /// Only a market maker trades such an instrument.
+    pub fn is_in_product(self) -> bool {
+        self.has_long_name() && format!("{self:?}").contains(' ')
+    }
+
     pub fn is_wildcard(self) -> bool {
         self.0[0] == b'*'
     }
@@ -69,7 +76,11 @@ impl Symbol {
         if self.is_wildcard() {
             return format!("{self:?}")[1..].parse().unwrap_or(0) % partition_count;
         }
-        let hash = compute_fnv_hash(&self.0);
+        let mut bytes = self.0;
+        if self.has_long_name() {
+            bytes[3..].fill(0);
+        }
+        let hash = compute_fnv_hash(&bytes);
         (hash ^ hash >> 32) as u32 as usize % partition_count
     }
 }
@@ -357,6 +368,54 @@ pub enum JournalRow {
     Trade { symbol: Symbol, sequence: u64, price: u64, quantity: u64, orders: [(u32, u64); 2] },
 }
 
+/// The id of an offer quote is the next one.
+pub const BID_QUOTE_ID: u64 = 9_000_000_000_000_000_001;
+
+/// A quote has all of its open quantity displayed.
+pub type Quote = DisplayedOrder;
+
+/// What a market maker's report says about its quotes.
+#[derive(Clone, Copy, Debug)]
+pub enum QuoteReport {
+    Applied {
+        request_id: u64,
+    },
+    Rejected {
+        symbol: Symbol,
+        side: Side,
+    },
+    /// A fill or cancel has left this open quantity.
+    Reduced {
+        symbol: Symbol,
+        side: Side,
+        quantity: u64,
+    },
+    /// A part of a mass status.
+    Listed {
+        quote: Option<Quote>,
+        is_last: bool,
+    },
+    Other,
+}
+
+#[derive(Clone, Debug)]
+pub enum QuoteEvent {
+    LoggedIn,
+    /// A mass quote, with each instrument at most once.
+    Sent {
+        request_id: u64,
+        quotes: Vec<Quote>,
+    },
+    Refused {
+        request_id: u64,
+    },
+    Reported {
+        number: u64,
+        report: QuoteReport,
+    },
+    ReplayComplete,
+}
+
 /// One observation about one partition. Each client's records are in order.
 #[derive(Clone, Debug)]
 pub enum Record {
@@ -380,6 +439,10 @@ pub enum Record {
         orders: Vec<(u64, DisplayedOrder)>,
     },
     DropCopy(DropCopy),
+    Quote {
+        session: u32,
+        event: QuoteEvent,
+    },
     /// An operator's command has succeeded.
     Phase(PhaseObservation),
     Journal(JournalRow),

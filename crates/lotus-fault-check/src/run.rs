@@ -16,6 +16,7 @@ use crate::check::Rule;
 use crate::client::feed::{FeedSubscriber, Subscription};
 use crate::client::fix::FixSession;
 use crate::client::itch::ItchSubscriber;
+use crate::client::maker::MarketMaker;
 use crate::client::native::NativeSession;
 use crate::client::{Connection, Phase, Shared, run_event_loop};
 use crate::cluster::Cluster;
@@ -278,7 +279,12 @@ impl Run<'_, '_> {
             let workload = Workload::new(session, self.seed, population);
             let (index, is_pinned) =
                 (random.random_range(0..cluster.nodes.len()), is_pinned_session(session));
-            if is_fix_session(session) {
+            if let Some(symbols) = population.find_product(session) {
+                let partition = symbols[0].get_partition(cluster.partition_count);
+                let maker = MarketMaker::new(credentials, self.seed, symbols, partition);
+                let addresses = cluster.list_addresses(|node| node.order_address);
+                return Connection::new(maker, addresses, index, is_pinned);
+            } else if is_fix_session(session) {
                 let addresses = cluster.list_addresses(|node| node.fix_address);
                 return Connection::new(
                     FixSession::new(credentials, workload),

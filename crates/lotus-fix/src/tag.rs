@@ -76,3 +76,25 @@ pub const DISPLAY_QTY: u32 = 1138;
 pub const CANCEL_ON_DISCONNECT: u32 = 9001;
 /// User-defined, in a `Logon`: whole seconds.
 pub const DISCONNECT_GRACE_PERIOD: u32 = 9002;
+pub const QUOTE_ID: u32 = 117;
+pub const QUOTE_REQ_ID: u32 = 131;
+pub const BID_PX: u32 = 132;
+pub const OFFER_PX: u32 = 133;
+pub const BID_SIZE: u32 = 134;
+pub const OFFER_SIZE: u32 = 135;
+pub const DEF_BID_SIZE: u32 = 293;
+pub const DEF_OFFER_SIZE: u32 = 294;
+pub const NO_QUOTE_ENTRIES: u32 = 295;
+pub const NO_QUOTE_SETS: u32 = 296;
+pub const QUOTE_STATUS: u32 = 297;
+pub const QUOTE_CANCEL_TYPE: u32 = 298;
+pub const QUOTE_ENTRY_ID: u32 = 299;
+pub const QUOTE_SET_ID: u32 = 302;
+pub const QUOTE_ENTRY_REJECT_REASON: u32 = 368;
+pub const QUOTE_TYPE: u32 = 537;
+pub const QUOTE_STATUS_REQ_ID: u32 = 649;
+/// This and the next three are user-defined: the limits of quote protection.
+pub const QUOTE_WINDOW_MS: u32 = 20_001;
+pub const MAX_QUOTE_FILL_COUNT: u32 = 20_002;
+pub const MAX_QUOTE_QUANTITY: u32 = 20_003;
+pub const MAX_QUOTE_NOTIONAL: u32 = 20_004;

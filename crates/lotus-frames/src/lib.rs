@@ -169,6 +169,8 @@ pub enum Upstream {
     CheckClaim(ReportClaim),
     /// Returns a report whose session is not connected, so that its replay needs no scan of the log.
     Undelivered(SessionId, Box<LabeledReport>),
+    /// A member request that has entries, with its firm and its deadline in the gateway's clock.
+    MassQuote(lotus_types::FirmId, u64, Box<lotus_ledger::QuoteCommand>),
 }
 
 impl Item for Upstream {}

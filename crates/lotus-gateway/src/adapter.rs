@@ -112,6 +112,10 @@ impl Member {
         self.adapter.as_mut()?.events.pop_front()
     }
 
+    pub fn get_unused_id(&self, min_request_id: RequestId) -> RequestId {
+        min_request_id.max(RequestId(self.last_request_id.0.saturating_add(1)))
+    }
+
     /// Handles a request under the first unused request id from `min_request_id`.
     pub fn handle_labeled_request(
         &mut self,
@@ -121,7 +125,7 @@ impl Member {
         expiry: Time,
     ) {
         let partition = symbol.get_partition(self.gateway.get_partition_count());
-        let request_id = min_request_id.max(RequestId(self.last_request_id.0.saturating_add(1)));
+        let request_id = self.get_unused_id(min_request_id);
         let (request, now) = (Request { request_id, symbol, action }, self.get_time());
         let adapter = self.adapter.get_or_insert_default();
         adapter.labels.insert(request_id, Box::new(label));

@@ -30,6 +30,7 @@ mod metrics;
 mod moves;
 mod native;
 mod presence;
+mod quotes;
 mod read_lock;
 mod register;
 mod report_cursor;

@@ -63,6 +63,8 @@ pub(super) struct Member {
     pub windows: FirmWindows,
     /// `None` until a replace changes an order's id.
     pub aliases: Option<Box<Aliases>>,
+    /// `None` until the first mass quote.
+    pub quote_entries: Option<Box<super::quotes::QuoteEntries>>,
     pub last_request_id: RequestId,
     /// The last mass cancel and kill switch engagement that were admitted beyond a full window.
     pub exempt_ids: BTreeMap<(PartitionId, usize), RequestId>,
@@ -118,6 +120,7 @@ impl Member {
             attachments: (0..partition_count).map(|_| Attachment::default()).collect(),
             windows,
             aliases: None,
+            quote_entries: None,
             exempt_ids: BTreeMap::new(),
             overtaking_ids: BTreeMap::new(),
             last_request_id: RequestId(0),

@@ -28,6 +28,15 @@ impl Session {
                     member.handle_request(&request, arrival_time, expiry);
                     Ok(())
                 }
+                (Some(member), ClientMessage::MassQuote { request_id, expiry, entries }) => {
+                    let expiry = if expiry == 0 { Time::MAX } else { Time(expiry) };
+                    member.handle_mass_quote(request_id, &entries, arrival_time, expiry);
+                    Ok(())
+                }
+                (Some(member), ClientMessage::QuoteCancel { request_id }) => {
+                    member.handle_quote_cancel(request_id, arrival_time);
+                    Ok(())
+                }
                 (_, message) => self.handle_session_message(message, context),
             },
         );

@@ -37,6 +37,10 @@ fn spans_instruments(symbol: Symbol, action: &Action) -> bool {
         || matches!(action, Action::Protection(ProtectionAction::KillSwitch { .. }))
 }
 
+fn may_select_quotes(action: &Action) -> bool {
+    !matches!(action, Action::Cancel { order_id, .. } if !order_id.is_quote())
+}
+
 /// Returns the indices of the sides that `action` may affect. Those of a cancel are not narrowed.
 fn get_side_indices(action: &Action) -> std::ops::Range<usize> {
     match *action {
@@ -195,6 +199,9 @@ impl Member {
         output: &mut Vec<u8>,
     ) {
         let Request { request_id, symbol, ref action } = *request;
+        if let Action::MassQuote { .. } = action {
+            return self.append_mass_quote(partition, request, deadline, output);
+        }
         let label = self.adapter.as_ref().and_then(|adapter| adapter.get_label(request_id));
         let report_number = self.attachments[usize::from(partition.0)].cursor.observed_number;
         let (previous_order_ids, chain_state) = match &self.aliases {
@@ -245,9 +252,14 @@ impl Member {
 
     /// Returns whether the journaled order that has overtaken `request` may be in its scope.
     fn has_later_order(&self, &Request { request_id, symbol, action }: &Request) -> bool {
+        // That of a mass quote is the wildcard.
+        let wildcard =
+            Symbol::create_wildcard(symbol.get_partition(self.gateway.get_partition_count()));
+        let is_later = |symbol| self.overtaking_ids.get(symbol).is_some_and(|&id| id > request_id);
         !action.is_cancel()
             || spans_instruments(symbol, &action)
-            || self.overtaking_ids.get(&symbol).is_some_and(|&id| id > request_id)
+            || is_later(&symbol)
+            || (may_select_quotes(&action) && is_later(&wildcard))
     }
 
     /// Sends the cancels that were never sent, while the other requests wait for missing reports.
@@ -274,7 +286,10 @@ impl Member {
                 }
             } else if !action.is_status_request() {
                 for &(ref symbols, selects_all) in &*selections {
-                    entry.is_overtaken |= selects_all || symbols.contains(&symbol);
+                    let is_mass_quote = matches!(action, Action::MassQuote { .. });
+                    entry.is_overtaken |= selects_all
+                        || symbols.contains(&symbol)
+                        || (is_mass_quote && !symbols.is_empty());
                 }
             }
         }

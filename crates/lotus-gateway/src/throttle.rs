@@ -19,6 +19,8 @@ const MIN_MASS_CANCEL_BURST: u32 = 2;
 const FREE_ID_COUNT: usize = 8;
 /// How much of its future rate a session may borrow for the ids of its cancels.
 const MAX_DEBT: Duration = Duration::from_secs(1);
+/// The entries of mass quotes have their own buckets, with this multiple of each rate of requests.
+const QUOTE_RATE_FACTOR: u32 = 10;
 /// Logins of one session at one node, per second and at once.
 const LOGIN_RATE: u32 = 10;
 const LOGIN_BURST: u32 = 100;
@@ -84,9 +86,10 @@ impl Rate {
 pub(super) struct SessionBuckets {
     requests: Bucket,
     mass_cancels: Bucket,
+    quote_entries: Bucket,
     logins: Bucket,
-    /// Those of the first two.
-    rates: [StoredRate; 2],
+    /// Those of the first three.
+    rates: [StoredRate; 3],
 }
 
 impl SessionBuckets {
@@ -108,6 +111,8 @@ impl SessionBuckets {
 pub(super) struct FirmBucket {
     requests: Bucket,
     rate: StoredRate,
+    quote_entries: Bucket,
+    quote_rate: StoredRate,
 }
 
 pub(super) struct Throttle {
@@ -130,6 +135,8 @@ impl Throttle {
         let SessionBuckets { requests, mass_cancels, rates, .. } = &*session_buckets;
         requests.apply_rate(&rates[0], limits.session_rate, version);
         mass_cancels.apply_rate(&rates[1], limits.mass_cancel_rate, version);
+        session_buckets.quote_entries.apply_rate(&rates[2], limits.session_rate, version);
+        firm_bucket.quote_entries.apply_rate(&firm_bucket.quote_rate, limits.firm_rate, version);
         firm_bucket.requests.apply_rate(&firm_bucket.rate, limits.firm_rate, version);
         (limits != RateLimits::default()).then(|| {
             Box::new(Self {
@@ -149,6 +156,9 @@ impl Throttle {
     /// Counts a request, or returns the time after which it would pass. A refusal costs nothing.
     #[inline]
     pub fn admit(&self, request: &Request, now: Time) -> Result<(), Duration> {
+        if let Action::MassQuote { entry_count, .. } = request.action {
+            return self.admit_entries(entry_count.into(), now);
+        }
         let is_wildcard = request.symbol.get_wildcard_partition().is_some();
         let part_count = if is_wildcard { self.partition_count } else { 1 };
         let mut limits = self.iterate_limits(&request.action, part_count);
@@ -160,6 +170,25 @@ impl Throttle {
         }
         for (rate, bucket) in self.iterate_limits(&request.action, part_count) {
             bucket.update(|time| time.max(now) + rate.interval);
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn admit_entries(&self, entry_count: u32, now: Time) -> Result<(), Duration> {
+        let limits = [
+            (self.session_rate, &self.session_buckets.quote_entries),
+            (self.firm_rate, &self.firm_bucket.quote_entries),
+        ]
+        .map(|(rate, bucket)| {
+            let rate = Rate { interval: rate.interval / QUOTE_RATE_FACTOR, burst: BURST };
+            (rate.extend_burst(lotus_types::MAX_QUOTE_ENTRY_COUNT as u32), bucket)
+        });
+        limits
+            .iter()
+            .try_for_each(|(rate, bucket)| rate.reserve(bucket, entry_count, now).map(drop))?;
+        for (rate, bucket) in limits {
+            bucket.update(|time| time.max(now) + rate.interval * entry_count);
         }
         Ok(())
     }
@@ -213,6 +242,8 @@ impl Throttle {
         let limits = match action {
             Action::Cancel { .. }
             | Action::Protection(ProtectionAction::KillSwitch { is_engaged: true }) => [None; 2],
+            // The leader limits those that cancel nothing.
+            _ if action.is_quote_cancel() => [None; 2],
             // A release is counted because only it lets the next engagement scan the books again.
             Action::Protection(
                 ProtectionAction::MassCancel { .. } | ProtectionAction::KillSwitch { .. },

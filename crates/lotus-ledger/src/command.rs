@@ -85,6 +85,8 @@ pub enum Command {
     StartGenerationWithId(GenerationStart, lotus_types::GenerationId),
     /// Lets this many large mass cancels, in turn, cancel their next orders.
     ContinueCancels(u8),
+    /// Applies a member's mass quote.
+    MassQuote(Box<crate::QuoteCommand>),
 }
 
 /// Lists an instrument, or changes its tick and lot size.

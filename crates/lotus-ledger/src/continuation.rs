@@ -6,6 +6,7 @@
 use super::day_end::DayEnd;
 use super::itch::Restatement;
 use super::protection::{JobSteps, MassStatus, Sweep};
+use super::quotes::{QuoteSteps, Withdrawal};
 use super::restrictions::VenuePass;
 use super::uncross::Uncross;
 use super::{
@@ -21,6 +22,8 @@ pub(super) enum Continuation {
     MassStatus(MassStatus),
     Uncross(Uncross),
     DayEnd(DayEnd),
+    Quotes(Box<QuoteSteps>),
+    Withdrawal(Withdrawal),
     Venue(VenuePass),
     /// The start of the ITCH session that follows a skipped day.
     DaySkip(Restatement),
@@ -64,6 +67,8 @@ impl Ledger {
             Continuation::MassStatus(status) => self.continue_mass_status(status, step),
             Continuation::Uncross(uncross) => self.continue_uncross(uncross, step),
             Continuation::DayEnd(day_end) => self.continue_day_end(day_end, step),
+            Continuation::Quotes(steps) => self.continue_mass_quote(steps, step),
+            Continuation::Withdrawal(withdrawal) => self.continue_withdrawal(withdrawal, step),
             Continuation::DaySkip(restatement) => self.continue_day_skip(restatement, step),
             Continuation::Match(instrument, request_id) => {
                 self.continue_match(*instrument, *request_id, step)

@@ -95,6 +95,7 @@ impl Ledger {
                 charge_reductions(1);
                 if self.continuation.is_some() {
                     self.continue_command(&mut step, &should_yield)?;
+                    self.withdraw_triggered_quotes(&mut step);
                     continue;
                 }
                 let offset = (index, cursor.read_length);
@@ -102,6 +103,7 @@ impl Ledger {
                 self.apply_next_command(&mut commands, &mut step)?;
                 cursor.read_length = data.len() - commands.len();
                 step.position.offset += 1;
+                self.withdraw_triggered_quotes(&mut step);
             }
             if !self.pending_skips.is_empty() {
                 self.record_unreached_skips(index);

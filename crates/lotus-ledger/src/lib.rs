@@ -29,6 +29,7 @@ mod output;
 pub mod packing;
 mod phase_counts;
 mod protection;
+mod quotes;
 pub mod renames;
 mod restrictions;
 mod rules_version;
@@ -58,6 +59,7 @@ pub use market::{EXPIRIES_PER_COMMAND, MarketCommand};
 pub use output::{GatewayState, OutputSink, RoutedReport};
 pub use phase_counts::PhaseCounts;
 pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
+pub use quotes::QuoteCommand;
 pub use renames::ChainState;
 pub use rules_version::RULES_VERSION;
 pub use sessions::SessionRecord;
@@ -151,6 +153,11 @@ pub struct Ledger {
     pub work_limits: lotus_types::WorkLimits,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     cancel_jobs: protection::CancelJobs,
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    quotes: quotes::QuoteTable,
+    /// The firms whose quotes the current command has yet to withdraw, each with its last fill's instrument.
+    #[serde(skip)]
+    quote_triggers: Vec<(FirmId, Symbol)>,
     #[serde(skip)]
     continuation: Transient<Option<Box<Continuation>>>,
     #[serde(skip)]
@@ -237,6 +244,7 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         match *command {
             Command::Request(ref request) => return self.apply_request(request, step),
+            Command::MassQuote(ref command) => self.apply_mass_quote(command, step)?,
             Command::Format1Attach(attach) => {
                 self.record_attach(attach.session, attach.firm);
                 self.sessions.apply_format_1_attach(attach, step.timestamp, step.sink)
@@ -387,10 +395,13 @@ impl Ledger {
         {
             command = resolved_command.insert(RequestCommand { action, ..command.clone() });
         }
-        if let Action::Protection(action) = command.action {
-            return self.apply_protection_request(command, firm, action, step);
+        match command.action {
+            Action::Protection(action) => {
+                self.apply_protection_request(command, firm, action, step)
+            }
+            Action::MassQuote { .. } => self.start_mass_quote(command, firm, step),
+            _ => self.apply_action(command, firm, open_order_count, step),
         }
-        self.apply_action(command, firm, open_order_count, step)
     }
 
     fn refuse_request(&self, command: &RequestCommand, sink: &mut impl OutputSink) {
@@ -461,6 +472,8 @@ impl Ledger {
         let mut result = Ok(());
         if is_skipped {
             result = Err(RejectReason::InternalError);
+        } else if action.names_quote_id() && self.rules_version >= 4 {
+            result = Err(RejectReason::ReservedOrderId);
         } else if !command.previous_order_ids.is_empty()
             && command.chain_state.is_none()
             && let Action::Cancel { order_id, side } = *action
@@ -534,7 +547,7 @@ impl Ledger {
         }
         self.skipped.push(step.position);
         step.sink.handle_skip(symbol);
-        self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;
+        self.set_book_phase(instrument, TradingPhase::Halted, step)?;
         Ok(true)
     }
 
@@ -569,12 +582,12 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
         match self.breaks.recordings.is_empty() {
-            true => self.send_events(symbol, request_id, step.timestamp, step.sink),
+            true => self.send_events::<true>(symbol, request_id, step.timestamp, step.sink),
             false => self.publish_recorded_events(symbol, request_id, step.timestamp, step.sink),
         }
     }
 
-    fn send_events(
+    fn send_events<const HAS_REPORTS: bool>(
         &mut self,
         symbol: Symbol,
         request_id: RequestId,
@@ -587,6 +600,20 @@ impl Ledger {
                 request_id,
                 #[inline(always)]
                 |session, kind| {
+                    if !HAS_REPORTS {
+                        return;
+                    }
+                    if let ReportKind::Executed { order_id, price, quantity, .. } = kind
+                        && order_id.is_quote()
+                        && let maker = (self.sessions.get_firm(session), symbol)
+                        && (self.quotes).record_fill(
+                            maker,
+                            (price, quantity),
+                            (timestamp, self.feed_number + 1),
+                        )
+                    {
+                        self.quote_triggers.push(maker);
+                    }
                     if let ReportKind::Executed { price, quantity, .. } = kind
                         && self.protection.risk.has_rules()
                     {

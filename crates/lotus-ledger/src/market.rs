@@ -316,6 +316,20 @@ impl Ledger {
         phase: TradingPhase,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
+        self.set_book_phase(instrument, phase, step)?;
+        match phase {
+            TradingPhase::Halted => self.withdraw_halted_quotes(instrument, step),
+            _ => Ok(()),
+        }
+    }
+
+    /// Changes no order, which a book that has failed might not survive.
+    pub(super) fn set_book_phase(
+        &mut self,
+        instrument: InstrumentIndex,
+        phase: TradingPhase,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
         self.announce_relisting(instrument, step)?;
         self.apply_control(instrument, BookControl::SetPhase(phase), step)?;
         self.record_phase(instrument, phase, step.timestamp);

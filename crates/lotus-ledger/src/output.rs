@@ -26,6 +26,15 @@ pub trait OutputSink {
     fn handle_listing(&mut self, _instrument: Instrument) {}
     /// A member request was applied or rejected.
     fn handle_request(&mut self, _request: &AppliedRequest) {}
+    /// The next entry of a mass quote is applied, unless a `rejection` keeps it from its book.
+    fn handle_quote_entry(
+        &mut self,
+        _entry: &lotus_types::QuoteEntry,
+        _rejection: Option<lotus_types::RejectReason>,
+    ) {
+    }
+    /// That entry has changed its book by this order, cancel or replace.
+    fn handle_quote_action(&mut self, _action: &AppliedRequest) {}
     /// A member request had no effect, because its firm is in debt for this long.
     fn handle_throttle(&mut self, _gateway: GatewayId, _: &RequestCommand, _debt: Duration) {}
     /// A cancel has had no effect, because its order cannot be determined. Its session has a record.

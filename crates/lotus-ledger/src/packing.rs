@@ -176,7 +176,7 @@ fn split_action(action: &Action) -> Option<ActionFields> {
         Action::Replace { order_id, new_order_id, side, price, quantity } => {
             (REPLACE_KIND, 0, side, [order_id, new_order_id], convert_amounts(price, quantity)?)
         }
-        Action::New { .. } | Action::Protection(_) => return None,
+        Action::New { .. } | Action::Protection(_) | Action::MassQuote { .. } => return None,
     })
 }
 

@@ -340,6 +340,18 @@ impl SessionTable {
         Some(Sender { firm: record.firm, open_order_count: record.open_order_count, is_id_new })
     }
 
+    /// Counts an order that enters or leaves the book without a report.
+    pub(crate) fn count_unreported_order(&mut self, session: SessionId, is_new: bool) {
+        let record = self.records.get_mut(session).expect("the session has a record");
+        match is_new {
+            true => {
+                (record.open_order_count, record.has_new_orders) =
+                    (record.open_order_count + 1, true)
+            }
+            false => record.open_order_count -= 1,
+        }
+    }
+
     /// Numbers a report for a session that has a record, and passes it to `sink`.
     #[inline(always)]
     pub(crate) fn send_report(

@@ -464,6 +464,18 @@ impl<F: FnMut(JournalRecord)> OutputSink for RecordSink<F> {
         self.0(JournalRecord::Request(*request));
     }
 
+    fn handle_quote_entry(
+        &mut self,
+        entry: &lotus_types::QuoteEntry,
+        rejection: Option<lotus_types::RejectReason>,
+    ) {
+        self.0(JournalRecord::QuoteEntry(*entry, rejection));
+    }
+
+    fn handle_quote_action(&mut self, action: &AppliedRequest) {
+        self.0(JournalRecord::QuoteAction(*action));
+    }
+
     fn handle_control(&mut self, timestamp: Timestamp, symbol: Symbol, control: BookControl) {
         self.0(JournalRecord::Control { timestamp, symbol, control });
     }

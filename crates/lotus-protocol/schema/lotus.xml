@@ -82,6 +82,7 @@
     <enum name="CancelScope" encodingType="uint8">
       <validValue name="Session">1</validValue>
       <validValue name="Firm">2</validValue>
+      <validValue name="Quotes" sinceVersion="3">3</validValue>
     </enum>
     <enum name="CancelReason" encodingType="uint8">
       <validValue name="Requested">1</validValue>
@@ -94,6 +95,9 @@
       <validValue name="Disconnected">33</validValue>
       <validValue name="KillSwitch">34</validValue>
       <validValue name="Operator">35</validValue>
+      <validValue name="QuoteUpdate" sinceVersion="3">36</validValue>
+      <validValue name="QuoteProtection" sinceVersion="3">37</validValue>
+      <validValue name="Halt" sinceVersion="3">38</validValue>
     </enum>
     <enum name="RejectReason" encodingType="uint8">
       <validValue name="InvalidPrice">1</validValue>
@@ -115,6 +119,9 @@
       <validValue name="NotionalLimit">34</validValue>
       <validValue name="OpenOrderLimit">35</validValue>
       <validValue name="TradedNotionalLimit">36</validValue>
+      <validValue name="QuoteProtection" sinceVersion="3">37</validValue>
+      <validValue name="ReservedOrderId" sinceVersion="3">38</validValue>
+      <validValue name="InvalidEntryCount" sinceVersion="3">39</validValue>
     </enum>
     <enum name="RefuseReason" encodingType="uint8">
       <validValue name="DeadlineExpired">1</validValue>
@@ -241,6 +248,39 @@
 
   <sbe:message name="NameRequest" id="13" blockLength="8" sinceVersion="3" description="Asks for the long name of a key, on either port">
     <field name="symbol" id="10" type="Symbol" offset="0"/>
+  </sbe:message>
+
+  <sbe:message name="MassQuote" id="14" blockLength="16" sinceVersion="3" description="Sets the session's quotes, with one request id for each partition of its entries">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="expiry" id="11" type="uint64" offset="8"/>
+    <group name="entries" id="399" dimensionType="groupSizeEncoding" blockLength="40">
+      <field name="symbol" id="10" type="Symbol" offset="0"/>
+      <field name="bid_price" id="407" type="Price" offset="8"/>
+      <field name="bid_quantity" id="408" type="uint64" offset="16"/>
+      <field name="offer_price" id="409" type="Price" offset="24"/>
+      <field name="offer_quantity" id="410" type="uint64" offset="32"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="QuoteCancel" id="15" blockLength="8" sinceVersion="3" description="Cancels all of the session's quotes, with one request id for each partition">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+  </sbe:message>
+
+  <sbe:message name="SetQuoteLimits" id="16" blockLength="46" sinceVersion="3" description="Sets the firm's quote protection in a product, or its default in a partition">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+    <field name="max_quantity" id="411" type="uint64" offset="24"/>
+    <field name="max_notional" id="412" type="uint64" offset="32"/>
+    <field name="max_fill_count" id="413" type="uint32" offset="40"/>
+    <field name="window_ms" id="414" type="uint16" offset="44"/>
+  </sbe:message>
+
+  <sbe:message name="ResetQuoteProtection" id="17" blockLength="32" sinceVersion="3" description="Lets the firm quote again in a product, if it names the trigger">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+    <field name="trigger_id" id="415" type="uint64" offset="24"/>
   </sbe:message>
 
   <sbe:message name="LostAlias" id="19" blockLength="16" sinceVersion="3" description="The order id is the new id of a replace that this connection has not carried, and that may have failed">
@@ -625,5 +665,38 @@
     <field name="symbol" id="10" type="Symbol" offset="16"/>
     <field name="sequence" id="37" type="uint64" offset="24"/>
     <field name="trade_sequence" id="242" type="uint64" offset="32"/>
+  </sbe:message>
+
+  <sbe:message name="MassQuoteApplied" id="143" blockLength="48" sinceVersion="3" description="Report: a mass quote is in effect, apart from its rejected sides">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="request_id" id="9" type="uint64" offset="24"/>
+    <field name="first_feed_number" id="416" type="uint64" offset="32"/>
+    <field name="feed_message_count" id="417" type="uint32" offset="40"/>
+    <field name="entry_count" id="418" type="uint16" offset="44"/>
+    <field name="rejected_count" id="419" type="uint16" offset="46"/>
+  </sbe:message>
+
+  <sbe:message name="QuoteRejected" id="144" blockLength="36" sinceVersion="3" description="Report: one side of an entry is invalid, and has no quote now">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="quote_request_id" id="420" type="uint64" offset="24"/>
+    <field name="entry_index" id="421" type="uint16" offset="32"/>
+    <field name="side" id="15" type="Side" offset="34"/>
+    <field name="reason" id="31" type="RejectReason" offset="35"/>
+  </sbe:message>
+
+  <sbe:message name="QuoteProtectionState" id="145" blockLength="62" sinceVersion="3" description="Report: the firm's quote protection in a product, after a request or a trigger">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="request_id" id="9" type="OptionalRequestId" offset="24"/>
+    <field name="trigger_id" id="415" type="uint64" offset="32"/>
+    <field name="max_quantity" id="411" type="uint64" offset="40"/>
+    <field name="max_notional" id="412" type="uint64" offset="48"/>
+    <field name="max_fill_count" id="413" type="uint32" offset="56"/>
+    <field name="window_ms" id="414" type="uint16" offset="60"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -166,7 +166,7 @@ define_enumerations! {
     }
     Auction as "Auction" { 1 => [Self::Opening], 2 => [Self::Closing], 3 => [Self::Reopening], }
     Liquidity as "Liquidity" { 1 => [Self::Maker], 2 => [Self::Taker], 3 => [Self::Auction], }
-    CancelScope as "CancelScope" { 1 => [Self::Session], 2 => [Self::Firm], }
+    CancelScope as "CancelScope" { 1 => [Self::Session], 2 => [Self::Firm], 3 => [Self::Quotes], }
     CancelReason as "CancelReason" {
         1 => [Self::Requested],
         2 => [Self::Unfilled],
@@ -178,6 +178,9 @@ define_enumerations! {
         33 => [Self::Disconnected],
         34 => [Self::KillSwitch],
         35 => [Self::Operator],
+        36 => [Self::QuoteUpdate],
+        37 => [Self::QuoteProtection],
+        38 => [Self::Halt],
     }
     RejectReason as "RejectReason" {
         1 => [Self::InvalidPrice],
@@ -199,6 +202,9 @@ define_enumerations! {
         34 => [Self::NotionalLimit],
         35 => [Self::OpenOrderLimit],
         36 => [Self::TradedNotionalLimit],
+        37 => [Self::QuoteProtection],
+        38 => [Self::ReservedOrderId],
+        39 => [Self::InvalidEntryCount],
     }
     RefuseReason as "RefuseReason" {
         1 => [Self::DeadlineExpired],

@@ -15,8 +15,8 @@ use crate::{
 use lotus_types::{
     Account, Action, Auction, AveragePrice, BrokenExecution, CancelReason, CancelScope,
     ClientOrderId, FeedEvent, FeedMessage, FirmId, Fork, GenerationId, Instrument, Liquidity,
-    OrderId, OrderNames, OrderOptions, PartitionId, Price, ProtectionAction, Quantity,
-    RefuseReason, RejectReason, Report, ReportKind, Request, RequestId, Secret,
+    OrderId, OrderNames, OrderOptions, PartitionId, Price, ProtectionAction, Quantity, QuoteEntry,
+    QuoteLimits, RefuseReason, RejectReason, Report, ReportKind, Request, RequestId, Secret,
     SelfTradePrevention, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::SocketAddr;
@@ -66,7 +66,7 @@ macro_rules! get_required_length {
 }
 
 macro_rules! define_codec {
-    ($message:ident: $(
+    ($message:ident $(except [$excluded:pat])?: $(
         $template_id:literal $name:ident { $($field:ident: $type:ty $(= $default:expr)?),* $(,)? }
         $(+ { $tail:ident: $tail_type:ty })? = [$($value:tt)+]
     )*) => {
@@ -88,7 +88,8 @@ macro_rules! define_codec {
             /// # Panics
             ///
             /// If a repeating group has more than
-            /// [`MAX_PARTITION_COUNT`](crate::MAX_PARTITION_COUNT) entries or overflows the frame.
+            /// [`MAX_PARTITION_COUNT`](crate::MAX_PARTITION_COUNT) entries or overflows the frame,
+            /// or for a request with [`Action::MassQuote`], which lacks its entries.
             #[inline]
             pub fn encode(&self, output: &mut Vec<u8>) {
                 self.encode_inlined(output);
@@ -109,7 +110,9 @@ macro_rules! define_codec {
                         $(writer.write::<$type>($field);)*
                         $(Tail::write($tail, &mut writer);)?
                     }
-                )*}
+                )*
+                    $($excluded => panic!("{self:?} has no message"),)?
+                }
             }
 
             /// Decodes the first frame of `bytes`. Returns the message and the frame's length, or
@@ -147,7 +150,7 @@ macro_rules! define_codec {
             /// Returns the name of the message in the schema, for error texts.
             #[allow(unused_variables, reason = "the patterns bind every field")]
             pub fn get_name(&self) -> &'static str {
-                match self { $($($value)+ => stringify!($name),)* }
+                match self { $($($value)+ => stringify!($name),)* $($excluded => "Request",)? }
             }
 
             #[cfg(test)]
@@ -161,7 +164,8 @@ macro_rules! define_codec {
     };
 }
 
-define_codec! { ClientMessage:
+define_codec! { ClientMessage
+    except [Self::Request { request: Request { action: Action::MassQuote { .. }, .. }, .. }]:
     1 Login {
         protocol_version: u16, session: SessionId, secret: Secret, login_epoch: u64,
         cancel_on_disconnect: bool, is_auxiliary: bool = false, disconnect_grace_period_ms: u32 = 0,
@@ -230,6 +234,26 @@ define_codec! { ClientMessage:
     } }]
 
     13 NameRequest { symbol: Symbol } = [Self::NameRequest { symbol }]
+
+    14 MassQuote { request_id: RequestId, expiry: u64 } + { entries: Vec<QuoteEntry> }
+    = [Self::MassQuote { request_id, expiry, entries }]
+
+    15 QuoteCancel { request_id: RequestId } = [Self::QuoteCancel { request_id }]
+
+    16 SetQuoteLimits {
+        request_id: RequestId, symbol: Symbol, expiry: u64, max_quantity: u64, max_notional: u64,
+        max_fill_count: u32, window_ms: u16,
+    } = [Self::Request { expiry, request: Request {
+        request_id, symbol, action: Action::Protection(ProtectionAction::SetQuoteLimits(
+            QuoteLimits { window_ms, max_fill_count, max_quantity, max_notional },
+        )),
+    } }]
+
+    17 ResetQuoteProtection { request_id: RequestId, symbol: Symbol, expiry: u64, trigger_id: u64 }
+    = [Self::Request { expiry, request: Request {
+        request_id, symbol,
+        action: Action::Protection(ProtectionAction::ResetQuoteProtection { trigger_id }),
+    } }]
 
     19 LostAlias { symbol: Symbol, order_id: OrderId } = [Self::LostAlias { symbol, order_id }]
 
@@ -487,4 +511,26 @@ define_codec! { ServerMessage:
     } = [Self::Feed(FeedMessage {
         number, timestamp, symbol, sequence, event: FeedEvent::TradeBroken { trade_sequence },
     })]
+
+    143 MassQuoteApplied {
+        number: u64, timestamp: Timestamp, symbol: Symbol, request_id: RequestId,
+        first_feed_number: u64, feed_message_count: u32, entry_count: u16, rejected_count: u16,
+    } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::MassQuoteApplied {
+        request_id, entry_count, rejected_count, first_feed_number, feed_message_count,
+    } })]
+
+    144 QuoteRejected {
+        number: u64, timestamp: Timestamp, symbol: Symbol, quote_request_id: RequestId,
+        entry_index: u16, side: Side, reason: RejectReason,
+    } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::QuoteRejected {
+        request_id: quote_request_id, entry_index, side, reason,
+    } })]
+
+    145 QuoteProtectionState {
+        number: u64, timestamp: Timestamp, symbol: Symbol, request_id: Option<RequestId>,
+        trigger_id: u64, max_quantity: u64, max_notional: u64, max_fill_count: u32, window_ms: u16,
+    } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::QuoteProtectionState {
+        request_id, trigger_id,
+        limits: QuoteLimits { window_ms, max_fill_count, max_quantity, max_notional },
+    } })]
 }

@@ -45,6 +45,21 @@ pub enum ClientMessage {
         /// Latest `gateway_time` at which it may be sequenced, or 0 for none. Ignored for cancels.
         expiry: u64,
     },
+    /// Sets the session's quotes. It is one request for each partition of its entries, in ascending
+    /// order of partition, with consecutive ids.
+    MassQuote {
+        /// The id of the first of those requests.
+        request_id: RequestId,
+        /// As in [`Request`](Self::Request).
+        expiry: u64,
+        /// From 1 to [`MAX_QUOTE_ENTRY_COUNT`](lotus_types::MAX_QUOTE_ENTRY_COUNT).
+        entries: Vec<lotus_types::QuoteEntry>,
+    },
+    /// Cancels all of the session's quotes. It is one mass cancel for each partition, with consecutive ids.
+    QuoteCancel {
+        /// The id of the request in partition 0.
+        request_id: RequestId,
+    },
     /// Keeps the connection alive and asks for the gateway's clock. Valid on both ports.
     Heartbeat {
         /// Any value; the reply echoes it.

@@ -36,8 +36,8 @@ impl<'a> ReportFrame<'a> {
         // The template ids and offsets are those in `layout.rs`, which can never change.
         let request_id = match template_id {
             111..=113 => read_u64(32)?,
-            114 | 116 => 0,
-            115 | 117 | 118 | 130 => read_u64(24)?,
+            114 | 116 | 144 => 0,
+            115 | 117 | 118 | 130 | 143 | 145 => read_u64(24)?,
             _ => return None,
         };
         Some(Self {

@@ -7,7 +7,7 @@ use crate::{
     field::Field,
     frame::{Reader, Writer},
 };
-use lotus_types::{GenerationId, PartitionId};
+use lotus_types::{GenerationId, PartitionId, Price, Quantity, QuoteEntry, Symbol};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 /// A variable-length part of a message.
@@ -89,6 +89,14 @@ define_groups! {
         |partition, last_report_number, is_urgent, generation_id| {
             PartitionPosition { partition, last_report_number, is_urgent, generation_id }
         };
+    QuoteEntry {
+        symbol: Symbol, bid_price: Price, bid_quantity: Quantity, offer_price: Price,
+        offer_quantity: Quantity
+    }
+        |it| (it.symbol, it.bid_price, it.bid_quantity, it.offer_price, it.offer_quantity),
+        |symbol, bid_price, bid_quantity, offer_price, offer_quantity| {
+            QuoteEntry { symbol, bid_price, bid_quantity, offer_price, offer_quantity }
+        };
     SocketAddr { ip_address: Ipv6Addr, port: u16 }
         |address| match address.ip() {
             IpAddr::V4(ip_address) => (ip_address.to_ipv6_mapped(), address.port()),
@@ -116,9 +124,10 @@ fn read_group<T>(
     let entry_count = usize::from(reader.read::<u16>(field)?);
     let max_count = (reader.bytes.len() / known_length).min(MAX_PARTITION_COUNT.into());
     reader.check_length("num_in_group", entry_count, 0..=max_count)?;
-    (0..entry_count)
-        .map(|_| {
-            read_entry(&mut reader.take_block("group block_length", entry_length, known_length)?)
-        })
-        .collect()
+    let mut entries = Vec::with_capacity(entry_count);
+    for _ in 0..entry_count {
+        let block = &mut reader.take_block("group block_length", entry_length, known_length)?;
+        entries.push(read_entry(block)?);
+    }
+    Ok(entries)
 }

@@ -43,6 +43,15 @@ fn generate_values() -> impl Strategy<Value = Values> {
         })
 }
 
+fn create_limits(numbers: [u64; 8]) -> QuoteLimits {
+    QuoteLimits {
+        window_ms: numbers[4] as u16,
+        max_fill_count: numbers[5] as u32,
+        max_quantity: numbers[6],
+        max_notional: numbers[7],
+    }
+}
+
 /// Generates one message of every template.
 fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
     let position = any::<(u16, u64, bool)>().prop_map(|(index, last_report_number, is_urgent)| {
@@ -91,6 +100,27 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
             ClientMessage::Probe,
             ClientMessage::NameRequest { symbol },
             ClientMessage::LostAlias { symbol, order_id },
+            ClientMessage::MassQuote {
+                request_id: RequestId(numbers[2]),
+                expiry: numbers[3],
+                entries: vec![
+                    QuoteEntry {
+                        symbol,
+                        bid_price: Price(numbers[4]),
+                        bid_quantity: quantity,
+                        offer_price: Price(numbers[5]),
+                        offer_quantity: Quantity(numbers[6]),
+                    };
+                    2
+                ],
+            },
+            ClientMessage::QuoteCancel { request_id: RequestId(numbers[2]) },
+            create_request(Action::Protection(ProtectionAction::SetQuoteLimits(create_limits(
+                numbers,
+            )))),
+            create_request(Action::Protection(ProtectionAction::ResetQuoteProtection {
+                trigger_id: numbers[5],
+            })),
             create_request(Action::Protection(ProtectionAction::MassCancel {
                 scope: CancelScope::Firm,
                 side: is_set.then_some(side),
@@ -179,6 +209,24 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
             average_price,
         }),
         ReportKind::MassCanceled { request_id, canceled_count: numbers[7] },
+        ReportKind::MassQuoteApplied {
+            request_id,
+            entry_count: numbers[4] as u16,
+            rejected_count: numbers[5] as u16,
+            first_feed_number: numbers[6],
+            feed_message_count: numbers[7] as u32,
+        },
+        ReportKind::QuoteRejected {
+            request_id,
+            entry_index: numbers[7] as u16,
+            side,
+            reason: RejectReason::QuoteProtection,
+        },
+        ReportKind::QuoteProtectionState {
+            request_id: is_set.then_some(request_id),
+            trigger_id: numbers[3],
+            limits: create_limits(numbers),
+        },
         ReportKind::KillSwitchState {
             request_id,
             canceled_count: numbers[7],

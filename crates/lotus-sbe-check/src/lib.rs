@@ -26,7 +26,7 @@ include!(concat!(env!("OUT_DIR"), "/templates.rs"));
 /// Returns the `Debug` text of every part of `frame`, unless bytes are missing or left over.
 fn describe_frame(frame: &[u8]) -> Option<String> {
     use generated::message_header::MessageHeader;
-    use generated::{channel_info, gateway_list, instrument_name, login, logout};
+    use generated::{channel_info, gateway_list, instrument_name, login, logout, mass_quote};
     let (header, body) = MessageHeader::parse_prefix(frame.get(2..)?)?;
     let (mut text, mut tail) = describe_block(header.template_id.get(), body)?;
     (body.len() - tail.len() == usize::from(header.block_length.get())).then_some(())?;
@@ -39,6 +39,7 @@ fn describe_frame(frame: &[u8]) -> Option<String> {
     }
     match header.template_id.get() {
         login::Login::TEMPLATE_ID => describe_group!(login::parse_partitions(tail)),
+        mass_quote::MassQuote::TEMPLATE_ID => describe_group!(mass_quote::parse_entries(tail)),
         channel_info::ChannelInfo::TEMPLATE_ID => {
             describe_group!(channel_info::parse_addresses(tail))
         }

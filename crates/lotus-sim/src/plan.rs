@@ -60,6 +60,8 @@ pub(crate) struct Plan {
     pub traffic: MemberOptions,
     /// The share of requests that are mass cancels, kill switch or status requests.
     pub protection_percent: u32,
+    /// The share of a native member's requests that concern quotes.
+    pub quote_percent: u32,
     pub market: MarketOptions,
     pub protection: ProtectionOptions,
     /// The rules of [`EDITED_SETTINGS`](crate::reference::EDITED_SETTINGS).
@@ -130,6 +132,7 @@ impl Plan {
                 reconnect_percent: 0,
             },
             protection_percent: 0,
+            quote_percent: 0,
             market: MarketOptions::default(),
             protection: ProtectionOptions::default(),
             edited_rules: VenueRules::default(),

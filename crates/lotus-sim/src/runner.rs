@@ -102,6 +102,9 @@ fn simulate_overlapping_faults(seed: u64) -> SeedResult {
             let index = random.draw_uniform(0..=plan.instruments.len() as u64 - 1) as usize;
             plan.instruments[index].symbol = LONG_NAME.parse().expect("the name is valid");
         }
+        if random.draw_chance(35) {
+            plan.enable_quotes(&mut random);
+        }
         let mut random = Random::new(seed.rotate_left(32));
         if random.draw_chance(50) {
             plan.enable_shards(&mut random);

@@ -55,4 +55,8 @@ pub enum JournalRecord {
     Protection(Timestamp, ProtectionEvent),
     /// Later records follow this rules version.
     RulesVersion(u16),
+    /// The next entry of the last request, a mass quote, with any reason why it reaches no book.
+    QuoteEntry(crate::QuoteEntry, Option<RejectReason>),
+    /// An order, cancel or replace by which that entry has changed its book.
+    QuoteAction(AppliedRequest),
 }

@@ -99,6 +99,14 @@ pub enum RequestKind {
         /// The FIX field that the venue cannot obey.
         tag: u32,
     },
+    /// One partition's part of a mass quote with this many parts.
+    MassQuote(u16),
+    /// A cancel of the quotes in one instrument.
+    CancelInstrumentQuotes,
+    /// One partition's part of a cancel of all quotes.
+    CancelAllQuotes,
+    /// A request that sets, resets or reads quote protection.
+    QuoteProtection,
 }
 
 impl RequestKind {
@@ -109,7 +117,12 @@ impl RequestKind {
 
     /// Returns whether every partition gets a part of the request.
     pub fn covers_all_partitions(self) -> bool {
-        matches!(self, Self::CancelAll | Self::ListAll)
+        matches!(self, Self::CancelAll | Self::ListAll | Self::CancelAllQuotes)
+    }
+
+    /// Returns whether the request sets or cancels quotes.
+    pub fn changes_quotes(self) -> bool {
+        matches!(self, Self::MassQuote(_) | Self::CancelInstrumentQuotes | Self::CancelAllQuotes)
     }
 }
 

@@ -15,6 +15,7 @@ mod label;
 mod market;
 mod node;
 mod protection;
+mod quote;
 mod reductions;
 mod report;
 mod request;
@@ -47,6 +48,7 @@ pub use protection::{
     CancelScope, DropCopy, OperatorAction, ProtectionAction, ProtectionEvent, RateLimits,
     RateOverrides, RiskLimits, RiskOverrides, WorkLimits,
 };
+pub use quote::{MAX_QUOTE_ENTRY_COUNT, QuoteEntry, QuoteLimits};
 pub use reductions::{charge_bytes, charge_reductions, get_reduction_count};
 pub use report::{
     BrokenExecution, CancelReason, Liquidity, RefuseReason, RejectReason, Report, ReportKind,
@@ -69,7 +71,7 @@ pub use shard_layout::ShardLayout;
 pub use symbol::replace_hidden_key;
 pub use symbol::{
     MAX_INSTRUMENT_COUNT, MAX_NAME_LENGTH, MAX_PARTITION_COUNT, PROBE_ORDER, ParseSymbolError,
-    Symbol,
+    ProductKey, Symbol,
 };
 pub use trade_break::{BreakAttempt, BreakCommand, BrokenSide, CrossTrade, OrderChange};
 pub use versions::{FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION};

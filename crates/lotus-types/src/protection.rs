@@ -33,6 +33,14 @@ pub enum ProtectionAction {
     },
     /// Asks for the firm's kill switches in the partition of the request's symbol.
     KillSwitchStatus,
+    /// Sets the firm's quote protection in the product of the request's symbol. A wildcard, or a symbol
+    /// without a product, sets the default of its partition.
+    SetQuoteLimits(crate::QuoteLimits),
+    /// Lets the firm quote again in the product of the request's symbol.
+    ResetQuoteProtection {
+        /// The trigger to clear. With any other value the request only asks for the state.
+        trigger_id: u64,
+    },
 }
 
 /// Whose orders a mass cancel removes.
@@ -42,6 +50,8 @@ pub enum CancelScope {
     Session,
     /// Those of every session of the requesting firm.
     Firm,
+    /// The quotes of the requesting session.
+    Quotes,
 }
 
 /// The limits that a partition applies to a firm's orders and replaces. 0 means no limit.
@@ -212,6 +222,8 @@ pub enum ProtectionEvent {
         /// The most orders that it cancels now.
         max_count: u64,
     },
+    /// The firm's fills have reached its limits in the product of this instrument. The withdrawal follows.
+    QuoteTrigger(FirmId, Symbol),
 }
 
 /// A copy of a report to one of a firm's sessions.

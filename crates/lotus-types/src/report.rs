@@ -43,7 +43,7 @@ pub enum ReportKind {
     },
     /// An order was replaced. Its executions at the new price follow.
     Replaced {
-        /// The request that this answers.
+        /// The request that this answers, or 0 if a mass quote has reduced a quote that has traded.
         request_id: RequestId,
         /// Instrument sequence number of the event.
         sequence: Sequence,
@@ -152,6 +152,39 @@ pub enum ReportKind {
         /// Whether the operator's switch is engaged.
         is_engaged_by_operator: bool,
     },
+    /// A mass quote is in effect, apart from the sides whose `QuoteRejected` precede this report.
+    MassQuoteApplied {
+        /// The request that this answers.
+        request_id: RequestId,
+        /// The number of its entries.
+        entry_count: u16,
+        /// The number of its `QuoteRejected` reports.
+        rejected_count: u16,
+        /// It has caused the partition's feed messages from this number on.
+        first_feed_number: u64,
+        /// The number of those messages.
+        feed_message_count: u32,
+    },
+    /// One side of an entry is invalid, and the session now has no quote there.
+    QuoteRejected {
+        /// The mass quote, whose outcome follows.
+        request_id: RequestId,
+        /// The entry's index among those of that request.
+        entry_index: u16,
+        /// The side.
+        side: Side,
+        /// Why it is invalid.
+        reason: RejectReason,
+    },
+    /// The firm's quote protection in the symbol's product, after a request or a trigger.
+    QuoteProtectionState {
+        /// The request that this answers, or `None` after a trigger, whose `Canceled` reports precede it.
+        request_id: Option<RequestId>,
+        /// What a reset must name, or 0 while the firm may quote.
+        trigger_id: u64,
+        /// The limits in effect.
+        limits: crate::QuoteLimits,
+    },
 }
 
 /// One side of a broken trade, and the present state of its order. It is part of the journal format.
@@ -184,14 +217,20 @@ impl ReportKind {
     pub fn get_request_id(&self) -> Option<RequestId> {
         match *self {
             Self::OrderStatus { request_id: RequestId(0), .. } => None,
+            Self::Replaced { request_id: RequestId(0), order_id, .. } if order_id.is_quote() => {
+                None
+            }
             Self::Accepted { request_id, .. }
             | Self::Replaced { request_id, .. }
             | Self::MassCanceled { request_id, .. }
             | Self::KillSwitchState { request_id, .. }
+            | Self::MassQuoteApplied { request_id, .. }
             | Self::OrderStatus { request_id, .. }
             | Self::Rejected { request_id, .. } => Some(request_id),
-            Self::Canceled { request_id, .. } => request_id,
-            Self::Executed { .. } | Self::TradeBroken(_) => None,
+            Self::Canceled { request_id, .. } | Self::QuoteProtectionState { request_id, .. } => {
+                request_id
+            }
+            Self::Executed { .. } | Self::TradeBroken(_) | Self::QuoteRejected { .. } => None,
         }
     }
 }
@@ -231,6 +270,12 @@ pub enum CancelReason {
     Operator,
     /// The incoming order had `max_fills_per_order` trades, or as a fill-or-kill order needed more.
     FillLimit,
+    /// A mass quote has removed or replaced this quote, which had traded.
+    QuoteUpdate,
+    /// The fills of its firm's quotes have reached their limits.
+    QuoteProtection,
+    /// It is a quote, and its instrument was halted.
+    Halt,
 }
 
 /// Why a request is invalid. Sending it again gives the same result.
@@ -299,6 +344,15 @@ pub enum RejectReason {
     /// The firm has traded too much today.
     #[error("the firm's trades in the instrument's partition have reached max_traded_notional")]
     TradedNotionalLimit,
+    /// The firm's quote protection has been triggered.
+    #[error("the firm's quote protection has been triggered in this product, and needs a reset")]
+    QuoteProtection,
+    /// An order or a replace names the id of a quote.
+    #[error("the order ids 9000000000000000001 and 9000000000000000002 are reserved for quotes")]
+    ReservedOrderId,
+    /// A mass quote is empty or too long. Such a request is not journaled.
+    #[error("a mass quote must have 1 to 256 entries")]
+    InvalidEntryCount,
 }
 
 /// Why a request was not sequenced. It has had no effect and never will, so it can be retried.

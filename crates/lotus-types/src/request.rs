@@ -175,6 +175,14 @@ pub enum Action {
     },
     /// A mass cancel, kill switch or status request. It never reaches a book.
     Protection(ProtectionAction),
+    /// Stands for the [entries](crate::QuoteEntry) of a mass quote in one partition, which travel
+    /// beside it. The request's symbol is the partition's wildcard.
+    MassQuote {
+        /// The number of entries.
+        entry_count: u16,
+        /// A hash of them, by which a history checker compares what was sent and what was applied.
+        digest: u64,
+    },
 }
 
 impl Action {
@@ -196,7 +204,7 @@ impl Action {
             | Self::Cancel { order_id, .. }
             | Self::Replace { order_id, .. }
             | Self::Protection(ProtectionAction::OrderStatus { order_id }) => order_id,
-            Self::Protection(_) => OrderId(0),
+            Self::Protection(_) | Self::MassQuote { .. } => OrderId(0),
         }
     }
 
@@ -205,7 +213,7 @@ impl Action {
         match self {
             Self::New { order_id, .. } => Some(*order_id),
             Self::Replace { new_order_id, .. } => Some(*new_order_id),
-            Self::Cancel { .. } | Self::Protection(_) => None,
+            Self::Cancel { .. } | Self::Protection(_) | Self::MassQuote { .. } => None,
         }
     }
 

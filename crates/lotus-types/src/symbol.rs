@@ -38,10 +38,30 @@ pub const PROBE_ORDER: Action = Action::New {
 ///
 /// A name of up to eight characters is its own key, padded on the right with NUL. The key of a longer
 /// one is its 64-bit FNV-1a hash in little-endian order, with the top bits of the first byte set to `10`.
+/// If that name has a space, its first word names a *product*, whose hash supplies the first three bytes.
 /// Such a key displays as its name once the process has parsed or received that, and until then as `#`
 /// and 16 hexadecimal digits, which parses too.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Symbol(pub [u8; 8]);
+
+/// The hash of a product's name. The default stands for all instruments that have no product.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub struct ProductKey(u64);
+
+/// The bytes of a long name's key that select its partition, which all instruments of a product share.
+const PRODUCT_BYTES_MASK: u64 = 0xff_ffff;
 
 /// Text that is not a valid [`Symbol`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,16 +84,21 @@ fn compute_hash(bytes: &[u8]) -> u64 {
     })
 }
 
+fn compute_product_hash(name: &str) -> Option<u64> {
+    name.split_once(' ').map(|(product, _)| compute_hash(product.as_bytes()))
+}
+
 impl Symbol {
     /// Returns the partition that holds this symbol: the 64-bit FNV-1a hash of its eight bytes,
     /// with the high half XORed into the low half, modulo `partition_count`. A wildcard has its
-    /// number in place of the hash.
+    /// number in place of the hash. The last five bytes of a long name's key count as zeros.
     #[inline(always)]
     pub fn get_partition(self, partition_count: u16) -> PartitionId {
         if let Some(PartitionId(number)) = self.get_wildcard_partition() {
             return PartitionId(number % partition_count);
         }
-        let hash = compute_hash(&self.0);
+        let mask = if self.0[0].is_ascii() { u64::MAX } else { PRODUCT_BYTES_MASK };
+        let hash = compute_hash(&(u64::from_le_bytes(self.0) & mask).to_le_bytes());
         PartitionId(((hash ^ (hash >> 32)) as u32 % u32::from(partition_count)) as u16)
     }
 
@@ -81,6 +106,19 @@ impl Symbol {
     #[inline(always)]
     pub fn has_long_name(self) -> bool {
         self.0[0] & 0xc0 == 0x80
+    }
+
+    /// Returns the key of the first word of a long name with a space, and otherwise the default.
+    /// The process must know the name.
+    pub fn get_product(self) -> ProductKey {
+        let name = self.has_long_name().then(|| names::find_name(self)).flatten();
+        name.and_then(|name| compute_product_hash(&name)).map(ProductKey).unwrap_or_default()
+    }
+
+    /// Returns false if `self` and `other` cannot be in one product. It needs no names.
+    #[inline]
+    pub fn may_share_product(self, other: Self) -> bool {
+        self.0[..3] == other.0[..3]
     }
 
     /// Returns whether ITCH has messages about the instrument, if it has a locate code.
@@ -144,8 +182,11 @@ impl Symbol {
     }
 
     fn compute_long_key(name: &str) -> Option<Self> {
-        (name.len() > 8 && Self::is_valid_name(name))
-            .then(|| Self((compute_hash(name.as_bytes()) & !0xc0 | 0x80).to_le_bytes()))
+        (name.len() > 8 && Self::is_valid_name(name)).then(|| {
+            let hash = compute_hash(name.as_bytes());
+            let product_bytes = compute_product_hash(name).unwrap_or(hash) & PRODUCT_BYTES_MASK;
+            Self(((hash & !PRODUCT_BYTES_MASK | product_bytes) & !0xc0 | 0x80).to_le_bytes())
+        })
     }
 
     fn parse_name(text: &str, remember: fn(Self, Name)) -> Result<Self, ParseSymbolError> {
@@ -300,6 +341,23 @@ mod tests {
                 (symbol.to_string().as_str(), symbol.has_long_name()),
                 (name, name.len() > 8)
             );
+        }
+    }
+
+    #[test]
+    fn puts_a_product_into_one_partition_and_spreads_the_products() {
+        let mut counts = [0; 12];
+        for product in 0..1200 {
+            let symbols = ["270115C00150000", " 270219P00090000"]
+                .map(|series| format!("U{product} {series}").parse::<Symbol>().unwrap());
+            let [first, second] = symbols.map(|it| (it.get_product(), it.get_partition(12)));
+            assert_eq!(first, second);
+            assert_ne!(first.0, ProductKey::default());
+            counts[usize::from(first.1.0)] += 1;
+        }
+        assert!(counts.iter().all(|count| (65..=135).contains(count)), "{counts:?}");
+        for name in ["BRK B", "BAJAJ-AUTO"] {
+            assert_eq!(name.parse::<Symbol>().unwrap().get_product(), ProductKey::default());
         }
     }
 

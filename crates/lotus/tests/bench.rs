@@ -199,6 +199,15 @@ fn overload_reports_the_flooder_separately() {
 }
 
 #[test]
+fn counts_each_entry_of_the_scenario_quotes() {
+    let report = Workspace::new().run_bench("--scenario quotes --scale 0.002 --rate 20000000 --instruments 500 --seconds 1 --sessions 1");
+
+    let get_count = |key: &str| report[key].as_u64().unwrap();
+    assert!(get_count("offered") > 20_000 && get_count("offered") % 250 == 0, "{report}");
+    assert_eq!((get_count("accepted") > 0, get_count("rejected")), (true, 0), "{report}");
+}
+
+#[test]
 fn disruptive_clients_leave_the_history_intact() {
     let report = Workspace::new().run_bench(
         "--scenario hot --scale 0.005 --seconds 3 --login-storm 0 --replay-loop --stalled-subscriber \

@@ -18,11 +18,14 @@ from .errors import (
 )
 from .events import Disconnected, LoggedIn, Outcome, SessionEvent, SessionPosition, Voided
 from .feed import FeedSubscriber, Snapshot
-from .messages import CancelScope, SelfTradePrevention, Side, TimeInForce
+from .messages import CancelScope, MassQuoteEntry, SelfTradePrevention, Side, TimeInForce
+from .quotes import BID_QUOTE_ID, OFFER_QUOTE_ID, QuoteResult
 from .session import Session
 from .values import format_price, get_partition, parse_price
 
 __all__ = [
+    "BID_QUOTE_ID",
+    "OFFER_QUOTE_ID",
     "CancelScope",
     "ConnectionOptions",
     "Credentials",
@@ -37,10 +40,12 @@ __all__ = [
     "LoggedIn",
     "LoggedOutError",
     "LotusError",
+    "MassQuoteEntry",
     "NotConnectedError",
     "OrderBook",
     "Outcome",
     "ProtocolError",
+    "QuoteResult",
     "RestingOrder",
     "SelfTradePrevention",
     "Session",

@@ -3,7 +3,7 @@
 import asyncio
 import sys
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import AsyncExitStack, closing, suppress
 from dataclasses import replace
 
@@ -26,6 +26,7 @@ from .messages import (
     LoginAccepted,
     LogoutReason,
     LogoutRequest,
+    MassQuote,
     MoveRequest,
     NewOrder,
     Replace,
@@ -111,21 +112,26 @@ class FailoverSession(Client[SessionEvent]):
     def _submit_requests(
         self, request_class: Callable[..., Request], symbols: Iterable[str], **values: object
     ) -> list[asyncio.Future[Outcome]]:
-        """Sends or holds one request per symbol. It never suspends, so calls keep their order."""
+        return self._submit_batch(request_class, [{"symbol": it, **values} for it in symbols])
+
+    def _submit_batch(
+        self, request_class: Callable[..., Request], fields: Iterable[Mapping[str, object]]
+    ) -> list[asyncio.Future[Outcome]]:
+        """Sends or holds a request per `fields`. It never suspends, so calls keep their order."""
         if self._stop_cause is not None:
             raise self._stop_cause
         if self._monitor is not None:
             self._monitor.leave_failed_gateway()
         batch, expiry = RequestBatch(expiry_ns=None), 0
-        if request_class in (NewOrder, Replace):
+        if request_class in (NewOrder, Replace, MassQuote):
             lifetime_ns = self._order_lifetime_ns or 2 * self._order_deadline_ns
             batch.expiry_ns = time.monotonic_ns() + lifetime_ns
             expiry = max(self._clock.convert_expiry(batch.expiry_ns), 1)
         is_logged_in = self._is_logged_in()
-        for symbol in symbols:
+        for values in fields:
             # A held request gets its id from the connection that sends it.
             request_id = self._ledger.assign_request_id() if is_logged_in else 0
-            request = request_class(request_id=request_id, symbol=symbol, expiry=expiry, **values)
+            request = request_class(request_id=request_id, expiry=expiry, **values)
             batch.requests.append((request, asyncio.get_running_loop().create_future()))
         if is_logged_in:
             for request, outcome in batch.requests:

@@ -12,12 +12,15 @@ from .messages import (
     KillSwitch,
     KillSwitchStatusRequest,
     MassCancel,
+    MassQuote,
     MassStatusRequest,
     NewOrder,
     OrderStatusRequest,
     Refused,
     RefuseReason,
     Replace,
+    ResetQuoteProtection,
+    SetQuoteLimits,
 )
 
 Request = (
@@ -29,6 +32,9 @@ Request = (
     | KillSwitchStatusRequest
     | OrderStatusRequest
     | MassStatusRequest
+    | MassQuote
+    | SetQuoteLimits
+    | ResetQuoteProtection
 )
 
 _RETRY_AFTER_US = 10_000

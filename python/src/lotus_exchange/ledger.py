@@ -16,8 +16,10 @@ from .messages import (
     GenerationStarted,
     Invalid,
     LoginEntry,
+    MassQuote,
     OrderStatus,
     Pending,
+    QuoteRejected,
     Refused,
     ReplayComplete,
     Report,
@@ -56,9 +58,9 @@ class Ledger:
         self.renames = Renames()
         self._replayed_partitions: set[int] = set()
         self._requests: dict[int, _Request] = {}
-        self._partial_listings: dict[int, list[OrderStatus]] = {}
-        self.listings: dict[int, list[OrderStatus]] = {}
-        """The reports before the outcome of a mass status request, by request id."""
+        self._partial_listings: dict[int, list[OrderStatus | QuoteRejected]] = {}
+        self.listings: dict[int, list[OrderStatus | QuoteRejected]] = {}
+        """The reports before the outcome of a mass status or a mass quote, by request id."""
 
     def get_partition(self, symbol: str) -> int:
         """Returns the partition of `symbol`. It needs an earlier `accept_login`."""
@@ -101,7 +103,8 @@ class Ledger:
 
     def add_request(self, request: Request, outcome: Future[Outcome]) -> None:
         """Records a request that was sent on the current connection."""
-        partition = self.get_partition(request.symbol)
+        target = request.entries[0] if isinstance(request, MassQuote) else request
+        partition = self.get_partition(target.symbol)
         self._requests[request.request_id] = _Request(request, partition, outcome)
         self.renames.record_request(request, self.login_epoch)
 
@@ -158,8 +161,9 @@ class Ledger:
             raise ProtocolError(f"expected report {expected_number}, but received {report}")
         self.last_report_numbers[partition] = report.number
         request_id = getattr(report, "request_id", None) or 0
-        if isinstance(report, OrderStatus) and request_id == 0:
-            self._partial_listings.setdefault(partition, []).append(report)
+        if request_id == 0:
+            if isinstance(report, OrderStatus | QuoteRejected):
+                self._partial_listings.setdefault(partition, []).append(report)
             return
         listing = self._partial_listings.pop(partition, None)
         request = self._requests.get(request_id)

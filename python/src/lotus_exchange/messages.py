@@ -89,6 +89,7 @@ class Liquidity(Enum):
 class CancelScope(Enum):
     SESSION = 1
     FIRM = 2
+    QUOTES = 3
 
 
 class CancelReason(Enum):
@@ -102,6 +103,9 @@ class CancelReason(Enum):
     DISCONNECTED = 33
     KILL_SWITCH = 34
     OPERATOR = 35
+    QUOTE_UPDATE = 36
+    QUOTE_PROTECTION = 37
+    HALT = 38
 
 
 class RejectReason(Enum):
@@ -124,6 +128,9 @@ class RejectReason(Enum):
     NOTIONAL_LIMIT = 34
     OPEN_ORDER_LIMIT = 35
     TRADED_NOTIONAL_LIMIT = 36
+    QUOTE_PROTECTION = 37
+    RESERVED_ORDER_ID = 38
+    INVALID_ENTRY_COUNT = 39
 
 
 class RefuseReason(Enum):
@@ -310,6 +317,58 @@ class NameRequest:
 
     TEMPLATE_ID: ClassVar[int] = 13
     symbol: Symbol
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class MassQuoteEntry:
+    symbol: Symbol
+    bid_price: Price
+    bid_quantity: Uint64
+    offer_price: Price
+    offer_quantity: Uint64
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class MassQuote:
+    """Sets the session's quotes, with one request id for each partition of its entries."""
+
+    TEMPLATE_ID: ClassVar[int] = 14
+    request_id: Uint64
+    expiry: Uint64
+    entries: tuple[MassQuoteEntry, ...]
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class QuoteCancel:
+    """Cancels all of the session's quotes, with one request id for each partition."""
+
+    TEMPLATE_ID: ClassVar[int] = 15
+    request_id: Uint64
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class SetQuoteLimits:
+    """Sets the firm's quote protection in a product, or its default in a partition."""
+
+    TEMPLATE_ID: ClassVar[int] = 16
+    request_id: Uint64
+    symbol: Symbol
+    expiry: Uint64
+    max_quantity: Uint64
+    max_notional: Uint64
+    max_fill_count: Uint32
+    window_ms: Uint16
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class ResetQuoteProtection:
+    """Lets the firm quote again in a product, if it names the trigger."""
+
+    TEMPLATE_ID: ClassVar[int] = 17
+    request_id: Uint64
+    symbol: Symbol
+    expiry: Uint64
+    trigger_id: Uint64
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -892,6 +951,51 @@ class FeedTradeBroken:
     trade_sequence: Uint64
 
 
+@dataclass(frozen=True, slots=True, kw_only=True)
+class MassQuoteApplied:
+    """Report: a mass quote is in effect, apart from its rejected sides."""
+
+    TEMPLATE_ID: ClassVar[int] = 143
+    number: Uint64
+    timestamp: Timestamp
+    symbol: Symbol
+    request_id: Uint64
+    first_feed_number: Uint64
+    feed_message_count: Uint32
+    entry_count: Uint16
+    rejected_count: Uint16
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class QuoteRejected:
+    """Report: one side of an entry is invalid, and has no quote now."""
+
+    TEMPLATE_ID: ClassVar[int] = 144
+    number: Uint64
+    timestamp: Timestamp
+    symbol: Symbol
+    quote_request_id: Uint64
+    entry_index: Uint16
+    side: Side
+    reason: RejectReason
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class QuoteProtectionState:
+    """Report: the firm's quote protection in a product, after a request or a trigger."""
+
+    TEMPLATE_ID: ClassVar[int] = 145
+    number: Uint64
+    timestamp: Timestamp
+    symbol: Symbol
+    request_id: OptionalRequestId
+    trigger_id: Uint64
+    max_quantity: Uint64
+    max_notional: Uint64
+    max_fill_count: Uint32
+    window_ms: Uint16
+
+
 ClientMessage = (
     Login
     | NewOrder
@@ -906,6 +1010,10 @@ ClientMessage = (
     | MassStatusRequest
     | KillSwitchStatusRequest
     | NameRequest
+    | MassQuote
+    | QuoteCancel
+    | SetQuoteLimits
+    | ResetQuoteProtection
     | LostAlias
     | FeedLogin
     | Subscribe
@@ -955,6 +1063,9 @@ ServerMessage = (
     | FeedUncrossed
     | FeedDayEnded
     | FeedTradeBroken
+    | MassQuoteApplied
+    | QuoteRejected
+    | QuoteProtectionState
 )
 Report = (
     Accepted
@@ -966,6 +1077,9 @@ Report = (
     | MassCanceled
     | OrderStatus
     | KillSwitchState
+    | MassQuoteApplied
+    | QuoteRejected
+    | QuoteProtectionState
 )
 FeedMessage = (
     FeedAdded

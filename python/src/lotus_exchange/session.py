@@ -2,7 +2,9 @@
 
 import asyncio
 import time
+from collections.abc import Iterable
 
+from .codec import encode_message
 from .errors import LotusError
 from .events import Outcome
 from .failover import FailoverSession
@@ -12,18 +14,24 @@ from .messages import (
     KillSwitch,
     KillSwitchStatusRequest,
     MassCancel,
+    MassQuote,
+    MassQuoteEntry,
     MassStatusRequest,
     NewOrder,
     OptionalSide,
     OrderStatus,
     OrderStatusRequest,
+    QuoteRejected,
     Rejected,
     RejectReason,
     Replace,
+    ResetQuoteProtection,
     SelfTradePrevention,
+    SetQuoteLimits,
     Side,
     TimeInForce,
 )
+from .quotes import QuoteResult, split_entries
 
 
 class Session(FailoverSession):
@@ -130,7 +138,7 @@ class Session(FailoverSession):
         outcome = await request
         listing = self._ledger.listings.pop(getattr(outcome, "request_id", 0), [])
         if isinstance(outcome, OrderStatus):
-            return [*listing, outcome]
+            return [*(it for it in listing if isinstance(it, OrderStatus)), outcome]
         if isinstance(outcome, Rejected) and outcome.reason is RejectReason.UNKNOWN_ORDER:
             return []
         raise LotusError(f"the orders in {symbol} were not listed: {outcome}")
@@ -150,6 +158,58 @@ class Session(FailoverSession):
         symbols = await self._list_wildcards() if symbol is None else [symbol]
         requests = self._submit_requests(MassCancel, symbols, scope=scope, side=optional_side)
         return await asyncio.gather(*requests)
+
+    async def send_quotes(self, entries: Iterable[MassQuoteEntry]) -> list[QuoteResult]:
+        """Sets the session's quotes, with one result for each partition and 256 entries.
+
+        A quantity is the open one, and 0 removes that side. No quote trades on entry.
+        """
+        await self._list_wildcards()
+        parts = list(split_entries(entries, self._ledger.get_partition))
+        for part in parts[1:]:
+            # An invalid value must fail the call before any part is sent.
+            encode_message(MassQuote(request_id=0, expiry=0, entries=part))
+        requests = self._submit_batch(MassQuote, [{"entries": part} for part in parts])
+        return await asyncio.gather(*map(self._receive_quote_result, parts, requests))
+
+    async def _receive_quote_result(
+        self, entries: tuple[MassQuoteEntry, ...], request: asyncio.Future[Outcome]
+    ) -> QuoteResult:
+        outcome = await request
+        listing = self._ledger.listings.pop(getattr(outcome, "request_id", 0), [])
+        rejections = tuple(it for it in listing if isinstance(it, QuoteRejected))
+        return QuoteResult(entries, outcome, rejections)
+
+    async def cancel_quotes(self, symbol: str | None = None) -> list[Outcome]:
+        """Like `cancel_all_orders`, for the session's quotes only."""
+        return await self.cancel_all_orders(symbol, scope=CancelScope.QUOTES)
+
+    async def set_quote_limits(
+        self,
+        symbol: str | None = None,
+        *,
+        window_ms: int,
+        max_fill_count: int = 0,
+        max_quantity: int = 0,
+        max_notional: int = 0,
+    ) -> list[Outcome]:
+        """Sets the firm's quote protection in the product of `symbol`, or its default everywhere.
+
+        It is complete only if every outcome is `QuoteProtectionState`. It is safe to repeat.
+        """
+        requests = self._submit_requests(
+            SetQuoteLimits,
+            await self._list_wildcards() if symbol is None else [symbol],
+            window_ms=window_ms,
+            max_fill_count=max_fill_count,
+            max_quantity=max_quantity,
+            max_notional=max_notional,
+        )
+        return await asyncio.gather(*requests)
+
+    async def reset_quote_protection(self, symbol: str, trigger_id: int = 0) -> Outcome:
+        """Clears the trigger `trigger_id` in the product of `symbol`, and returns the state."""
+        return await self._submit_request(ResetQuoteProtection, symbol, trigger_id=trigger_id)
 
     async def set_kill_switch(self, is_engaged: bool) -> list[Outcome]:
         """Engages or releases the firm's kill switch, with one outcome per partition.

@@ -25,7 +25,9 @@ def encode_symbol(symbol: str) -> bytes:
         return bytes.fromhex(symbol[1:])
     if not _LONG_NAME.fullmatch(symbol):
         raise ValueError(f"{symbol!r} is not a valid symbol")
-    key = (compute_hash(symbol.encode()) & ~0xC0 | 0x80).to_bytes(_KEY_LENGTH, "little")
+    name_hash, product_hash = (compute_hash(it.encode()) for it in (symbol, symbol.split(" ")[0]))
+    number = name_hash & ~0xFFFFFF | product_hash & 0xFFFF3F | 0x80
+    key = number.to_bytes(_KEY_LENGTH, "little")
     _long_names[key] = symbol
     return key
 

@@ -23,5 +23,6 @@ def get_partition(symbol: str, partition_count: int) -> int:
     """Returns the partition of `symbol`, which can be the wildcard `*N` of partition N."""
     if re.fullmatch(r"\*(0|[1-9][0-9]*)", symbol):
         return int(symbol[1:]) % partition_count
-    fnv_hash = compute_hash(encode_symbol(symbol))
+    key = encode_symbol(symbol)
+    fnv_hash = compute_hash(key[:3] + bytes(5) if key[0] & 0x80 else key)
     return (fnv_hash ^ fnv_hash >> 32) % 2**32 % partition_count

@@ -1,6 +1,7 @@
 //! Turns the options of a run into reference data and one plan per worker process.
 
 mod feed_load;
+mod quotes;
 mod roster;
 mod scenario;
 mod script;

@@ -107,9 +107,17 @@ impl Roster {
     }
 
     /// Returns `count` instruments from `S0000` on, or a running cluster's first ones.
-    pub fn list_scenario_instruments(&mut self, count: usize) -> Result<Vec<Instrument>> {
+    /// With a `product_count`, consecutive instruments are in different products.
+    pub fn list_scenario_instruments(
+        &mut self,
+        count: usize,
+        product_count: Option<usize>,
+    ) -> Result<Vec<Instrument>> {
         if !self.is_fixed {
-            let symbols = (0..count).map(|index| format!("S{index:04}").parse());
+            let symbols = (0..count).map(|index| match product_count {
+                Some(count) => format!("S{:04} C{:03}", index % count, index / count).parse(),
+                None => format!("S{index:04}").parse(),
+            });
             self.list_symbols(&symbols.collect::<Result<Vec<_>, _>>()?, Price(100))?;
         }
         let tradable = self.instruments.iter().filter(|listed| {

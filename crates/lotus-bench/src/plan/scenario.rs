@@ -1,5 +1,6 @@
 //! The built-in scenarios.
 
+use super::quotes::{PRODUCT_SIZE, plan_quotes};
 use super::{Load, count_cores, count_generators, roster::Roster};
 use crate::{
     BenchOptions, Scenario,
@@ -55,14 +56,16 @@ pub(super) fn plan_scenario(
     let duration = options.seconds.unwrap_or(DEFAULT_DURATION);
     ensure!(!duration.is_zero(), "--seconds must be above 0");
     let (default_rate, default_session_count) = match scenario {
-        Scenario::Steady | Scenario::Open | Scenario::Auction | Scenario::Overload => {
-            (REQUIRED_RATE, SESSION_COUNT)
-        }
+        Scenario::Steady
+        | Scenario::Open
+        | Scenario::Auction
+        | Scenario::Overload
+        | Scenario::Quotes => (REQUIRED_RATE, SESSION_COUNT),
         Scenario::Hot => (40_000.0, BUSY_SESSION_COUNT),
         Scenario::Throughput => (1_000_000.0, BUSY_SESSION_COUNT),
     };
     let rate = options.rate.unwrap_or(default_rate) * options.scale;
-    let rates = RatePlan {
+    let mut rates = RatePlan {
         duration_ns: duration.as_nanos() as u64,
         rate,
         peak: plan_peak(scenario, options, rate, duration)?,
@@ -72,9 +75,10 @@ pub(super) fn plan_scenario(
         },
         burst_seed: options.seed,
     };
-    let instruments = roster.list_scenario_instruments(
-        options.instruments.map_or(SYMBOL_COUNT, |count| count as usize),
-    )?;
+    let symbol_count = options.instruments.map_or(SYMBOL_COUNT, |count| count as usize);
+    let product_count = (scenario == Scenario::Quotes).then(|| symbol_count.div_ceil(PRODUCT_SIZE));
+    let instruments = roster.list_scenario_instruments(symbol_count, product_count)?;
+    let symbols = instruments.iter().map(|instrument| instrument.symbol).collect();
     let mut generators = Vec::new();
     let mut peak_rate = rates.get_peak_rate();
 
@@ -98,14 +102,39 @@ pub(super) fn plan_scenario(
     }
 
     let available_count = roster.count_free_logins().saturating_sub(spare_login_count).max(1);
-    let session_count = match options.sessions {
+    let mut session_count = match options.sessions {
         Some(count) => count as usize,
         None => options.scale_count(default_session_count).min(available_count),
     };
+    if scenario == Scenario::Quotes {
+        ensure!(
+            options.protocol == crate::Protocol::Native,
+            "the scenario quotes needs --protocol native"
+        );
+        let maker_count = options.scale_count(BUSY_SESSION_COUNT).min(session_count);
+        session_count -= maker_count;
+        let share = if session_count == 0 { 1.0 } else { options.shape.busy_share };
+        let shares = compute_shares(instruments.len(), RATE_EXPONENT);
+        let (logins, quote_rates) = (roster.take_logins(maker_count)?, rates.multiply(share));
+        if share > 0.0 {
+            generators = plan_quotes(
+                options,
+                quote_rates,
+                (&instruments, &shares),
+                &logins,
+                partition_count,
+            );
+        }
+        // An entry has two feed messages.
+        (rates, peak_rate) = (rates.multiply(1.0 - share), peak_rate * (1.0 + share));
+        if share == 1.0 {
+            return Ok(Load { duration, symbols, generators, peak_rate });
+        }
+    }
     // The flood's generators need the cores, so the others are as few as their sessions allow.
-    let normal_rate = if generators.is_empty() { rates.get_peak_rate() } else { 0.0 };
+    let normal_rate = if scenario == Scenario::Overload { 0.0 } else { rates.get_peak_rate() };
     let generator_count = count_generators(options, session_count, normal_rate);
-    let busy_count = match session_count <= BUSY_SESSION_COUNT {
+    let busy_count = match session_count <= BUSY_SESSION_COUNT || scenario == Scenario::Quotes {
         true => session_count,
         false => options.scale_count(BUSY_SESSION_COUNT).clamp(generator_count, session_count),
     };
@@ -120,7 +149,6 @@ pub(super) fn plan_scenario(
         is_flood: false,
     };
     generators.extend(traffic.split(options));
-    let symbols = instruments.iter().map(|instrument| instrument.symbol).collect();
     Ok(Load { duration, symbols, generators, peak_rate })
 }
 

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     sample::{Outcome, Refusal, RequestKind, Sample, compute_delay_us},
-    workload::{Operation, Step, SyntheticWorkload, Workload},
+    workload::{Operation, QuoteWorkload, Step, SyntheticWorkload, Workload},
 };
 use anyhow::Result;
 use lotus_client::SessionEvent;
@@ -31,6 +31,8 @@ struct Tag {
     lag_us: u32,
     symbol_index: u32,
     gateway_index: u16,
+    /// The samples that it stands for: the entries of a mass quote, or else 1.
+    count: u16,
     /// `None` for a preload order.
     kind: Option<RequestKind>,
 }
@@ -60,24 +62,19 @@ impl Sampler {
         }
         let has_pending = !self.pending_delays_us.is_empty();
         let pending_us = has_pending.then(|| self.pending_delays_us.remove(&key)).flatten();
-        self.samples
-            .push(Sample { response_us: pending_us.unwrap_or(sample.outcome_us), ..sample });
+        let sample = Sample { response_us: pending_us.unwrap_or(sample.outcome_us), ..sample };
+        (0..tag.count).for_each(|_| self.samples.push(sample));
     }
 
     fn record_unsent_request(&mut self, tag: Tag) {
-        let Tag { time_ns, lag_us, symbol_index, gateway_index, kind: Some(kind), .. } = tag else {
+        let Tag { time_ns, lag_us, symbol_index, gateway_index, kind: Some(kind), count, .. } = tag
+        else {
             return;
         };
         let (outcome, sample) = (Outcome::Refused(Refusal::Disconnected), Sample::default());
-        self.samples.push(Sample {
-            time_ns,
-            lag_us,
-            symbol_index,
-            gateway_index,
-            kind,
-            outcome,
-            ..sample
-        });
+        let sample =
+            Sample { time_ns, lag_us, symbol_index, gateway_index, kind, outcome, ..sample };
+        (0..count).for_each(|_| self.samples.push(sample));
     }
 }
 
@@ -119,11 +116,16 @@ impl Generator {
             session_indexes: plan.sessions.iter().map(|plan| plan.session).zip(0..).collect(),
             workload: match plan.workload {
                 WorkloadPlan::Synthetic(plan) => Box::new(SyntheticWorkload::new(plan)),
+                WorkloadPlan::Quotes(plan) => Box::new(QuoteWorkload::new(plan)),
                 WorkloadPlan::Steps(steps) => Box::new(steps.into_iter()),
             },
             sampler: Sampler { samples, pending_delays_us: FxHashMap::default() },
             busy_ns: 0,
-            last_sequences: vec![0; environment.symbols.len()],
+            last_sequences: vec![
+                0;
+                environment.symbols.len()
+                    + usize::from(environment.partition_count)
+            ],
             start_time: None,
             drain_deadline: u64::MAX,
             environment,
@@ -136,7 +138,12 @@ impl Generator {
 
     fn execute_step(&mut self, step: Step, now: u64) {
         let index = self.session_indexes[&step.session];
+        let mut entries = Vec::new();
         let (symbol_index, action) = match step.operation {
+            Operation::Quote { symbol_index, product_index } => {
+                entries = self.workload.create_entries(product_index);
+                (symbol_index, Action::create_mass_quote(&entries))
+            }
             Operation::Connect => return self.sessions.connect(index),
             Operation::Disconnect => return self.sessions.disconnect(index),
             Operation::Send { symbol_index, action } => (symbol_index, action),
@@ -145,6 +152,7 @@ impl Generator {
             Action::New { .. } => RequestKind::New,
             Action::Cancel { .. } | Action::Protection(_) => RequestKind::Cancel,
             Action::Replace { .. } => RequestKind::Replace,
+            Action::MassQuote { .. } => RequestKind::Quote,
         };
         let tag = Tag {
             order_id: action.get_order_id(),
@@ -152,10 +160,15 @@ impl Generator {
             lag_us: compute_delay_us(step.time_ns, now - self.start_time.unwrap_or(now)),
             symbol_index,
             gateway_index: self.sessions.get_gateway_index(index),
+            count: entries.len().max(1) as u16,
             kind: self.start_time.map(|_| kind),
         };
         let symbol = self.environment.symbols[symbol_index as usize];
-        if !self.sessions.send(index, now, symbol, action, tag) {
+        let is_sent = match entries.is_empty() {
+            true => self.sessions.send(index, now, symbol, action, tag),
+            false => self.sessions.send_quotes(index, now, (action, entries), tag),
+        };
+        if !is_sent {
             self.workload.handle_completion(tag.order_id);
             self.sampler.record_unsent_request(tag);
         }
@@ -169,7 +182,7 @@ impl Generator {
             if let SessionEvent::Report { report, .. } = event {
                 self.workload.handle_report(session, report);
             }
-            let Some(tag) = tag else { return };
+            let Some(mut tag) = tag else { return };
             let (outcome, Sequence(sequence)) = classify_response(event);
             if outcome != Outcome::Unanswered {
                 self.workload.handle_completion(tag.order_id);
@@ -177,6 +190,28 @@ impl Generator {
             let last_sequence = &mut self.last_sequences[tag.symbol_index as usize];
             *last_sequence = sequence.max(*last_sequence);
             let load_time = time.saturating_sub(self.start_time.unwrap_or(time));
+            if let SessionEvent::Report { partition, report, .. } = event
+                && let ReportKind::MassQuoteApplied {
+                    rejected_count,
+                    first_feed_number,
+                    feed_message_count,
+                    ..
+                } = report.kind
+            {
+                let index = self.environment.symbols.len() + usize::from(partition.0);
+                let last_number = first_feed_number + u64::from(feed_message_count) - 1;
+                if feed_message_count > 0 {
+                    self.last_sequences[index] = last_number.max(self.last_sequences[index]);
+                }
+                // Each rejected side counts as one entry.
+                let count = rejected_count.min(tag.count);
+                let response =
+                    (time <= self.drain_deadline).then_some((load_time, Outcome::Rejected, 0));
+                if count > 0 {
+                    self.sampler.record_response(Tag { count, ..tag }, response);
+                    tag.count -= count;
+                }
+            }
             if time <= self.drain_deadline {
                 self.sampler.record_response(tag, Some((load_time, outcome, sequence)));
             } else if outcome != Outcome::Unanswered {
@@ -196,8 +231,11 @@ fn classify_response(event: &SessionEvent) -> (Outcome, Sequence) {
             | ReportKind::Canceled { sequence, .. } => return (Outcome::Accepted, sequence),
             ReportKind::MassCanceled { .. }
             | ReportKind::KillSwitchState { .. }
+            | ReportKind::MassQuoteApplied { .. }
+            | ReportKind::QuoteProtectionState { .. }
             | ReportKind::OrderStatus { .. } => Outcome::Accepted,
             ReportKind::Rejected { .. }
+            | ReportKind::QuoteRejected { .. }
             | ReportKind::Executed { .. }
             | ReportKind::TradeBroken(_) => Outcome::Rejected,
         },

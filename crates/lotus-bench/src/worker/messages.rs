@@ -66,6 +66,7 @@ impl SessionPlan {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum WorkloadPlan {
     Synthetic(SyntheticPlan),
+    Quotes(crate::workload::QuotePlan),
     Steps(Vec<Step>),
 }
 
@@ -80,6 +81,7 @@ impl GeneratorPlan {
     pub fn estimate_request_count(&self) -> u64 {
         match &self.workload {
             WorkloadPlan::Synthetic(plan) => plan.rates.estimate_request_count(),
+            WorkloadPlan::Quotes(plan) => plan.rates.estimate_request_count(),
             WorkloadPlan::Steps(steps) => steps.len() as u64,
         }
     }
@@ -147,6 +149,7 @@ pub(crate) enum Instruction {
 }
 
 /// For each symbol, the highest acknowledged instrument sequence number, or 0.
+/// After those comes each partition's last feed number that a mass quote has caused.
 pub(crate) type LastSequences = Vec<u64>;
 
 /// From a worker. `Ready` and `Drained` come first and `Summary` last.

@@ -231,7 +231,36 @@ impl<Tag: Copy> Sessions<Tag> {
         action: Action,
         tag: Tag,
     ) -> bool {
-        let Ok(sent) = self.poller.get_mut(index).send(now, symbol, action) else { return false };
+        let sent = self.poller.get_mut(index).send(now, symbol, action);
+        sent.map(|sent| self.record_request(index, now, (sent, symbol, action), tag)).is_ok()
+    }
+
+    /// Like [`send`](Self::send), for the mass quote `action` and its entries.
+    pub fn send_quotes(
+        &mut self,
+        index: usize,
+        now: u64,
+        (action, entries): (Action, Vec<lotus_types::QuoteEntry>),
+        tag: Tag,
+    ) -> bool {
+        let Ok(sent) = self.poller.get_mut(index).send_quotes(now, entries) else { return false };
+        self.record_request(
+            index,
+            now,
+            (sent, Symbol::create_wildcard(sent.partition), action),
+            tag,
+        );
+        true
+    }
+
+    #[inline(always)]
+    fn record_request(
+        &mut self,
+        index: usize,
+        now: u64,
+        (sent, symbol, action): (lotus_client::SentRequest, Symbol, Action),
+        tag: Tag,
+    ) {
         let session = &mut self.sessions[index];
         session.has_sent = true;
         session.requests.push_back((sent.request_id, Some(tag)));
@@ -243,7 +272,6 @@ impl<Tag: Copy> Sessions<Tag> {
             expiry: sent.latest_expiry.map(Timestamp),
         };
         self.recorder.get_partition(sent.partition).record_request(session.id, &recorded);
-        true
     }
 
     /// Writes the queued requests, then waits up to `timeout` and passes on what arrived.

@@ -54,7 +54,11 @@ impl Subscriber {
             symbol_indexes: environment.symbols.iter().copied().zip(0..).collect(),
             waiting_partitions: plan.partitions.iter().copied().collect(),
             start_time: u64::MAX,
-            last_sequences: vec![0; environment.symbols.len()],
+            last_sequences: vec![
+                0;
+                environment.symbols.len()
+                    + usize::from(environment.partition_count)
+            ],
             awaited_sequences: Vec::new(),
             progress_time: 0,
             is_lagging: false,
@@ -81,6 +85,8 @@ impl Worker for Subscriber {
             }
             SubscriberEvent::Message { partition, message } => {
                 self.recorder.get_partition(partition).record_feed_message(self.id, &message);
+                self.last_sequences[self.symbol_indexes.len() + usize::from(partition.0)] =
+                    message.number;
                 if let Some(&symbol_index) = self.symbol_indexes.get(&message.symbol) {
                     self.last_sequences[symbol_index as usize] = message.sequence.0;
                     self.progress_time = time;
@@ -127,7 +133,10 @@ impl Worker for Subscriber {
     fn begin_drain(&mut self, last_sequences: LastSequences) {
         let Environment { symbols, partition_count, .. } = &self.environment;
         let is_subscribed = |&(index, _): &(usize, u64)| {
-            self.plan.partitions.contains(&symbols[index].get_partition(*partition_count))
+            self.plan.partitions.contains(&match symbols.get(index) {
+                Some(symbol) => symbol.get_partition(*partition_count),
+                None => PartitionId((index - symbols.len()) as u16),
+            })
         };
         self.awaited_sequences =
             last_sequences.into_iter().enumerate().filter(is_subscribed).collect();

@@ -5,10 +5,12 @@
 
 mod arrivals;
 mod orders;
+mod quotes;
 mod shape;
 mod synthetic;
 
 pub(crate) use arrivals::{Peak, RatePlan};
+pub(crate) use quotes::{QuotePlan, QuoteWorkload, QuotedProduct};
 pub use shape::TrafficShape;
 pub(crate) use synthetic::{SymbolPlan, SyntheticPlan, SyntheticWorkload};
 
@@ -28,6 +30,8 @@ pub(crate) struct Step {
 pub(crate) enum Operation {
     /// Sends a request for the run's symbol with this index.
     Send { symbol_index: u32, action: Action },
+    /// Sends a mass quote with the workload's entries for a product, whose first symbol has this index.
+    Quote { symbol_index: u32, product_index: u32 },
     /// Connects and logs in.
     Connect,
     /// Closes the socket without a logout.
@@ -45,6 +49,11 @@ pub(crate) trait Workload {
     /// Returns an order to enter before the load, or `None` if none is missing at present.
     fn take_preload_step(&mut self) -> Option<Step> {
         None
+    }
+
+    /// Returns the entries of an [`Operation::Quote`].
+    fn create_entries(&mut self, _product_index: u32) -> Vec<lotus_types::QuoteEntry> {
+        Vec::new()
     }
 
     /// Observes a report, before the completion of the request that it answers.

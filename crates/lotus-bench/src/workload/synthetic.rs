@@ -32,9 +32,9 @@ const HOT_SYMBOL_SHARE: f64 = 1.0 / 3.0;
 /// Resting orders have 5 lots on average.
 const SWEEP_LOT_COUNT: u64 = 500;
 const STUB_QUOTE_SHARE: f64 = 0.01;
-const ROUND_LOT: u64 = 100;
+pub(super) const ROUND_LOT: u64 = 100;
 /// Distance of the middle of every book from zero, in ticks, plus the symbol's index.
-const MIDDLE_TICKS: u64 = 2_000;
+pub(super) const MIDDLE_TICKS: u64 = 2_000;
 
 /// Arrivals that are drawn ahead. Choosing an order misses the cache three times in a row, and each
 /// third of this distance hides one of those misses.

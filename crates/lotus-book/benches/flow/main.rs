@@ -78,7 +78,9 @@ impl Engine for Nanobook {
         let order_id = nanobook::OrderId(operation.action.get_order_id().0);
         let convert_price = |price: Price| nanobook::Price(price.0.cast_signed());
         let trades = match operation.action {
-            Action::Protection(_) => unreachable!("the flow has no protection request"),
+            Action::Protection(_) | Action::MassQuote { .. } => {
+                unreachable!("the flow has only orders")
+            }
             Action::New { side, price, quantity, time_in_force, .. } => {
                 let side =
                     if side == Side::Buy { nanobook::Side::Buy } else { nanobook::Side::Sell };

@@ -78,6 +78,10 @@ pub struct ReferenceEvent {
 }
 
 impl ReferenceEvent {
+    pub(crate) fn remove_reports(self) -> Self {
+        Self { reports: [None; 2], ..self }
+    }
+
     /// Returns the event's reports and their recipients, the maker first.
     pub fn iterate_reports(&self) -> impl Iterator<Item = (SessionId, ReportKind)> + use<> {
         self.reports.into_iter().flatten()

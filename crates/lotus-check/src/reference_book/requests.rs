@@ -38,7 +38,9 @@ impl ReferenceBook {
         let find_order =
             |order_id| self.get_order(origin.session, order_id).ok_or(RejectReason::UnknownOrder);
         match *action {
-            Action::Protection(_) => unreachable!("the partition answers {action:?} itself"),
+            Action::Protection(_) | Action::MassQuote { .. } => {
+                unreachable!("the partition answers {action:?} itself")
+            }
             Action::New { order_id, side, price, quantity, time_in_force, options } => {
                 // A market order is a limit order at the worst possible price that never rests.
                 let worst_price = if side == Side::Buy { Price(u64::MAX) } else { Price(0) };

@@ -6,8 +6,8 @@ use crate::machine::convert_to_ns;
 use crate::session::RETRY_INTERVAL;
 use crate::{SentRequest, SessionEvent, SessionOptions, SessionPosition, SessionState};
 use lotus_types::{
-    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, Report, ReportKind,
-    RequestId, Symbol, Timestamp,
+    Action, PartitionId, ProtectionAction, QuoteEntry, RefuseReason, RejectReason, Report,
+    ReportKind, RequestId, Symbol, Timestamp,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -69,6 +69,27 @@ impl Client {
     /// event.
     pub fn send(&mut self, symbol: Symbol, action: Action) -> Result<SentRequest, ClientError> {
         let sent = self.driver.update(|session, now| session.send(now, symbol, action))?;
+        self.finish_send(sent)
+    }
+
+    /// Like [`send`](Self::send), for any number of quote `entries`. Returns one request for each
+    /// partition and 256 entries, with those entries. After an error, some may have been sent.
+    ///
+    /// To cancel all quotes, pass a mass cancel with [`CancelScope::Quotes`](lotus_types::CancelScope::Quotes)
+    /// to [`submit_everywhere`](Self::submit_everywhere).
+    pub fn send_quotes(
+        &mut self,
+        entries: &[QuoteEntry],
+    ) -> Result<Vec<(SentRequest, Vec<QuoteEntry>)>, ClientError> {
+        let sent = self.driver.update(|session, now| {
+            let parts = session.split_quotes(entries)?.into_iter();
+            let sent = parts.map(|part| Ok((session.send_quotes(now, part.clone())?, part)));
+            sent.collect::<Result<_, crate::SendError>>()
+        })?;
+        self.finish_send(sent)
+    }
+
+    fn finish_send<T>(&mut self, sent: T) -> Result<T, ClientError> {
         // The request has been sent, so an error must not say otherwise. The next poll repeats it.
         let _ = self.driver.run_due_timers();
         while self.get_state().has_held_requests() {

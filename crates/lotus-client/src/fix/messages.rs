@@ -23,7 +23,7 @@ pub(super) fn get_request_type(request: &Request) -> Option<&'static str> {
         Action::Protection(ProtectionAction::MassCancel {
             scope: CancelScope::Session, ..
         }) => message_type::ORDER_MASS_CANCEL_REQUEST,
-        Action::Protection(_) => return None,
+        Action::Protection(_) | Action::MassQuote { .. } => return None,
     })
 }
 
@@ -62,7 +62,9 @@ pub(super) fn write_request(writer: &mut Writer, request: &Request) {
                 .put_text(tag::MASS_CANCEL_REQUEST_TYPE, "1");
             writer.put_optional(tag::SIDE, side)
         }
-        Action::Protection(action) => unreachable!("{action:?} has no message type"),
+        action @ (Action::Protection(_) | Action::MassQuote { .. }) => {
+            unreachable!("{action:?} has no message type")
+        }
     };
 }
 

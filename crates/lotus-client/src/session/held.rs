@@ -10,6 +10,8 @@ pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Debug)]
 pub(super) struct HeldRequest {
     pub request: Request,
+    /// Empty unless it is a mass quote.
+    pub entries: Vec<lotus_types::QuoteEntry>,
     pub partition: PartitionId,
     /// When it is refused, on the caller's clock.
     pub deadline: u64,

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::machine::{MILLISECOND, convert_to_ns};
 use lotus_protocol::ClientMessage;
-use lotus_types::{Action, PartitionId, Request, Symbol};
+use lotus_types::{Action, MAX_QUOTE_ENTRY_COUNT, PartitionId, QuoteEntry, Request, Symbol};
 
 /// The longest that a request without a shorter lifetime is held during a move.
 const MAX_HOLD_NS: u64 = 1000 * MILLISECOND;
@@ -44,6 +44,48 @@ impl SessionState {
         action: Action,
         start_time: u64,
     ) -> Result<SentRequest, SendError> {
+        match action {
+            Action::MassQuote { .. } => Err(SendError::InvalidEntries),
+            _ => self.send_request(now, (symbol, action, Vec::new()), start_time),
+        }
+    }
+
+    /// Like [`send`](Self::send), for a mass quote with the `entries` of one partition, as
+    /// [`split_quotes`](Self::split_quotes) returns them. Its outcome is `MassQuoteApplied`.
+    pub fn send_quotes(
+        &mut self,
+        now: u64,
+        entries: Vec<QuoteEntry>,
+    ) -> Result<SentRequest, SendError> {
+        let partition_count = self.get_known_partition_count()?;
+        let mut partitions =
+            entries.iter().map(|entry| entry.symbol.get_partition(partition_count));
+        let partition = partitions.next().filter(|&first| partitions.all(|other| other == first));
+        let partition = (partition.filter(|_| entries.len() <= MAX_QUOTE_ENTRY_COUNT))
+            .ok_or(SendError::InvalidEntries)?;
+        let action = Action::create_mass_quote(&entries);
+        self.send_request(now, (Symbol::create_wildcard(partition), action, entries), now)
+    }
+
+    /// Divides any number of `entries` into mass quotes. Those of one instrument keep their order.
+    pub fn split_quotes(&self, entries: &[QuoteEntry]) -> Result<Vec<Vec<QuoteEntry>>, SendError> {
+        let parts = QuoteEntry::split_by_partition(entries, self.get_known_partition_count()?);
+        let chunks = parts.iter().flat_map(|(_, part)| part.chunks(MAX_QUOTE_ENTRY_COUNT));
+        Ok(chunks.map(<[_]>::to_vec).collect())
+    }
+
+    fn get_known_partition_count(&self) -> Result<u16, SendError> {
+        let count = self.get_position().last_report_numbers.len() as u16;
+        Some(count).filter(|&count| count > 0).ok_or(SendError::Disconnected)
+    }
+
+    #[inline(always)]
+    fn send_request(
+        &mut self,
+        now: u64,
+        (symbol, action, entries): (Symbol, Action, Vec<QuoteEntry>),
+        start_time: u64,
+    ) -> Result<SentRequest, SendError> {
         let expiry = self.compute_expiry(start_time, &action);
         if !(self.is_logged_in() || self.is_moving && self.remaining_failover_count > 0) {
             return Err(SendError::Disconnected);
@@ -66,7 +108,7 @@ impl SessionState {
                     false => liveness.clock.convert_expiry(time),
                 };
                 let (expiry, latest_expiry) = expiry.map(convert_time).unzip();
-                self.write_request(now, request, partition, expiry);
+                self.write_request(now, (request, entries), partition, expiry);
                 let connection = self.connection_number;
                 return Ok(SentRequest { request_id, partition, connection, latest_expiry });
             }
@@ -80,7 +122,7 @@ impl SessionState {
             // It may be refused before any gateway has it.
             self.ledger.renames.get_or_insert_default().record_replace(&request, None);
         }
-        self.held.push(HeldRequest { request, partition, deadline, expiry });
+        self.held.push(HeldRequest { request, entries, partition, deadline, expiry });
         let connection = self.assign_connection_number();
         Ok(SentRequest { request_id, partition, connection, latest_expiry: expiry })
     }
@@ -95,7 +137,7 @@ impl SessionState {
     fn write_request(
         &mut self,
         now: u64,
-        request: Request,
+        (request, entries): (Request, Vec<QuoteEntry>),
         partition: PartitionId,
         expiry: Option<u64>,
     ) {
@@ -113,7 +155,11 @@ impl SessionState {
                 renames.record_replace(&request, Some(connection.0));
             }
         }
-        let message = ClientMessage::Request { request, expiry: expiry.unwrap_or(0) };
+        let (request_id, expiry) = (request.request_id, expiry.unwrap_or(0));
+        let message = match entries.is_empty() {
+            true => ClientMessage::Request { request, expiry },
+            false => ClientMessage::MassQuote { request_id, expiry, entries },
+        };
         self.commands.send(*connection, &message);
         liveness.record_request(now, request.request_id);
     }
@@ -121,10 +167,10 @@ impl SessionState {
     pub(super) fn send_held_requests(&mut self, now: u64, events: &mut Vec<SessionEvent>) {
         let Phase::LoggedIn { liveness: Liveness { clock, .. }, .. } = self.phase else { return };
         self.held.refuse_expired(now, events);
-        for HeldRequest { request, partition, expiry, .. } in self.held.take_all() {
+        for HeldRequest { request, entries, partition, expiry, .. } in self.held.take_all() {
             self.write_request(
                 now,
-                request,
+                (request, entries),
                 partition,
                 expiry.map(|time| clock.convert_deadline(time)),
             );

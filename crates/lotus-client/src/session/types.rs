@@ -128,6 +128,9 @@ pub enum SendError {
     /// Only a [`FixSessionState`](crate::FixSessionState) returns this.
     #[error("FIX cannot express the request, or its order id is in use or not below 2^63")]
     Unsupported,
+    /// See [`SessionState::send_quotes`](crate::SessionState::send_quotes).
+    #[error("a mass quote needs send_quotes, with 1 to 256 entries of one partition")]
+    InvalidEntries,
 }
 
 /// What a session tells the application.

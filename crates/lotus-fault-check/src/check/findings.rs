@@ -38,6 +38,7 @@ define_rules! {
     ReportReplay: "Sessions", "reports are gap-free, in order, and identical when replayed";
     CancelCause: "Sessions", "each cancel by the venue has a cause";
     KillSwitch: "Protection", "a kill switch cancels every order, and admits none until released";
+    Quotes: "Quotes", "each market maker's quotes equal the venue's";
     DropCopy: "Protection", "the drop copy has exactly the firm's reports, without a gap";
     FixReports: "FIX", "each fill and acknowledgement arrives under exactly one ExecID";
     FixResend: "FIX", "a repeated ExecID is flagged and has the same content";

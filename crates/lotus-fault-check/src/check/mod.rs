@@ -7,6 +7,7 @@ mod journal;
 mod market_data;
 mod matching;
 mod phases;
+mod quotes;
 mod session;
 
 use std::hash::Hash;
@@ -19,6 +20,7 @@ use self::journal::JournalDigests;
 use self::market_data::MarketDataChecker;
 use self::matching::{Delivery, MatchingChecker};
 use self::phases::PhaseChecker;
+use self::quotes::QuoteChecker;
 use self::session::SessionChecker;
 use crate::record::{
     Action, FeedBody, FeedStream, MILLISECOND, PhaseObservation, Record, RejectReason, ReportBody,
@@ -49,6 +51,9 @@ pub struct PartitionChecker {
     market_data: MarketDataChecker,
     firm: FirmChecker,
     phases: PhaseChecker,
+    quotes: QuoteChecker,
+    /// The symbols that have occurred on the feed, and whether each is a market maker's.
+    product_flags: HashMap<crate::record::Symbol, bool>,
     journal: JournalDigests,
     findings: Findings,
     max_gap: u64,
@@ -86,7 +91,10 @@ impl PartitionChecker {
             }
             Record::Feed { stream, message } => {
                 self.market_data.add_message(stream, &message, findings);
-                if stream == FeedStream::Live {
+                let symbol = message.symbol;
+                let is_quoted =
+                    *self.product_flags.entry(symbol).or_insert_with(|| symbol.is_in_product());
+                if stream == FeedStream::Live && !is_quoted {
                     if let FeedBody::PhaseChanged { phase } = message.body {
                         self.phases.add_change(message.symbol, message.timestamp, phase);
                     }
@@ -98,9 +106,11 @@ impl PartitionChecker {
                 self.market_data.add_itch_change(tracking_number, time_of_day, change, findings);
             }
             Record::Snapshot { next_number, orders } => {
+                self.quotes.set_snapshot(&orders);
                 self.market_data.set_snapshot(next_number, orders)
             }
             Record::DropCopy(copy) => self.firm.add_copy(copy, findings),
+            Record::Quote { session, event } => self.quotes.check_event(session, event, findings),
             Record::Phase(observation) => self.phases.add_observation(observation),
             Record::Journal(row) => {
                 findings.count_check(Rule::Journal);
@@ -163,6 +173,7 @@ impl PartitionChecker {
     /// Whether every request has an outcome, and every login has completed its replay.
     pub(crate) fn has_all_outcomes(&self) -> bool {
         self.sessions.values().all(|session| session.find_missing().is_none())
+            && self.quotes.find_missing_outcome().is_none()
     }
 
     /// Whether every stream has reached the end of the partition's history.
@@ -176,6 +187,8 @@ impl PartitionChecker {
             self.matching.find_missing(),
             self.market_data.find_missing(),
             self.firm.find_missing(),
+            self.quotes.find_missing_outcome(),
+            self.quotes.find_difference(),
         ];
         missing.chain(others.into_iter().flatten()).collect()
     }

@@ -6,6 +6,7 @@ pub mod fix;
 mod fix_claims;
 mod fix_codec;
 pub mod itch;
+pub mod maker;
 pub mod native;
 mod sbe;
 pub mod stream;

@@ -7,7 +7,6 @@ use rand::Rng;
 use super::sbe::{self, Frame, template};
 use super::{Context, Credentials, Disconnect, Phase, Protocol, REFUSE_REASONS};
 use crate::check::MAX_REWIND_COUNT;
-use crate::population::has_cancel_on_disconnect;
 use crate::record::{ReportHeader, Request, SessionEvent};
 use crate::workload::{Workload, get_request_partition};
 
@@ -132,13 +131,6 @@ impl Protocol for NativeSession {
         self.login_positions[rewound_partition] =
             self.positions[rewound_partition].saturating_sub(rewind_count);
 
-        let mut block = sbe::encode_credentials(&self.credentials);
-        block.extend((context.now / 1000).to_le_bytes());
-        block.push(has_cancel_on_disconnect(self.credentials.session).into());
-        // `is_auxiliary` is false, and the grace period is the default.
-        block.extend([0; 5]);
-        // Every login asks for new request ids.
-        block.extend([0; 8]);
         let mut group = [11, self.positions.len() as u16].map(u16::to_le_bytes).concat();
         for (partition, position) in self.login_positions.iter().enumerate() {
             let is_urgent = self
@@ -149,7 +141,7 @@ impl Protocol for NativeSession {
             group.extend(position.to_le_bytes());
             group.push(is_urgent.into());
         }
-        sbe::write_frame(&mut context.output, template::LOGIN, &[], &block, &group);
+        sbe::write_login(&mut context.output, &self.credentials, context.now, &group);
     }
 
     fn write_heartbeat(&mut self, context: &mut Context) {

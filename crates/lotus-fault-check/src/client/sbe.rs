@@ -18,6 +18,10 @@ pub mod template {
     pub const HEARTBEAT_REQUEST: u16 = 5;
     pub const MASS_CANCEL: u16 = 7;
     pub const KILL_SWITCH: u16 = 8;
+    pub const MASS_STATUS: u16 = 11;
+    pub const MASS_QUOTE: u16 = 14;
+    pub const SET_QUOTE_LIMITS: u16 = 16;
+    pub const RESET_QUOTE_PROTECTION: u16 = 17;
     pub const FEED_LOGIN: u16 = 21;
     pub const SUBSCRIBE: u16 = 22;
     pub const SNAPSHOT_REQUEST: u16 = 23;
@@ -35,6 +39,7 @@ pub mod template {
     pub const EXECUTED: u16 = 114;
     pub const REJECTED: u16 = 115;
     pub const MASS_CANCELED: u16 = 117;
+    pub const ORDER_STATUS: u16 = 118;
     pub const DROP_COPY: u16 = 119;
     pub const MOVE_REQUEST: u16 = 120;
     pub const FEED_LOGIN_ACCEPTED: u16 = 121;
@@ -56,6 +61,9 @@ pub mod template {
     pub const FEED_IMBALANCE: u16 = 138;
     pub const FEED_AUCTION_EXECUTED: u16 = 139;
     pub const FEED_UNCROSSED: u16 = 140;
+    pub const MASS_QUOTE_APPLIED: u16 = 143;
+    pub const QUOTE_REJECTED: u16 = 144;
+    pub const QUOTE_PROTECTION_STATE: u16 = 145;
 }
 
 /// Writes a frame whose root block is `words` and then `bytes`, followed by `group`.
@@ -71,6 +79,18 @@ pub fn write_frame(output: &mut Vec<u8>, template: u16, words: &[u64], bytes: &[
 /// Returns the fields with which `Login` and `FeedLogin` start.
 pub fn encode_credentials(credentials: &Credentials) -> Vec<u8> {
     [&VERSION.to_le_bytes()[..], &credentials.session.to_le_bytes(), &credentials.secret].concat()
+}
+
+/// Writes a `Login` at the time `now`, whose partitions are in `group`.
+pub fn write_login(output: &mut Vec<u8>, credentials: &Credentials, now: u64, group: &[u8]) {
+    let mut block = encode_credentials(credentials);
+    block.extend((now / 1000).to_le_bytes());
+    block.push(crate::population::has_cancel_on_disconnect(credentials.session).into());
+    // `is_auxiliary` is false, and the grace period is the default.
+    block.extend([0; 5]);
+    // Every login asks for new request ids.
+    block.extend([0; 8]);
+    write_frame(output, template::LOGIN, &[], &block, group);
 }
 
 pub fn write_request(output: &mut Vec<u8>, request: &Request, expiry: u64) {

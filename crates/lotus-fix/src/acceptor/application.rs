@@ -18,7 +18,9 @@ use crate::message_type::{
     BUSINESS_MESSAGE_REJECT, HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, TEST_REQUEST,
 };
 use crate::{Disconnect, FieldError, Message, Output, Received, SECOND, Writer, tag};
-use lotus_types::{OrderId, PartitionId, RefuseReason, Request, RequestId, Symbol, Timestamp};
+use lotus_types::{
+    Action, OrderId, PartitionId, RefuseReason, Request, RequestId, Symbol, Timestamp,
+};
 use std::ops::Range;
 
 /// Starts the `TestReqID` of a probe of the member's clock.
@@ -330,7 +332,7 @@ impl Application {
         let Received { message, number, arrival_time, is_withdrawn } = received;
         self.confirmation.count_message();
         let Some(request @ DecodedRequest { symbol, action, label, .. }) =
-            decode_request(message, number)?
+            decode_request(message, number, self.partitions.len() as u16)?
         else {
             self.send_response(sender, (BUSINESS_MESSAGE_REJECT, Delivery::default()), |writer| {
                 writer
@@ -376,17 +378,15 @@ impl Application {
             self.answer_resend(sender, create_resent(true, None));
         } else if number < self.logon.number {
             let request_id = RequestId(number.into());
-            let recorded = symbol.filter(|_| !action.is_cancel()).map(|symbol| Request {
-                request_id,
-                symbol,
-                action,
-            });
+            let recorded = symbol
+                .filter(|_| action.get_created_order_id().is_some())
+                .map(|symbol| Request { request_id, symbol, action });
             sender.effects.extend(recorded.map(|request| Effect::RecordResend(request, native_id)));
             self.answer_resend(sender, create_resent(false, recorded));
         } else if is_duplicate
             && (is_expired
                 || self.logon.may_follow(original_time)
-                || (action.get_created_order_id().is_some()
+                || (!action.is_cancel()
                     && (self.submitted_requests.is_renumbered(&label, original_time)
                         || self.may_be_from_faster_clock(partition, original_time))))
         {
@@ -408,17 +408,19 @@ impl Application {
             };
             self.submitted_requests.add_request(&label, original_time);
             let min_request_id = self.request_ids.get_id(number);
-            sender.effects.extend(self.iterate_partitions(partition).map(|partition| {
+            let create_request = |partition, action| {
                 let symbol = symbol.unwrap_or_else(|| Symbol::create_wildcard(partition));
-                Effect::Submit(LabeledRequest {
-                    symbol,
-                    action,
-                    label,
-                    min_request_id,
-                    arrival_time,
-                    send_time,
-                })
-            }));
+                LabeledRequest { symbol, action, label, min_request_id, arrival_time, send_time }
+            };
+            if request.quote_parts.is_empty() {
+                let requests =
+                    self.iterate_partitions(partition).map(|id| create_request(id, action));
+                sender.effects.extend(requests.map(Effect::Submit));
+            }
+            for (partition, entries) in request.quote_parts {
+                let request = create_request(partition, Action::create_mass_quote(&entries));
+                sender.effects.push_back(Effect::SubmitQuotes(request, entries));
+            }
             sender.effects.extend(refusal.filter(|_| request.unsupported_field.is_some()));
         }
         Ok(())

@@ -4,7 +4,7 @@
 use super::Sender;
 use super::application::{Application, Delivery};
 use super::resend::parse_stored_frame;
-use crate::message_type::ORDER_MASS_CANCEL_REPORT;
+use crate::message_type::{MASS_QUOTE_ACKNOWLEDGEMENT, ORDER_MASS_CANCEL_REPORT};
 use crate::{Message, Writer, tag};
 use lotus_types::{ClientOrderId, RequestLabel};
 use std::collections::{BTreeSet, VecDeque};
@@ -24,9 +24,11 @@ pub(super) struct HeldResponses {
 fn read_request(message: &Message) -> Option<(u32, ClientOrderId)> {
     let number = message.get_field(tag::REF_SEQ_NUM).ok().or_else(|| {
         let id = message.get_field::<&str>(tag::EXEC_ID).or(message.get_field(tag::ORDER_ID));
+        let id = id.or(message.get_field(tag::QUOTE_REQ_ID));
         id.ok()?.split('-').nth(1)?.parse().ok()
     });
-    let id_tags = [tag::BUSINESS_REJECT_REF_ID, tag::MASS_STATUS_REQ_ID, tag::CL_ORD_ID];
+    let id_tags =
+        [tag::BUSINESS_REJECT_REF_ID, tag::MASS_STATUS_REQ_ID, tag::CL_ORD_ID, tag::QUOTE_ID];
     number.zip(id_tags.into_iter().find_map(|tag| message.get_field(tag).ok()))
 }
 
@@ -47,6 +49,7 @@ impl HeldResponses {
     pub fn try_hold_frame(&mut self, frame: &[u8]) -> bool {
         let message = parse_stored_frame(frame);
         let follows_reports = message.get_type() == ORDER_MASS_CANCEL_REPORT
+            || message.get_type() == MASS_QUOTE_ACKNOWLEDGEMENT
             || message.get_flag(tag::LAST_RPT_REQUESTED) == Ok(true)
             || message.get_field(tag::BUSINESS_REJECT_REASON) == Ok("0");
         if follows_reports {

@@ -10,6 +10,7 @@ mod legacy_checkpoint;
 mod logon;
 mod member_clock;
 mod outcomes;
+mod quotes;
 mod report_log;
 mod request_bounds;
 mod request_ids;
@@ -83,6 +84,8 @@ pub struct LabeledRequest {
 pub enum Effect {
     /// Execute a request.
     Submit(LabeledRequest),
+    /// Execute one partition's part of a mass quote.
+    SubmitQuotes(LabeledRequest, Vec<lotus_types::QuoteEntry>),
     /// Record a request that the acceptor has refused, so that a cancel can follow a failed replace.
     /// The id is the [native one](OrderId::parse_native_id) that its `OrigClOrdID` may mean.
     RecordRefusal(Symbol, Action, Option<OrderId>),

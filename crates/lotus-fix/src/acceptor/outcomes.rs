@@ -8,7 +8,8 @@ use super::summaries::has_summary;
 use super::unsupported::convert_to_rejection;
 use super::{Acceptor, AcceptorContext, Sender};
 use crate::message_type::{
-    BUSINESS_MESSAGE_REJECT, EXECUTION_REPORT, NEWS, ORDER_MASS_CANCEL_REPORT,
+    BUSINESS_MESSAGE_REJECT, EXECUTION_REPORT, MASS_QUOTE_ACKNOWLEDGEMENT, NEWS,
+    ORDER_MASS_CANCEL_REPORT, QUOTE_STATUS_REPORT,
 };
 use crate::{ReportId, Writer, tag};
 use lotus_types::{
@@ -118,7 +119,10 @@ impl Acceptor {
         let (application, sender) =
             (&mut self.application, &mut context.create_sender(&mut self.link));
         match label.kind {
-            RequestKind::CancelAll | RequestKind::ListAll => {
+            RequestKind::CancelAll
+            | RequestKind::ListAll
+            | RequestKind::CancelAllQuotes
+            | RequestKind::MassQuote(_) => {
                 application.collect_outcome(sender, label, Err(refusal), false);
             }
             _ => application.refuse_request(sender, label, refusal, false),
@@ -226,6 +230,10 @@ impl Application {
                     self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
                         response.write_execution_report(writer, &kind);
                     });
+                } else if let ReportKind::QuoteRejected { side, reason, .. } = kind {
+                    self.send_response(sender, (MASS_QUOTE_ACKNOWLEDGEMENT, delivery), |writer| {
+                        response.write_entry_rejection(writer, request, (side, reason));
+                    });
                 }
                 if is_rewound {
                     self.handle_rewound_report(sender, request, report);
@@ -253,11 +261,21 @@ impl Application {
                     },
                 );
             }
-            // These answer a request in the native protocol, and change no order.
+            // A wildcard is no `Symbol`, and only a native request names it.
+            (_, ReportKind::QuoteProtectionState { .. })
+                if symbol.get_wildcard_partition().is_some() => {}
+            (_, ReportKind::QuoteProtectionState { trigger_id, limits, .. }) => {
+                self.send_response(sender, (QUOTE_STATUS_REPORT, delivery), |writer| {
+                    response.write_protection_state(writer, trigger_id, limits);
+                });
+            }
+            // These answer a request in the native protocol.
             (
                 None,
                 ReportKind::MassCanceled { .. }
                 | ReportKind::KillSwitchState { .. }
+                | ReportKind::MassQuoteApplied { .. }
+                | ReportKind::QuoteRejected { .. }
                 | ReportKind::Rejected { .. },
             ) => {}
             (_, kind) => self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {

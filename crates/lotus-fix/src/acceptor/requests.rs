@@ -18,6 +18,8 @@ pub(super) struct DecodedRequest {
     pub unsupported_field: Option<FieldError>,
     /// Whether the scope, the symbol and the ids are ones that an executed request can have.
     pub has_valid_names: bool,
+    /// The entries of a mass quote.
+    pub quote_parts: Vec<(lotus_types::PartitionId, Vec<lotus_types::QuoteEntry>)>,
 }
 
 /// Returns the `MsgType` of a request.
@@ -31,6 +33,11 @@ pub(super) fn get_message_type(kind: RequestKind) -> &'static str {
             message_type::ORDER_CANCEL_REPLACE_REQUEST
         }
         RequestKind::Status => message_type::ORDER_STATUS_REQUEST,
+        RequestKind::MassQuote(_) => message_type::MASS_QUOTE,
+        RequestKind::CancelInstrumentQuotes | RequestKind::CancelAllQuotes => {
+            message_type::QUOTE_CANCEL
+        }
+        RequestKind::QuoteProtection => message_type::QUOTE_STATUS_REQUEST,
         RequestKind::ListInstrument | RequestKind::ListAll => {
             message_type::ORDER_MASS_STATUS_REQUEST
         }
@@ -44,9 +51,12 @@ pub(super) fn get_message_type(kind: RequestKind) -> &'static str {
 pub(super) fn decode_request(
     message: &Message,
     message_number: u32,
+    partition_count: u16,
 ) -> Result<Option<DecodedRequest>, FieldError> {
     let reader = &mut FieldReader { message, unsupported_field: None };
-    let Some(kind) = reader.read_kind()? else { return Ok(None) };
+    let Some(kind) = reader.read_kind()? else {
+        return super::quotes::decode_quote_request(message, message_number, partition_count);
+    };
     let id_tag = if kind.is_mass_status() { tag::MASS_STATUS_REQ_ID } else { tag::CL_ORD_ID };
     let symbol = match kind.covers_all_partitions() {
         true => None,
@@ -80,7 +90,14 @@ pub(super) fn decode_request(
     if unsupported_field.is_some() {
         check_echoed_lengths(message)?;
     }
-    Ok(Some(DecodedRequest { symbol, action, label, unsupported_field, has_valid_names }))
+    Ok(Some(DecodedRequest {
+        symbol,
+        action,
+        label,
+        unsupported_field,
+        has_valid_names,
+        quote_parts: Vec::new(),
+    }))
 }
 
 /// Fails for a malformed field. It records an unsupported one, and reads that as `None`.
@@ -225,7 +242,7 @@ impl<'b> FieldReader<'_, 'b> {
                 let scope = CancelScope::Session;
                 Action::Protection(ProtectionAction::MassCancel { scope, side: label.side })
             }
-            RequestKind::Unsupported { .. } => unreachable!("read_kind never returns this kind"),
+            kind => unreachable!("read_kind never returns {kind:?}"),
         })
     }
 

@@ -137,7 +137,10 @@ impl Response<'_> {
             ReportKind::OrderStatus { .. } => ("I", None),
             ReportKind::Rejected { .. }
             | ReportKind::MassCanceled { .. }
-            | ReportKind::KillSwitchState { .. } => {
+            | ReportKind::KillSwitchState { .. }
+            | ReportKind::MassQuoteApplied { .. }
+            | ReportKind::QuoteRejected { .. }
+            | ReportKind::QuoteProtectionState { .. } => {
                 unreachable!("{kind:?} is not about an order")
             }
         }
@@ -231,9 +234,12 @@ impl Response<'_> {
             RequestKind::CancelInstrument | RequestKind::CancelAll => {
                 message_type::ORDER_MASS_CANCEL_REPORT
             }
-            RequestKind::ListInstrument | RequestKind::ListAll => {
-                message_type::BUSINESS_MESSAGE_REJECT
-            }
+            RequestKind::ListInstrument
+            | RequestKind::ListAll
+            | RequestKind::MassQuote(_)
+            | RequestKind::CancelInstrumentQuotes
+            | RequestKind::CancelAllQuotes
+            | RequestKind::QuoteProtection => message_type::BUSINESS_MESSAGE_REJECT,
             _ if self.find_target_status(kind).is_none() => message_type::BUSINESS_MESSAGE_REJECT,
             RequestKind::Status => message_type::EXECUTION_REPORT,
             RequestKind::Cancel | RequestKind::Replace(_) | RequestKind::Unsupported { .. } => {
@@ -301,7 +307,15 @@ impl Response<'_> {
                 writer.put_optional(tag::MASS_CANCEL_REJECT_REASON, code);
                 self.write_mass_cancel_report(writer, request, 0, false);
             }
-            (RequestKind::ListInstrument | RequestKind::ListAll, _) => {
+            (
+                RequestKind::ListInstrument
+                | RequestKind::ListAll
+                | RequestKind::MassQuote(_)
+                | RequestKind::CancelInstrumentQuotes
+                | RequestKind::CancelAllQuotes
+                | RequestKind::QuoteProtection,
+                _,
+            ) => {
                 let code = if reason == RejectReason::UnknownSymbol { 2 } else { 0 };
                 return self.write_business_rejection(
                     writer,
@@ -498,7 +512,12 @@ fn get_order_state(kind: &ReportKind) -> OrderState {
         TradeBroken(execution) => {
             (execution.order_id, execution.side, execution.remaining_quantity)
         }
-        Rejected { .. } | MassCanceled { .. } | ReportKind::KillSwitchState { .. } => {
+        Rejected { .. }
+        | MassCanceled { .. }
+        | ReportKind::KillSwitchState { .. }
+        | ReportKind::MassQuoteApplied { .. }
+        | ReportKind::QuoteRejected { .. }
+        | ReportKind::QuoteProtectionState { .. } => {
             unreachable!("{kind:?} is not about an order")
         }
     };

@@ -86,6 +86,9 @@ impl Restatements {
             OrderStatus { .. }
             | MassCanceled { .. }
             | ReportKind::KillSwitchState { .. }
+            | ReportKind::MassQuoteApplied { .. }
+            | ReportKind::QuoteRejected { .. }
+            | ReportKind::QuoteProtectionState { .. }
             | TradeBroken(_) => return false,
         };
         let keys = [Some(OrderKey::Id(order_id)), Some(OrderKey::Id(new_order_id)), label_key];

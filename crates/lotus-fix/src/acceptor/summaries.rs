@@ -1,11 +1,14 @@
-//! The last response to a mass status, or to a mass cancel in all instruments. The gateway writes
-//! it from the partitions' outcomes, and it must follow the reports that it ends.
+//! The last response to a mass status, a mass quote, a quote cancel, or a mass cancel in all instruments.
+//! The gateway writes it from the partitions' outcomes, and it must follow the reports that it ends.
 
 use super::Sender;
 use super::application::{Application, Delivery};
 use super::in_doubt::{RequestKey, get_request_key};
+use super::quotes::{REJECTED, get_success_status};
 use super::responses::{Response, ResponseId, write_business_reject};
-use crate::message_type::{BUSINESS_MESSAGE_REJECT, EXECUTION_REPORT, ORDER_MASS_CANCEL_REPORT};
+use crate::message_type::{
+    BUSINESS_MESSAGE_REJECT, EXECUTION_REPORT, MASS_QUOTE_ACKNOWLEDGEMENT, ORDER_MASS_CANCEL_REPORT,
+};
 use crate::{ReportId, Writer};
 use lotus_types::{
     RefuseReason, RejectReason, Report, ReportKind, ReportLabels, RequestKind, RequestLabel,
@@ -23,6 +26,7 @@ struct Progress {
     request: Option<RequestLabel>,
     outcome_count: usize,
     listed_count: u64,
+    /// For a mass quote, its applied entries.
     canceled_count: u64,
     refusal: Option<(RefuseReason, u32)>,
     /// The latest timestamp of its reports, which every connection finds again.
@@ -56,7 +60,7 @@ impl Summaries {
 
 /// Returns whether the gateway writes the request's last response.
 pub(super) fn has_summary(kind: RequestKind) -> bool {
-    kind == RequestKind::CancelAll || kind.is_mass_status()
+    kind == RequestKind::CancelAll || kind.is_mass_status() || kind.changes_quotes()
 }
 
 /// Returns the number of canceled orders or the refusal, if `kind` is a partition's last report.
@@ -65,12 +69,17 @@ fn find_outcome(kind: ReportKind) -> Option<Result<u64, (RefuseReason, u32)>> {
         ReportKind::OrderStatus { .. }
         | ReportKind::Rejected { reason: RejectReason::UnknownOrder, .. } => Ok(0),
         ReportKind::MassCanceled { canceled_count, .. } => Ok(canceled_count),
+        ReportKind::MassQuoteApplied { entry_count, .. } => Ok(entry_count.into()),
         _ => Err((RefuseReason::Unavailable, 0)),
     })
 }
 
 fn count_parts(kind: RequestKind, partition_count: usize) -> usize {
-    if kind.covers_all_partitions() { partition_count } else { 1 }
+    match kind {
+        RequestKind::MassQuote(part_count) => part_count.into(),
+        _ if kind.covers_all_partitions() => partition_count,
+        _ => 1,
+    }
 }
 
 impl Application {
@@ -197,6 +206,20 @@ impl Application {
         if request.kind.is_mass_status() {
             return self.send_after_reports(sender, (EXECUTION_REPORT, is_resend), |writer| {
                 response.write_mass_status_end(writer, request, listed_count);
+            });
+        }
+        if request.kind.changes_quotes() {
+            let header = (MASS_QUOTE_ACKNOWLEDGEMENT, is_resend);
+            return self.send_after_reports(sender, header, |writer| match refusal {
+                None => {
+                    response.write_quote_status(writer, request, get_success_status(request.kind))
+                }
+                Some((reason, _)) => {
+                    response.write_quote_status(writer, request, REJECTED);
+                    let text =
+                        format_args!("{reason:?}: only a part has taken effect; send it again");
+                    writer.put_explanation(text);
+                }
             });
         }
         self.send_after_reports(sender, (ORDER_MASS_CANCEL_REPORT, is_resend), |writer| {

@@ -76,12 +76,17 @@ impl FixState {
     fn execute_effects(&mut self, member: &mut Member, shared: &mut AcceptorContext) {
         while let Some(effect) = shared.effects.pop_front() {
             match effect {
-                Effect::Submit(request) => member.handle_labeled_request(
-                    (request.symbol, request.action, request.label),
-                    request.min_request_id,
-                    Time(request.arrival_time),
-                    Time(request.send_time) + get_order_lifetime(member),
-                ),
+                Effect::Submit(request) => submit_request(member, request),
+                Effect::SubmitQuotes(request, entries) => {
+                    let partition =
+                        request.symbol.get_partition(member.gateway.get_partition_count());
+                    member.store_entries(
+                        partition,
+                        member.get_unused_id(request.min_request_id),
+                        entries,
+                    );
+                    submit_request(member, request)
+                }
                 Effect::RecordRefusal(symbol, action, native_id) => {
                     member.record_refusal(symbol, action, native_id)
                 }
@@ -238,6 +243,15 @@ impl Member {
             Err(disconnect) => Err(convert_disconnect(disconnect)),
         }
     }
+}
+
+fn submit_request(member: &mut Member, request: lotus_fix::LabeledRequest) {
+    member.handle_labeled_request(
+        (request.symbol, request.action, request.label),
+        request.min_request_id,
+        Time(request.arrival_time),
+        Time(request.send_time) + get_order_lifetime(member),
+    )
 }
 
 fn get_order_lifetime(member: &Member) -> Duration {

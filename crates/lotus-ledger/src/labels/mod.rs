@@ -131,11 +131,14 @@ impl LabelTable {
         lotus_types::charge_reductions(2 * usize::from(self.session_filter.may_contain(session)));
         let pending =
             self.request.take_if(|request| request.key == (session, report.kind.get_request_id()));
-        // Every report of a mass status repeats the request's label.
-        let is_status = matches!(report.kind, ReportKind::OrderStatus { .. });
+        // Every report of a mass status, and every rejection in a mass quote, repeats the request's label.
+        let is_part = matches!(
+            report.kind,
+            ReportKind::OrderStatus { .. } | ReportKind::QuoteRejected { .. }
+        );
         let request = pending
             .as_ref()
-            .or(self.request.as_ref().filter(|request| is_status && request.key.0 == session));
+            .or(self.request.as_ref().filter(|request| is_part && request.key.0 == session));
         let request = request.map(|request| request.label);
         let replaced_name = match (report.kind, request) {
             (ReportKind::Replaced { order_id, .. }, None) if self.rules_version >= 3 => self
@@ -273,6 +276,9 @@ impl LabelTable {
             }
             ReportKind::MassCanceled { .. }
             | ReportKind::KillSwitchState { .. }
+            | ReportKind::MassQuoteApplied { .. }
+            | ReportKind::QuoteRejected { .. }
+            | ReportKind::QuoteProtectionState { .. }
             | ReportKind::TradeBroken(_) => return None,
             // The live order with the id of a rejected new order is another one.
             ReportKind::Rejected { .. }

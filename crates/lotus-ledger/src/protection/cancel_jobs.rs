@@ -237,7 +237,10 @@ impl Ledger {
             Action::Replace { side, price, quantity, .. } => (side, Some(price), quantity),
             Action::Protection(
                 ProtectionAction::OrderStatus { .. } | ProtectionAction::MassStatus { .. },
-            ) if is_covered => {
+            )
+            | Action::MassQuote { .. }
+                if is_covered =>
+            {
                 step.sink.handle_conflict(gateway, command);
                 return Ok(true);
             }
@@ -301,6 +304,7 @@ impl Ledger {
                 | Command::StartGenerationWithId(..)
                 | Command::DiscardRequests(_)
                 | Command::Request(_)
+                | Command::MassQuote(_)
                 | Command::RejectUnlisted(..)
                 | Command::ContinueCancels(_)
                 | Command::Checkpoint(..)

@@ -78,7 +78,9 @@ impl RiskTable {
                 (side, price, quantity, price.is_some() && time_in_force.can_rest())
             }
             Action::Replace { side, price, quantity, .. } => (side, Some(price), quantity, false),
-            Action::Cancel { .. } | Action::Protection(_) => return Ok(()),
+            Action::Cancel { .. } | Action::Protection(_) | Action::MassQuote { .. } => {
+                return Ok(());
+            }
         };
         let mut limits = &self.default_limits;
         if let Some(risk) = self.firms.get(&firm) {

@@ -378,11 +378,24 @@ impl Ledger {
                 step.sink.handle_request(&applied);
                 self.complete_request(requester, 0, step);
             }
+            ProtectionAction::SetQuoteLimits(_) | ProtectionAction::ResetQuoteProtection { .. } => {
+                step.sink.handle_request(&applied);
+                self.change_quote_protection(
+                    (session, firm),
+                    (request_id, symbol),
+                    protection,
+                    step,
+                );
+            }
             ProtectionAction::MassCancel { scope, side } => {
                 step.sink.handle_request(&applied);
                 let scope = match scope {
                     CancelScope::Session => Scope::Sessions(vec![session]),
                     CancelScope::Firm => Scope::Firm(firm),
+                    CancelScope::Quotes => {
+                        self.start_quote_cancel((session, firm), (instruments, side), requester);
+                        return Ok(());
+                    }
                 };
                 let reason = CancelReason::MassCancel;
                 self.start_sweep(

@@ -76,9 +76,12 @@ impl From<&ReportKind> for IdChange {
                 Self::MassCancelFinished(request_id)
             }
             Rejected { request_id, order_id, .. } => Self::Rejected(request_id, order_id),
-            Executed { .. } | ReportKind::OrderStatus { .. } | ReportKind::TradeBroken(_) => {
-                Self::None
-            }
+            Executed { .. }
+            | ReportKind::OrderStatus { .. }
+            | ReportKind::TradeBroken(_)
+            | ReportKind::MassQuoteApplied { .. }
+            | ReportKind::QuoteRejected { .. }
+            | ReportKind::QuoteProtectionState { .. } => Self::None,
         }
     }
 }

@@ -15,6 +15,7 @@ const MAX_CREDIT_COUNT: u32 = 2048;
 /// How long a second cancel of a live order counts as a repetition.
 const REPETITION_WINDOW: Duration = Duration::from_millis(100);
 const KILL_SWITCH_BIT: u8 = 1 << 6;
+const QUOTE_CANCEL_BIT: u8 = 1 << 7;
 
 /// The session epoch and the gateway epoch.
 type Connection = (u64, u32);
@@ -95,6 +96,20 @@ impl CancelFilter {
                 firm.version += 1;
                 true
             }
+            Action::MassQuote { entry_count, .. } => {
+                session.credit_count =
+                    MAX_CREDIT_COUNT.min(session.credit_count + 2 * u32::from(entry_count));
+                firm.version += 1;
+                true
+            }
+            Action::Protection(ProtectionAction::MassCancel {
+                scope: CancelScope::Quotes,
+                side,
+            }) => {
+                side.is_none()
+                    && get_wildcard_symbol(command.instrument).is_some()
+                    && session.insert_scope((firm.version, connection), 0, QUOTE_CANCEL_BIT)
+            }
             // A session that sends more orders than cancels needs no lookups.
             Action::Cancel { .. } if session.credit_count > MAX_CREDIT_COUNT / 2 => false,
             Action::Cancel { .. } => {
@@ -133,7 +148,9 @@ impl CancelFilter {
             Action::Protection(
                 ProtectionAction::OrderStatus { .. }
                 | ProtectionAction::MassStatus { .. }
-                | ProtectionAction::KillSwitchStatus,
+                | ProtectionAction::KillSwitchStatus
+                | ProtectionAction::SetQuoteLimits(_)
+                | ProtectionAction::ResetQuoteProtection { .. },
             ) => true,
         };
         may_have_effect

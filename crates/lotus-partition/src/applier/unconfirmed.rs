@@ -7,7 +7,7 @@ use crate::history::{HistoryError, LogView};
 use lotus_journal::get_fork_count;
 use lotus_ledger::encoding::decode_sequence;
 use lotus_ledger::{ApplyError, Command, EntryHeader, RequestCommand, get_wildcard_symbol};
-use lotus_types::{Action, Instrument, ProtectionAction, RequestId, SessionId, Symbol, Timestamp};
+use lotus_types::{Action, Instrument, RequestId, SessionId, Symbol, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
 
@@ -66,8 +66,12 @@ pub(super) fn list_requests(
         let (header, commands) = decode_sequence::<EntryHeader, Command>(&entry.data)
             .or(Err(ApplyError::Malformed(index)))?;
         let visit = |command| {
-            if let (EntryHeader::Commands { timestamp }, Command::Request(request)) =
-                (header, command)
+            let request = match command {
+                Command::Request(request) => request,
+                Command::MassQuote(command) => command.request,
+                _ => return,
+            };
+            if let EntryHeader::Commands { timestamp } = header
                 && let Some(symbol) = find_changed_symbol(&request, instruments)
             {
                 let RequestCommand { session, request_id, action, label, .. } = request;
@@ -91,11 +95,7 @@ pub(super) fn list_requests(
 
 /// Returns the symbol of `request`, unless it is a probe or only asks for a status.
 fn find_changed_symbol(request: &RequestCommand, instruments: &[Instrument]) -> Option<Symbol> {
-    use ProtectionAction::{KillSwitch, MassCancel};
-    let is_query = matches!(
-        request.action,
-        Action::Protection(action) if !matches!(action, MassCancel { .. } | KillSwitch { .. })
-    );
+    let is_query = request.action.is_status_request();
     let symbol = get_wildcard_symbol(request.instrument)
         .or_else(|| Some(instruments.get(request.instrument as usize)?.symbol))?;
     (!is_query && !symbol.is_reserved()).then_some(symbol)

@@ -2,21 +2,22 @@
 
 use super::Leader;
 use super::admission::Submission;
-use super::sequencer::Sequencer;
+use super::sequencer::{Sequencer, changes_quote_protection};
 use super::streams::StreamRequests;
 use crate::Partition;
 use crate::replays::{ReplayQuery, Replays};
-use crate::state::PartitionState;
+use crate::state::{PartitionState, create_decline};
 use lotus_frames::{DeclineReason, Downstream, RequestEnvelope, Upstream};
 use lotus_ledger::encoding::Item;
 use lotus_ledger::packing::RequestRecord;
 use lotus_ledger::{
-    Attach, AttachBatch, AttachError, Command, Ledger, RequestCommand, create_wildcard_index,
+    Attach, AttachBatch, AttachError, Command, Ledger, QuoteCommand, RequestCommand,
+    create_wildcard_index,
 };
 use lotus_runtime::Time;
 use lotus_types::{
-    Action, GatewayId, LoginVersion, ProtectionAction, RefuseReason, RejectReason, SessionId,
-    charge_reductions,
+    Action, FirmId, GatewayId, LoginVersion, ProtectionAction, RefuseReason, RejectReason,
+    SessionId, charge_reductions,
 };
 
 /// Decides on the logins that a gateway, whose records may be older, has authenticated.
@@ -119,6 +120,9 @@ impl Intake<'_> {
                 self.leader.streams.handle_request(gateway, nonce, received);
                 self.leader.propose_fences(ledger);
             }
+            (Upstream::MassQuote(firm, deadline, command), _) => {
+                self.submit_mass_quote((gateway, nonce), (firm, deadline), command)
+            }
             (Upstream::Undelivered(session, report), epoch)
                 if epoch.is_some() || self.leader.streams.is_closed_by_backlog(gateway, nonce) =>
             {
@@ -185,6 +189,36 @@ impl Intake<'_> {
         self.leader.propose_command(&Command::Attach(gateway, batch));
     }
 
+    fn submit_mass_quote(
+        &mut self,
+        origin @ (gateway, nonce): (GatewayId, u64),
+        (firm, deadline): (FirmId, u64),
+        mut command: Box<QuoteCommand>,
+    ) {
+        let (partition, ledger) = (&self.leader.partition, &self.state.ledger);
+        let Some(gateway_epoch) = self.leader.streams.admit_requests(gateway, nonce) else {
+            return partition.send_unbuffered(origin, &Downstream::Closed);
+        };
+        charge_reductions(command.entries.len() / 8);
+        let request = &mut command.request;
+        (request.gateway_epoch, request.instrument) =
+            (gateway_epoch, create_wildcard_index(partition.id));
+        let debt = (ledger.has_debts())
+            .then(|| ledger.find_debt(firm, &request.action, partition.get_wall_time()));
+        let reason = match self.leader.is_trading() && ledger.get_rules_version() >= 4 {
+            true => debt.flatten().map(DeclineReason::Throttled),
+            false => Some(DeclineReason::Refused(RefuseReason::Unavailable)),
+        };
+        if let Some(reason) = reason {
+            return partition.send_unbuffered(origin, &create_decline(request, reason));
+        }
+        let deadline = partition.peers.convert_time(gateway.get_node(), Time(deadline));
+        let now = partition.system.get_time();
+        self.leader.call_sequencer(|sequencer| {
+            sequencer.sequence_mass_quote(command, (firm, origin), deadline, now)
+        });
+    }
+
     /// Decodes a request, and makes every admission decision for it.
     #[inline(never)]
     fn submit_request(
@@ -206,7 +240,7 @@ impl Intake<'_> {
                 Action::Protection(
                     MassCancel { .. } | KillSwitch { .. } | MassStatus { .. } | KillSwitchStatus
                 )
-            );
+            ) || changes_quote_protection(&action);
             let id = symbol.get_wildcard_partition()?;
             (accepts_wildcard && id == self.leader.partition.id).then(|| create_wildcard_index(id))
         });
@@ -265,9 +299,15 @@ impl StreamRequests {
             if RequestEnvelope::is_first(items) {
                 self.remove(gateway, nonce);
                 items = &[];
-            } else if let Upstream::Fence { received } = Upstream::take_from(&mut items)? {
-                self.insert(gateway, nonce, received);
-                continue;
+            } else {
+                match Upstream::take_from(&mut items)? {
+                    Upstream::Fence { received } => {
+                        self.insert(gateway, nonce, received);
+                        continue;
+                    }
+                    Upstream::MassQuote(..) => self.remove(gateway, nonce),
+                    _ => {}
+                }
             }
             partition.send_unbuffered((gateway, nonce), &Downstream::Closed);
         }

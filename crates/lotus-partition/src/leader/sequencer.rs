@@ -14,11 +14,11 @@ use crate::state::create_decline;
 use lotus_frames::DeclineReason;
 use lotus_ledger::encoding::Item;
 use lotus_ledger::packing::RequestRecord;
-use lotus_ledger::{Command, EntryHeader, RequestCommand};
+use lotus_ledger::{Command, EntryHeader, QuoteCommand, RequestCommand};
 use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_runtime::{Address, Context, Histogram, Lane, Outcome, Process, Time};
 use lotus_types::{
-    Action, FirmId, OrderId, ProtectionAction, RefuseReason, Symbol, charge_reductions,
+    Action, FirmId, GatewayId, OrderId, ProtectionAction, RefuseReason, Symbol, charge_reductions,
 };
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
@@ -33,6 +33,8 @@ const DIRECT_CAPACITY_DIVISOR: usize = 8;
 /// Beyond the capacity for cancels there is a reserve of one `commit_window`, of which each firm
 /// gets this fraction. So one firm's flood does not get another's cancels refused.
 const RESERVE_SHARE_DIVISOR: u32 = 16;
+/// Mass quotes may exceed `commit_window` by this fraction of it.
+const QUOTE_RESERVE_DIVISOR: u32 = 4;
 
 pub(crate) struct Sequencer {
     partition: Rc<Partition>,
@@ -49,6 +51,8 @@ pub(crate) struct Sequencer {
     window: CommitWindow,
     /// Each firm's cancels, and its mass cancels, since the capacity for cancels became full.
     reserve_counts: BTreeMap<(FirmId, bool), u32>,
+    /// The entries of the mass quotes that were sequenced since the window became full.
+    reserved_entry_count: u32,
     queued: QueuedOrders,
     /// The requests in all of the partition's mailboxes.
     mailbox_request_count: usize,
@@ -78,6 +82,7 @@ impl Sequencer {
             batch_command_count: 0,
             window: CommitWindow::default(),
             reserve_counts: BTreeMap::new(),
+            reserved_entry_count: 0,
             queued: QueuedOrders::new(partition.hash_seed),
             mailbox_request_count: 0,
             barriers: Barriers::default(),
@@ -120,6 +125,7 @@ impl Sequencer {
             self.reserve_counts.clear();
         }
         if !self.is_window_full(now) {
+            self.reserved_entry_count = 0;
             self.unblock_owners();
         }
     }
@@ -211,6 +217,44 @@ impl Sequencer {
         }
     }
 
+    /// Sequences or refuses a mass quote. It spans instruments and a late one is useless, so it never
+    /// waits. While orders fill the window, a reserve keeps them from starving quotes.
+    pub fn sequence_mass_quote(
+        &mut self,
+        command: Box<QuoteCommand>,
+        (firm, origin): (FirmId, (GatewayId, u64)),
+        deadline: Time,
+        now: Time,
+    ) {
+        if now <= self.interruption_time {
+            return;
+        }
+        let options = &self.partition.options;
+        let is_window_full = self.is_window_full(now);
+        let has_reserve = self.reserved_entry_count < options.commit_window / QUOTE_RESERVE_DIVISOR
+            && self.window.get_oldest_age(now) < options.order_deadline;
+        let reason = if self.is_low_on_space {
+            RefuseReason::Unavailable
+        } else if self.estimate_commit_time(now) >= deadline {
+            RefuseReason::DeadlineExpired
+        } else if is_window_full && !has_reserve {
+            RefuseReason::Overloaded
+        } else {
+            if self.has_restrictions(now) {
+                // This only records it.
+                let _ = self.allowances.check_request(&command.request, firm, false, now, None);
+            }
+            let entry_count = command.entries.len() as u32;
+            self.reserved_entry_count += if is_window_full { entry_count } else { 0 };
+            if self.term.is_some() {
+                self.batch_command_count += entry_count.saturating_sub(1);
+            }
+            return self.append_command(&Command::MassQuote(command));
+        };
+        let declined = create_decline(&command.request, DeclineReason::Refused(reason));
+        self.partition.send_unbuffered(origin, &declined);
+    }
+
     fn enqueue_order(&mut self, submission: Submission, order_id: OrderId, now: Time) {
         let options = &self.partition.options;
         let owner = self.partition.get_owner(submission.command.instrument).clone();
@@ -233,7 +277,11 @@ impl Sequencer {
 
     fn enqueue_cancel(&mut self, cancel: Submission, now: Time) {
         let options = &self.partition.options;
-        if is_mass_cancel(&cancel.command.action) {
+        if changes_quote_protection(&cancel.command.action) && self.is_low_on_space {
+            return self.refuse(&cancel, RefuseReason::Unavailable);
+        } else if is_mass_cancel(&cancel.command.action)
+            || changes_quote_protection(&cancel.command.action)
+        {
             // It may span instruments, so it passes through no owner's mailbox.
             return self.sequence_request(cancel, now);
         }
@@ -338,7 +386,10 @@ impl Sequencer {
         {
             self.decline(&submission, DeclineReason::Throttled(delay));
         } else {
-            if is_mass_cancel(&submission.command.action) {
+            // No quote is ever queued.
+            if is_mass_cancel(&submission.command.action)
+                && !submission.command.action.is_quote_cancel()
+            {
                 let min_end = now + self.partition.options.order_deadline * 2;
                 self.barrier_end = self.latest_order_deadline.max(min_end);
                 self.barriers.insert(&submission.command, now, self.barrier_end);
@@ -456,6 +507,11 @@ impl Sequencer {
             owner.set_lane_open(Lane::Normal, true);
         }
     }
+}
+
+pub(super) fn changes_quote_protection(action: &Action) -> bool {
+    use ProtectionAction::{ResetQuoteProtection, SetQuoteLimits};
+    matches!(action, Action::Protection(SetQuoteLimits(_) | ResetQuoteProtection { .. }))
 }
 
 fn is_mass_cancel(action: &Action) -> bool {

@@ -1,5 +1,6 @@
 //! A member session that sends requests open loop and records everything.
 
+use super::quoter::{QuoteRequest, Quoter};
 use super::{ClientContext, Driver, Workload};
 use crate::clock::WALL_TIME_ORIGIN;
 use crate::fix::Garbler;
@@ -8,8 +9,8 @@ use crate::random::{MILLISECOND, Random};
 use lotus_check::{SentRequest, SessionEvent as Recorded};
 use lotus_client::{GatewayDirectory, OrderSession, SessionEvent};
 use lotus_types::{
-    Action, NodeId, PartitionId, Report, ReportKind, Request, RequestId, SessionId, Symbol,
-    Timestamp,
+    Action, NodeId, PartitionId, QuoteEntry, Report, ReportKind, Request, RequestId, SessionId,
+    Symbol, Timestamp,
 };
 use std::collections::BTreeMap;
 
@@ -193,9 +194,29 @@ impl Member {
 
     pub fn send_burst(&mut self, request_count: u64, context: &mut ClientContext<'_>) {
         for _ in 0..request_count {
-            let (symbol, action) =
-                self.workload.generate_request(matches!(self.driver.machine, OrderSession::Fix(_)));
-            self.send_request(symbol, action, context);
+            let is_fix = matches!(self.driver.machine, OrderSession::Fix(_));
+            let quoter = self.workload.quoter.as_mut().filter(|_| !is_fix);
+            match quoter.and_then(Quoter::generate_request) {
+                Some(QuoteRequest::Entries(entries)) => self.send_quotes(&entries, context),
+                Some(QuoteRequest::Other(symbol, action)) => {
+                    self.send_request(symbol, action, context)
+                }
+                None => {
+                    let (symbol, action) = self.workload.generate_request(is_fix);
+                    self.send_request(symbol, action, context);
+                }
+            }
+        }
+    }
+
+    /// Sends mass quotes unless the member is disconnected or uses FIX.
+    pub fn send_quotes(&mut self, entries: &[QuoteEntry], context: &mut ClientContext<'_>) {
+        let OrderSession::Native(state) = &self.driver.machine else { return };
+        for part in state.split_quotes(entries).unwrap_or_default() {
+            let action = Action::create_mass_quote(&part);
+            if let Ok(sent) = self.driver.machine.send_quotes(context.now, part) {
+                self.record_request(sent, Symbol::create_wildcard(sent.partition), action, context);
+            }
         }
     }
 
@@ -206,7 +227,18 @@ impl Member {
         action: Action,
         context: &mut ClientContext<'_>,
     ) {
-        let Ok(sent) = self.driver.machine.send(context.now, symbol, action) else { return };
+        if let Ok(sent) = self.driver.machine.send(context.now, symbol, action) {
+            self.record_request(sent, symbol, action, context);
+        }
+    }
+
+    fn record_request(
+        &mut self,
+        sent: lotus_client::SentRequest,
+        symbol: Symbol,
+        action: Action,
+        context: &mut ClientContext<'_>,
+    ) {
         self.send_times.insert(sent.request_id, context.now);
         let convert_time = |time| Timestamp(WALL_TIME_ORIGIN + time);
         let event = Recorded::Sent(SentRequest {
@@ -278,6 +310,7 @@ impl Member {
                 if let ReportKind::Accepted { request_id, .. } = report.kind {
                     self.last_accepted[usize::from(partition.0)] = Some(request_id);
                 }
+                self.workload.quoter.iter_mut().for_each(|quoter| quoter.handle_report(&report));
                 self.reports.push(report);
                 match self.driver.machine {
                     OrderSession::Native(_) => (partition, Recorded::Report(report)),

@@ -4,6 +4,7 @@
 
 mod drop_copy;
 mod member;
+mod quoter;
 mod receivers;
 mod subscriber;
 mod workload;

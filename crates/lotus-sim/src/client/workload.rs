@@ -3,6 +3,7 @@
 //! The generator ignores outcomes, so it cancels and replaces orders that were filled, refused or
 //! are still in flight. Prices lie within a few ticks, so orders cross and queue priority matters.
 
+use super::quoter::Quoter;
 use crate::market::draw_prevention;
 use crate::plan::Plan;
 use crate::protection::generate_mass_action;
@@ -23,6 +24,7 @@ struct Target {
 }
 
 pub(crate) struct Workload {
+    pub quoter: Option<Quoter>,
     random: Random,
     instruments: Vec<Instrument>,
     /// Orders that may be live, the newest last.
@@ -47,6 +49,7 @@ impl Workload {
             random.choose(&[(43, 14, 1), (10, 10, 2), (20, 70, 3), (30, 40, 5)]);
         let targets = Vec::new();
         Self {
+            quoter: Quoter::new(plan, &random),
             random,
             instruments,
             targets,

@@ -22,6 +22,7 @@ mod logins;
 mod market_data;
 mod operations;
 mod protection;
+mod quotes;
 mod rare_faults;
 mod readiness;
 mod recording;

@@ -40,11 +40,11 @@ fn is_hidden(_key: Symbol) -> bool {
 }
 
 fn get_table(key: Symbol) -> &'static RwLock<FxHashMap<Symbol, Name>> {
-    &TABLES[usize::from(key.0[1]) % TABLE_COUNT]
+    &TABLES[usize::from(key.0[3]) % TABLE_COUNT]
 }
 
 fn get_recent_index(key: Symbol) -> usize {
-    usize::from(u16::from_le_bytes([key.0[1], key.0[2]])) % RECENT_NAME_COUNT
+    usize::from(u16::from_le_bytes([key.0[3], key.0[4]])) % RECENT_NAME_COUNT
 }
 
 pub(super) fn find_name(key: Symbol) -> Option<Name> {

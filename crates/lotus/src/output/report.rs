@@ -94,6 +94,9 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
                 CancelReason::Disconnected => "disconnected",
                 CancelReason::KillSwitch => "kill-switch",
                 CancelReason::Operator => "operator",
+                CancelReason::QuoteUpdate => "quote-update",
+                CancelReason::QuoteProtection => "quote-protection",
+                CancelReason::Halt => "halt",
             };
             (
                 sequence,
@@ -176,6 +179,30 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
                 json!({ "type": "kill_switch_state", "canceled_count": canceled_count,
                         "is_engaged_by_firm": is_engaged_by_firm,
                         "is_engaged_by_operator": is_engaged_by_operator }),
+            );
+        }
+        ReportKind::MassQuoteApplied { entry_count, rejected_count, .. } => {
+            return (
+                format!("mass quote: {entry_count} entries, {rejected_count} sides rejected"),
+                json!({ "type": "mass_quote_applied", "entry_count": entry_count,
+                        "rejected_count": rejected_count }),
+            );
+        }
+        ReportKind::QuoteRejected { side, reason, .. } => {
+            let side = if side == lotus_types::Side::Buy { "bid" } else { "offer" };
+            return (
+                format!("{side} quote rejected: {reason}"),
+                json!({ "type": "quote_rejected", "quote_side": side, "reason": format!("{reason:?}") }),
+            );
+        }
+        ReportKind::QuoteProtectionState { trigger_id, limits, .. } => {
+            let state = match trigger_id {
+                0 => "not triggered".to_owned(),
+                _ => format!("triggered, trigger id {trigger_id}"),
+            };
+            return (
+                format!("quote protection: {state}"),
+                json!({ "type": "quote_protection_state", "trigger_id": trigger_id, "limits": limits }),
             );
         }
         ReportKind::MassCanceled { request_id: _, canceled_count } => {

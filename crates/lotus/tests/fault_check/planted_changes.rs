@@ -427,3 +427,30 @@ fn reports_a_protocol_error() {
     };
     assert_detected(Rule::Protocol, InsertAfter, change);
 }
+
+#[test]
+fn detects_a_quote_that_differs_from_the_venues() {
+    use lotus_fault_check::record::{QuoteEvent, QuoteReport};
+    assert_detected(Rule::Quotes, Replace, |record| match record {
+        Record::Quote {
+            event:
+                QuoteEvent::Reported { report: QuoteReport::Listed { quote: Some(quote), .. }, .. },
+            ..
+        } => {
+            quote.quantity += 1;
+            Some(())
+        }
+        _ => None,
+    });
+    assert_detected(Rule::Quotes, InsertBefore, |record| match record {
+        Record::Quote { event, .. } => {
+            let QuoteEvent::Reported { report: QuoteReport::Applied { request_id }, .. } = *event
+            else {
+                return None;
+            };
+            *event = QuoteEvent::Refused { request_id };
+            Some(())
+        }
+        _ => None,
+    });
+}

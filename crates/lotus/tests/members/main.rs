@@ -27,6 +27,7 @@ mod pending_requests;
 mod protection;
 mod python;
 mod quickfix;
+mod quotes;
 mod reference_data;
 mod reference_files;
 mod sbe;

@@ -50,15 +50,18 @@ pub fn write_rows(opened: &OpenedJournals, kind: Kind) -> Result<()> {
         };
         journals.replay_partition(partition, |record| match (kind, record) {
             _ if written.is_err() => {}
-            (Kind::Commands, JournalRecord::Request(applied))
-                if !applied.request.symbol.is_reserved()
-                    && applied.outcome != Err(RejectReason::UnknownSymbol) =>
+            (
+                Kind::Commands,
+                JournalRecord::Request(applied) | JournalRecord::QuoteAction(applied),
+            ) if !applied.request.symbol.is_reserved()
+                && applied.outcome != Err(RejectReason::UnknownSymbol) =>
             {
                 written = write_command(&mut output, &applied).and_then(|()| writeln!(output));
             }
-            (Kind::Requests, JournalRecord::Request(applied))
-                if !applied.request.symbol.is_reserved() =>
-            {
+            (
+                Kind::Requests,
+                JournalRecord::Request(applied) | JournalRecord::QuoteAction(applied),
+            ) if !applied.request.symbol.is_reserved() => {
                 written = write_request(&mut output, &applied);
             }
             (Kind::Phases, JournalRecord::Feed(message)) if !message.symbol.is_reserved() => {
@@ -149,8 +152,14 @@ pub fn format_action(symbol: Symbol, action: Action) -> impl Display {
         Action::Replace { new_order_id, side, price, quantity, .. } => {
             ("replace", Some(side), Some(new_order_id), Some(price), Some(quantity), None)
         }
+        Action::MassQuote { .. } => ("mass_quote", None, None, None, None, None),
         Action::Protection(action) => {
             let (name, side) = match action {
+                ProtectionAction::MassCancel { scope: lotus_types::CancelScope::Quotes, side } => {
+                    ("quote_cancel", side)
+                }
+                ProtectionAction::SetQuoteLimits(_) => ("set_quote_limits", None),
+                ProtectionAction::ResetQuoteProtection { .. } => ("reset_quote_protection", None),
                 ProtectionAction::MassCancel { side, .. } => ("mass_cancel", side),
                 ProtectionAction::KillSwitch { is_engaged: true } => ("engage_kill_switch", None),
                 ProtectionAction::KillSwitch { is_engaged: false } => ("release_kill_switch", None),
@@ -220,12 +229,14 @@ fn write_protective_cancel(
     firms: &HashMap<SessionId, FirmId>,
     Report { timestamp, symbol, kind, .. }: &Report,
 ) -> io::Result<()> {
-    use CancelReason::{Disconnected, Expired, KillSwitch, MassCancel, Operator};
+    use CancelReason::{
+        Disconnected, Expired, Halt, KillSwitch, MassCancel, Operator, QuoteProtection,
+    };
     let ReportKind::Canceled {
         sequence,
         order_id,
         side,
-        reason: MassCancel | Disconnected | KillSwitch | Operator | Expired,
+        reason: MassCancel | Disconnected | KillSwitch | Operator | Expired | Halt | QuoteProtection,
         ..
     } = *kind
     else {

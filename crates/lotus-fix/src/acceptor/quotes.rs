@@ -1,0 +1,239 @@
+//! Mass quotes, quote cancels and quote protection, with their responses.
+
+use super::requests::DecodedRequest;
+use super::responses::Response;
+use crate::{FieldError, FieldProblem, Message, ParseValue, Writer, message_type, tag};
+use lotus_types::{
+    Account, Action, ClientOrderId, MAX_QUOTE_ENTRY_COUNT, Price, ProtectionAction, Quantity,
+    QuoteEntry, QuoteLimits, RejectReason, RequestKind, RequestLabel, Side, Symbol,
+};
+
+// Values of `QuoteStatus`.
+const ACCEPTED: u32 = 0;
+const CANCELED_FOR_SYMBOL: u32 = 1;
+const CANCELED_ALL: u32 = 4;
+pub(super) const REJECTED: u32 = 5;
+const REMOVED_FROM_MARKET: u32 = 6;
+
+/// Returns `None` unless `message` concerns quotes.
+pub(super) fn decode_quote_request(
+    message: &Message,
+    message_number: u32,
+    partition_count: u16,
+) -> Result<Option<DecodedRequest>, FieldError> {
+    let mut quote_parts = Vec::new();
+    let (kind, symbol, action, id_tag) = match message.get_type() {
+        message_type::MASS_QUOTE => {
+            let entries = read_entries(message)?;
+            quote_parts = QuoteEntry::split_by_partition(&entries, partition_count);
+            let symbol = match quote_parts[..] {
+                [(partition, _)] => Some(Symbol::create_wildcard(partition)),
+                _ => None,
+            };
+            let kind = RequestKind::MassQuote(quote_parts.len() as u16);
+            (kind, symbol, Action::create_mass_quote(&entries), tag::QUOTE_ID)
+        }
+        message_type::QUOTE_CANCEL => {
+            let (kind, symbol) = match message.get_field(tag::QUOTE_CANCEL_TYPE)? {
+                "1" => (RequestKind::CancelInstrumentQuotes, Some(message.get_field(tag::SYMBOL)?)),
+                "4" => (RequestKind::CancelAllQuotes, None),
+                _ => return Err(create_error(tag::QUOTE_CANCEL_TYPE, FieldProblem::OutOfRange)),
+            };
+            (kind, symbol, Action::QUOTE_CANCEL, tag::QUOTE_ID)
+        }
+        message_type::QUOTE_STATUS_REQUEST => {
+            let action = Action::Protection(read_protection(message)?);
+            let symbol = Some(message.get_field(tag::SYMBOL)?);
+            (RequestKind::QuoteProtection, symbol, action, tag::QUOTE_STATUS_REQ_ID)
+        }
+        _ => return Ok(None),
+    };
+    let label = RequestLabel {
+        kind,
+        message_number,
+        side: None,
+        client_order_id: message.get_field(id_tag)?,
+        original_client_order_id: ClientOrderId::new(),
+        account: Account::new(),
+    };
+    let (unsupported_field, has_valid_names) = (None, true);
+    Ok(Some(DecodedRequest {
+        symbol,
+        action,
+        label,
+        unsupported_field,
+        has_valid_names,
+        quote_parts,
+    }))
+}
+
+fn create_error(tag: u32, problem: FieldProblem) -> FieldError {
+    FieldError { tag, problem }
+}
+
+fn read_protection(message: &Message) -> Result<ProtectionAction, FieldError> {
+    let trigger_id = message.find_field(tag::QUOTE_ID)?;
+    let limits = (
+        message.find_field(tag::MAX_QUOTE_FILL_COUNT)?,
+        message.find_field(tag::MAX_QUOTE_QUANTITY)?,
+        message.find_field(tag::MAX_QUOTE_NOTIONAL)?,
+    );
+    match (message.find_field::<u64>(tag::QUOTE_WINDOW_MS)?, trigger_id) {
+        (None, _) if limits != (None, None, None) => {
+            Err(create_error(tag::QUOTE_WINDOW_MS, FieldProblem::Missing))
+        }
+        (None, _) => {
+            Ok(ProtectionAction::ResetQuoteProtection { trigger_id: trigger_id.unwrap_or(0) })
+        }
+        (Some(_), Some(_)) => Err(create_error(tag::QUOTE_ID, FieldProblem::Unsupported)),
+        (Some(window_ms), None) => Ok(ProtectionAction::SetQuoteLimits(QuoteLimits {
+            window_ms: window_ms.try_into().map_err(|_| {
+                create_error(tag::QUOTE_WINDOW_MS, FieldProblem::TooHigh(u16::MAX.into()))
+            })?,
+            max_fill_count: limits.0.unwrap_or(0),
+            max_quantity: limits.1.unwrap_or(0),
+            max_notional: limits.2.unwrap_or(0),
+        })),
+    }
+}
+
+/// The fields of one entry. Index 0 is the bid.
+#[derive(Default)]
+struct EntryFields {
+    symbol: Option<Symbol>,
+    prices: [Option<Price>; 2],
+    quantities: [Option<Quantity>; 2],
+}
+
+/// Sets `field`. A well-formed value that the venue cannot hold becomes `invalid_value`, which the
+/// partition rejects for its entry alone.
+fn set_field<'a, T: ParseValue<'a>>(
+    field: &mut Option<T>,
+    bytes: &'a [u8],
+    invalid_value: Option<T>,
+) -> Result<(), FieldProblem> {
+    let value = T::parse_value(bytes).or_else(|problem| match problem {
+        FieldProblem::OutOfRange | FieldProblem::TooPrecise(_) => invalid_value.ok_or(problem),
+        _ => Err(problem),
+    })?;
+    field.replace(value).map_or(Ok(()), |_| Err(FieldProblem::Repeated))
+}
+
+fn read_entries(message: &Message) -> Result<Vec<QuoteEntry>, FieldError> {
+    let (mut entries, mut declared_count) = (Vec::<EntryFields>::new(), 0_u64);
+    for (tag, value) in message.iterate_fields() {
+        let is_offer = usize::from(matches!(tag, tag::OFFER_PX | tag::OFFER_SIZE));
+        let result = match (tag, entries.last_mut()) {
+            (_, _) if value.is_empty() => Err(FieldProblem::Empty),
+            (tag::QUOTE_ENTRY_ID, _) => {
+                entries.push(EntryFields::default());
+                Ok(())
+            }
+            (tag::NO_QUOTE_ENTRIES, _) => {
+                u32::parse_value(value).map(|count| declared_count += u64::from(count))
+            }
+            (tag::SYMBOL, Some(entry)) => set_field(&mut entry.symbol, value, None),
+            (tag::BID_PX | tag::OFFER_PX, Some(entry)) => {
+                set_field(&mut entry.prices[is_offer], value, Some(Price(0)))
+            }
+            (tag::BID_SIZE | tag::OFFER_SIZE, Some(entry)) => {
+                set_field(&mut entry.quantities[is_offer], value, Some(Quantity(u64::MAX)))
+            }
+            // An indicative quote must not trade.
+            (tag::QUOTE_TYPE, _) if value != b"1" => Err(FieldProblem::Unsupported),
+            // ValidUntilTime, ExpireTime and QuoteSetValidUntilTime.
+            (62 | 126 | 367, _) => Err(FieldProblem::Unsupported),
+            _ => Ok(()),
+        };
+        result.map_err(|problem| create_error(tag, problem))?;
+    }
+    if entries.len() > MAX_QUOTE_ENTRY_COUNT {
+        return Err(create_error(
+            tag::NO_QUOTE_ENTRIES,
+            FieldProblem::TooHigh(MAX_QUOTE_ENTRY_COUNT),
+        ));
+    } else if entries.is_empty() || declared_count != entries.len() as u64 {
+        return Err(create_error(tag::NO_QUOTE_ENTRIES, FieldProblem::OutOfRange));
+    }
+    let default_quantities: [Option<Quantity>; 2] =
+        [message.find_field(tag::DEF_BID_SIZE)?, message.find_field(tag::DEF_OFFER_SIZE)?];
+    let convert_entry = |EntryFields { symbol, prices, quantities }| {
+        let get_quantity = |index: usize, size_tag| match (prices[index], quantities[index]) {
+            (None | Some(Price(0)), None) => Ok(Quantity(0)),
+            (_, quantity) => (quantity.or(default_quantities[index]))
+                .ok_or(create_error(size_tag, FieldProblem::Missing)),
+        };
+        Ok(QuoteEntry {
+            symbol: symbol.ok_or(create_error(tag::SYMBOL, FieldProblem::Missing))?,
+            bid_price: prices[0].unwrap_or(Price(0)),
+            bid_quantity: get_quantity(0, tag::BID_SIZE)?,
+            offer_price: prices[1].unwrap_or(Price(0)),
+            offer_quantity: get_quantity(1, tag::OFFER_SIZE)?,
+        })
+    };
+    entries.into_iter().map(convert_entry).collect()
+}
+
+/// Returns the `QuoteStatus` of a request that has taken effect in every partition.
+pub(super) fn get_success_status(kind: RequestKind) -> u32 {
+    match kind {
+        RequestKind::CancelInstrumentQuotes => CANCELED_FOR_SYMBOL,
+        RequestKind::CancelAllQuotes => CANCELED_ALL,
+        _ => ACCEPTED,
+    }
+}
+
+impl Response<'_> {
+    /// Writes the start of a `MassQuoteAcknowledgement`.
+    pub fn write_quote_status(&self, writer: &mut Writer, request: &RequestLabel, status: u32) {
+        writer.put_value(tag::QUOTE_REQ_ID, self.id);
+        writer.put_text(tag::QUOTE_ID, request.client_order_id.as_str());
+        writer.put_value(tag::QUOTE_STATUS, status);
+    }
+
+    /// Writes the `MassQuoteAcknowledgement` that rejects one side of an entry.
+    pub fn write_entry_rejection(
+        &self,
+        writer: &mut Writer,
+        request: &RequestLabel,
+        (side, reason): (Side, RejectReason),
+    ) {
+        use RejectReason::*;
+        let code: u32 = match reason {
+            UnknownSymbol => 1,
+            Halted | Closed => 2,
+            QuantityLimit | NotionalLimit | OpenOrderLimit | TradedNotionalLimit => 3,
+            WouldTrade => 7,
+            InvalidPrice | PriceOutOfBand => 8,
+            KillSwitch | QuoteProtection => 9,
+            _ => 99,
+        };
+        self.write_quote_status(writer, request, REJECTED);
+        writer.put_explanation(format_args!("{reason:?}: {reason}"));
+        writer.put_text(tag::NO_QUOTE_SETS, "1").put_text(tag::QUOTE_SET_ID, "1");
+        writer.put_text(tag::NO_QUOTE_ENTRIES, "1").put_value(tag::QUOTE_ENTRY_ID, self.symbol);
+        writer.put_value(tag::SYMBOL, self.symbol);
+        writer.put_text(if side == Side::Buy { tag::BID_SIZE } else { tag::OFFER_SIZE }, "0");
+        writer.put_value(tag::QUOTE_ENTRY_REJECT_REASON, code);
+    }
+
+    /// Writes the `QuoteStatusReport` with a firm's quote protection.
+    pub fn write_protection_state(
+        &self,
+        writer: &mut Writer,
+        trigger_id: u64,
+        limits: QuoteLimits,
+    ) {
+        if let Some(request) = &self.labels.request {
+            writer.put_text(tag::QUOTE_STATUS_REQ_ID, request.client_order_id.as_str());
+        }
+        writer.put_value(tag::QUOTE_REQ_ID, self.id).put_value(tag::QUOTE_ID, trigger_id);
+        writer.put_value(tag::SYMBOL, self.symbol).put_time(tag::TRANSACT_TIME, self.time);
+        let status = if trigger_id == 0 { ACCEPTED } else { REMOVED_FROM_MARKET };
+        let QuoteLimits { window_ms, max_fill_count, max_quantity, max_notional } = limits;
+        writer.put_value(tag::QUOTE_STATUS, status).put_explanation(format_args!(
+            "window_ms={window_ms}; max_fill_count={max_fill_count}; \
+             max_quantity={max_quantity}; max_notional={max_notional}"
+        ));
+    }
+}
