@@ -49,6 +49,8 @@ pub enum FaultKind {
     TwoDisks,
     /// With five replicas: one node loses its disk or power, and must vote again before a third is cut off
     RejoinBesideDead,
+    /// With five replicas: a rolling restart of two nodes while a third is down
+    RollingRestartBesideDead,
     /// A drain of one node, and its return
     Drain,
     /// A rolling restart of two nodes
@@ -62,7 +64,13 @@ impl FaultKind {
     }
 
     pub(crate) fn needs_five_replicas(self) -> bool {
-        matches!(self, Self::TwoNodes | Self::TwoDisks | Self::RejoinBesideDead)
+        matches!(
+            self,
+            Self::TwoNodes
+                | Self::TwoDisks
+                | Self::RejoinBesideDead
+                | Self::RollingRestartBesideDead
+        )
     }
 
     /// Returns the arguments of the `lotus` commands that inject this fault and end it.
@@ -144,6 +152,13 @@ impl FaultKind {
             Self::Overlap => {
                 let (kind, other_zone) = (choose(&["cut", "pause"]), (zone + 1) % ZONE_COUNT);
                 format!("1:{kind}:zone={other_zone}:3 1.5:rollback:zone={zone}:0.2")
+            }
+            Self::RollingRestartBesideDead => {
+                return vec![
+                    format!("fault kill:node={node}"),
+                    format!("admin rolling-restart --node {second_node} --node {third_node}"),
+                    "fault --clear".to_owned(),
+                ];
             }
             Self::Drain => {
                 return vec![

@@ -237,6 +237,12 @@ fn restarts_four_of_five_replicas_while_the_fifth_is_down() {
 
     assert!(output.contains("Restarted node 3") && output.contains("Skipped node 4"), "{output}");
     cluster.wait_until(|status| status.is_trading && status.tolerated_failure_count == 1);
+    let output = cluster.run_command("admin upgrade status --dir cluster");
+    assert!(
+        output.contains("Node 3 supports versions 4 to 4.\nNode 4 does not answer"),
+        "{output}"
+    );
+    assert!(cluster.run_command("admin upgrade finalize --dir cluster").contains("has version 4"));
     cluster.assert_failure("admin rotate-secrets --dir cluster", 1, "node 4 does not answer");
     nodes.kill_nodes(&[3]).unwrap();
     cluster.assert_failure(

@@ -51,7 +51,7 @@ enum Command {
     Nodes(nodes::Command),
     RollingRestart(restart::Arguments),
     RotateSecrets(rotation::Arguments),
-    /// Complete a rolling upgrade
+    /// Show or complete a rolling upgrade
     #[command(subcommand)]
     Upgrade(upgrade::Command),
     ResumeWithout(resume_without::Arguments),

@@ -2,8 +2,8 @@
 
 use super::nodes::{open_cluster, wait_until};
 use crate::output::print_result;
-use anyhow::{Result, bail, ensure};
-use lotus_admin::ClusterStatus;
+use anyhow::{Context, Result, bail, ensure};
+use lotus_admin::{ClusterStatus, NodeAdministration};
 use lotus_ledger::RULES_VERSION;
 use lotus_transport::NodeState;
 use lotus_types::MAX_CLUSTER_VERSION;
@@ -13,6 +13,12 @@ use std::time::Duration;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Show the cluster version, the versions that each node supports, and the next step
+    Status {
+        /// Directory of the cluster
+        #[arg(long = "dir", value_name = "DIR")]
+        directory: PathBuf,
+    },
     /// Switch to the rules and formats of this release; the previous release cannot run afterwards
     ///
     /// Install this release first, with `lotus admin rolling-restart`. Until this command, the nodes behave
@@ -71,8 +77,41 @@ fn check_completion(status: &ClusterStatus) -> Result<()> {
     Ok(())
 }
 
-pub fn run(Command::Finalize { directory, timeout_seconds }: Command) -> Result<()> {
-    let mut cluster = open_cluster(&directory)?;
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Status { directory } => print_versions(&open_cluster(&directory)?.status),
+        Command::Finalize { directory, timeout_seconds } => {
+            finalize_upgrade(open_cluster(&directory)?, timeout_seconds)
+        }
+    }
+}
+
+fn print_versions(status: &ClusterStatus) -> Result<()> {
+    let version = status.get_cluster_version().context("no node of the cluster answers")?;
+    let (mut lines, mut nodes) = (vec![format!("The cluster has version {version}.")], Vec::new());
+    for node in status.nodes.iter().filter(|node| node.state != NodeState::Removed) {
+        let (id, answer) = (node.id, node.parsed_status.as_ref());
+        let versions = answer.map(|answer| answer.control.supported_versions);
+        let has_different_output = answer.is_some_and(|answer| answer.has_different_output());
+        let remark = if has_different_output { "; its output differs from a leader's" } else { "" };
+        lines.push(match versions {
+            Some(it) => format!("Node {id} supports versions {} to {}{remark}.", it.min, it.max),
+            None => format!("Node {id} does not answer."),
+        });
+        nodes.push(json!({
+            "node": id,
+            "supported_versions": versions,
+            "has_different_output": has_different_output,
+        }));
+    }
+    let upgrade = status.describe_upgrade();
+    let is_upgrading = upgrade.is_some();
+    lines.push(upgrade.unwrap_or("No upgrade awaits its finalization.".to_owned()));
+    let value = json!({ "cluster_version": version, "is_upgrading": is_upgrading, "nodes": nodes });
+    print_result(lines.join("\n"), value)
+}
+
+fn finalize_upgrade(mut cluster: NodeAdministration, timeout_seconds: u64) -> Result<()> {
     if cluster.status.get_cluster_version() != Some(MAX_CLUSTER_VERSION) {
         // A rolling restart could be installing the previous release again.
         let (config, timeout) = (cluster.config.clone(), Duration::from_secs(timeout_seconds));
