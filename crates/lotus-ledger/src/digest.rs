@@ -38,6 +38,12 @@ impl OutputDigest {
             }
             ReportKind::Rejected { order_id, reason, .. } => (5, order_id.0, [reason as u64, 0]),
             ReportKind::MassCanceled { canceled_count, .. } => (6, 0, [canceled_count, 0]),
+            ReportKind::MassQuoteApplied { rejected_count, feed_message_count, .. } => {
+                (7, 0, [rejected_count.into(), feed_message_count.into()])
+            }
+            ReportKind::QuoteRejected { entry_index, reason, .. } => {
+                (8, 0, [reason as u64, entry_index.into()])
+            }
             _ => (0, 0, [0, 0]),
         };
         self.add_word(u64::from_le_bytes(symbol.0) ^ (u64::from(session.0) << 8 | tag));
