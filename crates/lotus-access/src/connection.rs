@@ -7,7 +7,7 @@ use lotus_protocol::{
 use lotus_runtime::{
     Context, ExitReason, Listener, Outcome, Process, SLICE_REDUCTIONS, Socket, Time,
 };
-use lotus_types::{FirmId, Secret, SessionId, get_reduction_count};
+use lotus_types::{FirmId, LoginRoles, Secret, SessionId, get_reduction_count};
 use std::cell::Cell;
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -100,40 +100,54 @@ pub fn authenticate(
         protocol_version,
         session,
         secret,
+        LoginRoles::ORDER_PORT,
     )
 }
 
-/// Like [`authenticate`], with the result of [`Logins::get_current_table`].
+/// Like [`authenticate`], with the result of [`Logins::get_current_table`]. The login must
+/// have one of `roles`.
 pub fn authenticate_with_table(
     table: Option<&LoginTable>,
     protocol_version: u16,
     session: SessionId,
     secret: &Secret,
+    roles: LoginRoles,
 ) -> Result<FirmId, Logout> {
     if protocol_version != PROTOCOL_VERSION {
         return Err(Logout::with_value(LogoutReason::UnsupportedVersion, PROTOCOL_VERSION.into()));
     }
-    check_secret(table, session, secret)
+    check_secret(table, session, secret, roles)
 }
 
-/// Returns the session's firm if `secret` is its secret.
+/// Returns the session's firm if `secret` is its secret and it may use the order port.
 pub fn check_credentials(
     logins: &Logins,
     session: SessionId,
     secret: &Secret,
 ) -> Result<FirmId, Logout> {
-    check_secret(logins.get_current_table().as_deref(), session, secret)
+    check_secret(logins.get_current_table().as_deref(), session, secret, LoginRoles::ORDER_PORT)
 }
 
 fn check_secret(
     table: Option<&LoginTable>,
     session: SessionId,
     secret: &Secret,
+    roles: LoginRoles,
 ) -> Result<FirmId, Logout> {
     let table = table.ok_or(LogoutReason::Move)?;
     let reason =
         if table.may_be_outdated { LogoutReason::Move } else { LogoutReason::BadCredentials };
-    table.authenticate(session, secret).ok_or_else(|| reason.into())
+    let firm = table.authenticate(session, secret).ok_or(reason)?;
+    match table.find_permissions(session).unwrap_or_default().roles {
+        own_roles if own_roles.has_any(roles) => Ok(firm),
+        _ if table.may_be_outdated => Err(LogoutReason::Move.into()),
+        own_roles => Err(Logout::with_text(
+            LogoutReason::NotPermitted,
+            format_args!(
+                "session {session} has the roles [{own_roles}], expected one of [{roles}]"
+            ),
+        )),
+    }
 }
 
 /// A member's connection.

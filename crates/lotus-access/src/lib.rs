@@ -6,6 +6,7 @@ mod connection;
 mod idle_timer;
 mod logins;
 mod reference;
+mod stored_login;
 
 pub use addresses::{AddressBook, MemberAddresses};
 pub use connection::{

@@ -6,7 +6,7 @@
 use crate::ReferenceEvent;
 use lotus_itch::soup::Password;
 use lotus_placement::Control;
-use lotus_types::{FirmId, LoginVersion, Secret, SessionId, charge_reductions};
+use lotus_types::{FirmId, LoginVersion, Permissions, Secret, SessionId, charge_reductions};
 use serde::{Deserialize, Serialize};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -74,13 +74,14 @@ fn hash_secret(bytes: &[u8]) -> blake3::Hash {
 }
 
 /// A login.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LoginRecord {
     /// The firm for which the session trades.
     pub firm: FirmId,
     /// `None` once the login is revoked.
     pub hashes: Option<SecretHashes>,
+    /// What it may do.
+    pub permissions: Permissions,
 }
 
 impl LoginRecord {
@@ -154,6 +155,11 @@ impl LoginTable {
         let hash = hash_secret(password.expose_bytes());
         let record = self.find_valid_record(session)?;
         (record.hashes?.soup_password == hash).then_some(record.firm)
+    }
+
+    /// Returns the permissions of `session`, even if it is revoked.
+    pub fn find_permissions(&self, session: SessionId) -> Option<Permissions> {
+        Some(self.find_record(session)?.permissions)
     }
 
     /// Returns the grant of a connection that has just authenticated.
@@ -239,7 +245,7 @@ impl Logins {
     }
 
     fn get_grant_version(&self, &Grant { session, record, .. }: &Grant) -> LoginVersion {
-        record.map(|record| self.get_login_version(session, record.firm)).unwrap_or_default()
+        record.map(|record| self.get_login_version(session, record)).unwrap_or_default()
     }
 
     /// See [`LoginTable::is_current`].
@@ -282,10 +288,11 @@ impl Logins {
     }
 
     /// Returns the versions of a login that this node authenticates now.
-    fn get_login_version(&self, session: SessionId, firm: FirmId) -> LoginVersion {
+    fn get_login_version(&self, session: SessionId, record: LoginRecord) -> LoginVersion {
+        let LoginRecord { firm, permissions, .. } = record;
         let firm_version = self.get_event_version(ReferenceEvent::FirmRevoked(firm));
         let event_version = self.get_secret_version(session).max(firm_version);
-        LoginVersion { reference_version: self.version.get(), event_version }
+        LoginVersion { reference_version: self.version.get(), event_version, permissions }
     }
 
     /// Returns false if the gateway of `login` has, or may have, missed a replacement or revocation
@@ -296,8 +303,7 @@ impl Logins {
         login: LoginVersion,
         ledger_version: u64,
     ) -> bool {
-        let local =
-            self.find_record(session).map(|record| self.get_login_version(session, record.firm));
+        let local = self.find_record(session).map(|record| self.get_login_version(session, record));
         local.is_none_or(|local| local.event_version <= login.event_version)
             && self.version.get().max(login.reference_version) >= ledger_version
     }

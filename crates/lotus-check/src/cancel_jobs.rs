@@ -27,8 +27,8 @@ pub(crate) struct Requester {
     pub session: SessionId,
     pub request_id: RequestId,
     pub symbol: Symbol,
-    /// The firm whose kill switch it has changed.
-    pub switched_firm: Option<FirmId>,
+    /// Whose kill switches its outcome has.
+    pub switch_scope: Option<lotus_types::RiskScope>,
 }
 
 struct Job {
@@ -38,6 +38,8 @@ struct Job {
     live_orders: FxHashSet<OrderKey>,
     reason: CancelReason,
     requester: Option<Requester>,
+    /// The number of the first job of the same request.
+    first_number: u64,
     canceled_count: u64,
 }
 
@@ -118,9 +120,10 @@ impl JournalModel {
                 .filter(is_owned)
                 .for_each(|order| *owned_counts.entry(order.session).or_default() += 1);
         }
+        let first_number = self.cancel_jobs.started_count + 1;
         let create_job = |orders: VecDeque<_>| {
             let live_orders = orders.iter().copied().collect();
-            Job { orders, live_orders, reason, requester, canceled_count: 0 }
+            Job { orders, live_orders, reason, requester, first_number, canceled_count: 0 }
         };
         if owned_counts.values().sum::<usize>() <= max_count {
             self.continue_job(timestamp, &mut create_job(keys), u64::MAX);
@@ -158,7 +161,10 @@ impl JournalModel {
         let end_count = job.canceled_count.saturating_add(max_count);
         while job.canceled_count < end_count {
             let Some(key @ (symbol, session, order_id)) = job.orders.pop_front() else {
-                if let Some(requester) = job.requester {
+                let mut others = self.cancel_jobs.jobs.values_mut();
+                if let Some(other) = others.find(|other| other.first_number == job.first_number) {
+                    other.canceled_count += job.canceled_count;
+                } else if let Some(requester) = job.requester {
                     self.complete_request(timestamp, requester, job.canceled_count);
                 }
                 return true;

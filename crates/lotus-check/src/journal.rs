@@ -23,6 +23,7 @@ pub(crate) struct JournalModel {
     last_timestamp: Timestamp,
     pub(crate) rules_version: u16,
     pub(crate) protection: ProtectionModel,
+    pub risk: crate::risk_controls::RiskModel,
     pub(crate) work_limits: lotus_types::WorkLimits,
     pub(crate) cancel_jobs: crate::cancel_jobs::CancelJobModel,
     pub(crate) quotes: crate::quotes::QuoteModel,
@@ -99,6 +100,7 @@ impl JournalModel {
     pub(crate) fn set_rules_version(&mut self, version: u16) {
         self.rules_version = version;
         self.books.values_mut().for_each(|book| book.rules_version = version);
+        self.track_limited_firms();
     }
 
     pub(crate) fn check_request(&mut self, applied: &AppliedRequest, violations: &mut Violations) {
@@ -121,6 +123,8 @@ impl JournalModel {
                 add_violation!(violations, "the symbol is listed: {applied:?}");
             }
             applied.outcome
+        } else if request.action.is_cancel() && !self.risk.is_permitted(session, request.action) {
+            Err(RejectReason::NotPermitted)
         } else if let Action::Protection(action) = request.action {
             self.apply_protection_request(applied, action)
         } else if let Action::MassQuote { .. } = request.action {
@@ -128,7 +132,7 @@ impl JournalModel {
             Ok(lotus_types::Sequence(0))
         } else if request.action.names_quote_id() && self.rules_version >= 4 {
             Err(RejectReason::ReservedOrderId)
-        } else if let Some(reason) = self.find_limit_violation(applied) {
+        } else if let Some(reason) = self.find_risk_violation(applied) {
             Err(reason)
         } else if let Some(terms) = applied.restated_terms
             && let Some(book) = self.books.get(&request.symbol)
@@ -153,6 +157,9 @@ impl JournalModel {
                 events[0].sequence
             })
         };
+        if expected.is_ok() {
+            self.risk.record_order(applied);
+        }
         if let Err(reason) = expected {
             let (request_id, order_id) = (request.request_id, request.action.get_order_id());
             let rejected = ReportKind::Rejected { request_id, order_id, reason };
@@ -168,7 +175,10 @@ impl JournalModel {
         actual: (SessionId, Report),
         violations: &mut Violations,
     ) {
-        self.protection.count_report(actual.0, &actual.1);
+        self.protection.count_report(actual.0, &actual.1, self.rules_version);
+        if let Some(firm) = self.protection.get_firm(actual.0) {
+            self.risk.count_report(actual.0, firm, &actual.1);
+        }
         self.cancel_jobs.check_report(actual.0, &actual.1, violations);
         self.breaks.add_report(actual);
         if let ReportKind::Executed { order_id, .. } = actual.1.kind
@@ -245,6 +255,7 @@ impl JournalModel {
     ) {
         self.check_output_complete(violations);
         self.protection.end_day();
+        self.risk.scopes.values_mut().for_each(|scope| scope.traded_value = 0);
         self.cancel_jobs.check_day_end(violations);
         self.breaks.check_sides_complete(violations);
         self.breaks = BreakModel::default();

@@ -31,6 +31,7 @@ mod protection;
 mod quotes;
 mod recording;
 mod reference_book;
+mod risk_controls;
 mod session;
 mod subscriber;
 mod trade_break;
@@ -43,3 +44,4 @@ pub use recording::{
     Snapshot, SubscriberEvent, SubscriberId, VisibleOrder,
 };
 pub use reference_book::{ReferenceBook, ReferenceEvent, ReferenceOrder};
+pub use risk_controls::CreditChecker;

@@ -7,8 +7,8 @@ use crate::violations::{Violations, add_violation};
 use lotus_types::{
     Action, AppliedRequest, BookControl, CancelReason, CancelScope, DisconnectPolicy, FirmId,
     NodeId, OperatorAction, OrderId, Price, ProtectionAction, ProtectionEvent, RejectReason,
-    Report, ReportKind, RequestId, RiskLimits, Sequence, SessionId, Side, Symbol, TimeInForce,
-    Timestamp, TradingPhase,
+    Report, ReportKind, RequestId, RiskGroupId, RiskLimits, RiskScope, Sequence, SessionId, Side,
+    Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::time::Duration;
@@ -58,8 +58,30 @@ impl ProtectionModel {
         self.sessions.entry(session).or_default().accepted_count += 1;
     }
 
+    /// Returns the operator's limits for `firm`.
+    pub(crate) fn get_limits(&self, firm: FirmId) -> RiskLimits {
+        self.firms.get(&firm).and_then(|firm| firm.limits).unwrap_or(self.default_limits)
+    }
+
+    pub(crate) fn get_kill_switches(&self, firm: FirmId) -> [bool; 2] {
+        self.firms.get(&firm).map_or([false; 2], |firm| firm.kill_switches)
+    }
+
+    /// Returns whether the default limits have a credit limit, and the firms whose own limits do.
+    pub(crate) fn list_credit_limited_firms(&self) -> (bool, Vec<FirmId>) {
+        let firms =
+            self.firms.keys().filter(|&&firm| self.get_limits(firm).max_traded_notional > 0);
+        (self.default_limits.max_traded_notional > 0, firms.copied().collect())
+    }
+
+    /// Removes the trades that were counted before rules version 4, if `is_due`.
+    pub(crate) fn take_traded_values(&mut self, is_due: bool) -> Vec<(FirmId, u128)> {
+        let firms = self.firms.iter_mut().filter(|(_, model)| is_due && model.traded_value > 0);
+        firms.map(|(&firm, model)| (firm, std::mem::take(&mut model.traded_value))).collect()
+    }
+
     /// Counts a journaled report, which the caller has compared with the reference book's.
-    pub(crate) fn count_report(&mut self, session: SessionId, report: &Report) {
+    pub(crate) fn count_report(&mut self, session: SessionId, report: &Report, rules_version: u16) {
         if let Some(orders) = self.auxiliary_orders.get_mut(&session) {
             match report.kind {
                 ReportKind::Accepted { order_id, .. } => {
@@ -77,7 +99,7 @@ impl ProtectionModel {
         let session = self.sessions.entry(session).or_default();
         match report.kind {
             ReportKind::Accepted { .. } => session.accepted_count += 1,
-            ReportKind::Executed { price, quantity, .. } => {
+            ReportKind::Executed { price, quantity, .. } if rules_version < 4 => {
                 let firm = self.firms.entry(session.firm).or_default();
                 if firm.limits.unwrap_or(self.default_limits).max_traded_notional > 0 {
                     firm.traded_value += u128::from(price.0) * u128::from(quantity.0);
@@ -214,31 +236,53 @@ impl JournalModel {
     ) -> Result<Sequence, RejectReason> {
         let AppliedRequest { timestamp, session, firm, request, .. } = *applied;
         let (request_id, symbol) = (request.request_id, request.symbol);
-        let requester = Requester { session, request_id, symbol, switched_firm: Some(firm) };
+        let own_scope = self.risk.get_scope(session, firm);
+        let requester = Requester { session, request_id, symbol, switch_scope: Some(own_scope) };
         match action {
             ProtectionAction::MassCancel { scope, side } => {
                 let symbol =
                     Some(symbol).filter(|symbol| symbol.get_wildcard_partition().is_none());
                 let owners = match scope {
                     CancelScope::Session => Owners::Sessions(vec![session]),
-                    CancelScope::Firm => Owners::Firm(firm),
+                    CancelScope::Firm => self.select_owners(own_scope),
                     CancelScope::Quotes => {
                         let symbols =
                             symbol.map_or_else(|| self.protection.symbols.clone(), |it| vec![it]);
                         let cause = (timestamp, CancelReason::MassCancel);
                         let count = self.withdraw_quotes(cause, session, &symbols, side);
-                        let requester = Requester { switched_firm: None, ..requester };
+                        let requester = Requester { switch_scope: None, ..requester };
                         self.complete_request(timestamp, requester, count);
                         return Ok(Sequence(0));
                     }
                 };
-                let cause = (
-                    CancelReason::MassCancel,
-                    Some(Requester { switched_firm: None, ..requester }),
-                );
+                let cause =
+                    (CancelReason::MassCancel, Some(Requester { switch_scope: None, ..requester }));
                 self.cancel_orders(timestamp, (owners, symbol), cause, |_, order| {
                     side.unwrap_or(order.side) == order.side
                 });
+            }
+            ProtectionAction::GroupKillSwitch { risk_group, is_engaged } => {
+                let scope = RiskScope { firm, risk_group };
+                self.risk.scopes.entry(scope).or_default().kill_switches[0] = is_engaged;
+                let requester = Requester { switch_scope: Some(scope), ..requester };
+                self.finish_kill_switch(timestamp, scope, Some(requester), is_engaged)
+            }
+            ProtectionAction::KillSwitch { is_engaged }
+                if own_scope.risk_group != RiskGroupId::NONE =>
+            {
+                self.risk.scopes.entry(own_scope).or_default().kill_switches[1] = is_engaged;
+                self.finish_kill_switch(timestamp, own_scope, Some(requester), is_engaged)
+            }
+            ProtectionAction::SetLimit { risk_group, .. }
+            | ProtectionAction::RiskStatus { risk_group } => {
+                let scope =
+                    if risk_group.0 == 0 { own_scope } else { RiskScope { firm, risk_group } };
+                if let ProtectionAction::SetLimit { kind, value, .. } = action {
+                    self.risk.scopes.entry(scope).or_default().limits.set_limit(kind, value);
+                    self.track_limited_firms();
+                }
+                let kind = ReportKind::RiskState { request_id, state: self.get_risk_state(scope) };
+                self.output.add_report(timestamp, symbol, session, kind);
             }
             ProtectionAction::KillSwitch { is_engaged } => {
                 self.set_kill_switch(timestamp, firm, Some(requester), is_engaged)
@@ -314,9 +358,17 @@ impl JournalModel {
             ProtectionEvent::CancelStep { job_number, max_count } => {
                 self.check_cancel_step(timestamp, (job_number, max_count), violations)
             }
-            ProtectionEvent::DefaultLimits(limits) => model.default_limits = limits,
+            ProtectionEvent::Permissions(session, permissions) => {
+                _ = self.risk.permissions.insert(session, permissions)
+            }
+            ProtectionEvent::Credit(event) => self.check_credit_event(event, violations),
+            ProtectionEvent::DefaultLimits(limits) => {
+                model.default_limits = limits;
+                self.track_limited_firms();
+            }
             ProtectionEvent::FirmLimits(firm, limits) => {
                 model.firms.entry(firm).or_default().limits = limits;
+                self.track_limited_firms();
             }
             ProtectionEvent::Operator(OperatorAction::KillSwitch { firm, is_engaged }) => {
                 self.set_kill_switch(timestamp, firm, None, is_engaged);
@@ -425,16 +477,21 @@ impl JournalModel {
         requester: Requester,
         canceled_count: u64,
     ) {
-        let Requester { session, request_id, symbol, switched_firm } = requester;
+        let Requester { session, request_id, symbol, switch_scope } = requester;
         let mut kind = ReportKind::MassCanceled { request_id, canceled_count };
-        if let Some(firm) = switched_firm.filter(|_| self.rules_version >= 4) {
-            let [is_engaged_by_firm, is_engaged_by_operator] =
-                self.protection.firms.get(&firm).map_or([false; 2], |firm| firm.kill_switches);
+        if let Some(scope) = switch_scope.filter(|_| self.rules_version >= 4) {
+            let lotus_types::RiskState {
+                is_engaged_by_firm,
+                is_engaged_by_operator,
+                is_engaged_by_group,
+                ..
+            } = self.get_risk_state(scope);
             kind = ReportKind::KillSwitchState {
                 request_id,
                 canceled_count,
                 is_engaged_by_firm,
                 is_engaged_by_operator,
+                is_engaged_by_group,
             };
         }
         self.output.add_report(timestamp, symbol, session, kind);
@@ -450,7 +507,29 @@ impl JournalModel {
     ) {
         let switches = &mut self.protection.firms.entry(firm).or_default().kill_switches;
         switches[usize::from(requester.is_none())] = is_engaged;
-        let owners = if is_engaged { Owners::Firm(firm) } else { Owners::Sessions(Vec::new()) };
+        self.finish_kill_switch(timestamp, RiskScope::from_firm(firm), requester, is_engaged);
+    }
+
+    fn select_owners(&self, scope: RiskScope) -> Owners {
+        if scope.risk_group == RiskGroupId::NONE {
+            return Owners::Firm(scope.firm);
+        }
+        let sessions = self.protection.sessions.iter();
+        let members = sessions.filter(|&(&id, model)| self.risk.get_scope(id, model.firm) == scope);
+        let mut sessions = Vec::from_iter(members.map(|(&id, _)| id));
+        sessions.sort_unstable();
+        Owners::Sessions(sessions)
+    }
+
+    fn finish_kill_switch(
+        &mut self,
+        timestamp: Timestamp,
+        scope: RiskScope,
+        requester: Option<Requester>,
+        is_engaged: bool,
+    ) {
+        let owners =
+            if is_engaged { self.select_owners(scope) } else { Owners::Sessions(Vec::new()) };
         self.cancel_orders(
             timestamp,
             (owners, None),

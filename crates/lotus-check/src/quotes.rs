@@ -234,7 +234,7 @@ impl JournalModel {
             }
         };
         let request = Request { symbol, action, ..applied.request };
-        if let Some(reason) = self.find_limit_violation(&AppliedRequest { request, ..*applied }) {
+        if let Some(reason) = self.find_risk_violation(&AppliedRequest { request, ..*applied }) {
             return Err(reason);
         }
         let old = self.find_quote(applied.session, symbol, side);
@@ -242,6 +242,7 @@ impl JournalModel {
         let book = self.books.get_mut(&symbol).expect("the instrument is listed");
         let event = book.apply(Origin { session, firm, timestamp }, RequestId(0), &action)?[0];
         self.protection.count_order(session);
+        self.risk.record_order(&AppliedRequest { request, ..*applied });
         self.add_quote_event(AppliedRequest { request, ..*applied }, event, old);
         Ok(())
     }

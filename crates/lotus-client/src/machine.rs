@@ -132,7 +132,7 @@ impl DisconnectReason {
         };
         match reason {
             BadCredentials | UnsupportedVersion | ProtocolError | Superseded | InvalidEpoch
-            | InvalidReportNumber | Revoked => true,
+            | InvalidReportNumber | Revoked | NotPermitted => true,
             Requested | IdleTimeout | SlowConsumer | Move => false,
         }
     }

@@ -4,11 +4,12 @@ use crate::files::check_permissions;
 use crate::reference::{format_table, read_unique_rows};
 use crate::table::update::{remove_rows, update_table};
 use crate::{ClusterConfig, ConfigError, Firm};
-use lotus_types::{FirmId, Secret, SessionId};
+use lotus_types::{FirmId, LoginRoles, Permissions, RiskGroupId, Secret, SessionId};
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
-pub(crate) const COLUMNS: [&str; 4] = ["session", "firm", "secret", "secret_hash"];
+pub(crate) const COLUMNS: [&str; 6] =
+    ["session", "firm", "secret", "secret_hash", "roles", "risk_group"];
 
 /// The credentials of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +20,8 @@ pub struct Login {
     pub firm: FirmId,
     /// Proves the session's identity.
     pub secret: Secret,
+    /// What the session may do.
+    pub permissions: Permissions,
 }
 
 /// What a logins file has of a secret.
@@ -44,11 +47,13 @@ pub struct LoginRow {
     pub firm: FirmId,
     /// The column `secret` or, if that is empty, `secret_hash`.
     pub credential: Credential,
+    /// The columns `roles` and `risk_group`.
+    pub permissions: Permissions,
 }
 
 impl From<Login> for LoginRow {
-    fn from(Login { session, firm, secret }: Login) -> Self {
-        Self { session, firm, credential: Credential::Secret(secret) }
+    fn from(Login { session, firm, secret, permissions }: Login) -> Self {
+        Self { session, firm, credential: Credential::Secret(secret), permissions }
     }
 }
 
@@ -56,12 +61,17 @@ impl LoginRow {
     /// Returns `None` if the row has only a hash.
     pub fn get_login(&self) -> Option<Login> {
         let Credential::Secret(secret) = self.credential else { return None };
-        Some(Login { session: self.session, firm: self.firm, secret })
+        Some(Login {
+            session: self.session,
+            firm: self.firm,
+            secret,
+            permissions: self.permissions,
+        })
     }
 }
 
-/// Reads a CSV file with the columns `session` and `firm`, and optionally `secret` and
-/// `secret_hash`. A row with neither takes the value of `get_default`, and is an error if that
+/// Reads a CSV file with the columns `session` and `firm`, and optionally `roles`, `risk_group`, `secret` and
+/// `secret_hash`. A row with neither of the last two takes the value of `get_default`, and is an error if that
 /// returns `None`. If `firms` is given, it must have each row's firm.
 pub fn read_login_rows(
     path: &Path,
@@ -81,7 +91,11 @@ pub fn read_login_rows(
             let default = row.is_empty(2).then(|| get_default(session)).flatten();
             default.map_or_else(|| row.parse_text(2).map(Credential::Secret), Ok)?
         };
-        Ok((session, LoginRow { session, firm, credential }))
+        let permissions = Permissions {
+            roles: if row.is_empty(4) { LoginRoles::ALL } else { row.parse_text(4)? },
+            risk_group: RiskGroupId(if row.is_empty(5) { 0 } else { row.parse_integer(5)? }),
+        };
+        Ok((session, LoginRow { session, firm, credential, permissions }))
     })
 }
 
@@ -99,16 +113,21 @@ pub fn read_logins(
     read_login_rows(path, Some(firms), get_default)?.iter().map(convert_row).collect()
 }
 
-/// Returns the contents of a logins file. It has the column `secret_hash` only if a row needs it.
+/// Returns the contents of a logins file. It has the columns after `secret` only if a row needs them.
 pub fn format_login_rows(rows: &[LoginRow]) -> Vec<u8> {
-    if rows.iter().any(|row| row.get_login().is_none()) {
-        return format_table(COLUMNS, rows, format_row);
+    fn format_columns<const COUNT: usize>(rows: &[LoginRow], indexes: [usize; COUNT]) -> Vec<u8> {
+        format_table(indexes.map(|index| COLUMNS[index]), rows, |row| {
+            let mut values = format_row(row);
+            indexes.map(|index| std::mem::take(&mut values[index]))
+        })
     }
-    let [secret_columns @ .., _] = COLUMNS;
-    format_table(secret_columns, rows, |row| {
-        let [values @ .., _] = format_row(row);
-        values
-    })
+    let has_hashes = rows.iter().any(|row| row.get_login().is_none());
+    match (has_hashes, rows.iter().any(|row| row.permissions != Permissions::default())) {
+        (false, false) => format_columns(rows, [0, 1, 2]),
+        (true, false) => format_columns(rows, [0, 1, 2, 3]),
+        (false, true) => format_columns(rows, [0, 1, 2, 4, 5]),
+        (true, true) => format_table(COLUMNS, rows, format_row),
+    }
 }
 
 /// Writes `rows`, which start with those of the file, into the file and keeps its layout.
@@ -121,13 +140,17 @@ pub fn remove_login_rows(path: &Path, is_removed: &[bool]) -> Result<(), ConfigE
     remove_rows(path, &COLUMNS[..2], is_removed)
 }
 
-fn format_row(LoginRow { session, firm, credential }: &LoginRow) -> [String; 4] {
+fn format_row(LoginRow { session, firm, credential, permissions }: &LoginRow) -> [String; 6] {
     let (secret, hashes) = match credential {
         Credential::Secret(secret) => (secret.expose_hex(), String::new()),
         &Credential::ABSENT => Default::default(),
         Credential::Hashes(hashes) => (String::new(), hex::encode(hashes)),
     };
-    [session.to_string(), firm.to_string(), secret, hashes]
+    let Permissions { roles, risk_group } = *permissions;
+    let roles = if roles == LoginRoles::ALL { String::new() } else { roles.to_string() };
+    let risk_group =
+        if risk_group == RiskGroupId::NONE { String::new() } else { risk_group.to_string() };
+    [session.to_string(), firm.to_string(), secret, hashes, roles, risk_group]
 }
 
 impl ClusterConfig {

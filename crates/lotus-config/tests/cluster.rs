@@ -9,8 +9,12 @@ use std::time::Duration;
 
 fn create_reference_data(login_count: u32) -> ReferenceData {
     let symbol = "ACME".parse().unwrap();
-    let create_login =
-        |index| Login { session: SessionId(index), firm: FirmId(7), secret: generate_secret() };
+    let create_login = |index| Login {
+        session: SessionId(index),
+        firm: FirmId(7),
+        secret: generate_secret(),
+        permissions: Default::default(),
+    };
     ReferenceData {
         reference_prices: Default::default(),
         instruments: vec![Instrument {
@@ -278,7 +282,10 @@ fn generates_secrets_for_a_logins_file_without_that_column() {
 
     let logins = read_logins(file.path(), &firms, || Some(secret)).unwrap();
 
-    assert_eq!(logins, [Login { session: SessionId(1), firm: FirmId(7), secret }]);
+    assert_eq!(
+        logins,
+        [Login { session: SessionId(1), firm: FirmId(7), secret, permissions: Default::default() }]
+    );
     let error = read_logins(file.path(), &firms, || None).unwrap_err().to_string();
     assert!(error.ends_with("2: secret: the header lacks this column"), "{error}");
 }

@@ -158,10 +158,15 @@ impl SoupConnection {
         let logins = self.server.get_logins().ok_or(RejectReason::SessionUnavailable)?;
         let session = login.username.get_session().ok_or(RejectReason::NotAuthorized)?;
         let firm = logins.authenticate_soup(session, &login.password);
-        self.firm = firm.ok_or(match logins.may_be_outdated {
+        let failure = match logins.may_be_outdated {
             true => RejectReason::SessionUnavailable,
             false => RejectReason::NotAuthorized,
-        })?;
+        };
+        self.firm = firm.ok_or(failure)?;
+        let roles = logins.find_permissions(session).unwrap_or_default().roles;
+        if !roles.has_any(lotus_types::LoginRoles::MARKET_DATA) {
+            return Err(failure);
+        }
         self.grant = Some(logins.create_grant(session));
         self.socket.set_authenticated(session.0);
         self.send_addresses();

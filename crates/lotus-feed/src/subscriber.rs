@@ -7,6 +7,7 @@ use super::FeedServer;
 use super::backpressure::Backpressure;
 use super::channel::Channel;
 use super::cursor::{Cursor, Encoding, Wait};
+use super::group_filter::GroupFilter;
 use super::history::{SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest};
 use super::subscription::Subscription;
 use lotus_access::{Connection, Grant, Logout, authenticate_with_table};
@@ -15,7 +16,7 @@ use lotus_protocol::{
     ClientMessage, DAY_START_NUMBER, LogoutReason, ServerMessage, SubscribeRejectReason,
 };
 use lotus_runtime::{Context, ExitReason, Outcome, Process, Socket, Time, Waker};
-use lotus_types::{FirmId, PartitionId, Secret, SessionId};
+use lotus_types::{FirmId, LoginRoles, PartitionId, RiskGroupId, Secret, SessionId, Timestamp};
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -44,6 +45,8 @@ pub(super) struct Subscriber {
     /// `None` before the login.
     grant: Option<Grant>,
     firm: FirmId,
+    /// The only group whose drop copies it gets, if there is one.
+    risk_group: RiskGroupId,
     encoding: Encoding,
     /// `None` before the login.
     sent_layout: Option<Arc<Layout>>,
@@ -66,6 +69,7 @@ impl Subscriber {
             server,
             grant: None,
             firm: FirmId(0),
+            risk_group: RiskGroupId::NONE,
             encoding: Encoding::Native,
             sent_layout: None,
             subscriptions: BTreeMap::new(),
@@ -109,10 +113,10 @@ impl Subscriber {
         }
         match (self.grant.is_some(), message) {
             (false, ClientMessage::FeedLogin { protocol_version, session, secret }) => {
-                self.log_in(protocol_version, session, &secret)?;
+                self.log_in(protocol_version, session, &secret, LoginRoles::MARKET_DATA)?;
             }
             (false, ClientMessage::DropCopyLogin { protocol_version, session, secret }) => {
-                self.log_in(protocol_version, session, &secret)?;
+                self.log_in(protocol_version, session, &secret, LoginRoles::DROP_COPY)?;
                 self.encoding = Encoding::DropCopy(self.firm);
             }
             (_, ClientMessage::Logout) => return Err(LogoutReason::Requested.into()),
@@ -155,9 +159,15 @@ impl Subscriber {
         protocol_version: u16,
         session: SessionId,
         secret: &Secret,
+        role: LoginRoles,
     ) -> Result<(), Logout> {
         let logins = self.server.get_logins();
-        self.firm = authenticate_with_table(logins.as_deref(), protocol_version, session, secret)?;
+        self.firm =
+            authenticate_with_table(logins.as_deref(), protocol_version, session, secret, role)?;
+        if role == LoginRoles::DROP_COPY {
+            let permissions = logins.as_ref().and_then(|logins| logins.find_permissions(session));
+            self.risk_group = permissions.expect("the session has authenticated").risk_group;
+        }
         self.connection.socket.set_authenticated(session.0);
         self.grant = logins.map(|logins| logins.create_grant(session));
         self.accept_login();
@@ -229,8 +239,13 @@ impl Subscriber {
         let mut has_more = false;
         let mut is_awaiting_task =
             self.subscriptions.values().any(|subscription| subscription.cursor.is_awaiting_task());
+        let filter = (self.risk_group != RiskGroupId::NONE).then(|| GroupFilter {
+            risk_group: self.risk_group,
+            logins: self.server.get_logins(),
+            wall_time: Timestamp(self.server.system.get_wall_time()),
+        });
         for subscription in self.subscriptions.values_mut() {
-            let wait = subscription.send_messages(&self.connection);
+            let wait = subscription.send_messages(&self.connection, filter.as_ref());
             has_more |= wait == Wait::Nothing;
             if wait == Wait::History && !std::mem::replace(&mut is_awaiting_task, true) {
                 subscription.cursor.request_history(Some(self.firm));

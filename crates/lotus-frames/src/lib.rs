@@ -68,6 +68,8 @@ pub enum FrameHeader {
     PeerReplay(PartitionId),
     /// One [`RetentionReport`] follows.
     RetentionReport(PartitionId),
+    /// One [`CreditMessage`] for this partition follows.
+    Credit(PartitionId),
     /// From a serving leader to the other replicas. Nothing follows.
     OutputDigest(PartitionId, OutputDigest),
 }
@@ -82,6 +84,45 @@ pub struct OutputDigest {
     /// The digest.
     pub value: u64,
 }
+
+/// Between the leaders of two partitions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreditMessage {
+    /// The sender's committed totals.
+    pub update: lotus_ledger::CreditUpdate,
+    /// What it expects of the recipient.
+    pub body: CreditBody,
+}
+
+/// The purpose of a [`CreditMessage`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum CreditBody {
+    /// Only the totals, after a gift or as an answer.
+    Totals,
+    /// Repeats a gift until the recipient answers with totals that include it.
+    Reminder,
+    /// Asks for a gift.
+    Request {
+        /// What an order or the present exposure lacks, or 0.
+        missing_share: u64,
+        /// What the sender has left.
+        unused_share: u64,
+    },
+    /// A new generation asks for the next totals of the recipient.
+    PageRequest {
+        /// The last scope that it has.
+        after_scope: Option<lotus_types::RiskScope>,
+    },
+    /// Answers a `PageRequest`. The last page is not full.
+    Page {
+        /// That of the request.
+        after_scope: Option<lotus_types::RiskScope>,
+        /// The recipient's generation, which the sender has logged.
+        generation: u64,
+    },
+}
+
+impl Item for CreditMessage {}
 
 /// What a replica tells the others of its partition about its closed days.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

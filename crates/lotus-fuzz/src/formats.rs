@@ -59,6 +59,10 @@ fn normalize_frame(frame: &[u8]) -> postcard::Result<Vec<u8>> {
             FrameHeader,
             lotus_frames::PeerReplay,
         )>(frame)?),
+        FrameHeader::Credit(_) => postcard::to_stdvec(&postcard::from_bytes::<(
+            FrameHeader,
+            lotus_frames::CreditMessage,
+        )>(frame)?),
         FrameHeader::RetentionReport(_) => postcard::to_stdvec(&postcard::from_bytes::<(
             FrameHeader,
             lotus_frames::RetentionReport,

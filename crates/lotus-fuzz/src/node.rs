@@ -95,7 +95,10 @@ fn create_records() -> Vec<ReferenceRecord> {
     {
         let (name, hashes) = (format!("Firm {firm}"), Some(SecretHashes::compute(&secret)));
         records.push(ReferenceRecord::Firm(firm, FirmRecord { name, ..FirmRecord::default() }));
-        records.push(ReferenceRecord::Login(session, LoginRecord { firm, hashes }));
+        records.push(ReferenceRecord::Login(
+            session,
+            LoginRecord { firm, hashes, permissions: Default::default() },
+        ));
     }
     records
 }

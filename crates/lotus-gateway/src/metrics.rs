@@ -16,12 +16,19 @@ pub(super) struct GatewayMetrics {
     pub invalid_count: Counter,
     request_counts: [Counter; 2],
     report_counts: [Counter; 2],
-    refusal_counts: [Counter; 5],
+    refusal_counts: [Counter; 6],
 }
 
 impl GatewayMetrics {
     pub fn new(metrics: &Metrics) -> Self {
-        let reasons = ["deadline_expired", "overloaded", "unavailable", "throttled", "overtaken"];
+        let reasons = [
+            "deadline_expired",
+            "overloaded",
+            "unavailable",
+            "throttled",
+            "overtaken",
+            "insufficient_credit",
+        ];
         Self {
             response_latency: metrics.register_stage("response"),
             invalid_count: metrics.register_counter(&RESPONSES, "invalid"),
@@ -44,13 +51,15 @@ impl GatewayMetrics {
     }
 
     pub fn count_refusal(&self, reason: RefuseReason) {
-        let [expired, overloaded, unavailable, throttled, overtaken] = &self.refusal_counts;
+        let [expired, overloaded, unavailable, throttled, overtaken, insufficient_credit] =
+            &self.refusal_counts;
         let counter = match reason {
             RefuseReason::DeadlineExpired => expired,
             RefuseReason::Overloaded => overloaded,
             RefuseReason::Unavailable => unavailable,
             RefuseReason::Throttled => throttled,
             RefuseReason::Overtaken => overtaken,
+            RefuseReason::InsufficientCredit => insufficient_credit,
         };
         counter.increment();
     }

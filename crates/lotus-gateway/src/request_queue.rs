@@ -21,6 +21,7 @@ pub(super) fn find_exemption_index(action: &Action) -> Option<usize> {
     match action {
         Action::Protection(ProtectionAction::MassCancel { .. }) => Some(0),
         Action::Protection(ProtectionAction::KillSwitch { is_engaged: true }) => Some(1),
+        Action::Protection(ProtectionAction::GroupKillSwitch { is_engaged: true, .. }) => Some(2),
         _ => None,
     }
 }

@@ -25,6 +25,8 @@ const FENCE_AFTER: Duration = Duration::from_millis(500);
 /// The same for a mass cancel or kill switch. A large one runs in steps, and a fence would make its
 /// partition complete it at once.
 const FENCE_MASS_CANCEL_AFTER: Duration = Duration::from_secs(5);
+/// How long a member should wait for the partitions to move credit.
+const CREDIT_TRANSFER_TIME: Duration = Duration::from_millis(20);
 /// Timeouts are checked no more often than this, so that a stall cannot cause a storm of timers.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_micros(500);
 /// Emptied request queues that a gateway keeps for reuse.
@@ -313,10 +315,13 @@ impl Member {
         entry: &mut InFlight,
     ) -> Option<DeclineReason> {
         let now = self.get_time();
-        entry.is_overtaken |=
-            matches!(entry.request.action, Action::Protection(ProtectionAction::KillSwitch { .. }))
-                && entry.request.request_id
-                    < self.attachments[usize::from(partition.0)].queue.highest_release_id;
+        entry.is_overtaken |= matches!(
+            entry.request.action,
+            Action::Protection(
+                ProtectionAction::KillSwitch { .. } | ProtectionAction::GroupKillSwitch { .. }
+            )
+        ) && entry.request.request_id
+            < self.attachments[usize::from(partition.0)].queue.highest_release_id;
         if now >= entry.deadline && entry.sent.is_none() {
             return Some(DeclineReason::Refused(RefuseReason::DeadlineExpired));
         } else if now >= entry.deadline || entry.is_overtaken {
@@ -353,7 +358,8 @@ impl Member {
                     let fence_after = match entry.request.action {
                         Action::Protection(
                             ProtectionAction::MassCancel { .. }
-                            | ProtectionAction::KillSwitch { is_engaged: true },
+                            | ProtectionAction::KillSwitch { is_engaged: true }
+                            | ProtectionAction::GroupKillSwitch { is_engaged: true, .. },
                         ) => FENCE_MASS_CANCEL_AFTER,
                         _ => FENCE_AFTER,
                     };
@@ -443,8 +449,10 @@ impl Member {
             false => &mut attachment.queue.highest_request_id,
         };
         *highest_id = request.request_id.max(*highest_id);
-        if let Action::Protection(ProtectionAction::KillSwitch { is_engaged: false }) =
-            request.action
+        if let Action::Protection(
+            ProtectionAction::KillSwitch { is_engaged: false }
+            | ProtectionAction::GroupKillSwitch { is_engaged: false, .. },
+        ) = request.action
         {
             attachment.queue.highest_release_id = request.request_id;
         }
@@ -540,6 +548,9 @@ impl Member {
                 self.send(&ServerMessage::Invalid { request_id: request.request_id, reason });
             }
             DeclineReason::Throttled(delay) => self.refuse(request, RefuseReason::Throttled, delay),
+            DeclineReason::Refused(reason @ RefuseReason::InsufficientCredit) => {
+                self.refuse(request, reason, CREDIT_TRANSFER_TIME)
+            }
             DeclineReason::Refused(reason) => {
                 let deadline_count = if reason == RefuseReason::Unavailable { 4 } else { 1 };
                 self.refuse(request, reason, self.gateway.options.order_deadline * deadline_count);

@@ -246,7 +246,9 @@ impl Throttle {
             _ if action.is_quote_cancel() => [None; 2],
             // A release is counted because only it lets the next engagement scan the books again.
             Action::Protection(
-                ProtectionAction::MassCancel { .. } | ProtectionAction::KillSwitch { .. },
+                ProtectionAction::MassCancel { .. }
+                | ProtectionAction::KillSwitch { .. }
+                | ProtectionAction::GroupKillSwitch { .. },
             ) => [Some((self.mass_cancel_rate, &self.session_buckets.mass_cancels)), None],
             _ => self.get_request_limits().map(Some),
         };

@@ -87,6 +87,10 @@ pub enum Command {
     ContinueCancels(u8),
     /// Applies a member's mass quote.
     MassQuote(Box<crate::QuoteCommand>),
+    /// Precedes the attaches of logins whose permissions differ from their sessions' previous ones.
+    SetPermissions(Vec<(SessionId, lotus_types::Permissions)>),
+    /// Changes the partition's shares of the credit limits.
+    Credit(crate::CreditCommand),
 }
 
 /// Lists an instrument, or changes its tick and lot size.

@@ -53,7 +53,8 @@ impl Ledger {
             report_count: self.sessions.get_report_count(),
         };
         self.trading_day.boundaries.push(boundary);
-        self.protection.risk.reset_traded_notionals();
+        self.protection.risk.take_traded_notionals();
+        self.reset_traded_values();
         charge_reductions(day_end.report_counts.len() / 2);
         for (firm, &count) in self.sessions.firms.0.values_mut().zip(&day_end.report_counts) {
             firm.earlier_report_count = count;

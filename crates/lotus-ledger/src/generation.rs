@@ -291,6 +291,7 @@ impl Ledger {
         }
         self.renumber_streams(start, step)?;
         self.abandon_breaks();
+        self.suspend_credit(step);
         (self.generations.fork_count, self.generations.is_market_held) = (start.fork_count, true);
         self.close_market_without_uncross(step)
     }

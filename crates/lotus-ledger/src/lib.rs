@@ -32,6 +32,7 @@ mod protection;
 mod quotes;
 pub mod renames;
 mod restrictions;
+mod risk;
 mod rules_version;
 mod session_filter;
 mod session_map;
@@ -61,6 +62,7 @@ pub use phase_counts::PhaseCounts;
 pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
 pub use quotes::QuoteCommand;
 pub use renames::ChainState;
+pub use risk::{CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate};
 pub use rules_version::RULES_VERSION;
 pub use sessions::SessionRecord;
 pub use snapshot::Replay;
@@ -158,6 +160,8 @@ pub struct Ledger {
     /// The firms whose quotes the current command has yet to withdraw, each with its last fill's instrument.
     #[serde(skip)]
     quote_triggers: Vec<(FirmId, Symbol)>,
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    risk_controls: Box<risk::RiskControls>,
     #[serde(skip)]
     continuation: Transient<Option<Box<Continuation>>>,
     #[serde(skip)]
@@ -267,6 +271,8 @@ impl Ledger {
                     index.min(self.applied_index).max(self.retention_boundary);
             }
             Command::ContinueCancels(job_count) => self.continue_cancels(job_count),
+            Command::SetPermissions(ref changes) => self.set_permissions(changes, step),
+            Command::Credit(ref command) => self.apply_credit_command(command, step),
             Command::CheckClaim(gateway, claim) => {
                 let result = self.check_report_number(claim.session, claim.number);
                 step.sink.handle_claim(gateway, claim, result);
@@ -352,6 +358,7 @@ impl Ledger {
         if self.are_requests_discarded(step.position.index)
             || self.has_debts() && self.decline_if_in_debt(command, step.sink)
             || self.has_cancel_jobs() && self.decline_if_canceling(command, step)?
+            || self.risk_controls.is_active && self.decline_if_short_of_credit(command, step)?
         {
             return Ok(());
         }
@@ -481,6 +488,12 @@ impl Ledger {
             let order_id = step.find_live_id(command)?.unwrap_or(order_id);
             resolved_cancel = Action::Cancel { order_id, side };
             action = &resolved_cancel;
+        } else if self.risk_controls.is_active && !action.is_cancel() {
+            result = self.check_controlled_order(
+                (origin, open_order_count),
+                (instrument, action),
+                step,
+            )?;
         } else if self.protection.risk.has_rules() && !action.is_cancel() {
             result = step.read_book(instrument, |book| {
                 self.protection.risk.check_order(origin, open_order_count, action, book)
@@ -581,6 +594,9 @@ impl Ledger {
         request_id: RequestId,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
+        if self.risk_controls.is_active {
+            self.track_exposure(symbol);
+        }
         match self.breaks.recordings.is_empty() {
             true => self.send_events::<true>(symbol, request_id, step.timestamp, step.sink),
             false => self.publish_recorded_events(symbol, request_id, step.timestamp, step.sink),
@@ -615,7 +631,7 @@ impl Ledger {
                         self.quote_triggers.push(maker);
                     }
                     if let ReportKind::Executed { price, quantity, .. } = kind
-                        && self.protection.risk.has_rules()
+                        && self.rules_version < 4
                     {
                         self.protection.risk.record_trade(
                             self.sessions.get_firm(session),

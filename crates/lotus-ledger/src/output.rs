@@ -43,6 +43,10 @@ pub trait OutputSink {
     fn handle_used_request_id(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
     /// A member request had no effect, because it depends on a mass cancel that is in progress.
     fn handle_conflict(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
+    /// An order or a quote needs this exposure, for which the partition lacks the scope's credit.
+    fn handle_credit_shortage(&mut self, _: lotus_types::RiskScope, _exposure: u128) {}
+    /// A member request had no effect, because of such a shortage.
+    fn handle_credit_refusal(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
     /// The venue applied a control to a book.
     fn handle_control(&mut self, _timestamp: Timestamp, _symbol: Symbol, _control: BookControl) {}
     /// The market phase changed.

@@ -39,7 +39,7 @@ impl Ledger {
         self.sessions.labels.rules_version = version;
         step.books.get_pool().rules_version = version;
         step.sink.handle_rules_version(version);
-        Ok(())
+        self.start_tracking(None, step)
     }
 }
 

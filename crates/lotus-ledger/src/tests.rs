@@ -9,6 +9,7 @@ mod listings;
 mod look_ahead;
 mod preparations;
 mod renumbered_breaks;
+mod risk_controls;
 mod sweep_positions;
 mod used_request_ids;
 mod venue;

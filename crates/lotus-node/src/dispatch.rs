@@ -31,6 +31,7 @@ pub(crate) fn route_frame(layout: &ShardLayout, service: Service, frame: &[u8]) 
             | FrameHeader::SkipVote(partition, _)
             | FrameHeader::OutputDigest(partition, _)
             | FrameHeader::PeerReplay(partition)
+            | FrameHeader::Credit(partition)
             | FrameHeader::RetentionReport(partition),
         ) => 1 << layout.get_partition_shard(partition),
         // The dispatcher of shard 0 resets the link.
@@ -110,6 +111,11 @@ impl Dispatcher {
                 (self.partitions.find_partition(partition)?.applier)
                     .call(|applier, _| applier.handle_digest(digest))
                     .map(Ok)
+            }
+            FrameHeader::Credit(partition) => {
+                let partition = self.partitions.find_partition(partition)?;
+                Ok(postcard::from_bytes(body)
+                    .map(|message| partition.handle_credit_message(message)))
             }
             FrameHeader::SkipVote(partition, position) => {
                 (self.partitions.find_partition(partition)?.applier)

@@ -97,9 +97,7 @@ impl Node {
         start: Bound<FirmId>,
     ) -> Option<Vec<(FirmId, FirmRisk)>> {
         const PAGE_LENGTH: usize = 1024;
-        self.find_partition(partition)?.read_serving_ledger(|ledger| {
-            let firms = ledger.protection.risk.get_firms().range((start, Bound::Unbounded));
-            firms.take(PAGE_LENGTH).map(|(&firm, &risk)| (firm, risk)).collect()
-        })
+        self.find_partition(partition)?
+            .read_serving_ledger(|ledger| ledger.list_firm_risks(start, PAGE_LENGTH))
     }
 }

@@ -22,6 +22,7 @@
 mod allowances;
 mod applier;
 pub mod audit;
+mod credit;
 mod history;
 mod hosted;
 mod inspection;
@@ -129,6 +130,7 @@ pub struct Partition {
     has_newer_days: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
     retention: Address<Retention>,
     retention_coordinator: Address<RetentionCoordinator>,
+    credit_allocator: Address<credit::CreditAllocator>,
     archive_directory: Option<std::path::PathBuf>,
     hash_seed: u64,
     trade_count: Counter,
@@ -183,6 +185,10 @@ impl Partition {
                 format!("expiry-{id}"),
                 ProcessOptions::with_class(Class::Background),
             ),
+            credit_allocator: system.create_address(
+                format!("credit-{id}"),
+                ProcessOptions::with_class(Class::Background),
+            ),
             archive_directory: options.archive_directory,
             hash_seed: system.generate_random(),
             last_failure: Cell::new(None),
@@ -204,6 +210,10 @@ impl Partition {
         let shared = partition.clone();
         supervisor.start_child(&partition.retention_coordinator, Restart::Permanent, move || {
             RetentionCoordinator::new(shared.clone())
+        });
+        let shared = partition.clone();
+        supervisor.start_child(&partition.credit_allocator, Restart::Permanent, move || {
+            credit::CreditAllocator::new(shared.clone())
         });
         partition
     }

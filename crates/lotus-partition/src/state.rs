@@ -89,8 +89,13 @@ impl PartitionState {
         })
     }
 
-    /// Moves the meter's charges to the firms' accounts.
+    /// Moves the meter's charges to the firms' accounts, and its shortages to the credit allocator.
     fn charge_firms(&mut self, partition: &Partition) {
+        while let Some((scope, exposure)) = self.meter.credit_shortages.pop() {
+            let _ = partition
+                .credit_allocator
+                .call(|it, context| it.record_shortage(scope, exposure, context));
+        }
         let age_ns = partition.get_wall_time().0.saturating_sub(self.ledger.get_log_time().0);
         let (age, now) = (Duration::from_nanos(age_ns), partition.system.get_time());
         charge_reductions(self.meter.charges.len() / 4);
@@ -168,7 +173,7 @@ impl PartitionState {
         messages.clear();
         partition.feed_queue.message_buffer.set(messages);
         partition.group.set_applied_index(ledger.applied_index);
-        if !self.meter.charges.is_empty() {
+        if !self.meter.charges.is_empty() || !self.meter.credit_shortages.is_empty() {
             self.charge_firms(partition);
         }
         Ok(progress)
@@ -255,6 +260,15 @@ impl OutputSink for LiveSink<'_> {
 
     fn handle_conflict(&mut self, gateway: GatewayId, command: &RequestCommand) {
         let reason = DeclineReason::Refused(lotus_types::RefuseReason::Overloaded);
+        self.send_item(gateway, &create_decline(command, reason));
+    }
+
+    fn handle_credit_shortage(&mut self, scope: lotus_types::RiskScope, exposure: u128) {
+        self.meter.credit_shortages.extend(self.streams.is_some().then_some((scope, exposure)));
+    }
+
+    fn handle_credit_refusal(&mut self, gateway: GatewayId, command: &RequestCommand) {
+        let reason = DeclineReason::Refused(lotus_types::RefuseReason::InsufficientCredit);
         self.send_item(gateway, &create_decline(command, reason));
     }
 

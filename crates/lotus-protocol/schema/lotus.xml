@@ -84,6 +84,12 @@
       <validValue name="Firm">2</validValue>
       <validValue name="Quotes" sinceVersion="3">3</validValue>
     </enum>
+    <enum name="LimitKind" encodingType="uint8" sinceVersion="3">
+      <validValue name="MaxOrderQuantity">1</validValue>
+      <validValue name="MaxOrderNotional">2</validValue>
+      <validValue name="MaxOpenOrders">3</validValue>
+      <validValue name="MaxTradedNotional">4</validValue>
+    </enum>
     <enum name="CancelReason" encodingType="uint8">
       <validValue name="Requested">1</validValue>
       <validValue name="Unfilled">2</validValue>
@@ -122,6 +128,7 @@
       <validValue name="QuoteProtection" sinceVersion="3">37</validValue>
       <validValue name="ReservedOrderId" sinceVersion="3">38</validValue>
       <validValue name="InvalidEntryCount" sinceVersion="3">39</validValue>
+      <validValue name="NotPermitted" sinceVersion="3">48</validValue>
     </enum>
     <enum name="RefuseReason" encodingType="uint8">
       <validValue name="DeadlineExpired">1</validValue>
@@ -129,6 +136,7 @@
       <validValue name="Unavailable">3</validValue>
       <validValue name="Throttled">32</validValue>
       <validValue name="Overtaken">33</validValue>
+      <validValue name="InsufficientCredit" sinceVersion="3">48</validValue>
     </enum>
     <enum name="LogoutReason" encodingType="uint8">
       <validValue name="Requested">1</validValue>
@@ -142,6 +150,7 @@
       <validValue name="SlowConsumer">9</validValue>
       <validValue name="Move">10</validValue>
       <validValue name="Revoked">32</validValue>
+      <validValue name="NotPermitted" sinceVersion="3">48</validValue>
     </enum>
     <enum name="SubscribeRejectReason" encodingType="uint8">
       <validValue name="NotHosted">1</validValue>
@@ -312,6 +321,27 @@
     <field name="secret" id="3" type="Secret" offset="6"/>
   </sbe:message>
 
+  <sbe:message name="GroupKillSwitch" id="40" blockLength="29" sinceVersion="3" description="Sets the firm's switch for one risk group">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+    <field name="risk_group" id="501" type="uint32" offset="24"/>
+    <field name="is_engaged" id="202" type="Boolean" offset="28"/>
+  </sbe:message>
+  <sbe:message name="SetLimit" id="41" blockLength="37" sinceVersion="3" description="Sets one limit of a risk group, or with group 0 of the firm">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+    <field name="value" id="32" type="uint64" offset="24"/>
+    <field name="risk_group" id="501" type="uint32" offset="32"/>
+    <field name="kind" id="502" type="LimitKind" offset="36"/>
+  </sbe:message>
+  <sbe:message name="RiskStatusRequest" id="42" blockLength="28" sinceVersion="3" description="Asks for a RiskState; group 0 is the login's own, or else the firm">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+    <field name="risk_group" id="501" type="uint32" offset="24"/>
+  </sbe:message>
   <sbe:message name="LoginAccepted" id="101" blockLength="34" description="Requests may follow">
     <field name="gateway_time" id="23" type="uint64" offset="0"/>
     <field name="order_deadline_ns" id="24" type="uint64" offset="8"/>
@@ -545,7 +575,7 @@
     <data name="name" id="340" type="Text"/>
   </sbe:message>
 
-  <sbe:message name="KillSwitchState" id="130" blockLength="42" sinceVersion="3" description="The firm's kill switches after a KillSwitch or KillSwitchStatusRequest">
+  <sbe:message name="KillSwitchState" id="130" blockLength="43" sinceVersion="3" description="The firm's kill switches after a KillSwitch or KillSwitchStatusRequest">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
     <field name="symbol" id="10" type="Symbol" offset="16"/>
@@ -553,6 +583,7 @@
     <field name="canceled_count" id="203" type="uint64" offset="32"/>
     <field name="is_engaged_by_firm" id="320" type="Boolean" offset="40"/>
     <field name="is_engaged_by_operator" id="321" type="Boolean" offset="41"/>
+    <field name="is_engaged_by_group" id="500" type="Boolean" offset="42"/>
   </sbe:message>
 
   <sbe:message name="FeedAdded" id="131" blockLength="49" description="An order joined the back of its price level">
@@ -698,5 +729,27 @@
     <field name="max_notional" id="412" type="uint64" offset="48"/>
     <field name="max_fill_count" id="413" type="uint32" offset="56"/>
     <field name="window_ms" id="414" type="uint16" offset="60"/>
+  </sbe:message>
+  <sbe:message name="RiskState" id="160" blockLength="95" sinceVersion="3" description="The switches, limits and exposure of a firm or a risk group in one partition">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="request_id" id="9" type="uint64" offset="24"/>
+    <field name="max_order_quantity" id="503" type="uint64" offset="32"/>
+    <field name="max_order_notional" id="504" type="uint64" offset="40"/>
+    <field name="max_open_orders" id="505" type="uint64" offset="48"/>
+    <field name="max_traded_notional" id="506" type="uint64" offset="56"/>
+    <field name="traded_value" id="507" type="Price" offset="64"/>
+    <field name="open_value" id="508" type="Price" offset="72"/>
+    <field name="granted_value" id="509" type="Price" offset="80"/>
+    <field name="risk_group" id="501" type="uint32" offset="88"/>
+    <field name="is_engaged_by_firm" id="320" type="Boolean" offset="92"/>
+    <field name="is_engaged_by_operator" id="321" type="Boolean" offset="93"/>
+    <field name="is_engaged_by_group" id="500" type="Boolean" offset="94"/>
+  </sbe:message>
+  <sbe:message name="DropCopySkipped" id="161" blockLength="18" sinceVersion="3" description="The next reports of a drop copy channel belong to other risk groups">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="count" id="21" type="uint64" offset="8"/>
+    <field name="partition" id="6" type="uint16" offset="16"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -3,9 +3,9 @@
 use crate::{LogoutReason, SubscribeRejectReason};
 use lotus_types::{
     Account, Auction, AveragePrice, CancelReason, CancelScope, ClientOrderId, FirmId, GenerationId,
-    Liquidity, OrderId, PartitionId, Price, Quantity, RefuseReason, RejectReason, RequestId,
-    Secret, SelfTradePrevention, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp,
-    TradingPhase,
+    LimitKind, Liquidity, OrderId, PartitionId, Price, Quantity, RefuseReason, RejectReason,
+    RequestId, RiskGroupId, Secret, SelfTradePrevention, Sequence, SessionId, Side, Symbol,
+    TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::Ipv6Addr;
 
@@ -97,6 +97,7 @@ define_newtypes! {
     PartitionId(u16) as "uint16" [2];
     SessionId(u32) as "uint32" [4];
     FirmId(u32) as "uint32" [4];
+    RiskGroupId(u32) as "uint32" [4];
     OrderId(u64) as "uint64" [8];
     GenerationId(u64) as "uint64" [8];
     RequestId(u64) as "uint64" [8];
@@ -167,6 +168,12 @@ define_enumerations! {
     Auction as "Auction" { 1 => [Self::Opening], 2 => [Self::Closing], 3 => [Self::Reopening], }
     Liquidity as "Liquidity" { 1 => [Self::Maker], 2 => [Self::Taker], 3 => [Self::Auction], }
     CancelScope as "CancelScope" { 1 => [Self::Session], 2 => [Self::Firm], 3 => [Self::Quotes], }
+    LimitKind as "LimitKind" {
+        1 => [Self::MaxOrderQuantity],
+        2 => [Self::MaxOrderNotional],
+        3 => [Self::MaxOpenOrders],
+        4 => [Self::MaxTradedNotional],
+    }
     CancelReason as "CancelReason" {
         1 => [Self::Requested],
         2 => [Self::Unfilled],
@@ -205,6 +212,7 @@ define_enumerations! {
         37 => [Self::QuoteProtection],
         38 => [Self::ReservedOrderId],
         39 => [Self::InvalidEntryCount],
+        48 => [Self::NotPermitted],
     }
     RefuseReason as "RefuseReason" {
         1 => [Self::DeadlineExpired],
@@ -212,6 +220,7 @@ define_enumerations! {
         3 => [Self::Unavailable],
         32 => [Self::Throttled],
         33 => [Self::Overtaken],
+        48 => [Self::InsufficientCredit],
     }
     LogoutReason as "LogoutReason" {
         1 => [Self::Requested],
@@ -225,6 +234,7 @@ define_enumerations! {
         9 => [Self::SlowConsumer],
         10 => [Self::Move],
         32 => [Self::Revoked],
+        48 => [Self::NotPermitted],
     }
     SubscribeRejectReason as "SubscribeRejectReason" {
         1 => [Self::NotHosted],

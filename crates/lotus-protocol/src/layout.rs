@@ -14,10 +14,11 @@ use crate::{
 };
 use lotus_types::{
     Account, Action, Auction, AveragePrice, BrokenExecution, CancelReason, CancelScope,
-    ClientOrderId, FeedEvent, FeedMessage, FirmId, Fork, GenerationId, Instrument, Liquidity,
-    OrderId, OrderNames, OrderOptions, PartitionId, Price, ProtectionAction, Quantity, QuoteEntry,
-    QuoteLimits, RefuseReason, RejectReason, Report, ReportKind, Request, RequestId, Secret,
-    SelfTradePrevention, Sequence, SessionId, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
+    ClientOrderId, FeedEvent, FeedMessage, FirmId, Fork, GenerationId, Instrument, LimitKind,
+    Liquidity, OrderId, OrderNames, OrderOptions, PartitionId, Price, ProtectionAction, Quantity,
+    QuoteEntry, QuoteLimits, RefuseReason, RejectReason, Report, ReportKind, Request, RequestId,
+    RiskGroupId, RiskLimits, RiskState, Secret, SelfTradePrevention, Sequence, SessionId, Side,
+    Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -269,6 +270,24 @@ define_codec! { ClientMessage
 
     31 DropCopyLogin { protocol_version: u16, session: SessionId, secret: Secret }
     = [Self::DropCopyLogin { protocol_version, session, secret }]
+
+    40 GroupKillSwitch {
+        request_id: RequestId, symbol: Symbol, expiry: u64, risk_group: RiskGroupId, is_engaged: bool,
+    } = [Self::Request { expiry, request: Request { request_id, symbol, action: Action::Protection(
+        ProtectionAction::GroupKillSwitch { risk_group, is_engaged },
+    ) } }]
+
+    41 SetLimit {
+        request_id: RequestId, symbol: Symbol, expiry: u64, value: u64, risk_group: RiskGroupId,
+        kind: LimitKind,
+    } = [Self::Request { expiry, request: Request { request_id, symbol, action: Action::Protection(
+        ProtectionAction::SetLimit { risk_group, kind, value },
+    ) } }]
+
+    42 RiskStatusRequest { request_id: RequestId, symbol: Symbol, expiry: u64, risk_group: RiskGroupId }
+    = [Self::Request { expiry, request: Request {
+        request_id, symbol, action: Action::Protection(ProtectionAction::RiskStatus { risk_group }),
+    } }]
 }
 
 define_codec! { ServerMessage:
@@ -424,8 +443,9 @@ define_codec! { ServerMessage:
     130 KillSwitchState {
         number: u64, timestamp: Timestamp, symbol: Symbol, request_id: RequestId,
         canceled_count: u64, is_engaged_by_firm: bool, is_engaged_by_operator: bool,
+        is_engaged_by_group: bool,
     } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::KillSwitchState {
-        request_id, canceled_count, is_engaged_by_firm, is_engaged_by_operator,
+        request_id, canceled_count, is_engaged_by_firm, is_engaged_by_operator, is_engaged_by_group,
     } })]
 
     131 FeedAdded {
@@ -533,4 +553,24 @@ define_codec! { ServerMessage:
         request_id, trigger_id,
         limits: QuoteLimits { window_ms, max_fill_count, max_quantity, max_notional },
     } })]
+
+    160 RiskState {
+        number: u64, timestamp: Timestamp, symbol: Symbol, request_id: RequestId,
+        max_order_quantity: u64, max_order_notional: u64, max_open_orders: u64,
+        max_traded_notional: u64, traded_value: Price, open_value: Price, granted_value: Price,
+        risk_group: RiskGroupId, is_engaged_by_firm: bool, is_engaged_by_operator: bool,
+        is_engaged_by_group: bool,
+    } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::RiskState {
+        request_id,
+        state: RiskState {
+            limits: RiskLimits {
+                max_order_quantity, max_order_notional, max_open_orders, max_traded_notional,
+            },
+            traded_value, open_value, granted_value, risk_group, is_engaged_by_firm,
+            is_engaged_by_operator, is_engaged_by_group,
+        },
+    } })]
+
+    161 DropCopySkipped { number: u64, count: u64, partition: PartitionId }
+    = [Self::DropCopySkipped { partition, number, count }]
 }

@@ -274,6 +274,15 @@ pub enum ServerMessage {
         /// The names that the report has in FIX.
         names: lotus_types::OrderNames,
     },
+    /// The next reports of a drop copy channel belong to other risk groups.
+    DropCopySkipped {
+        /// The channel.
+        partition: PartitionId,
+        /// The number of the first of them.
+        number: u64,
+        /// How many there are.
+        count: u64,
+    },
     /// Starts one instrument of a snapshot.
     SnapshotInstrument {
         /// Reference data.
@@ -353,6 +362,9 @@ pub enum LogoutReason {
     /// The operator revoked the login, or replaced its secret.
     #[error("the credentials were revoked")]
     Revoked,
+    /// The login lacks the role for this kind of connection.
+    #[error("the login lacks the role for this connection")]
+    NotPermitted,
 }
 
 /// Why a node does not serve a channel.

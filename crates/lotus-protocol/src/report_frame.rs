@@ -37,7 +37,7 @@ impl<'a> ReportFrame<'a> {
         let request_id = match template_id {
             111..=113 => read_u64(32)?,
             114 | 116 | 144 => 0,
-            115 | 117 | 118 | 130 | 143 | 145 => read_u64(24)?,
+            115 | 117 | 118 | 130 | 143 | 145 | 160 => read_u64(24)?,
             _ => return None,
         };
         Some(Self {

@@ -127,6 +127,18 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
             })),
             create_request(Action::Protection(ProtectionAction::KillSwitch { is_engaged: is_set })),
             create_request(Action::Protection(ProtectionAction::KillSwitchStatus)),
+            create_request(Action::Protection(ProtectionAction::RiskStatus {
+                risk_group: RiskGroupId(numbers[0] as u32),
+            })),
+            create_request(Action::Protection(ProtectionAction::GroupKillSwitch {
+                risk_group: RiskGroupId(numbers[0] as u32),
+                is_engaged: is_set,
+            })),
+            create_request(Action::Protection(ProtectionAction::SetLimit {
+                risk_group: RiskGroupId(numbers[0] as u32),
+                kind: LimitKind::MaxOpenOrders,
+                value: numbers[1],
+            })),
             create_request(Action::Protection(ProtectionAction::OrderStatus { order_id })),
             create_request(Action::Protection(ProtectionAction::MassStatus {
                 side: is_set.then_some(side),
@@ -232,6 +244,17 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
             canceled_count: numbers[7],
             is_engaged_by_firm: numbers[7] % 2 == 1,
             is_engaged_by_operator: numbers[7] % 3 == 1,
+            is_engaged_by_group: numbers[7] % 5 == 1,
+        },
+        ReportKind::RiskState {
+            request_id,
+            state: RiskState {
+                risk_group: RiskGroupId(numbers[7] as u32),
+                is_engaged_by_group: is_set,
+                limits: RiskLimits { max_open_orders: numbers[6], ..Default::default() },
+                open_value: price,
+                ..Default::default()
+            },
         },
         ReportKind::OrderStatus {
             request_id,
@@ -313,6 +336,7 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
             Heartbeat { client_time: numbers[0], gateway_time },
             InstrumentName { symbol, name: text.clone() },
             Logout { reason: LogoutReason::Move, value: numbers[0], text },
+            DropCopySkipped { partition, number: numbers[0], count: numbers[1] },
             ServerMessage::DropCopy {
                 number: numbers[0],
                 session: SessionId(numbers[1] as u32),

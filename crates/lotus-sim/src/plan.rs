@@ -62,6 +62,8 @@ pub(crate) struct Plan {
     pub protection_percent: u32,
     /// The share of a native member's requests that concern quotes.
     pub quote_percent: u32,
+    /// Those of the first members. Unless it is empty, the members also set limits and switches of groups.
+    pub permissions: Vec<lotus_types::Permissions>,
     pub market: MarketOptions,
     pub protection: ProtectionOptions,
     /// The rules of [`EDITED_SETTINGS`](crate::reference::EDITED_SETTINGS).
@@ -133,6 +135,7 @@ impl Plan {
             },
             protection_percent: 0,
             quote_percent: 0,
+            permissions: Vec::new(),
             market: MarketOptions::default(),
             protection: ProtectionOptions::default(),
             edited_rules: VenueRules::default(),

@@ -6,9 +6,9 @@ use crate::simulation::Simulation;
 use lotus_access::{FirmLimits, ReferenceChange};
 use lotus_node::OperatorCommand;
 use lotus_types::{
-    CancelScope, CommandIds, CommandSubject, FirmId, Instrument, JournalRecord, OperatorAction,
-    PartitionId, Price, ProtectionAction, Quantity, RateLimits, RiskLimits, SessionId, Side,
-    Symbol,
+    CancelScope, CommandIds, CommandSubject, FirmId, Instrument, JournalRecord, LimitKind,
+    OperatorAction, PartitionId, Permissions, Price, ProtectionAction, Quantity, RateLimits,
+    RiskGroupId, RiskLimits, SessionId, Side, Symbol,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +26,21 @@ impl Plan {
             firm_rate: random.choose(&[0, 800]),
             mass_cancel_rate: random.choose(&[0, 10]),
         };
+    }
+
+    /// Puts most trading members into risk groups, and lets them set limits.
+    pub fn enable_risk_groups(&mut self, random: &mut Random) {
+        let draw_permissions = |_| {
+            let roles =
+                ["all", "all", "all", "trade market-data drop-copy", "market-data drop-copy risk"];
+            let roles = random.choose(&roles).parse().expect("valid roles");
+            Permissions { roles, risk_group: RiskGroupId(random.choose(&[0, 0, 1, 1, 2])) }
+        };
+        self.permissions = (0..self.member_count).map(draw_permissions).collect();
+    }
+
+    pub fn get_permissions(&self, member_index: usize) -> Permissions {
+        self.permissions.get(member_index).copied().unwrap_or_default()
     }
 
     /// The trading members share two firms, and the member that sends probes has its own.
@@ -55,6 +70,23 @@ pub(crate) fn generate_mass_action(random: &mut Random) -> ProtectionAction {
         scope: random.choose(&[CancelScope::Session, CancelScope::Firm]),
         side: random.choose(&[None, None, Some(Side::Buy), Some(Side::Sell)]),
     }
+}
+
+pub(crate) fn generate_risk_action(random: &mut Random) -> ProtectionAction {
+    let risk_group = RiskGroupId(random.choose(&[0, 1, 2]));
+    let (kind, value) = random.choose(&[
+        (LimitKind::MaxOrderQuantity, 50),
+        (LimitKind::MaxOrderNotional, 5),
+        (LimitKind::MaxOpenOrders, 8),
+        (LimitKind::MaxTradedNotional, 30),
+        (LimitKind::MaxTradedNotional, 300),
+    ]);
+    let actions = [
+        ProtectionAction::GroupKillSwitch { risk_group, is_engaged: random.draw_chance(15) },
+        ProtectionAction::SetLimit { risk_group, kind, value: random.choose(&[0, value]) },
+        ProtectionAction::RiskStatus { risk_group },
+    ];
+    random.choose(&actions)
 }
 
 pub(crate) fn generate_operator_command(plan: &Plan, random: &mut Random) -> OperatorCommand {

@@ -57,7 +57,8 @@ impl Plan {
         }
         let hashes = Some(SecretHashes::compute(&SECRET));
         for index in 0..=self.member_count + self.idle_login_count {
-            let login = LoginRecord { firm: self.get_firm(index.min(self.member_count)), hashes };
+            let firm = self.get_firm(index.min(self.member_count));
+            let login = LoginRecord { firm, hashes, permissions: self.get_permissions(index) };
             records.push(ReferenceRecord::Login(SessionId(index as u32), login));
         }
         Rc::new(move || Ok(Some(records.clone())))

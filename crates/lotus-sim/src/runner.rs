@@ -109,6 +109,10 @@ fn simulate_overlapping_faults(seed: u64) -> SeedResult {
         if random.draw_chance(50) {
             plan.enable_shards(&mut random);
         }
+        let mut random = Random::new(seed.rotate_left(16) ^ 0xb0);
+        if plan.protection_percent > 0 && plan.heavy_member.is_none() && random.draw_chance(50) {
+            plan.enable_risk_groups(&mut random);
+        }
     };
     run_plan(seed, adjust_plan, run_schedule)
 }

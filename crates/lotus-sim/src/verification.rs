@@ -6,7 +6,7 @@ use crate::fault::Fault;
 use crate::market_data::check_streams;
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
-use lotus_check::{CheckOptions, PartitionChecker};
+use lotus_check::{CheckOptions, CreditChecker, PartitionChecker};
 use lotus_partition::PartitionStatus;
 use lotus_replication::{Readiness, RecoveryPhase};
 use lotus_types::{BookControl, JournalRecord, NodeId, PROBE_ORDER, PartitionId, RequestId};
@@ -260,8 +260,9 @@ impl Simulation {
             has_poisoned_commands: self.has_poisoned_commands,
             clock_tolerance: Duration::from_nanos(self.max_wall_offset + CLOCK_TOLERANCE),
         };
-        let mut violations = Vec::new();
+        let (mut violations, mut credit_checker) = (Vec::new(), CreditChecker::default());
         for (partition, journal) in self.plan.iterate_partitions().zip(journals) {
+            journal.iter().for_each(|record| credit_checker.check_record(partition, record));
             let is_generation = |record: &JournalRecord| {
                 matches!(
                     record,
@@ -285,6 +286,12 @@ impl Simulation {
             };
             self.request_count += result.request_count;
             violations.extend(result.violations);
+        }
+        // A lost history has made gifts that its journal lacks.
+        if !self.applied_faults.contains("Fork")
+            && !self.applied_faults.contains("MajorityPowerLoss")
+        {
+            violations.extend(credit_checker.finish());
         }
         if violations.is_empty() { Ok(()) } else { Err(violations) }
     }

@@ -6,6 +6,7 @@
 
 mod audit;
 mod cache;
+mod credit;
 mod disconnect;
 mod encoding;
 mod feed;
@@ -14,6 +15,7 @@ mod gateway;
 mod label;
 mod market;
 mod node;
+mod permissions;
 mod protection;
 mod quote;
 mod reductions;
@@ -30,6 +32,7 @@ mod versions;
 
 pub use audit::{AppliedRequest, JournalRecord};
 pub use cache::prefetch;
+pub use credit::{CreditEvent, CreditLimit, CreditTransfers, RiskState, TOTAL_CREDIT_SHARE};
 pub use disconnect::{DisconnectPolicy, DisconnectTimeouts, GRACE_PERIOD_RANGE};
 pub use encoding::append_encoded;
 pub use feed::{FeedEvent, FeedMessage};
@@ -44,9 +47,10 @@ pub use market::{
     Transition,
 };
 pub use node::NodeId;
+pub use permissions::{LoginRoles, ParseRolesError, Permissions, RiskScope};
 pub use protection::{
-    CancelScope, DropCopy, OperatorAction, ProtectionAction, ProtectionEvent, RateLimits,
-    RateOverrides, RiskLimits, RiskOverrides, WorkLimits,
+    CancelScope, DropCopy, LimitKind, OperatorAction, ProtectionAction, ProtectionEvent,
+    RateLimits, RateOverrides, RiskLimits, RiskOverrides, WorkLimits,
 };
 pub use quote::{MAX_QUOTE_ENTRY_COUNT, QuoteEntry, QuoteLimits};
 pub use reductions::{charge_bytes, charge_reductions, get_reduction_count};
@@ -62,7 +66,7 @@ pub use restriction::{
 };
 pub use scalar::{
     AveragePrice, FirmId, OrderId, ParsePriceError, PartitionId, Price, Quantity, RequestId,
-    Sequence, SessionId, Timestamp,
+    RiskGroupId, Sequence, SessionId, Timestamp,
 };
 pub use secret::{LoginVersion, ParseSecretError, Secret};
 pub use send_limiter::SendLimiter;

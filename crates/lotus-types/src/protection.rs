@@ -1,6 +1,6 @@
 //! Requests, limits and operator actions that protect a firm from its own orders.
 
-use crate::{FirmId, OrderId, Price, Report, SessionId, Side, Symbol};
+use crate::{FirmId, OrderId, Price, Report, RiskGroupId, SessionId, Side, Symbol};
 use serde::{Deserialize, Serialize};
 
 /// A member request that is served like a cancel, and that the partition answers instead of a book.
@@ -41,6 +41,38 @@ pub enum ProtectionAction {
         /// The trigger to clear. With any other value the request only asks for the state.
         trigger_id: u64,
     },
+    /// Sets the firm's switch for one risk group, which that group cannot release.
+    GroupKillSwitch {
+        /// The group.
+        risk_group: RiskGroupId,
+        /// `true` cancels the group's orders and rejects its orders and replaces until `false`.
+        is_engaged: bool,
+    },
+    /// Sets one limit of the firm or a risk group in the partition of the request's symbol. The lowest
+    /// of the operator's, the firm's and the group's values applies. The outcome is a `RiskState`.
+    SetLimit {
+        /// [`RiskGroupId::NONE`] for the whole firm.
+        risk_group: RiskGroupId,
+        /// Which limit.
+        kind: LimitKind,
+        /// 0 removes it.
+        value: u64,
+    },
+    /// Asks for a `RiskState` in the partition of the request's symbol.
+    RiskStatus {
+        /// [`RiskGroupId::NONE`] for the login's own group, or else the whole firm.
+        risk_group: RiskGroupId,
+    },
+}
+
+/// One field of [`RiskLimits`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "`RiskLimits` describes them")]
+pub enum LimitKind {
+    MaxOrderQuantity,
+    MaxOrderNotional,
+    MaxOpenOrders,
+    MaxTradedNotional,
 }
 
 /// Whose orders a mass cancel removes.
@@ -48,7 +80,7 @@ pub enum ProtectionAction {
 pub enum CancelScope {
     /// Those of the requesting session.
     Session,
-    /// Those of every session of the requesting firm.
+    /// Those of every session of the requester's risk group, or else of its firm.
     Firm,
     /// The quotes of the requesting session.
     Quotes,
@@ -56,7 +88,7 @@ pub enum CancelScope {
 
 /// The limits that a partition applies to a firm's orders and replaces. 0 means no limit.
 /// A notional value is price times quantity, in whole currency units.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RiskLimits {
     /// Highest total quantity of one order.
     pub max_order_quantity: u64,
@@ -64,9 +96,33 @@ pub struct RiskLimits {
     pub max_order_notional: u64,
     /// Most live orders of one session in one partition.
     pub max_open_orders: u64,
-    /// The notional value of a firm's purchases and sales, in one partition and trading day, at
-    /// which its further orders are rejected.
+    /// The credit limit: the highest notional value of today's trades plus the live orders, across the
+    /// venue. Before rules version 4 it counted only the trades, in each partition.
     pub max_traded_notional: u64,
+}
+
+impl RiskLimits {
+    /// Returns the stricter value of each limit.
+    pub fn combine_with(self, other: Self) -> Self {
+        let select =
+            |own: u64, other: u64| if own == 0 || (1..own).contains(&other) { other } else { own };
+        Self {
+            max_order_quantity: select(self.max_order_quantity, other.max_order_quantity),
+            max_order_notional: select(self.max_order_notional, other.max_order_notional),
+            max_open_orders: select(self.max_open_orders, other.max_open_orders),
+            max_traded_notional: select(self.max_traded_notional, other.max_traded_notional),
+        }
+    }
+
+    /// Changes one limit.
+    pub fn set_limit(&mut self, kind: LimitKind, value: u64) {
+        *match kind {
+            LimitKind::MaxOrderQuantity => &mut self.max_order_quantity,
+            LimitKind::MaxOrderNotional => &mut self.max_order_notional,
+            LimitKind::MaxOpenOrders => &mut self.max_open_orders,
+            LimitKind::MaxTradedNotional => &mut self.max_traded_notional,
+        } = value;
+    }
 }
 
 /// The requests per second that a gateway admits. 0 means no limit. Cancels are never limited.
@@ -213,6 +269,10 @@ pub enum ProtectionEvent {
         /// Whether it is the last of the batch.
         is_last: bool,
     },
+    /// A login has other permissions than the session's previous one.
+    Permissions(SessionId, crate::Permissions),
+    /// The partition's shares of the credit limits changed.
+    Credit(crate::CreditEvent),
     /// The limits of one command's work changed.
     WorkLimits(WorkLimits),
     /// A large mass cancel continues. It is complete if it finds fewer than `max_count` orders.

@@ -147,10 +147,19 @@ pub enum ReportKind {
         request_id: RequestId,
         /// The orders that it removed. Their `Canceled` reports precede this one.
         canceled_count: u64,
-        /// Whether the firm's own switch is engaged.
+        /// Whether the firm has engaged its own switch, or that for the risk group.
         is_engaged_by_firm: bool,
         /// Whether the operator's switch is engaged.
         is_engaged_by_operator: bool,
+        /// Whether the risk group that the request concerns has engaged its own switch.
+        is_engaged_by_group: bool,
+    },
+    /// The answer to a request that sets a limit or asks for the limits.
+    RiskState {
+        /// The request that this answers.
+        request_id: RequestId,
+        /// The state in the partition of the report's symbol.
+        state: crate::RiskState,
     },
     /// A mass quote is in effect, apart from the sides whose `QuoteRejected` precede this report.
     MassQuoteApplied {
@@ -225,6 +234,7 @@ impl ReportKind {
             | Self::MassCanceled { request_id, .. }
             | Self::KillSwitchState { request_id, .. }
             | Self::MassQuoteApplied { request_id, .. }
+            | Self::RiskState { request_id, .. }
             | Self::OrderStatus { request_id, .. }
             | Self::Rejected { request_id, .. } => Some(request_id),
             Self::Canceled { request_id, .. } | Self::QuoteProtectionState { request_id, .. } => {
@@ -341,8 +351,8 @@ pub enum RejectReason {
     /// The session has too many live orders.
     #[error("the session has max_open_orders live orders in the instrument's partition")]
     OpenOrderLimit,
-    /// The firm has traded too much today.
-    #[error("the firm's trades in the instrument's partition have reached max_traded_notional")]
+    /// The order exceeds the credit limit of its firm or risk group.
+    #[error("today's trades and the live orders would exceed max_traded_notional")]
     TradedNotionalLimit,
     /// The firm's quote protection has been triggered.
     #[error("the firm's quote protection has been triggered in this product, and needs a reset")]
@@ -353,6 +363,9 @@ pub enum RejectReason {
     /// A mass quote is empty or too long. Such a request is not journaled.
     #[error("a mass quote must have 1 to 256 entries")]
     InvalidEntryCount,
+    /// The login lacks a role, or belongs to a risk group.
+    #[error("the login's roles or risk group do not permit the request")]
+    NotPermitted,
 }
 
 /// Why a request was not sequenced. It has had no effect and never will, so it can be retried.
@@ -373,4 +386,9 @@ pub enum RefuseReason {
     /// The order or replace was still queued when its session's mass cancel was sequenced.
     #[error("a later mass cancel or kill switch request of the session overtook the request")]
     Overtaken,
+    /// The partition's part of a credit limit is used up. It asks the other partitions for more.
+    #[error(
+        "the order needs a part of max_traded_notional that other partitions hold; they transfer it unless it is in use"
+    )]
+    InsufficientCredit,
 }

@@ -225,8 +225,13 @@ impl Action {
     /// Returns whether the action is an order status request. It is ordered like a cancel, but
     /// must not exhaust the capacity that is reserved for cancels.
     pub fn is_status_request(&self) -> bool {
-        use ProtectionAction::{KillSwitchStatus, MassStatus, OrderStatus};
-        matches!(self, Self::Protection(OrderStatus { .. } | MassStatus { .. } | KillSwitchStatus))
+        use ProtectionAction::{KillSwitchStatus, MassStatus, OrderStatus, RiskStatus};
+        matches!(
+            self,
+            Self::Protection(
+                OrderStatus { .. } | MassStatus { .. } | KillSwitchStatus | RiskStatus { .. }
+            )
+        )
     }
 }
 

@@ -35,6 +35,8 @@ define_scalars! {
     SessionId(u32);
     /// A member firm.
     FirmId(u32);
+    /// A part of a firm's logins, such as one sponsored client. Each firm has its own numbers, from 1.
+    RiskGroupId(u32);
     /// A set of instruments with one replicated log and one feed channel.
     PartitionId(u16);
     /// Position of an event in one instrument's stream, starting at 1.

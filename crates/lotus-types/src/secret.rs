@@ -54,4 +54,6 @@ pub struct LoginVersion {
     pub reference_version: u64,
     /// The version that last replaced the secret, or revoked the login or its firm; otherwise 0.
     pub event_version: u64,
+    /// The login's permissions. A change of them counts as a replacement of the secret.
+    pub permissions: crate::Permissions,
 }

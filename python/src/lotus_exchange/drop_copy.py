@@ -7,7 +7,7 @@ from .channels import DAY_START_NUMBER, UNKNOWN_NUMBER, Channel, ChannelSubscrib
 from .codec import Message
 from .connection import Connection, ConnectionOptions
 from .errors import ProtocolError
-from .messages import DropCopy, DropCopyLogin, Report
+from .messages import DropCopy, DropCopyLogin, DropCopySkipped, Report
 from .values import get_partition
 
 
@@ -90,6 +90,10 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
         self._generation_ids[event.partition] = event.generation_id
 
     async def _handle_payload(self, address: str, connection: Connection, message: Message) -> None:
+        if isinstance(message, DropCopySkipped):
+            if self._advance_channel(address, message.partition, message.number):
+                self._channels[message.partition].next_number = message.number + message.count
+            return
         report = await connection.receive_message()
         if not isinstance(message, DropCopy) or not isinstance(report, Report):
             raise ProtocolError(f"expected DropCopy and a report, not {message} and {report}")

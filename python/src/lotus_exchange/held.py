@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from .events import Outcome
 from .messages import (
     Cancel,
+    GroupKillSwitch,
     KillSwitch,
     KillSwitchStatusRequest,
     MassCancel,
@@ -20,6 +21,8 @@ from .messages import (
     RefuseReason,
     Replace,
     ResetQuoteProtection,
+    RiskStatusRequest,
+    SetLimit,
     SetQuoteLimits,
 )
 
@@ -35,6 +38,9 @@ Request = (
     | MassQuote
     | SetQuoteLimits
     | ResetQuoteProtection
+    | GroupKillSwitch
+    | SetLimit
+    | RiskStatusRequest
 )
 
 _RETRY_AFTER_US = 10_000

@@ -92,6 +92,13 @@ class CancelScope(Enum):
     QUOTES = 3
 
 
+class LimitKind(Enum):
+    MAX_ORDER_QUANTITY = 1
+    MAX_ORDER_NOTIONAL = 2
+    MAX_OPEN_ORDERS = 3
+    MAX_TRADED_NOTIONAL = 4
+
+
 class CancelReason(Enum):
     REQUESTED = 1
     UNFILLED = 2
@@ -131,6 +138,7 @@ class RejectReason(Enum):
     QUOTE_PROTECTION = 37
     RESERVED_ORDER_ID = 38
     INVALID_ENTRY_COUNT = 39
+    NOT_PERMITTED = 48
 
 
 class RefuseReason(Enum):
@@ -139,6 +147,7 @@ class RefuseReason(Enum):
     UNAVAILABLE = 3
     THROTTLED = 32
     OVERTAKEN = 33
+    INSUFFICIENT_CREDIT = 48
 
 
 class LogoutReason(Enum):
@@ -153,6 +162,7 @@ class LogoutReason(Enum):
     SLOW_CONSUMER = 9
     MOVE = 10
     REVOKED = 32
+    NOT_PERMITTED = 48
 
 
 class SubscribeRejectReason(Enum):
@@ -419,6 +429,42 @@ class DropCopyLogin:
     protocol_version: Uint16
     session: Uint32
     secret: Secret = field(repr=False)
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class GroupKillSwitch:
+    """Sets the firm's switch for one risk group."""
+
+    TEMPLATE_ID: ClassVar[int] = 40
+    request_id: Uint64
+    symbol: Symbol
+    expiry: Uint64
+    risk_group: Uint32
+    is_engaged: bool
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class SetLimit:
+    """Sets one limit of a risk group, or with group 0 of the firm."""
+
+    TEMPLATE_ID: ClassVar[int] = 41
+    request_id: Uint64
+    symbol: Symbol
+    expiry: Uint64
+    value: Uint64
+    risk_group: Uint32
+    kind: LimitKind
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class RiskStatusRequest:
+    """Asks for a RiskState; group 0 is the login's own, or else the firm."""
+
+    TEMPLATE_ID: ClassVar[int] = 42
+    request_id: Uint64
+    symbol: Symbol
+    expiry: Uint64
+    risk_group: Uint32
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -789,6 +835,7 @@ class KillSwitchState(MassCanceled):
     canceled_count: Uint64
     is_engaged_by_firm: bool
     is_engaged_by_operator: bool
+    is_engaged_by_group: bool
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -996,6 +1043,38 @@ class QuoteProtectionState:
     window_ms: Uint16
 
 
+@dataclass(frozen=True, slots=True, kw_only=True)
+class RiskState:
+    """The switches, limits and exposure of a firm or a risk group in one partition."""
+
+    TEMPLATE_ID: ClassVar[int] = 160
+    number: Uint64
+    timestamp: Timestamp
+    symbol: Symbol
+    request_id: Uint64
+    max_order_quantity: Uint64
+    max_order_notional: Uint64
+    max_open_orders: Uint64
+    max_traded_notional: Uint64
+    traded_value: Price
+    open_value: Price
+    granted_value: Price
+    risk_group: Uint32
+    is_engaged_by_firm: bool
+    is_engaged_by_operator: bool
+    is_engaged_by_group: bool
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class DropCopySkipped:
+    """The next reports of a drop copy channel belong to other risk groups."""
+
+    TEMPLATE_ID: ClassVar[int] = 161
+    number: Uint64
+    count: Uint64
+    partition: Uint16
+
+
 ClientMessage = (
     Login
     | NewOrder
@@ -1019,6 +1098,9 @@ ClientMessage = (
     | Subscribe
     | SnapshotRequest
     | DropCopyLogin
+    | GroupKillSwitch
+    | SetLimit
+    | RiskStatusRequest
 )
 ServerMessage = (
     LoginAccepted
@@ -1066,6 +1148,8 @@ ServerMessage = (
     | MassQuoteApplied
     | QuoteRejected
     | QuoteProtectionState
+    | RiskState
+    | DropCopySkipped
 )
 Report = (
     Accepted
@@ -1080,6 +1164,7 @@ Report = (
     | MassQuoteApplied
     | QuoteRejected
     | QuoteProtectionState
+    | RiskState
 )
 FeedMessage = (
     FeedAdded

@@ -11,8 +11,10 @@ from .failover import FailoverSession
 from .messages import (
     Cancel,
     CancelScope,
+    GroupKillSwitch,
     KillSwitch,
     KillSwitchStatusRequest,
+    LimitKind,
     MassCancel,
     MassQuote,
     MassQuoteEntry,
@@ -26,7 +28,9 @@ from .messages import (
     RejectReason,
     Replace,
     ResetQuoteProtection,
+    RiskStatusRequest,
     SelfTradePrevention,
+    SetLimit,
     SetQuoteLimits,
     Side,
     TimeInForce,
@@ -211,13 +215,38 @@ class Session(FailoverSession):
         """Clears the trigger `trigger_id` in the product of `symbol`, and returns the state."""
         return await self._submit_request(ResetQuoteProtection, symbol, trigger_id=trigger_id)
 
-    async def set_kill_switch(self, is_engaged: bool) -> list[Outcome]:
-        """Engages or releases the firm's kill switch, with one outcome per partition.
+    async def set_kill_switch(self, is_engaged: bool, *, risk_group: int = 0) -> list[Outcome]:
+        """Engages or releases a kill switch, with one outcome per partition.
+
+        That is the firm's switch for `risk_group`, or else that of the login's group or firm.
+
 
         It is complete only if every outcome is `KillSwitchState`. It is safe to repeat.
         """
         symbols = await self._list_wildcards()
-        requests = self._submit_requests(KillSwitch, symbols, is_engaged=is_engaged)
+        if risk_group:
+            requests = self._submit_requests(
+                GroupKillSwitch, symbols, risk_group=risk_group, is_engaged=is_engaged
+            )
+        else:
+            requests = self._submit_requests(KillSwitch, symbols, is_engaged=is_engaged)
+        return await asyncio.gather(*requests)
+
+    async def set_limit(self, kind: LimitKind, value: int, *, risk_group: int = 0) -> list[Outcome]:
+        """Sets one limit of `risk_group` or the firm, or with a `value` of 0 removes it.
+
+        It is complete only if every partition's outcome is `RiskState`. It is safe to repeat.
+        """
+        symbols = await self._list_wildcards()
+        requests = self._submit_requests(
+            SetLimit, symbols, risk_group=risk_group, kind=kind, value=value
+        )
+        return await asyncio.gather(*requests)
+
+    async def fetch_risk_states(self, *, risk_group: int = 0) -> list[Outcome]:
+        """Returns one outcome per partition, which is a `RiskState` unless it failed."""
+        symbols = await self._list_wildcards()
+        requests = self._submit_requests(RiskStatusRequest, symbols, risk_group=risk_group)
         return await asyncio.gather(*requests)
 
     async def fetch_kill_switches(self) -> list[Outcome]:

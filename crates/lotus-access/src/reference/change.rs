@@ -7,15 +7,17 @@ use super::{
 use crate::logins::{LoginPage, LoginRecord, SecretHashes, get_page_index};
 use lotus_ledger::encoding::append_encoded;
 use lotus_placement::{MAX_CHANGE_LENGTH, RecordWrite};
-use lotus_types::{FirmId, Instrument, Price, SessionId, Symbol};
+use lotus_types::{FirmId, Instrument, LoginRoles, Permissions, Price, SessionId, Symbol};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::mem::discriminant;
 
-/// A million logins give an average of 488.
-const MAX_PAGE_LOGIN_COUNT: usize = 800;
+/// 800 logins without restrictions. A million logins give an average of 488.
+const MAX_PAGE_LENGTH: usize = 800 * MAX_LOGIN_LENGTH;
 /// The most bytes of one login in a page.
 const MAX_LOGIN_LENGTH: usize = 75;
+/// The most bytes that permissions other than the default add to that.
+const MAX_PERMISSIONS_LENGTH: usize = 7;
 /// The bytes of one commit. The remainder is for its header and the command's receipt.
 const MAX_WRITES_LENGTH: usize = MAX_CHANGE_LENGTH - 256;
 /// The most bytes of a [`RecordWrite`] beside its key and value.
@@ -36,7 +38,9 @@ pub enum ReferenceChange {
     /// Gives a firm its own limits, or with `None` the default ones.
     SetFirmLimits(FirmId, Option<FirmLimits>),
     /// Adds a login. Session ids are never reused, because a session can replay its old reports.
-    AddLogin(SessionId, FirmId, SecretHashes),
+    AddLogin(SessionId, FirmId, SecretHashes, Permissions),
+    /// Gives a login other roles, and closes its connections.
+    SetRoles(SessionId, LoginRoles),
     /// Gives a login a new secret, or with `None` revokes it.
     SetSecret(SessionId, Option<SecretHashes>),
     /// Ends the suspension of a login that has a [`MissingRow`](super::MissingRow).
@@ -66,6 +70,7 @@ impl ReferenceChange {
             | Self::SetFirmLimits(firm, _) => RecordKey::Firm(firm),
             Self::AddLogin(session, ..)
             | Self::SetSecret(session, _)
+            | Self::SetRoles(session, _)
             | Self::KeepLogin(session) => RecordKey::Login(session),
             Self::ReplaceSettings { .. } => RecordKey::Settings,
             Self::Import(ref record) => record.get_key(),
@@ -106,8 +111,9 @@ impl ReferenceChange {
             (Self::SetFirmLimits(firm, limits), Some(Firm(_, record))) => {
                 Firm(firm, FirmRecord { limits, ..record })
             }
-            (Self::AddLogin(session, firm, hashes), current) => {
-                let record = Login(session, LoginRecord { firm, hashes: Some(hashes) });
+            (Self::AddLogin(session, firm, hashes, permissions), current) => {
+                let record =
+                    Login(session, LoginRecord { firm, hashes: Some(hashes), permissions });
                 if current.is_some_and(|current| current != record) {
                     return Err(format!("{key} exists"));
                 }
@@ -115,6 +121,10 @@ impl ReferenceChange {
             }
             (Self::SetSecret(session, hashes), Some(Login(_, record))) => {
                 Login(session, LoginRecord { hashes, ..record })
+            }
+            (Self::SetRoles(session, roles), Some(Login(_, mut record))) => {
+                record.permissions.roles = roles;
+                Login(session, record)
             }
             (Self::KeepLogin(session), Some(Login(_, record))) => {
                 let hashes = reference.find_suspended_hashes(session);
@@ -131,6 +141,11 @@ impl ReferenceChange {
             }
             (Self::Import(Login(_, new)), Some(Login(_, current))) if new.firm != current.firm => {
                 return Err(format!("{key} belongs to firm {}", current.firm));
+            }
+            (Self::Import(Login(_, new)), Some(Login(_, current)))
+                if new.permissions.risk_group != current.permissions.risk_group =>
+            {
+                return Err(format!("the risk group of {key} cannot change; use a new session id"));
             }
             (Self::Import(Login(_, new)), Some(Login(_, current)))
                 if new.changes_secret_of(&current) =>
@@ -165,6 +180,17 @@ fn sum_lengths(writes: &[RecordWrite]) -> usize {
     writes.iter().map(|write| write.key.len() + write.value.len() + WRITE_OVERHEAD).sum()
 }
 
+/// Returns an upper bound of the encoded length, which is tight only near [`MAX_PAGE_LENGTH`].
+fn estimate_length(page: &LoginPage) -> usize {
+    let bound = page.0.len() * (MAX_LOGIN_LENGTH + MAX_PERMISSIONS_LENGTH);
+    if bound <= MAX_PAGE_LENGTH {
+        return bound;
+    }
+    let plain_logins =
+        page.0.iter().filter(|(_, login)| login.permissions == Permissions::default());
+    bound - plain_logins.count() * MAX_PERMISSIONS_LENGTH
+}
+
 fn change_page(
     page: &mut LoginPage,
     session: SessionId,
@@ -176,7 +202,7 @@ fn change_page(
     if let ReferenceRecord::Login(_, login) = record {
         page.insert_record(session, login);
     }
-    if page.0.len() > MAX_PAGE_LOGIN_COUNT {
+    if estimate_length(page) > MAX_PAGE_LENGTH {
         let cause = format!("session {session} exceeds the limit of about 1.4 million logins");
         return Err(ReferenceError(cause));
     }
@@ -221,7 +247,7 @@ impl Reference {
                 let index = get_page_index(session);
                 let mut page = self.logins.copy_page(index);
                 while writes.len() < BATCH_LENGTH
-                    && page.0.len() * MAX_LOGIN_LENGTH + sum_lengths(&writes) + MAX_EVENT_LENGTH
+                    && estimate_length(&page) + sum_lengths(&writes) + MAX_EVENT_LENGTH
                         < MAX_WRITES_LENGTH
                     && let Some(RecordKey::Login(session)) =
                         changes.peek().map(ReferenceChange::get_key)
@@ -312,7 +338,7 @@ impl Reference {
                     return Err(format!("name {name:?} must be one non-empty line"));
                 }
             }
-            ReferenceRecord::Login(_, login @ LoginRecord { firm, hashes }) => {
+            ReferenceRecord::Login(_, login @ LoginRecord { firm, hashes, .. }) => {
                 // Release 0.1.0 can have deleted the firm of a stored login.
                 let ends_access = current.is_some() && (hashes.is_none() || login.is_suspended());
                 if !ends_access && !has_record(RecordKey::Firm(firm)) {

@@ -19,7 +19,7 @@ pub(super) const MAX_EVENT_LENGTH: usize = 512;
 pub enum ReferenceEvent {
     /// Ends the session's connections and cancels its orders.
     LoginRevoked(SessionId),
-    /// Ends the session's connections.
+    /// Ends the session's connections, after a change of its secret or its roles.
     SecretReplaced(SessionId),
     /// Ends the firm's connections and cancels its orders.
     FirmRevoked(FirmId),

@@ -94,7 +94,21 @@ fn lock_disputed_logins(files: &ReferenceFiles, path: &Path) -> Result<Vec<Refer
                     && compute_hashes(other) != compute_hashes(row.credential)
             })
     });
-    Ok(disputed_rows.map(|row| create_locked_login(row.session, row.firm)).collect())
+    Ok(disputed_rows
+        .map(|row| create_locked_login(row.session, row.firm, row.permissions))
+        .collect())
+}
+
+/// Removes each role of the backup that the logins file at `path` has withdrawn since.
+fn withdraw_roles(files: &mut ReferenceFiles, path: &Path) -> Result<()> {
+    let other_rows = read_login_rows(path, None, |_| Some(Credential::ABSENT))?;
+    let roles =
+        BTreeMap::from_iter(other_rows.iter().map(|row| (row.session, row.permissions.roles)));
+    for row in files.logins.iter_mut().flatten() {
+        let other_roles = roles.get(&row.session).copied().unwrap_or_default();
+        row.permissions.roles = row.permissions.roles.intersect_with(other_roles);
+    }
+    Ok(())
 }
 
 /// Returns a notice for each way in which `restored` differs from `backup`.
@@ -162,6 +176,7 @@ impl BackupReference {
         // A damaged file counts as an absent one, so that it does not prevent the restore.
         let original_logins_file = original_logins_file.and_then(|path| {
             let _ = files.insert_secrets_from(path);
+            withdraw_roles(&mut files, path).ok()?;
             records.extend(lock_disputed_logins(&files, path).ok()?);
             Some(path.to_owned())
         });
@@ -219,7 +234,7 @@ impl BackupReference {
             )),
             Some(UnconfirmedLogins::Lock) => self.records.extend(
                 rows.filter(|row| compute_hashes(row.credential) != SecretHashes::SUSPENDED)
-                    .map(|row| create_locked_login(row.session, row.firm)),
+                    .map(|row| create_locked_login(row.session, row.firm, row.permissions)),
             ),
         }
         Ok(notices)

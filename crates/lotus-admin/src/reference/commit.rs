@@ -21,7 +21,7 @@ pub fn check_login_firms(
     timeout: Duration,
 ) -> Result<()> {
     let logins = Vec::from_iter(changes.iter().filter_map(|change| match *change {
-        ReferenceChange::AddLogin(session, firm, _) => Some((session, firm)),
+        ReferenceChange::AddLogin(session, firm, ..) => Some((session, firm)),
         ReferenceChange::Import(ReferenceRecord::Login(session, login)) => {
             login.hashes.map(|_| (session, login.firm))
         }

@@ -171,10 +171,12 @@ impl ReferenceFiles {
         let firms = self.firms.iter().flatten().map(|&Firm { id, ref name, is_revoked }| {
             ReferenceRecord::Firm(id, FirmRecord { name: name.clone(), is_revoked, limits: None })
         });
-        let logins = self.logins.iter().flatten().map(|&LoginRow { session, firm, credential }| {
-            let hashes = Some(compute_hashes(credential));
-            ReferenceRecord::Login(session, LoginRecord { firm, hashes })
-        });
+        let logins = self.logins.iter().flatten().map(
+            |&LoginRow { session, firm, credential, permissions }| {
+                let hashes = Some(compute_hashes(credential));
+                ReferenceRecord::Login(session, LoginRecord { firm, hashes, permissions })
+            },
+        );
         instruments.chain(firms).chain(logins)
     }
 
@@ -281,9 +283,12 @@ impl ReferenceFiles {
             ReferenceRecord::Firm(id, FirmRecord { ref name, is_revoked, .. }) => {
                 firms.push(Firm { id, name: name.clone(), is_revoked })
             }
-            ReferenceRecord::Login(session, LoginRecord { firm, hashes: Some(hashes) }) => {
+            ReferenceRecord::Login(
+                session,
+                LoginRecord { firm, hashes: Some(hashes), permissions },
+            ) => {
                 let credential = Credential::Hashes(hashes.to_bytes());
-                logins.push(LoginRow { session, firm, credential });
+                logins.push(LoginRow { session, firm, credential, permissions });
             }
             _ => {}
         });
@@ -513,8 +518,8 @@ fn compare_row(directory: &Directory, row: ReferenceRecord) -> Option<Difference
             let description = format!("{key} is in the file, but not in the venue");
             let change = match row {
                 // A login has no version of its own until it changes, so this must fail if it exists.
-                Login(session, LoginRecord { firm, hashes: Some(hashes) }) => {
-                    ReferenceChange::AddLogin(session, firm, hashes)
+                Login(session, LoginRecord { firm, hashes: Some(hashes), permissions }) => {
+                    ReferenceChange::AddLogin(session, firm, hashes, permissions)
                 }
                 row => ReferenceChange::Import(row),
             };
@@ -537,6 +542,17 @@ fn compare_row(directory: &Directory, row: ReferenceRecord) -> Option<Difference
                 format!("{key} belongs to firm {} permanently; use a new session id", old.firm);
             (format!("firm {}", new.firm), format!("firm {}", old.firm), Err(cause))
         }
+        (Login(_, new), Some(Login(_, old)))
+            if new.permissions.risk_group != old.permissions.risk_group =>
+        {
+            let [in_file, in_effect] =
+                [new, *old].map(|it| format!("risk_group {}", it.permissions.risk_group));
+            (
+                in_file,
+                in_effect,
+                Err(format!("the risk group of {key} cannot change; use a new session id")),
+            )
+        }
         (Login(session, new), Some(current @ Login(_, old)))
             if new.changes_secret_of(old) && find_restore_command(current).is_none() =>
         {
@@ -545,6 +561,13 @@ fn compare_row(directory: &Directory, row: ReferenceRecord) -> Option<Difference
                  or empty the secret in its row to keep the one in effect"
             );
             ("one secret".to_owned(), "another".to_owned(), Err(cause))
+        }
+        (Login(session, new), Some(Login(_, old)))
+            if new.permissions != old.permissions && old.hashes.is_some() =>
+        {
+            let [in_file, in_effect] =
+                [new, *old].map(|it| format!("the roles \"{}\"", it.permissions.roles));
+            (in_file, in_effect, Ok(ReferenceChange::SetRoles(session, new.permissions.roles)))
         }
         _ => return None,
     };

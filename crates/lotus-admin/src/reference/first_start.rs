@@ -38,8 +38,15 @@ fn get_fingerprint(record: &ReferenceRecord) -> Option<(SessionId, u64)> {
     Some((*session, u64::from_le_bytes(*login.hashes?.to_bytes().first_chunk()?)))
 }
 
-pub(super) fn create_locked_login(session: SessionId, firm: FirmId) -> ReferenceRecord {
-    ReferenceRecord::Login(session, LoginRecord { firm, hashes: Some(SecretHashes::LOCKED) })
+pub(super) fn create_locked_login(
+    session: SessionId,
+    firm: FirmId,
+    permissions: lotus_types::Permissions,
+) -> ReferenceRecord {
+    ReferenceRecord::Login(
+        session,
+        LoginRecord { firm, hashes: Some(SecretHashes::LOCKED), permissions },
+    )
 }
 
 impl RestoredRecords {
@@ -106,10 +113,29 @@ impl RestoredRecords {
     pub fn merge_files(self, files: &ReferenceFiles) -> Result<Directory> {
         let rows = files.create_directory();
         self.check_session_firms(&rows)?;
+        let get_permissions = |record: &ReferenceRecord| match *record {
+            ReferenceRecord::Login(session, login) => Some((session, login.permissions)),
+            _ => None,
+        };
+        let backup_records = self.fallback_records.iter().chain(&self.records);
+        let backup_permissions =
+            std::collections::BTreeMap::from_iter(backup_records.filter_map(get_permissions));
+        // A file may predate a restriction, so it can withdraw a role but grant none.
+        let restrict_login = |mut record| {
+            if let ReferenceRecord::Login(session, login) = &mut record
+                && let Some(&permissions) = backup_permissions.get(session)
+            {
+                let row = rows.find_record(RecordKey::Login(*session)).and_then(get_permissions);
+                login.permissions = permissions;
+                login.permissions.roles =
+                    permissions.roles.intersect_with(row.unwrap_or_default().1.roles);
+            }
+            record
+        };
         let locked_logins = self.secret_fingerprints.into_iter().filter_map(|(session, secret)| {
             let row_secret = get_fingerprint(rows.find_record(RecordKey::Login(session))?)?.1;
             let firm = rows.find_session_firm(session)?;
-            (row_secret != secret).then(|| create_locked_login(session, firm))
+            (row_secret != secret).then(|| create_locked_login(session, firm, Default::default()))
         });
         let records =
             self.records.into_iter().map(|record| match rows.find_record(record.get_key()) {
@@ -121,7 +147,9 @@ impl RestoredRecords {
         // Of two records with the same key, the later one counts.
         let mut directory = Directory::default();
         directory.extend(self.fallback_records);
-        directory.extend(rows.iterate_records().cloned().chain(records).chain(locked_logins));
+        directory.extend(
+            rows.iterate_records().cloned().chain(records).chain(locked_logins).map(restrict_login),
+        );
         Ok(directory)
     }
 }

@@ -44,7 +44,12 @@ impl Roster {
     pub fn take_login(&mut self, session: SessionId, firm: FirmId) -> Result<Login> {
         let login = match self.is_fixed {
             true => self.free_logins.remove(&session),
-            false => Some(Login { session, firm, secret: generate_secret() }),
+            false => Some(Login {
+                session,
+                firm,
+                secret: generate_secret(),
+                permissions: Default::default(),
+            }),
         };
         let login = login.with_context(|| format!("the cluster has no session {session}"))?;
         self.taken_logins.insert(session, login);

@@ -231,6 +231,7 @@ fn classify_response(event: &SessionEvent) -> (Outcome, Sequence) {
             | ReportKind::Canceled { sequence, .. } => return (Outcome::Accepted, sequence),
             ReportKind::MassCanceled { .. }
             | ReportKind::KillSwitchState { .. }
+            | ReportKind::RiskState { .. }
             | ReportKind::MassQuoteApplied { .. }
             | ReportKind::QuoteProtectionState { .. }
             | ReportKind::OrderStatus { .. } => Outcome::Accepted,
@@ -243,7 +244,9 @@ fn classify_response(event: &SessionEvent) -> (Outcome, Sequence) {
         SessionEvent::Refused { reason, .. } => Outcome::Refused(match reason {
             RefuseReason::DeadlineExpired => Refusal::DeadlineExpired,
             RefuseReason::Overloaded | RefuseReason::Throttled => Refusal::Overloaded,
-            RefuseReason::Unavailable | RefuseReason::Overtaken => Refusal::Unavailable,
+            RefuseReason::Unavailable
+            | RefuseReason::Overtaken
+            | RefuseReason::InsufficientCredit => Refusal::Unavailable,
         }),
         SessionEvent::Voided { .. } => Outcome::Refused(Refusal::Voided),
         _ => Outcome::Unanswered,

@@ -143,7 +143,7 @@ impl Client {
         }
     }
 
-    /// Sends a mass cancel or kill switch request to every partition, repeats those that had no
+    /// Sends a mass cancel, kill switch or limit request to every partition, repeats those that had no
     /// effect, and returns the number of canceled orders. Their reports stay queued as events.
     pub fn submit_everywhere(
         &mut self,
@@ -180,6 +180,9 @@ impl Client {
                         | ReportKind::KillSwitchState { canceled_count: count, .. } = report.kind
                         {
                             canceled_count += count;
+                        } else if let ReportKind::Rejected { reason, .. } = report.kind {
+                            self.in_doubt_ids.extend(sent.keys());
+                            return Err(ClientError::Rejected(reason));
                         }
                     }
                     (Some(partition), _) => {

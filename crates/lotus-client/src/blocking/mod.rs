@@ -26,6 +26,9 @@ pub enum ClientError {
     /// The venue ended the login permanently.
     #[error("the venue ended the session: {0}")]
     Stopped(DisconnectReason),
+    /// A partition has rejected a request for all of them.
+    #[error("the request was rejected: {0}")]
+    Rejected(lotus_types::RejectReason),
     /// No request was sent.
     #[error("no {awaited} within {timeout:?}{}", format_failure(.last_failure))]
     Timeout {

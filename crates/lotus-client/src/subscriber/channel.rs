@@ -215,6 +215,14 @@ impl Channel {
                 events.push(SubscriberEvent::GenerationStarted { partition, fork });
                 return Reaction::None;
             }
+            ServerMessage::DropCopySkipped { number, count, .. } if assignment.is_streaming => {
+                if subscription.start != Start::Number(number) {
+                    return Reaction::Disconnect;
+                }
+                subscription.start = Start::Number(number.saturating_add(count));
+                subscription.count = subscription.count.map(|rest| rest.saturating_sub(count));
+                return Reaction::None;
+            }
             ServerMessage::ChannelHeartbeat { is_current, .. } if assignment.is_streaming => {
                 if !is_current {
                     return Reaction::Move;

@@ -312,6 +312,7 @@ impl SubscriberState {
                 instrument.symbol.get_partition(partition_count)
             }
             ServerMessage::SnapshotOrder { symbol, .. } => symbol.get_partition(partition_count),
+            ServerMessage::DropCopySkipped { partition, .. } if is_drop_copy => partition,
             ServerMessage::Subscribed { partition, .. }
             | ServerMessage::SubscribeRejected { partition, .. }
             | ServerMessage::SnapshotComplete { partition, .. }

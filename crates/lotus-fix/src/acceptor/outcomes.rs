@@ -274,6 +274,7 @@ impl Application {
                 None,
                 ReportKind::MassCanceled { .. }
                 | ReportKind::KillSwitchState { .. }
+                | ReportKind::RiskState { .. }
                 | ReportKind::MassQuoteApplied { .. }
                 | ReportKind::QuoteRejected { .. }
                 | ReportKind::Rejected { .. },

@@ -138,6 +138,7 @@ impl Response<'_> {
             ReportKind::Rejected { .. }
             | ReportKind::MassCanceled { .. }
             | ReportKind::KillSwitchState { .. }
+            | ReportKind::RiskState { .. }
             | ReportKind::MassQuoteApplied { .. }
             | ReportKind::QuoteRejected { .. }
             | ReportKind::QuoteProtectionState { .. } => {
@@ -515,6 +516,7 @@ fn get_order_state(kind: &ReportKind) -> OrderState {
         Rejected { .. }
         | MassCanceled { .. }
         | ReportKind::KillSwitchState { .. }
+        | ReportKind::RiskState { .. }
         | ReportKind::MassQuoteApplied { .. }
         | ReportKind::QuoteRejected { .. }
         | ReportKind::QuoteProtectionState { .. } => {

@@ -86,6 +86,7 @@ impl Restatements {
             OrderStatus { .. }
             | MassCanceled { .. }
             | ReportKind::KillSwitchState { .. }
+            | ReportKind::RiskState { .. }
             | ReportKind::MassQuoteApplied { .. }
             | ReportKind::QuoteRejected { .. }
             | ReportKind::QuoteProtectionState { .. }

@@ -276,6 +276,7 @@ impl LabelTable {
             }
             ReportKind::MassCanceled { .. }
             | ReportKind::KillSwitchState { .. }
+            | ReportKind::RiskState { .. }
             | ReportKind::MassQuoteApplied { .. }
             | ReportKind::QuoteRejected { .. }
             | ReportKind::QuoteProtectionState { .. }

@@ -41,6 +41,8 @@ struct Job {
     requester: Requester,
     /// The identifiers that the outcome of a FIX request repeats.
     fix_request: Option<Box<crate::labels::PendingRequest>>,
+    /// The number of the first job of the same request. The last to finish gives the outcome.
+    first_number: u64,
     canceled_count: u64,
 }
 
@@ -195,17 +197,19 @@ impl Ledger {
                 sessions.iter().filter(|id| count_orders(id) > 0).map(|&id| Owner::Session(id)),
             ),
         };
+        let fix_request = self.sessions.labels.request.take().map(Box::new);
+        let first_number = self.cancel_jobs.started_count + 1;
         for owner in owners {
             let OrderFilter { side, reason, .. } = *filter;
             let (instruments, first_instrument) = (start..end, start);
-            let fix_request = self.sessions.labels.request.take().map(Box::new);
             let job = Job {
                 instruments,
                 first_instrument,
                 side,
                 reason,
                 requester,
-                fix_request,
+                fix_request: fix_request.clone(),
+                first_number,
                 canceled_count: 0,
             };
             self.cancel_jobs.started_count += 1;
@@ -246,8 +250,8 @@ impl Ledger {
             }
             _ => return Ok(false),
         };
-        let risk = self.protection.risk.get_firms().get(&firm);
-        if risk.is_some_and(|risk| risk.is_killed_by_firm || risk.is_killed_by_operator) {
+        let state = self.get_risk_state(self.risk_controls.get_scope(session, firm));
+        if state.is_engaged_by_firm || state.is_engaged_by_operator || state.is_engaged_by_group {
             return Ok(false);
         }
         let symbol = self.get_symbol(instrument, step.position)?;
@@ -307,6 +311,8 @@ impl Ledger {
                 | Command::MassQuote(_)
                 | Command::RejectUnlisted(..)
                 | Command::ContinueCancels(_)
+                | Command::SetPermissions(_)
+                | Command::Credit(_)
                 | Command::Checkpoint(..)
                 | Command::CheckClaim(..)
                 | Command::Expire(_)
@@ -381,10 +387,17 @@ impl Ledger {
                 {
                     (job.instruments.start, steps.stage) = (book, Stage::SelectBook);
                 } else {
-                    let Job { requester, canceled_count, .. } = *job;
-                    self.sessions.labels.request = job.fix_request.take().map(|request| *request);
+                    let Job { requester, canceled_count, first_number, .. } = *job;
+                    let fix_request = job.fix_request.take();
                     self.cancel_jobs.jobs.remove(&key);
-                    self.complete_request(requester, canceled_count, step);
+                    let is_member = matches!(requester, Requester::Member { .. });
+                    let mut jobs = self.cancel_jobs.jobs.values_mut().take_while(|_| is_member);
+                    if let Some(other) = jobs.find(|other| other.first_number == first_number) {
+                        other.canceled_count += canceled_count;
+                    } else {
+                        self.sessions.labels.request = fix_request.map(|request| *request);
+                        self.complete_request(requester, canceled_count, step);
+                    }
                     is_finished = true;
                 }
             }

@@ -16,7 +16,8 @@ pub struct FirmRisk {
     pub is_killed_by_operator: bool,
     /// The limits that replace the default ones.
     pub limits: Option<RiskLimits>,
-    /// Price units times quantity, over today's trades while `max_traded_notional` was set.
+    /// Before rules version 4: price units times quantity, over today's trades while
+    /// `max_traded_notional` was set.
     pub traded_notional: u128,
 }
 
@@ -111,7 +112,7 @@ impl RiskTable {
         Ok(())
     }
 
-    fn get_limits(&self, firm: FirmId) -> RiskLimits {
+    pub(crate) fn get_limits(&self, firm: FirmId) -> RiskLimits {
         self.firms.get(&firm).and_then(|risk| risk.limits).unwrap_or(self.default_limits)
     }
 
@@ -164,12 +165,16 @@ impl RiskTable {
         }
     }
 
-    /// Starts a new trading day. Kill switches stay as they are.
-    pub(crate) fn reset_traded_notionals(&mut self) {
-        self.firms.retain(|_, risk| {
-            risk.traded_notional = 0;
+    /// Resets each firm's `traded_notional`, and returns those that were not 0.
+    pub(crate) fn take_traded_notionals(&mut self) -> Vec<(FirmId, u128)> {
+        let mut values = Vec::new();
+        self.firms.retain(|&firm, risk| {
+            values.extend(
+                Some((firm, std::mem::take(&mut risk.traded_notional))).filter(|it| it.1 > 0),
+            );
             *risk != FirmRisk::default()
         });
+        values
     }
 }
 

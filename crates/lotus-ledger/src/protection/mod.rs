@@ -20,8 +20,8 @@ use crate::versioned::AddedIn;
 use limits::RiskTable;
 use lotus_types::{
     AppliedRequest, BreakAttempt, BreakCommand, CancelReason, CancelScope, FirmId, OperatorAction,
-    PartitionId, Price, ProtectionAction, ProtectionEvent, ReportKind, Request, RiskLimits,
-    Sequence, SessionId, Symbol, charge_reductions,
+    PartitionId, Price, ProtectionAction, ProtectionEvent, RejectReason, ReportKind, Request,
+    RiskGroupId, RiskLimits, RiskScope, Sequence, SessionId, Symbol, charge_reductions,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -162,12 +162,17 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         match command {
-            ProtectionCommand::SetDefaultLimits(limits) => self.set_default_limits(limits, step),
+            ProtectionCommand::SetDefaultLimits(limits) => {
+                self.set_default_limits(limits, step);
+                self.start_tracking(None, step)?
+            }
             ProtectionCommand::SetFirmLimits(firm, limits) => {
-                self.set_firm_limits(firm, limits, step)
+                self.set_firm_limits(firm, limits, step);
+                self.start_tracking(Some(RiskScope::from_firm(firm)), step)?
             }
             ProtectionCommand::OverrideLimits(firm, overrides) => {
-                self.override_limits(firm, overrides.as_deref().copied(), step)
+                self.override_limits(firm, overrides.as_deref().copied(), step);
+                self.start_tracking(Some(RiskScope::from_firm(firm)), step)?
             }
             ProtectionCommand::SetInitialPrice(symbol, price) => {
                 self.set_initial_price(symbol, price, step)?;
@@ -257,7 +262,7 @@ impl Ledger {
             OperatorAction::KillSwitch { firm, is_engaged } => {
                 let risk = &mut self.protection.risk;
                 risk.update_firm(firm, |risk| risk.is_killed_by_operator = is_engaged);
-                self.finish_kill_switch(firm, is_engaged, requester, step)?;
+                self.finish_kill_switch(RiskScope::from_firm(firm), is_engaged, requester, step)?;
             }
             OperatorAction::MassCancel { firm, session, symbol } => {
                 let scope = match (firm, session) {
@@ -357,9 +362,32 @@ impl Ledger {
             request: Request { request_id, symbol, action },
             outcome: Ok(Sequence(0)),
         };
-        let reports_switches =
-            self.rules_version >= 4 && !matches!(protection, ProtectionAction::MassCancel { .. });
-        let requester = Requester::Member { session, request_id, symbol, reports_switches };
+        let own_scope = self.risk_controls.get_scope(session, firm);
+        let scope = match protection {
+            ProtectionAction::GroupKillSwitch { risk_group, .. }
+            | ProtectionAction::SetLimit { risk_group, .. }
+            | ProtectionAction::RiskStatus { risk_group }
+                if risk_group != RiskGroupId::NONE =>
+            {
+                RiskScope { firm, risk_group }
+            }
+            _ => own_scope,
+        };
+        let may_add_scope = matches!(protection, ProtectionAction::SetLimit { .. })
+            || matches!(protection, ProtectionAction::GroupKillSwitch { .. });
+        if !self.get_permissions(session).allows_action(&action)
+            || may_add_scope && !self.risk_controls.can_update(scope)
+        {
+            let reason = RejectReason::NotPermitted;
+            step.sink.handle_request(&AppliedRequest { outcome: Err(reason), ..applied });
+            let kind = ReportKind::Rejected { request_id, order_id: action.get_order_id(), reason };
+            self.send_report(session, symbol, kind, step);
+            return Ok(());
+        }
+        let switch_scope = Some(scope).filter(|_| {
+            self.rules_version >= 4 && !matches!(protection, ProtectionAction::MassCancel { .. })
+        });
+        let requester = Requester::Member { session, request_id, symbol, switch_scope };
         match protection {
             ProtectionAction::OrderStatus { order_id } => {
                 self.report_status(applied, instrument, order_id, step)?;
@@ -371,8 +399,31 @@ impl Ledger {
             }
             ProtectionAction::KillSwitch { is_engaged } => {
                 step.sink.handle_request(&applied);
-                self.protection.risk.update_firm(firm, |risk| risk.is_killed_by_firm = is_engaged);
-                self.finish_kill_switch(firm, is_engaged, requester, step)?;
+                match scope.risk_group {
+                    RiskGroupId::NONE => self
+                        .protection
+                        .risk
+                        .update_firm(firm, |risk| risk.is_killed_by_firm = is_engaged),
+                    _ => self
+                        .risk_controls
+                        .update_controls(scope, |it| it.is_killed_by_group = is_engaged),
+                }
+                self.finish_kill_switch(scope, is_engaged, requester, step)?;
+            }
+            ProtectionAction::GroupKillSwitch { is_engaged, .. } => {
+                step.sink.handle_request(&applied);
+                self.risk_controls.update_controls(scope, |it| it.is_killed_by_firm = is_engaged);
+                self.finish_kill_switch(scope, is_engaged, requester, step)?;
+            }
+            ProtectionAction::SetLimit { .. } | ProtectionAction::RiskStatus { .. } => {
+                step.sink.handle_request(&applied);
+                if let ProtectionAction::SetLimit { kind, value, .. } = protection {
+                    self.risk_controls
+                        .update_controls(scope, |it| it.limits.set_limit(kind, value));
+                    self.start_tracking(Some(scope), step)?;
+                }
+                let kind = ReportKind::RiskState { request_id, state: self.get_risk_state(scope) };
+                self.send_report(session, symbol, kind, step);
             }
             ProtectionAction::KillSwitchStatus => {
                 step.sink.handle_request(&applied);
@@ -391,7 +442,7 @@ impl Ledger {
                 step.sink.handle_request(&applied);
                 let scope = match scope {
                     CancelScope::Session => Scope::Sessions(vec![session]),
-                    CancelScope::Firm => Scope::Firm(firm),
+                    CancelScope::Firm => self.select_sessions(own_scope),
                     CancelScope::Quotes => {
                         self.start_quote_cancel((session, firm), (instruments, side), requester);
                         return Ok(());
@@ -408,9 +459,16 @@ impl Ledger {
         Ok(())
     }
 
+    fn select_sessions(&self, scope: RiskScope) -> Scope {
+        match scope.risk_group {
+            RiskGroupId::NONE => Scope::Firm(scope.firm),
+            _ => Scope::Sessions(self.list_group_sessions(scope)),
+        }
+    }
+
     fn finish_kill_switch(
         &mut self,
-        firm: FirmId,
+        scope: RiskScope,
         is_engaged: bool,
         requester: Requester,
         step: &mut Step<'_, impl Books, impl OutputSink>,
@@ -420,7 +478,7 @@ impl Ledger {
             return Ok(());
         }
         let filter = OrderFilter {
-            scope: Scope::Firm(firm),
+            scope: self.select_sessions(scope),
             instruments: self.get_instrument_range(),
             side: None,
             reason: CancelReason::KillSwitch,

@@ -42,8 +42,8 @@ pub(crate) enum Requester {
         session: SessionId,
         request_id: RequestId,
         symbol: Symbol,
-        /// Whether the outcome is a `KillSwitchState`.
-        reports_switches: bool,
+        /// Whose switches the outcome has, if it is a `KillSwitchState`.
+        switch_scope: Option<lotus_types::RiskScope>,
     },
     Operator {
         command_id: u64,
@@ -245,16 +245,16 @@ impl Ledger {
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
         match requester {
-            Requester::Member { session, request_id, symbol, reports_switches } => {
-                let risk = self.protection.risk.get_firms().get(&self.sessions.get_firm(session));
-                let kind = match reports_switches {
-                    true => ReportKind::KillSwitchState {
+            Requester::Member { session, request_id, symbol, switch_scope } => {
+                let kind = match switch_scope.map(|scope| self.get_risk_state(scope)) {
+                    Some(state) => ReportKind::KillSwitchState {
                         request_id,
                         canceled_count,
-                        is_engaged_by_firm: risk.is_some_and(|risk| risk.is_killed_by_firm),
-                        is_engaged_by_operator: risk.is_some_and(|risk| risk.is_killed_by_operator),
+                        is_engaged_by_firm: state.is_engaged_by_firm,
+                        is_engaged_by_operator: state.is_engaged_by_operator,
+                        is_engaged_by_group: state.is_engaged_by_group,
                     },
-                    false => ReportKind::MassCanceled { request_id, canceled_count },
+                    None => ReportKind::MassCanceled { request_id, canceled_count },
                 };
                 self.send_report(session, symbol, kind, step);
             }

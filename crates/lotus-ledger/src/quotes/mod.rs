@@ -270,8 +270,11 @@ impl Ledger {
             None => Action::create_quote(side, price, quantity),
         };
         let mut result = Ok(());
-        if self.protection.risk.has_rules() {
-            let order_count = self.sessions.get(origin.session).map_or(0, |it| it.open_order_count);
+        let order_count = self.sessions.get(origin.session).map_or(0, |it| it.open_order_count);
+        if self.risk_controls.is_active {
+            result =
+                self.check_controlled_order((origin, order_count), (instrument, &action), step)?;
+        } else if self.protection.risk.has_rules() {
             result = step.read_book(instrument, |book| {
                 self.protection.risk.check_order(origin, order_count, &action, book)
             })?;
@@ -335,7 +338,12 @@ impl Ledger {
         });
         match old.is_some_and(|old| old.executed_quantity.0 > 0) {
             true => self.publish_events(symbol, RequestId(0), step),
-            false => self.send_events::<false>(symbol, RequestId(0), step.timestamp, step.sink),
+            false => {
+                if self.risk_controls.is_active {
+                    self.track_exposure(symbol);
+                }
+                self.send_events::<false>(symbol, RequestId(0), step.timestamp, step.sink)
+            }
         }
     }
 }

@@ -72,9 +72,9 @@ impl From<&ReportKind> for IdChange {
             Canceled { order_id, .. } | Executed { order_id, open_quantity: Quantity(0), .. } => {
                 Self::Ended(order_id)
             }
-            MassCanceled { request_id, .. } | ReportKind::KillSwitchState { request_id, .. } => {
-                Self::MassCancelFinished(request_id)
-            }
+            MassCanceled { request_id, .. }
+            | ReportKind::KillSwitchState { request_id, .. }
+            | ReportKind::RiskState { request_id, .. } => Self::MassCancelFinished(request_id),
             Rejected { request_id, order_id, .. } => Self::Rejected(request_id, order_id),
             Executed { .. }
             | ReportKind::OrderStatus { .. }

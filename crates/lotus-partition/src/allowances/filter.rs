@@ -146,7 +146,11 @@ impl CancelFilter {
                 false
             }
             Action::Protection(
-                ProtectionAction::OrderStatus { .. }
+                ProtectionAction::GroupKillSwitch { .. } | ProtectionAction::SetLimit { .. },
+            ) => true,
+            Action::Protection(
+                ProtectionAction::RiskStatus { .. }
+                | ProtectionAction::OrderStatus { .. }
                 | ProtectionAction::MassStatus { .. }
                 | ProtectionAction::KillSwitchStatus
                 | ProtectionAction::SetQuoteLimits(_)

@@ -14,6 +14,8 @@ pub(crate) struct Charge {
 pub(crate) struct Meter {
     /// The charges of the current slice.
     pub charges: Vec<Charge>,
+    /// The exposures for which this leader has refused orders in that slice.
+    pub credit_shortages: Vec<(lotus_types::RiskScope, u128)>,
 }
 
 impl Meter {

@@ -2,7 +2,7 @@
 
 use super::Leader;
 use super::admission::Submission;
-use super::sequencer::{Sequencer, changes_quote_protection};
+use super::sequencer::Sequencer;
 use super::streams::StreamRequests;
 use crate::Partition;
 use crate::replays::{ReplayQuery, Replays};
@@ -171,7 +171,7 @@ impl Intake<'_> {
         versions: &[LoginVersion],
     ) {
         charge_reductions(2 * batch.attaches.len());
-        let mut versions = versions.iter().copied();
+        let (mut versions, mut changes) = (versions.iter().copied(), Vec::new());
         batch.attaches.retain(|attach @ &Attach { session, firm, login, .. }| {
             let version = versions.next().unwrap_or_default();
             let error = if !self.logins.admit_login(attach, version, &self.state.ledger) {
@@ -180,12 +180,17 @@ impl Intake<'_> {
                 // It would replay the other firm's reports and take over its orders.
                 AttachError::OtherFirm
             } else {
+                let is_changed = self.state.ledger.get_permissions(session) != version.permissions;
+                changes.extend(is_changed.then_some((session, version.permissions)));
                 return true;
             };
             let refusal = Downstream::AttachRefused { session, token: login.token, error };
             self.leader.streams.send(gateway, &refusal);
             false
         });
+        if !changes.is_empty() {
+            self.leader.propose_command(&Command::SetPermissions(changes));
+        }
         self.leader.propose_command(&Command::Attach(gateway, batch));
     }
 
@@ -234,13 +239,7 @@ impl Intake<'_> {
         let instrument = (ledger.find_request_instrument(symbol, &action))
             .filter(|_| !symbol.excludes_action(&action));
         let instrument = instrument.or_else(|| {
-            use ProtectionAction::{KillSwitch, KillSwitchStatus, MassCancel, MassStatus};
-            let accepts_wildcard = matches!(
-                action,
-                Action::Protection(
-                    MassCancel { .. } | KillSwitch { .. } | MassStatus { .. } | KillSwitchStatus
-                )
-            ) || changes_quote_protection(&action);
+            let accepts_wildcard = matches!(action, Action::Protection(action) if !matches!(action, ProtectionAction::OrderStatus { .. }));
             let id = symbol.get_wildcard_partition()?;
             (accepts_wildcard && id == self.leader.partition.id).then(|| create_wildcard_index(id))
         });

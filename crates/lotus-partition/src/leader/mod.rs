@@ -50,11 +50,14 @@ impl Leader {
         leader
     }
 
-    /// Logs the rules of the cluster version, unless `ledger` has them.
+    /// Logs the rules of the cluster version and the initial share of credit, unless `ledger` has them.
     pub fn propose_rules(&self, ledger: &Ledger) {
         let version = self.partition.peers.get_cluster_version().min(RULES_VERSION);
         if ledger.get_rules_version() < version {
             self.propose_command(&Command::SetRules(version));
+        }
+        if !ledger.get_credit().has_initial_share() {
+            self.propose_command(&crate::credit::create_initial_share(&self.partition));
         }
     }
 

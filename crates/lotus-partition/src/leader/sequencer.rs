@@ -277,11 +277,9 @@ impl Sequencer {
 
     fn enqueue_cancel(&mut self, cancel: Submission, now: Time) {
         let options = &self.partition.options;
-        if changes_quote_protection(&cancel.command.action) && self.is_low_on_space {
+        if changes_limits(&cancel.command.action) && self.is_low_on_space {
             return self.refuse(&cancel, RefuseReason::Unavailable);
-        } else if is_mass_cancel(&cancel.command.action)
-            || changes_quote_protection(&cancel.command.action)
-        {
+        } else if is_mass_cancel(&cancel.command.action) || changes_limits(&cancel.command.action) {
             // It may span instruments, so it passes through no owner's mailbox.
             return self.sequence_request(cancel, now);
         }
@@ -296,8 +294,9 @@ impl Sequencer {
             {
                 // It may span instruments, so it passes through no owner's mailbox.
                 return self.sequence_list(cancel, now);
-            } else if cancel.command.action
-                == Action::Protection(ProtectionAction::KillSwitchStatus)
+            } else if let Action::Protection(
+                ProtectionAction::KillSwitchStatus | ProtectionAction::RiskStatus { .. },
+            ) = cancel.command.action
             {
                 return self.sequence_request(cancel, now);
             }
@@ -509,14 +508,20 @@ impl Sequencer {
     }
 }
 
-pub(super) fn changes_quote_protection(action: &Action) -> bool {
-    use ProtectionAction::{ResetQuoteProtection, SetQuoteLimits};
-    matches!(action, Action::Protection(SetQuoteLimits(_) | ResetQuoteProtection { .. }))
+fn changes_limits(action: &Action) -> bool {
+    use ProtectionAction::{ResetQuoteProtection, SetLimit, SetQuoteLimits};
+    matches!(
+        action,
+        Action::Protection(SetLimit { .. } | SetQuoteLimits(_) | ResetQuoteProtection { .. })
+    )
 }
 
 fn is_mass_cancel(action: &Action) -> bool {
-    use ProtectionAction::{KillSwitch, MassCancel};
-    matches!(action, Action::Protection(MassCancel { .. } | KillSwitch { .. }))
+    use ProtectionAction::{GroupKillSwitch, KillSwitch, MassCancel};
+    matches!(
+        action,
+        Action::Protection(MassCancel { .. } | KillSwitch { .. } | GroupKillSwitch { .. })
+    )
 }
 
 impl Process for Sequencer {

@@ -6,7 +6,7 @@
 use super::quoter::Quoter;
 use crate::market::draw_prevention;
 use crate::plan::Plan;
-use crate::protection::generate_mass_action;
+use crate::protection::{generate_mass_action, generate_risk_action};
 use crate::random::Random;
 use lotus_types::{
     Action, Instrument, OrderId, OrderOptions, Price, ProtectionAction, Quantity, Side, Symbol,
@@ -37,6 +37,7 @@ pub(crate) struct Workload {
     protection_percent: u32,
     partition_count: u16,
     has_order_options: bool,
+    has_risk_groups: bool,
     /// The latest ids of orders and replaces, newest last. `None` unless they are reused.
     recent_ids: Option<Vec<(Symbol, OrderId)>>,
 }
@@ -60,6 +61,7 @@ impl Workload {
             protection_percent,
             partition_count,
             has_order_options: plan.has_market_features,
+            has_risk_groups: !plan.permissions.is_empty(),
             recent_ids: plan.reuses_order_ids.then(Vec::new),
         }
     }
@@ -105,7 +107,11 @@ impl Workload {
             return (symbol, Action::Protection(ProtectionAction::OrderStatus { order_id }));
         }
         let wildcard = Symbol::create_wildcard(symbol.get_partition(self.partition_count));
-        let action = Action::Protection(generate_mass_action(&mut self.random));
+        let action =
+            Action::Protection(match self.has_risk_groups && self.random.draw_chance(50) {
+                true => generate_risk_action(&mut self.random),
+                false => generate_mass_action(&mut self.random),
+            });
         (self.random.choose(&[symbol, wildcard]), action)
     }
 

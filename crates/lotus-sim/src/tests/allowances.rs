@@ -239,6 +239,7 @@ fn admits_a_repeated_kill_switch_behind_a_queued_order() {
 
         let request_id = simulation.members[member].get_last_request_id();
         assert!(list_reports(simulation).contains(&ReportKind::KillSwitchState {
+            is_engaged_by_group: false,
             request_id,
             canceled_count: 0,
             is_engaged_by_firm: true,

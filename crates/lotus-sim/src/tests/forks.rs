@@ -271,8 +271,12 @@ fn copies_the_surviving_records_again_to_a_ledger_that_has_discarded_ones() {
         simulation.run_for(SECOND)?;
         assert_eq!(count_listings(simulation), listing_count.map(|count| count + 1));
         let sessions @ [_, discarded_session] = [0, 99].map(SessionId);
-        let change =
-            ReferenceChange::AddLogin(discarded_session, FirmId(1), SecretHashes::compute(&SECRET));
+        let change = ReferenceChange::AddLogin(
+            discarded_session,
+            FirmId(1),
+            SecretHashes::compute(&SECRET),
+            Default::default(),
+        );
         assert!(simulation.change_reference(voters[1], change));
         simulation.access_member(0, crate::client::Member::disconnect);
         simulation.run_for(SECOND)?;

@@ -34,7 +34,7 @@ fn count_fills(simulation: &Simulation) -> usize {
 
 /// Runs `script` without the third replica, wipes the other two, and forces the recovery. Returns
 /// the clients' events that would be violations without a forced recovery.
-fn lose_history(
+pub(super) fn lose_history(
     simulation: &mut Simulation,
     Roles { leader, successor, third }: Roles,
     script: impl FnOnce(&mut Simulation) -> Verdict,

@@ -766,10 +766,10 @@ fn rejects_no_secret_that_was_added_during_a_pause_or_cut_of_the_gateway() {
             simulation.start_fault(&delay);
             simulation.start_fault(&fault);
             let (session, hashes) = (SessionId(id), SecretHashes::compute(&SECRET));
-            assert!(
-                simulation
-                    .change_reference(0, ReferenceChange::AddLogin(session, FirmId(0), hashes))
-            );
+            assert!(simulation.change_reference(
+                0,
+                ReferenceChange::AddLogin(session, FirmId(0), hashes, Default::default())
+            ));
             simulation.run_for(duration)?;
 
             simulation.end_fault(&fault);
@@ -922,8 +922,12 @@ pub(super) const ADDED_SESSION: SessionId = SessionId(900);
 const ADDED_FIRM: FirmId = FirmId(9);
 
 pub(super) fn add_session(simulation: &mut Simulation) -> Verdict {
-    let login =
-        ReferenceChange::AddLogin(ADDED_SESSION, ADDED_FIRM, SecretHashes::compute(&SECRET));
+    let login = ReferenceChange::AddLogin(
+        ADDED_SESSION,
+        ADDED_FIRM,
+        SecretHashes::compute(&SECRET),
+        Default::default(),
+    );
     [ReferenceChange::AddFirm(ADDED_FIRM, "Added".into()), login].into_iter().try_for_each(
         |change| {
             assert!(simulation.change_reference(0, change));

@@ -3,6 +3,7 @@
 mod administration;
 mod allowances;
 mod control_log;
+mod credit;
 mod data_loss;
 mod disconnect;
 mod evidence;

@@ -182,6 +182,7 @@ pub fn create_samples() -> ReferenceData {
 fn create_logins(firms: &[Firm]) -> Vec<Login> {
     let owners = firms.iter().cycle().take(firms.len() * SAMPLE_LOGINS_PER_FIRM);
     let create_login = |(session, firm): (u32, &Firm)| Login {
+        permissions: Default::default(),
         session: SessionId(session),
         firm: firm.id,
         secret: generate_secret(),

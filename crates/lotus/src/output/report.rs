@@ -20,6 +20,52 @@ pub fn describe_report(report: &Report) -> (String, Value) {
     (text, value)
 }
 
+fn describe_risk_state(state: lotus_types::RiskState) -> (String, Value) {
+    let lotus_types::RiskState {
+        risk_group,
+        is_engaged_by_operator,
+        is_engaged_by_firm,
+        is_engaged_by_group,
+        limits,
+        traded_value,
+        open_value,
+        granted_value,
+    } = state;
+    let lotus_types::RiskLimits {
+        max_order_quantity,
+        max_order_notional,
+        max_open_orders,
+        max_traded_notional,
+    } = limits;
+    let [traded, open, granted] =
+        [traded_value, open_value, granted_value].map(Price::format_decimal);
+    let switches = [
+        (is_engaged_by_operator, "operator"),
+        (is_engaged_by_firm, "firm"),
+        (is_engaged_by_group, "risk group"),
+    ];
+    let switches = String::from_iter(
+        switches
+            .iter()
+            .filter(|it| it.0)
+            .map(|it| format!("; kill switch of the {} engaged", it.1)),
+    );
+    let scope =
+        if risk_group.0 == 0 { "firm".to_owned() } else { format!("risk group {risk_group}") };
+    (
+        format!(
+            "{scope}: {traded} traded, {open} open, {granted} granted here; max_order_quantity \
+             {max_order_quantity}, max_order_notional {max_order_notional}, max_open_orders \
+             {max_open_orders}, max_traded_notional {max_traded_notional}{switches}"
+        ),
+        json!({ "type": "risk_state", "risk_group": (risk_group.0 > 0).then_some(risk_group),
+                "is_engaged_by_operator": is_engaged_by_operator,
+                "is_engaged_by_firm": is_engaged_by_firm, "is_engaged_by_group": is_engaged_by_group,
+                "limits": limits, "traded_value": traded, "open_value": open,
+                "granted_value": granted }),
+    )
+}
+
 /// The patterns name every field, so that a new one cannot be forgotten.
 fn describe_kind(kind: ReportKind) -> (String, Value) {
     let (sequence, text, mut value) = match kind {
@@ -169,16 +215,19 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
             canceled_count,
             is_engaged_by_firm,
             is_engaged_by_operator,
+            is_engaged_by_group,
         } => {
+            let group = if is_engaged_by_group { ", risk group engaged" } else { "" };
             let [firm, operator] = [is_engaged_by_firm, is_engaged_by_operator]
                 .map(|is_engaged| if is_engaged { "engaged" } else { "released" });
             return (
                 format!(
-                    "kill switch: firm {firm}, operator {operator}, {canceled_count} orders canceled"
+                    "kill switch: firm {firm}, operator {operator}{group}, {canceled_count} orders canceled"
                 ),
                 json!({ "type": "kill_switch_state", "canceled_count": canceled_count,
                         "is_engaged_by_firm": is_engaged_by_firm,
-                        "is_engaged_by_operator": is_engaged_by_operator }),
+                        "is_engaged_by_operator": is_engaged_by_operator,
+                        "is_engaged_by_group": is_engaged_by_group }),
             );
         }
         ReportKind::MassQuoteApplied { entry_count, rejected_count, .. } => {
@@ -205,6 +254,7 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
                 json!({ "type": "quote_protection_state", "trigger_id": trigger_id, "limits": limits }),
             );
         }
+        ReportKind::RiskState { request_id: _, state } => return describe_risk_state(state),
         ReportKind::MassCanceled { request_id: _, canceled_count } => {
             return (
                 format!("mass cancel: {canceled_count} orders canceled"),

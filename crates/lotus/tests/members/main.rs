@@ -30,6 +30,7 @@ mod quickfix;
 mod quotes;
 mod reference_data;
 mod reference_files;
+mod risk_groups;
 mod sbe;
 mod security;
 mod soup;

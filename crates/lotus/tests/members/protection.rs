@@ -89,13 +89,16 @@ fn applies_a_firms_limits_to_its_live_sessions_only() {
     venue.assert_output("order new buy AAPL 200001 100", 3, "max_order_notional");
     let mut client = venue.connect_client(1, 0);
     venue.run_command("admin set-limits 1 --max-open-orders 1 --max-traded-notional 1000", 0);
-    let mut find_rejection =
-        |order_id| match submit_action(&mut client, create_order(order_id, Side::Buy, 10, "100"))
-            .kind
-        {
-            ReportKind::Rejected { reason, .. } => Some(reason),
-            _ => None,
-        };
+    let mut find_rejection = |order_id| loop {
+        let outcome = client.submit(SYMBOL, create_order(order_id, Side::Buy, 10, "100"), TIMEOUT);
+        match outcome.unwrap() {
+            Outcome::Report(Report { kind: ReportKind::Rejected { reason, .. }, .. }) => {
+                break Some(reason);
+            }
+            Outcome::Report(_) => break None,
+            _ => std::thread::sleep(Duration::from_millis(20)),
+        }
+    };
     assert_eq!([1, 2].map(&mut find_rejection), [None, Some(RejectReason::OpenOrderLimit)]);
     venue.run_command("order new sell AAPL 10 100", 0);
     assert_eq!(find_rejection(3), Some(RejectReason::TradedNotionalLimit));

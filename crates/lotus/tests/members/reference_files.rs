@@ -189,7 +189,8 @@ fn rejects_an_imported_record_that_changes_a_secret() {
     use lotus_access::{LoginRecord, ReferenceChange, ReferenceRecord, SecretHashes};
     let venue = Venue::start();
     let hashes = Some(SecretHashes::compute(&lotus_config::generate_secret()));
-    let login = LoginRecord { firm: lotus_types::FirmId(1), hashes };
+    let login =
+        LoginRecord { firm: lotus_types::FirmId(1), hashes, permissions: Default::default() };
     let change = ReferenceChange::Import(ReferenceRecord::Login(lotus_types::SessionId(1), login));
 
     let result =

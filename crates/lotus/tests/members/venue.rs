@@ -41,8 +41,12 @@ impl Venue {
         symbols: &[Symbol],
         adjust_settings: impl FnOnce(&mut Settings),
     ) -> Self {
-        let create_login =
-            |id| Login { session: SessionId(id), firm: FirmId(id), secret: generate_secret() };
+        let create_login = |id| Login {
+            session: SessionId(id),
+            firm: FirmId(id),
+            secret: generate_secret(),
+            permissions: Default::default(),
+        };
         let create_firm = |id| Firm::new(FirmId(id), format!("Firm {id}"));
         let logins: Vec<_> = (0..login_count).map(create_login).collect();
         let create_instrument =

@@ -56,6 +56,7 @@ pub fn run(command: Command) -> Result<()> {
             }
         }
         Command::Logins(_) => {
+            let mut has_restrictions = false;
             for record in directory.iterate_records() {
                 let ReferenceRecord::Login(session, login) = record else { continue };
                 let state = match login {
@@ -63,9 +64,16 @@ pub fn run(command: Command) -> Result<()> {
                     _ if login.is_suspended() => "suspended",
                     _ => format_state(!directory.is_active(record)),
                 };
-                rows.push(json!({ "session": session, "firm": login.firm, "state": state }));
+                has_restrictions |= login.permissions != Default::default();
+                let lotus_types::Permissions { roles, risk_group } = login.permissions;
+                rows.push(json!({ "session": session, "firm": login.firm, "state": state,
+                                  "roles": roles, "risk_group": (risk_group.0 > 0).then_some(risk_group) }));
             }
-            "session firm state"
+            if has_restrictions {
+                "session firm state roles risk_group"
+            } else {
+                "session firm state"
+            }
         }
         Command::Firms(ref target) => {
             let partitions = fetch_firm_risks(&config, target.timeout)?;
@@ -76,7 +84,7 @@ pub fn run(command: Command) -> Result<()> {
                 let get_risk =
                     |firms: &BTreeMap<_, _>| firms.get(firm).copied().unwrap_or_default();
                 let risks: Vec<FirmRisk> = partitions.values().map(get_risk).collect();
-                let traded = risks.iter().map(|risk| risk.traded_notional).max().unwrap_or(0);
+                let exposure = risks.iter().map(|risk| risk.traded_notional).sum::<u128>();
                 let FirmLimits { risk, rates } = limits.unwrap_or_default();
                 rows.push(serde_json::to_value(FirmRow {
                     firm: *firm,
@@ -86,7 +94,7 @@ pub fn run(command: Command) -> Result<()> {
                     operator_kill_switch: format_switch(&risks, |risk| risk.is_killed_by_operator),
                     risk: risk.resolve_limits(settings.get_risk_limits()),
                     rates: rates.resolve_limits(settings.get_rate_limits()),
-                    highest_traded_notional: (traded / u128::from(Price::SCALE)).to_string(),
+                    exposure: (exposure / u128::from(Price::SCALE)).to_string(),
                 })?);
             }
             FIRM_COLUMNS
@@ -107,7 +115,7 @@ struct FirmRow<'a> {
     #[serde(flatten)]
     rates: RateLimits,
     /// Text, because it can exceed 64 bits.
-    highest_traded_notional: String,
+    exposure: String,
 }
 
 /// Formats the keys of `rows` that `columns` lists, separated by spaces.
@@ -126,7 +134,7 @@ fn format_csv(columns: &str, rows: &[Value]) -> Result<String> {
 
 const FIRM_COLUMNS: &str = "firm name state firm_kill_switch operator_kill_switch \
     max_order_quantity max_order_notional max_open_orders max_traded_notional session_rate \
-    firm_rate mass_cancel_rate highest_traded_notional";
+    firm_rate mass_cancel_rate exposure";
 
 fn format_switch(risks: &[FirmRisk], is_engaged: fn(&FirmRisk) -> bool) -> &'static str {
     match (risks.iter().any(is_engaged), risks.iter().all(is_engaged)) {

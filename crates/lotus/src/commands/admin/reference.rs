@@ -70,6 +70,19 @@ pub enum Command {
         /// Where to write its secret; an existing file gives the secret instead
         #[arg(long, value_name = "FILE")]
         secret_file: PathBuf,
+        /// Some of trade, market-data, drop-copy and risk, separated by commas
+        #[arg(long, default_value = "all")]
+        roles: lotus_types::LoginRoles,
+        /// Limits it to the orders of this group of the firm's logins, for good
+        #[arg(long, value_name = "ID")]
+        risk_group: Option<std::num::NonZeroU32>,
+    },
+    /// Replace the roles of a login and close its connections; its orders stay
+    SetRoles {
+        #[command(flatten)]
+        login: LoginArguments,
+        /// Some of trade, market-data, drop-copy and risk, separated by commas; or all, or none
+        roles: lotus_types::LoginRoles,
     },
     /// Give a login a new secret and close its connections; this also restores a revoked login
     ReplaceSecret {
@@ -205,11 +218,25 @@ pub fn run(command: Command) -> Result<()> {
             let limits = limits.resolve_limits(FirmId(firm), &directory)?;
             (target, ReferenceChange::SetFirmLimits(FirmId(firm), limits))
         }
-        Command::AddLogin { login: LoginArguments { session, target }, firm, secret_file } => {
+        Command::AddLogin {
+            login: LoginArguments { session, target },
+            firm,
+            secret_file,
+            roles,
+            risk_group,
+        } => {
             let secret = prepare_secret(&secret_file)?;
             new_secret = Some((SessionId(session), secret));
             let hashes = SecretHashes::compute(&secret);
-            (target, ReferenceChange::AddLogin(SessionId(session), FirmId(firm), hashes))
+            let risk_group = lotus_types::RiskGroupId(risk_group.map_or(0, Into::into));
+            let permissions = lotus_types::Permissions { roles, risk_group };
+            (
+                target,
+                ReferenceChange::AddLogin(SessionId(session), FirmId(firm), hashes, permissions),
+            )
+        }
+        Command::SetRoles { login: LoginArguments { session, target }, roles } => {
+            (target, ReferenceChange::SetRoles(SessionId(session), roles))
         }
         Command::ReplaceSecret { login: LoginArguments { session, target }, secret_file } => {
             return replace_secret(&target, SessionId(session), &secret_file);

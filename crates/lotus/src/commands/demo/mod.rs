@@ -79,7 +79,12 @@ fn create_reference_data() -> ReferenceData {
     let firm = FirmId(data.firms.len() as u32 + 1);
     let session = SessionId(data.logins.len() as u32 + 1);
     data.firms.push(Firm::new(firm, "Order ticket"));
-    data.logins.push(Login { session, firm, secret: generate_secret() });
+    data.logins.push(Login {
+        session,
+        firm,
+        secret: generate_secret(),
+        permissions: Default::default(),
+    });
     data
 }
 

@@ -165,6 +165,14 @@ pub fn format_action(symbol: Symbol, action: Action) -> impl Display {
                 ProtectionAction::KillSwitch { is_engaged: false } => ("release_kill_switch", None),
                 ProtectionAction::OrderStatus { .. } => ("status", None),
                 ProtectionAction::KillSwitchStatus => ("kill_switch_status", None),
+                ProtectionAction::GroupKillSwitch { is_engaged: true, .. } => {
+                    ("engage_group_kill_switch", None)
+                }
+                ProtectionAction::GroupKillSwitch { is_engaged: false, .. } => {
+                    ("release_group_kill_switch", None)
+                }
+                ProtectionAction::SetLimit { .. } => ("set_limit", None),
+                ProtectionAction::RiskStatus { .. } => ("risk_status", None),
                 ProtectionAction::MassStatus { side } => ("mass_status", side),
             };
             (name, side, None, None, None, None)

@@ -1,4 +1,4 @@
-//! `lotus order list` and `lotus order kill-switch status`.
+//! The subcommands of `lotus order` that print reports of every partition.
 
 use super::retries::submit_with_retries;
 use super::{Arguments, EXIT_REFUSED, EXIT_REJECTED};
@@ -19,8 +19,13 @@ pub(super) fn print_statuses(
         Some(symbol) => vec![symbol],
         None => (0..partition_count).map(PartitionId).map(Symbol::create_wildcard).collect(),
     };
-    let lists_orders = action != Action::Protection(ProtectionAction::KillSwitchStatus);
-    let subject = if lists_orders { "orders" } else { "kill switches" };
+    let lists_orders = matches!(action, Action::Protection(ProtectionAction::MassStatus { .. }));
+    let subject = match action {
+        _ if lists_orders => "list the orders",
+        Action::Protection(ProtectionAction::KillSwitchStatus) => "list the kill switches",
+        Action::Protection(ProtectionAction::SetLimit { .. }) => "set the limit",
+        _ => "list the limits",
+    };
     let mut reports = Vec::new();
     for symbol in symbols {
         let outcome = submit_with_retries(client, symbol, action, arguments, Instant::now())?;
@@ -30,7 +35,10 @@ pub(super) fn print_statuses(
                 continue;
             }
             Err(Outcome::Report(report))
-                if matches!(report.kind, ReportKind::KillSwitchState { .. }) =>
+                if matches!(
+                    report.kind,
+                    ReportKind::KillSwitchState { .. } | ReportKind::RiskState { .. }
+                ) =>
             {
                 reports.push(report);
                 continue;
@@ -40,7 +48,7 @@ pub(super) fn print_statuses(
             Err(Outcome::Refused { reason, .. }) => (reason.to_string(), EXIT_REFUSED),
             Err(Outcome::Voided) => ("the connection ended".to_owned(), EXIT_REFUSED),
         };
-        print_diagnostic(format_args!("cannot list the {subject} in {symbol}: {cause}"));
+        print_diagnostic(format_args!("cannot {subject} in {symbol}: {cause}"));
         return Ok(ExitCode::from(status));
     }
     for report in &reports {

@@ -10,32 +10,34 @@ use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Cancel all of the session's orders, or all of its firm's
+    /// Cancel all of the session's orders, or all of its risk group's or firm's
     MassCancel {
         /// Only this instrument [default: all]
         symbol: Option<Symbol>,
         /// Only this side
         #[arg(long, ignore_case = true)]
         side: Option<SideArgument>,
-        /// Include the orders of the firm's other sessions
+        /// Include the orders of the other sessions of the login's risk group, or else its firm
         #[arg(long = "firm")]
         includes_firm: bool,
     },
-    /// Engage or release the firm's own kill switch, or show it and the operator's
+    /// Engage or release the kill switch of the firm or a risk group, or show all that apply
     KillSwitch {
         /// What to do
         #[arg(ignore_case = true)]
         operation: KillSwitchRequest,
+        #[command(flatten)]
+        group: super::risk::GroupArgument,
     },
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum KillSwitchRequest {
-    /// Cancel the firm's orders, and reject new ones
+    /// Cancel its orders, and reject new ones
     Engage,
-    /// Accept orders again, unless the operator's switch is engaged
+    /// Accept orders again, unless another switch is engaged
     Release,
-    /// Show both switches in each partition
+    /// Show the switches in each partition
     Status,
 }
 
@@ -47,10 +49,20 @@ impl Command {
                 let scope = if includes_firm { CancelScope::Firm } else { CancelScope::Session };
                 (symbol, ProtectionAction::MassCancel { scope, side: side.map(Into::into) })
             }
-            Self::KillSwitch { operation: KillSwitchRequest::Status } => {
+            Self::KillSwitch { operation, ref group } if group.risk_group.is_some() => {
+                let (risk_group, is_engaged) =
+                    (group.get_id(), operation == KillSwitchRequest::Engage);
+                match operation {
+                    KillSwitchRequest::Status => {
+                        (None, ProtectionAction::RiskStatus { risk_group })
+                    }
+                    _ => (None, ProtectionAction::GroupKillSwitch { risk_group, is_engaged }),
+                }
+            }
+            Self::KillSwitch { operation: KillSwitchRequest::Status, .. } => {
                 (None, ProtectionAction::KillSwitchStatus)
             }
-            Self::KillSwitch { operation } => {
+            Self::KillSwitch { operation, .. } => {
                 let is_engaged = operation == KillSwitchRequest::Engage;
                 (None, ProtectionAction::KillSwitch { is_engaged })
             }
@@ -67,9 +79,16 @@ pub fn print_result(
         Ok(count) => count,
         // Any error can follow the requests to some partitions.
         Err(error) => {
+            let is_rejected = matches!(error, ClientError::Rejected(_));
             print_diagnostic(format_args!("error: {:#}", anyhow::Error::from(error)));
-            return ExitCode::from(EXIT_UNKNOWN);
+            return ExitCode::from(if is_rejected { super::EXIT_REJECTED } else { EXIT_UNKNOWN });
         }
+    };
+    let action = match action {
+        ProtectionAction::GroupKillSwitch { is_engaged, .. } => {
+            ProtectionAction::KillSwitch { is_engaged }
+        }
+        _ => action,
     };
     let line = match action {
         ProtectionAction::KillSwitch { is_engaged } if is_json => {

@@ -4,6 +4,7 @@ mod list;
 mod mass_cancel;
 mod request;
 mod retries;
+mod risk;
 
 use crate::arguments::{ConnectionArguments, parse_seconds};
 use crate::output::{describe_failure, describe_rejection, describe_report, print_diagnostic};
@@ -62,12 +63,19 @@ enum Command {
     },
     #[command(flatten)]
     MassCancel(mass_cancel::Command),
+    #[command(flatten)]
+    Risk(risk::Command),
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let start_time = Instant::now();
     let default_order_id = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
+    let mut earlier_actions = Vec::new();
     let (symbol, action) = match arguments.command {
+        Command::Risk(ref command) => {
+            earlier_actions = command.list_actions();
+            (None, Action::Protection(earlier_actions.pop().expect("clap requires a limit")))
+        }
         Command::Order(ref request) => {
             let (symbol, action) = request.create_action(default_order_id);
             (Some(symbol), action)
@@ -94,8 +102,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         ..SessionOptions::new(gateways, credentials)
     };
     let mut client = Client::connect(options, None, arguments.connection.timeout)?;
+    for action in earlier_actions {
+        if let result @ Err(_) = client.submit_everywhere(action, arguments.connection.timeout) {
+            return Ok(mass_cancel::print_result(action, result, arguments.json));
+        }
+    }
     if let Action::Protection(
-        ProtectionAction::MassStatus { .. } | ProtectionAction::KillSwitchStatus,
+        ProtectionAction::MassStatus { .. }
+        | ProtectionAction::KillSwitchStatus
+        | ProtectionAction::RiskStatus { .. }
+        | ProtectionAction::SetLimit { .. },
     ) = action
     {
         return list::print_statuses(&mut client, symbol, action, &arguments);

@@ -1,0 +1,362 @@
+//! The reference model of permissions, risk groups, members' limits and credit.
+//!
+//! It keeps no running total of the live orders: each check sums them in the reference books.
+
+use crate::journal::JournalModel;
+use crate::reference_book::{ReferenceBook, ReferenceOrder};
+use crate::violations::{Violations, add_violation};
+use lotus_types::{
+    Action, AppliedRequest, CreditEvent, CreditLimit, CreditTransfers, FirmId, JournalRecord,
+    LoginRoles, OrderId, PartitionId, Permissions, Price, ProtectionAction, ProtectionEvent,
+    Quantity, RejectReason, Report, ReportKind, RiskGroupId, RiskLimits, RiskScope, RiskState,
+    SessionId, Side, Symbol, TOTAL_CREDIT_SHARE, TradingPhase,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(crate) struct ScopeModel {
+    /// The firm's switch for the group, and the group's own.
+    pub kill_switches: [bool; 2],
+    pub limits: RiskLimits,
+    pub traded_value: u128,
+    transfers: BTreeMap<PartitionId, CreditTransfers>,
+}
+
+#[derive(Default)]
+pub(crate) struct RiskModel {
+    pub permissions: FxHashMap<SessionId, Permissions>,
+    pub scopes: FxHashMap<RiskScope, ScopeModel>,
+    /// The firms whose exposure counts, unless all do.
+    tracked_firms: FxHashSet<FirmId>,
+    tracks_all_firms: bool,
+    /// The price at which each order counts, unless it was entered before its firm was tracked.
+    order_prices: FxHashMap<(Symbol, SessionId, OrderId), Price>,
+    /// That of the order in the last request.
+    pending_price: Price,
+    initial_share: u64,
+    needs_synchronization: bool,
+}
+
+impl RiskModel {
+    pub fn get_scope(&self, session: SessionId, firm: FirmId) -> RiskScope {
+        let risk_group =
+            self.permissions.get(&session).map_or(RiskGroupId::NONE, |it| it.risk_group);
+        RiskScope { firm, risk_group }
+    }
+
+    fn is_tracked(&self, firm: FirmId) -> bool {
+        self.tracks_all_firms || self.tracked_firms.contains(&firm)
+    }
+
+    fn get_limits(&self, scope: RiskScope) -> RiskLimits {
+        self.scopes.get(&scope).map_or_else(RiskLimits::default, |model| model.limits)
+    }
+
+    pub fn is_permitted(&self, session: SessionId, action: Action) -> bool {
+        let Permissions { roles, risk_group: own } =
+            self.permissions.get(&session).copied().unwrap_or_default();
+        let (is_risk, has_group) = (roles.has_any(LoginRoles::RISK), own != RiskGroupId::NONE);
+        match action {
+            Action::New { .. } | Action::Replace { .. } => roles.has_any(LoginRoles::TRADE),
+            Action::Protection(ProtectionAction::KillSwitch { is_engaged }) => {
+                is_engaged || is_risk
+            }
+            Action::Protection(ProtectionAction::GroupKillSwitch { risk_group, .. }) => {
+                is_risk && !has_group && risk_group.0 > 0
+            }
+            Action::Protection(ProtectionAction::SetLimit { .. }) => is_risk && !has_group,
+            Action::Protection(ProtectionAction::RiskStatus { risk_group }) => {
+                !has_group || risk_group.0 == 0 || risk_group == own
+            }
+            Action::Protection(
+                ProtectionAction::SetQuoteLimits(_) | ProtectionAction::ResetQuoteProtection { .. },
+            ) => !has_group,
+            _ => true,
+        }
+    }
+
+    /// Follows a request that has passed [`JournalModel::find_risk_violation`] and its book.
+    pub fn record_order(
+        &mut self,
+        &AppliedRequest { session, firm, request, .. }: &AppliedRequest,
+    ) {
+        if let Some(order_id) =
+            request.action.get_created_order_id().filter(|_| self.is_tracked(firm))
+        {
+            self.order_prices.insert((request.symbol, session, order_id), self.pending_price);
+        }
+    }
+
+    pub fn count_report(&mut self, session: SessionId, firm: FirmId, report: &Report) {
+        if let ReportKind::Executed { price, quantity, .. } = report.kind
+            && self.is_tracked(firm)
+        {
+            for scope in self.get_scope(session, firm).iterate_enclosing() {
+                self.scopes.entry(scope).or_default().traded_value +=
+                    compute_value(price, quantity);
+            }
+        }
+    }
+
+    fn get_price(&self, symbol: Symbol, order: &ReferenceOrder) -> Price {
+        self.order_prices
+            .get(&(symbol, order.session, order.order_id))
+            .copied()
+            .unwrap_or(order.price)
+    }
+
+    fn get_share(&self, scope: RiskScope) -> i128 {
+        let transfers =
+            self.scopes.get(&scope).into_iter().flat_map(|model| model.transfers.values());
+        let net_shares = transfers.map(|it| it.received_share as i128 - it.given_share as i128);
+        i128::from(self.initial_share) + net_shares.sum::<i128>()
+    }
+}
+
+fn compute_value(price: Price, quantity: Quantity) -> u128 {
+    u128::from(price.0) * u128::from(quantity.0)
+}
+
+/// Returns the price of the last offer that a market purchase of `firm` may reach.
+fn find_last_offer(
+    book: &ReferenceBook,
+    firm: FirmId,
+    quantity: Quantity,
+    max_fill_count: u32,
+) -> Price {
+    let (mut price, mut reached_quantity) = (Price(0), 0);
+    let offers = book.iterate_orders().filter(|order| order.side == Side::Sell);
+    let max_count = if max_fill_count == 0 { usize::MAX } else { max_fill_count as usize };
+    for offer in offers.take(max_count).take_while(|_| book.get_phase() == TradingPhase::Continuous)
+    {
+        if reached_quantity >= quantity.0 {
+            break;
+        }
+        price = offer.price;
+        reached_quantity += if offer.firm == firm { 0 } else { offer.displayed_quantity.0 };
+    }
+    price
+}
+
+impl JournalModel {
+    /// Must follow each change of a limit or of the rules version.
+    pub(crate) fn track_limited_firms(&mut self) {
+        if self.rules_version >= 4 {
+            let (has_default, firms) = self.protection.list_credit_limited_firms();
+            let risk = &mut self.risk;
+            let scopes =
+                risk.scopes.iter().filter(|(_, model)| model.limits.max_traded_notional > 0);
+            risk.tracked_firms.extend(scopes.map(|(scope, _)| scope.firm).chain(firms));
+            risk.tracks_all_firms |= has_default;
+            for (firm, value) in self
+                .protection
+                .take_traded_values(risk.tracks_all_firms || !risk.tracked_firms.is_empty())
+            {
+                risk.scopes.entry(RiskScope::from_firm(firm)).or_default().traded_value += value;
+            }
+        }
+    }
+
+    fn find_credit_limit(&self, scope: RiskScope) -> Option<CreditLimit> {
+        let operator_limit = match scope.risk_group {
+            RiskGroupId::NONE => self.protection.get_limits(scope.firm).max_traded_notional,
+            _ => 0,
+        };
+        let limits = [operator_limit, self.risk.get_limits(scope).max_traded_notional];
+        CreditLimit::from_notional(limits.into_iter().filter(|&limit| limit > 0).min()?)
+    }
+
+    fn get_grant(&self, scope: RiskScope) -> Option<u128> {
+        let share =
+            if self.risk.needs_synchronization { 0 } else { self.risk.get_share(scope).max(0) };
+        Some(self.find_credit_limit(scope)?.compute_grant(share as u128))
+    }
+
+    /// Returns the values of today's trades and of the live orders.
+    fn sum_exposure(&self, scope: RiskScope) -> [u128; 2] {
+        let mut open_value = 0;
+        for (&symbol, book) in self.books.iter().filter(|_| self.risk.is_tracked(scope.firm)) {
+            for order in book.iterate_orders() {
+                let firm = self.protection.get_firm(order.session).unwrap_or(order.firm);
+                if self
+                    .risk
+                    .get_scope(order.session, firm)
+                    .iterate_enclosing()
+                    .any(|it| it == scope)
+                {
+                    open_value +=
+                        compute_value(self.risk.get_price(symbol, order), order.open_quantity);
+                }
+            }
+        }
+        [self.risk.scopes.get(&scope).map_or(0, |model| model.traded_value), open_value]
+    }
+
+    pub(crate) fn get_risk_state(&self, scope: RiskScope) -> RiskState {
+        let [is_engaged_by_firm, is_engaged_by_operator] =
+            self.protection.get_kill_switches(scope.firm);
+        let group_switches =
+            self.risk.scopes.get(&scope).map_or([false; 2], |model| model.kill_switches);
+        let limits = scope.iterate_enclosing().map(|scope| self.risk.get_limits(scope));
+        let convert_value = |value: u128| Price(value.min(u64::MAX.into()) as u64);
+        let [traded_value, open_value] = self.sum_exposure(scope).map(convert_value);
+        RiskState {
+            risk_group: scope.risk_group,
+            is_engaged_by_operator,
+            is_engaged_by_firm: is_engaged_by_firm || group_switches[0],
+            is_engaged_by_group: group_switches[1],
+            limits: limits.fold(self.protection.get_limits(scope.firm), RiskLimits::combine_with),
+            traded_value,
+            open_value,
+            granted_value: convert_value(self.get_grant(scope).unwrap_or(0)),
+        }
+    }
+
+    /// Returns why an order or replace must not reach its book, if it must not.
+    pub(crate) fn find_risk_violation(&mut self, applied: &AppliedRequest) -> Option<RejectReason> {
+        let AppliedRequest { session, firm, request, .. } = *applied;
+        let (side, limit, quantity, may_rest) = match request.action {
+            Action::New { side, price, quantity, time_in_force, .. } => {
+                (side, price, quantity, time_in_force.can_rest() && price.is_some())
+            }
+            Action::Replace { side, price, quantity, .. } => (side, Some(price), quantity, false),
+            _ => return None,
+        };
+        let scope = self.risk.get_scope(session, firm);
+        if !self.risk.is_permitted(session, request.action) {
+            return Some(RejectReason::NotPermitted);
+        } else if self
+            .risk
+            .scopes
+            .get(&scope)
+            .is_some_and(|model| model.kill_switches.contains(&true))
+        {
+            return Some(RejectReason::KillSwitch);
+        } else if let Some(reason) = self.find_limit_violation(applied) {
+            return Some(reason);
+        } else if self.risk.scopes.is_empty() && !self.risk.is_tracked(firm) {
+            return None;
+        }
+        let book = self.books.get(&request.symbol)?;
+        let bid = book.get_best_price(Side::Buy);
+        let price = match (side, limit) {
+            (Side::Buy, Some(price)) => price,
+            (Side::Buy, None) => {
+                find_last_offer(book, firm, quantity, self.work_limits.max_fill_count)
+            }
+            _ if book.get_phase() == TradingPhase::Continuous => limit.max(bid).unwrap_or_default(),
+            _ => limit.max(book.get_reference_price().or(bid)).unwrap_or_default(),
+        };
+        self.risk.pending_price = price;
+        let mut added_value = compute_value(price, quantity);
+        if let Action::Replace { order_id, price: limit, .. } = request.action {
+            let order = book.get_order(session, order_id)?;
+            let previous_price = self.risk.get_price(request.symbol, &order);
+            let kept_quantity = if limit == order.price { order.open_quantity.0 } else { 0 };
+            if quantity.0 <= order.executed_quantity.0 + kept_quantity {
+                self.risk.pending_price = previous_price;
+                return None;
+            }
+            let open_quantity = Quantity(quantity.0 - order.executed_quantity.0);
+            added_value = compute_value(price, open_quantity)
+                .saturating_sub(compute_value(previous_price, order.open_quantity));
+        }
+        let limits = scope.iterate_enclosing().map(|scope| self.risk.get_limits(scope));
+        let limits = limits.fold(RiskLimits::default(), RiskLimits::combine_with);
+        let orders = self.books.values().flat_map(ReferenceBook::iterate_orders);
+        let order_count = match may_rest && limits.max_open_orders > 0 {
+            true => orders.filter(|order| order.session == session).count() as u128 + 1,
+            false => 0,
+        };
+        let notional = compute_value(price, quantity).div_ceil(Price::SCALE.into());
+        let exceeds_grant = |scope| {
+            let get_exposure = || self.sum_exposure(scope).iter().sum::<u128>() + added_value;
+            added_value > 0 && self.get_grant(scope).is_some_and(|grant| get_exposure() > grant)
+        };
+        let lacks_credit = self.rules_version >= 4
+            && !request.symbol.is_reserved()
+            && scope.iterate_enclosing().any(exceeds_grant);
+        [
+            (RejectReason::QuantityLimit, limits.max_order_quantity, quantity.0.into()),
+            (RejectReason::NotionalLimit, limits.max_order_notional, notional),
+            (RejectReason::OpenOrderLimit, limits.max_open_orders, order_count),
+        ]
+        .into_iter()
+        .find_map(|(reason, limit, value)| (limit > 0 && value > limit.into()).then_some(reason))
+        .or(lacks_credit.then_some(RejectReason::TradedNotionalLimit))
+    }
+
+    pub(crate) fn check_credit_event(&mut self, event: CreditEvent, violations: &mut Violations) {
+        match event {
+            CreditEvent::InitialShare(share) => self.risk.initial_share = share,
+            CreditEvent::Synchronized(value) => self.risk.needs_synchronization = !value,
+            CreditEvent::Transferred(scope, peer, new) => {
+                let transfers = &mut self.risk.scopes.entry(scope).or_default().transfers;
+                let old = transfers.insert(peer, new).unwrap_or_default();
+                // A synchronization repeats gifts that a lost history has made.
+                let is_gift = new.given_share > old.given_share && !self.risk.needs_synchronization;
+                let exposure = || self.sum_exposure(scope).iter().sum::<u128>();
+                if new.given_share < old.given_share || new.received_share < old.received_share {
+                    add_violation!(violations, "the totals were {old:?} before {event:?}");
+                } else if is_gift
+                    && (self.risk.get_share(scope) < 0
+                        || self.get_grant(scope).is_none_or(|it| it < exposure()))
+                {
+                    add_violation!(violations, "{event:?} gives away credit that is in use");
+                }
+            }
+        }
+    }
+}
+
+/// Checks that the partitions' shares of each credit limit never sum to more than the whole. With each
+/// partition's own check, that keeps every accepted order within its venue-wide limit.
+#[derive(Default)]
+pub struct CreditChecker {
+    initial_shares: BTreeMap<PartitionId, u64>,
+    /// By scope, partition and peer.
+    transfers: BTreeMap<(RiskScope, PartitionId, PartitionId), CreditTransfers>,
+}
+
+impl CreditChecker {
+    /// Follows the next record of the journal of `partition`.
+    pub fn check_record(&mut self, partition: PartitionId, record: &JournalRecord) {
+        match *record {
+            JournalRecord::Protection(
+                _,
+                ProtectionEvent::Credit(CreditEvent::InitialShare(share)),
+            ) => {
+                self.initial_shares.insert(partition, share);
+            }
+            JournalRecord::Protection(
+                _,
+                ProtectionEvent::Credit(CreditEvent::Transferred(scope, peer, totals)),
+            ) => {
+                self.transfers.insert((scope, partition, peer), totals);
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the violations, once every partition's whole journal is checked.
+    pub fn finish(self) -> Vec<String> {
+        let mut violations = Vec::new();
+        if self.initial_shares.values().map(|&share| u128::from(share)).sum::<u128>()
+            > TOTAL_CREDIT_SHARE
+        {
+            violations
+                .push(format!("the initial shares {:?} exceed the whole", self.initial_shares));
+        }
+        for (&(scope, receiver, donor), totals) in &self.transfers {
+            let given_share =
+                self.transfers.get(&(scope, donor, receiver)).map_or(0, |it| it.given_share);
+            if totals.received_share > given_share {
+                violations.push(format!(
+                    "partition {receiver} has {totals:?} of {scope:?}, but partition {donor} gave {given_share}"
+                ));
+            }
+        }
+        violations
+    }
+}

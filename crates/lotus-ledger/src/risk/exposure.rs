@@ -1,0 +1,247 @@
+//! The exposure of firms and risk groups: today's trades plus the value of their live orders.
+//!
+//! A firm is tracked from its first credit limit on, for good, so that removing and restoring a limit
+//! neither forgets trades nor repeats the scan of the books.
+
+use super::CreditTable;
+use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
+use lotus_book::BookRef;
+use lotus_types::{
+    Action, FirmId, OrderId, Origin, Price, Quantity, ReportKind, RequestId, RiskGroupId,
+    RiskScope, SessionId, Side, Symbol, TradingPhase, charge_reductions,
+};
+use serde::{Deserialize, Serialize};
+
+pub(super) type OrderKey = (SessionId, OrderId, Symbol);
+
+/// A live order of a tracked firm.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct TrackedOrder {
+    scope: RiskScope,
+    /// See [`ValuedOrder::price`].
+    price: Price,
+    open_quantity: Quantity,
+}
+
+/// A new order or a replace, before it reaches its book.
+pub(super) struct ValuedOrder {
+    /// The highest price at which it can trade now.
+    pub price: Price,
+    pub total_quantity: Quantity,
+    /// By how much it raises the exposure.
+    pub added_value: u128,
+    pub is_reduction: bool,
+    pub can_add_order: bool,
+}
+
+pub(super) fn compute_value(price: Price, quantity: Quantity) -> u128 {
+    u128::from(price.0) * u128::from(quantity.0)
+}
+
+fn find_highest_price(
+    book: BookRef,
+    firm: FirmId,
+    (side, limit, quantity): (Side, Option<Price>, Quantity),
+) -> Price {
+    let price = match (side, limit) {
+        (Side::Buy, Some(_)) => limit,
+        (Side::Buy, None) => {
+            book.iterate_reachable_orders(firm, side, None, quantity).last().map(|it| it.price)
+        }
+        _ if book.get_phase() == TradingPhase::Continuous => {
+            limit.max(book.get_best_price(Side::Buy))
+        }
+        _ => limit.max(book.get_reference_price().or(book.get_best_price(Side::Buy))),
+    };
+    price.unwrap_or_default()
+}
+
+impl CreditTable {
+    #[inline(always)]
+    pub(super) fn has_tracked_firms(&self) -> bool {
+        self.tracks_all_firms || !self.tracked_firms.is_empty()
+    }
+
+    pub(super) fn is_tracked(&self, firm: FirmId) -> bool {
+        self.tracks_all_firms || self.tracked_firms.contains(&firm)
+    }
+
+    /// Returns `None` unless `action` is a new order or replaces a live one.
+    pub(super) fn value_order(
+        &self,
+        origin: Origin,
+        action: &Action,
+        book: BookRef,
+    ) -> Option<ValuedOrder> {
+        match *action {
+            Action::New { side, price: limit, quantity, time_in_force, .. } => {
+                // The book rejects a higher price or quantity, and sums of these values cannot overflow.
+                let price = find_highest_price(book, origin.firm, (side, limit, quantity));
+                Some(ValuedOrder {
+                    price,
+                    total_quantity: quantity,
+                    added_value: compute_value(price.min(Price::MAX), quantity),
+                    is_reduction: false,
+                    can_add_order: limit.is_some() && time_in_force.can_rest(),
+                })
+            }
+            Action::Replace { order_id, side, price: limit, quantity, .. } => {
+                let order = book.get_order(origin.session, order_id)?;
+                let key = (origin.session, order_id, book.get_instrument().symbol);
+                let previous_price = self.orders.get(&key).map_or(order.price, |it| it.price);
+                let is_reduction = order.is_reduced_by(limit, quantity);
+                let price = match is_reduction {
+                    true => previous_price,
+                    false => find_highest_price(book, origin.firm, (side, Some(limit), quantity)),
+                };
+                let open_quantity = Quantity(quantity.0.saturating_sub(order.executed_quantity.0));
+                let added_value = compute_value(price.min(Price::MAX), open_quantity)
+                    .saturating_sub(compute_value(previous_price, order.open_quantity));
+                let (total_quantity, can_add_order) = (quantity, false);
+                Some(ValuedOrder {
+                    price,
+                    total_quantity,
+                    added_value,
+                    is_reduction,
+                    can_add_order,
+                })
+            }
+            _ => None,
+        }
+    }
+
+    fn insert_order(&mut self, key: OrderKey, order: TrackedOrder) {
+        for scope in order.scope.iterate_enclosing() {
+            self.accounts.entry(scope).or_default().open_value +=
+                compute_value(order.price, order.open_quantity);
+        }
+        self.orders.insert(key, order);
+    }
+
+    fn remove_order(&mut self, key: OrderKey) -> Option<TrackedOrder> {
+        let order = self.orders.remove(&key)?;
+        for scope in order.scope.iterate_enclosing() {
+            self.accounts.entry(scope).or_default().open_value -=
+                compute_value(order.price, order.open_quantity);
+        }
+        Some(order)
+    }
+}
+
+impl Ledger {
+    /// Applies `events` to the exposures.
+    #[inline(never)]
+    pub(crate) fn track_exposure(&mut self, symbol: Symbol) {
+        let (controls, sessions) = (&mut *self.risk_controls, &self.sessions);
+        if !controls.credit.has_tracked_firms() {
+            return;
+        }
+        let mut pending_price = controls.credit.pending_price.take();
+        charge_reductions(2 * self.events.len());
+        for event in self.events.iter() {
+            event.for_each_report(RequestId(0), |session, kind| {
+                let firm = sessions.get_firm(session);
+                if !controls.credit.is_tracked(firm) {
+                    return;
+                }
+                match kind {
+                    ReportKind::Accepted { order_id, price, quantity: open_quantity, .. } => {
+                        let price = pending_price.take().or(price).unwrap_or_default();
+                        let order = TrackedOrder {
+                            scope: controls.get_scope(session, firm),
+                            price,
+                            open_quantity,
+                        };
+                        controls.credit.insert_order((session, order_id, symbol), order);
+                    }
+                    ReportKind::Replaced {
+                        order_id, new_order_id, price, open_quantity, ..
+                    } => {
+                        if let Some(order) =
+                            controls.credit.remove_order((session, order_id, symbol))
+                        {
+                            let price = pending_price.take().unwrap_or(price);
+                            let order = TrackedOrder { price, open_quantity, ..order };
+                            controls.credit.insert_order((session, new_order_id, symbol), order);
+                        }
+                    }
+                    ReportKind::Executed { order_id, price, quantity, open_quantity, .. } => {
+                        let (credit, key) = (&mut controls.credit, (session, order_id, symbol));
+                        let Some(order) = credit.remove_order(key) else { return };
+                        for scope in order.scope.iterate_enclosing() {
+                            let traded =
+                                &mut credit.accounts.entry(scope).or_default().traded_value;
+                            *traded += compute_value(price, quantity);
+                        }
+                        if open_quantity.0 > 0 {
+                            credit.insert_order(key, TrackedOrder { open_quantity, ..order });
+                        }
+                    }
+                    ReportKind::Canceled { order_id, .. } => {
+                        controls.credit.remove_order((session, order_id, symbol));
+                    }
+                    _ => {}
+                }
+            });
+        }
+    }
+
+    /// Starts to track the firms that have got a credit limit. `changed_scope` is the one whose limits
+    /// have changed, or `None` for any. Their live orders count at their limit prices.
+    #[cold]
+    pub(crate) fn start_tracking(
+        &mut self,
+        changed_scope: Option<RiskScope>,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
+        let (credit, risk) = (&self.risk_controls.credit, &self.protection.risk);
+        if self.rules_version < 4 || credit.tracks_all_firms {
+            return Ok(());
+        }
+        let tracks_all_firms = risk.default_limits.max_traded_notional != 0;
+        let scopes = match changed_scope {
+            Some(scope) => vec![scope],
+            None => risk.get_firms().keys().copied().map(RiskScope::from_firm).collect(),
+        };
+        let new_firms =
+            std::collections::BTreeSet::from_iter(scopes.into_iter().filter_map(|scope| {
+                (self.find_credit_limit(scope).is_some() && !credit.is_tracked(scope.firm))
+                    .then_some(scope.firm)
+            }));
+        if new_firms.is_empty() && !tracks_all_firms {
+            return Ok(());
+        }
+        let has_orders = |&firm: &FirmId| {
+            let mut sessions = self.sessions.firms.get_sessions(firm).iter();
+            sessions.any(|&id| self.sessions.get(id).is_some_and(|it| it.open_order_count > 0))
+        };
+        let needs_scan = tracks_all_firms || new_firms.iter().any(has_orders);
+        let (controls, sessions) = (&mut *self.risk_controls, &self.sessions);
+        for index in (0..self.instruments.len() as InstrumentIndex).take_while(|_| needs_scan) {
+            let symbol = self.instruments[index as usize].symbol;
+            step.read_book(index, |book| {
+                for order in book.iterate_orders() {
+                    let firm = sessions.get_firm(order.session);
+                    if new_firms.contains(&firm)
+                        || tracks_all_firms && !controls.credit.is_tracked(firm)
+                    {
+                        let scope = controls.get_scope(order.session, firm);
+                        let (price, open_quantity) = (order.price, order.open_quantity);
+                        let key = (order.session, order.order_id, symbol);
+                        controls
+                            .credit
+                            .insert_order(key, TrackedOrder { scope, price, open_quantity });
+                    }
+                }
+            })?;
+        }
+        // Earlier rules have counted the trades of the day of an upgrade.
+        for (firm, value) in self.protection.risk.take_traded_notionals() {
+            let scope = RiskScope { firm, risk_group: RiskGroupId::NONE };
+            controls.credit.accounts.entry(scope).or_default().traded_value += value;
+        }
+        controls.credit.tracked_firms.extend(new_firms);
+        (controls.credit.tracks_all_firms, controls.is_active) = (tracks_all_firms, true);
+        Ok(())
+    }
+}

@@ -1,0 +1,271 @@
+//! A firm's own controls: its logins' permissions, its risk groups, its limits and its credit.
+//!
+//! A partition in which no firm uses any of them pays one test of `is_active` in each
+//! stage of an order.
+
+mod credit;
+mod exposure;
+
+pub use credit::{CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate};
+
+use crate::copy_on_write::{Shared, SharedMap};
+use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RequestCommand, Step};
+use exposure::{ValuedOrder, compute_value};
+use lotus_book::BookRef;
+use lotus_types::{
+    Action, CreditLimit, FirmId, Origin, Permissions, Price, ProtectionEvent, RejectReason,
+    RiskGroupId, RiskLimits, RiskScope, RiskState, SessionId, charge_reductions,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The scopes of one firm that may have a switch or a limit. It bounds the state that a member creates.
+const MAX_FIRM_SCOPE_COUNT: usize = 4096;
+
+/// What a firm has set for one scope. The firm's own switch is in [`FirmRisk`](crate::FirmRisk).
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ScopeControls {
+    pub is_killed_by_firm: bool,
+    pub is_killed_by_group: bool,
+    pub limits: RiskLimits,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct RiskControls {
+    /// Whether any other field has ever affected an order.
+    pub is_active: bool,
+    /// Holds no default value.
+    permissions: SharedMap<SessionId, Permissions>,
+    /// Holds no default value.
+    scopes: Shared<BTreeMap<RiskScope, ScopeControls>>,
+    credit: CreditTable,
+}
+
+/// Why an order must not reach its book.
+enum Violation {
+    Rejected(RejectReason),
+    /// The partition's grant does not cover this exposure, but the scope's limit may.
+    Shortage(RiskScope, u128),
+}
+
+impl RiskControls {
+    pub fn get_permissions(&self, session: SessionId) -> Permissions {
+        self.permissions.get(&session).copied().unwrap_or_default()
+    }
+
+    pub fn get_scope(&self, session: SessionId, firm: FirmId) -> RiskScope {
+        RiskScope { firm, risk_group: self.get_permissions(session).risk_group }
+    }
+
+    pub fn get_controls(&self, scope: RiskScope) -> ScopeControls {
+        self.scopes.get(&scope).copied().unwrap_or_default()
+    }
+
+    /// Returns whether a request for `scope` stays within [`MAX_FIRM_SCOPE_COUNT`].
+    pub fn can_update(&self, scope @ RiskScope { firm, risk_group }: RiskScope) -> bool {
+        let last = RiskScope { firm, risk_group: RiskGroupId(u32::MAX) };
+        risk_group == RiskGroupId::NONE || self.scopes.contains_key(&scope) || {
+            let count = self.scopes.range(RiskScope::from_firm(firm)..=last).count();
+            charge_reductions(count / 32);
+            count < MAX_FIRM_SCOPE_COUNT
+        }
+    }
+
+    pub fn update_controls(&mut self, scope: RiskScope, update: impl FnOnce(&mut ScopeControls)) {
+        let controls = self.scopes.entry(scope).or_default();
+        update(controls);
+        if *controls == ScopeControls::default() {
+            self.scopes.remove(&scope);
+        }
+        self.is_active = true;
+    }
+}
+
+impl Ledger {
+    /// Returns the permissions of the session's last login.
+    pub fn get_permissions(&self, session: SessionId) -> Permissions {
+        self.risk_controls.get_permissions(session)
+    }
+
+    pub(crate) fn set_permissions(
+        &mut self,
+        changes: &[(SessionId, Permissions)],
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) {
+        charge_reductions(changes.len());
+        for &(session, permissions) in changes {
+            match permissions == Permissions::default() {
+                true => _ = self.risk_controls.permissions.remove(&session),
+                false => self.risk_controls.permissions.insert(session, permissions),
+            }
+            self.risk_controls.is_active = true;
+            let event = ProtectionEvent::Permissions(session, permissions);
+            step.sink.handle_protection(step.timestamp, event);
+        }
+    }
+
+    /// Returns the sessions of the group that have sent a request to this partition.
+    pub(crate) fn list_group_sessions(&self, scope: RiskScope) -> Vec<SessionId> {
+        let sessions = self.sessions.firms.get_sessions(scope.firm);
+        charge_reductions(sessions.len() / 4);
+        let is_member =
+            |&session: &SessionId| self.risk_controls.get_scope(session, scope.firm) == scope;
+        let mut members = Vec::from_iter(sessions.iter().copied().filter(is_member));
+        members.sort_unstable();
+        members
+    }
+
+    /// Returns the credit limit of `scope` itself, apart from that of a group's firm.
+    pub fn find_credit_limit(&self, scope: RiskScope) -> Option<CreditLimit> {
+        let mut limits = self.risk_controls.get_controls(scope).limits;
+        if scope.risk_group == RiskGroupId::NONE {
+            limits = limits.combine_with(self.protection.risk.get_limits(scope.firm));
+        }
+        CreditLimit::from_notional(limits.max_traded_notional)
+    }
+
+    /// Returns the switches that stop `scope`, its limits and its exposure.
+    pub fn get_risk_state(&self, scope: RiskScope) -> RiskState {
+        let firm = self.protection.risk.get_firms().get(&scope.firm).copied().unwrap_or_default();
+        let controls = self.risk_controls.get_controls(scope);
+        let firm_limits = self.risk_controls.get_controls(RiskScope::from_firm(scope.firm)).limits;
+        let operator_limits = self.protection.risk.get_limits(scope.firm);
+        let credit = &self.risk_controls.credit;
+        let account = credit.find_account(scope);
+        let grant = self.find_credit_limit(scope).map_or(0, |limit| credit.get_grant(scope, limit));
+        let convert_value = |value: u128| Price(value.try_into().unwrap_or(u64::MAX));
+        RiskState {
+            risk_group: scope.risk_group,
+            is_engaged_by_operator: firm.is_killed_by_operator,
+            is_engaged_by_firm: firm.is_killed_by_firm || controls.is_killed_by_firm,
+            is_engaged_by_group: controls.is_killed_by_group,
+            limits: controls.limits.combine_with(firm_limits).combine_with(operator_limits),
+            traded_value: convert_value(account.map_or(0, |account| account.traded_value)),
+            open_value: convert_value(account.map_or(0, |account| account.open_value)),
+            granted_value: convert_value(grant),
+        }
+    }
+
+    /// Declines `command` and returns true if it lacks only this partition's credit.
+    #[inline(never)]
+    pub(crate) fn decline_if_short_of_credit(
+        &self,
+        command: &RequestCommand,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        let RequestCommand { session, instrument, ref action, .. } = *command;
+        if action.get_created_order_id().is_none() || self.pending_skips.contains(&step.position) {
+            return Ok(false);
+        }
+        let sender = self.sessions.find_sender(command);
+        let Some((firm, gateway)) = sender.filter(|it| self.risk_controls.credit.is_tracked(it.0))
+        else {
+            return Ok(false);
+        };
+        self.get_symbol(instrument, step.position)?;
+        let origin = Origin { session, firm, timestamp: step.timestamp };
+        let order_count = self.sessions.get(session).map_or(0, |record| record.open_order_count);
+        let result = step
+            .read_book(instrument, |book| self.check_controls(origin, order_count, action, book))?;
+        let Err(Violation::Shortage(scope, exposure)) = result else { return Ok(false) };
+        step.sink.handle_credit_shortage(scope, exposure);
+        step.sink.handle_credit_refusal(gateway, command);
+        Ok(true)
+    }
+
+    /// Applies every check of an order or replace that precedes those of its book.
+    #[inline(never)]
+    pub(crate) fn check_controlled_order(
+        &mut self,
+        (origin, open_order_count): (Origin, u32),
+        (instrument, action): (InstrumentIndex, &Action),
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<Result<(), RejectReason>, ApplyError> {
+        let result = step.read_book(instrument, |book| {
+            self.check_controls(origin, open_order_count, action, book)
+        })?;
+        self.risk_controls.credit.pending_price = *result.as_ref().unwrap_or(&None);
+        Ok(result.map(drop).map_err(|violation| match violation {
+            Violation::Rejected(reason) => reason,
+            // One side of a quote cannot be refused, and nor can an order that has been admitted.
+            Violation::Shortage(scope, exposure) => {
+                step.sink.handle_credit_shortage(scope, exposure);
+                RejectReason::TradedNotionalLimit
+            }
+        }))
+    }
+
+    /// Returns the price at which the order counts against credit, if its firm's is tracked.
+    fn check_controls(
+        &self,
+        origin: Origin,
+        open_order_count: u32,
+        action: &Action,
+        book: BookRef,
+    ) -> Result<Option<Price>, Violation> {
+        let controls = &*self.risk_controls;
+        let permissions = controls.get_permissions(origin.session);
+        let scope = RiskScope { firm: origin.firm, risk_group: permissions.risk_group };
+        let ScopeControls { is_killed_by_firm, is_killed_by_group, limits } =
+            controls.get_controls(scope);
+        if !permissions.allows_action(action) {
+            return Err(Violation::Rejected(RejectReason::NotPermitted));
+        } else if is_killed_by_firm || is_killed_by_group {
+            return Err(Violation::Rejected(RejectReason::KillSwitch));
+        }
+        (self.protection.risk.check_order(origin, open_order_count, action, book))
+            .map_err(Violation::Rejected)?;
+        let limits =
+            limits.combine_with(controls.get_controls(RiskScope::from_firm(origin.firm)).limits);
+        if limits == RiskLimits::default() && !controls.credit.is_tracked(origin.firm) {
+            return Ok(None);
+        }
+        let Some(order) = controls.credit.value_order(origin, action, book) else {
+            return Ok(None);
+        };
+        if !order.is_reduction {
+            check_member_limits(limits, &order, open_order_count).map_err(Violation::Rejected)?;
+            // A probe cannot trade, and must measure availability at any exposure.
+            if !book.get_instrument().symbol.is_reserved() {
+                self.check_credit(scope, &order)?;
+            }
+        }
+        Ok(Some(order.price))
+    }
+
+    fn check_credit(&self, scope: RiskScope, order: &ValuedOrder) -> Result<(), Violation> {
+        let (credit, mut result) = (&self.risk_controls.credit, Ok(()));
+        for scope in scope.iterate_enclosing().filter(|_| order.added_value > 0) {
+            let Some(limit) = self.find_credit_limit(scope) else { continue };
+            let account = credit.find_account(scope);
+            let exposure = account.map_or(0, CreditAccount::get_exposure) + order.added_value;
+            if exposure > credit.get_grant(scope, limit) {
+                // Trades only grow during a day, so no transfer can cover this order.
+                if exposure + account.map_or(0, CreditAccount::sum_peer_trades) > limit.get_value()
+                {
+                    return Err(Violation::Rejected(RejectReason::TradedNotionalLimit));
+                }
+                result = Err(Violation::Shortage(scope, exposure));
+            }
+        }
+        result
+    }
+}
+
+fn check_member_limits(
+    limits: RiskLimits,
+    order: &ValuedOrder,
+    open_order_count: u32,
+) -> Result<(), RejectReason> {
+    let max_value = u128::from(limits.max_order_notional) * u128::from(Price::SCALE);
+    if (1..order.total_quantity.0).contains(&limits.max_order_quantity) {
+        Err(RejectReason::QuantityLimit)
+    } else if (1..compute_value(order.price, order.total_quantity)).contains(&max_value) {
+        Err(RejectReason::NotionalLimit)
+    } else if order.can_add_order && (1..=open_order_count.into()).contains(&limits.max_open_orders)
+    {
+        Err(RejectReason::OpenOrderLimit)
+    } else {
+        Ok(())
+    }
+}

@@ -1,0 +1,150 @@
+//! Risk groups and credit in one partition.
+
+use super::venue::*;
+use super::*;
+use crate::{CreditCommand, CreditEntry, CreditUpdate};
+use lotus_types::{
+    CreditTransfers, LimitKind, Permissions, RiskGroupId, RiskScope, TOTAL_CREDIT_SHARE,
+};
+
+const FIRM: RiskScope = RiskScope { firm: FirmId(1), risk_group: RiskGroupId::NONE };
+const GROUP: RiskGroupId = RiskGroupId(7);
+const HALF: u128 = TOTAL_CREDIT_SHARE / 2;
+
+/// The partition has half of each limit. Sessions 11 and 12 are in a group of firm 1.
+fn create_market() -> Replay {
+    let mut replay = create_venue(2);
+    let permissions = Permissions { risk_group: GROUP, ..Permissions::default() };
+    let commands = [
+        create_attach(12, 1, 1),
+        Command::SetRules(4),
+        Command::Credit(CreditCommand::SetInitialShare(HALF as u64)),
+        Command::SetPermissions([11, 12].map(|id| (SessionId(id), permissions)).into()),
+    ];
+    apply_commands(&mut replay, commands);
+    replay
+}
+
+fn send_action(replay: &mut Replay, session: u32, action: Action) -> Option<ReportKind> {
+    let output = apply_in_slices(replay, &[create_request(session, 0, action)]);
+    output.reports.last().map(|report| report.kind)
+}
+
+/// `price` is in currency units.
+fn create_order(order_id: u64, side: Side, price: u64, quantity: u64) -> Action {
+    create_new(
+        order_id,
+        (side, price * Price::SCALE, quantity),
+        TimeInForce::Day,
+        OrderOptions::NONE,
+    )
+}
+
+fn set_credit_limit(replay: &mut Replay, risk_group: RiskGroupId, value: u64) {
+    let action =
+        ProtectionAction::SetLimit { risk_group, kind: LimitKind::MaxTradedNotional, value };
+    send_action(replay, 10, Action::Protection(action));
+}
+
+fn get_exposure(replay: &Replay, risk_group: RiskGroupId) -> [u64; 2] {
+    let state = replay.ledger.get_risk_state(RiskScope { risk_group, ..FIRM });
+    [state.traded_value, state.open_value].map(|value| value.0 / Price::SCALE)
+}
+
+fn create_merge(
+    generation: u64,
+    day_number: u32,
+    given_share: u128,
+    traded_value: u128,
+) -> Command {
+    let transfers = CreditTransfers { given_share, received_share: 0 };
+    let entries = vec![CreditEntry { scope: FIRM, transfers, traded_value }];
+    let update = CreditUpdate { sender: PartitionId(1), generation, day_number, entries };
+    Command::Credit(CreditCommand::Merge(update.into()))
+}
+
+#[test]
+fn counts_earlier_orders_and_values_a_sale_at_the_best_bid() {
+    let mut replay = create_market();
+    send_action(&mut replay, 11, create_order(1, Side::Buy, 1, 30));
+    send_action(&mut replay, 20, create_order(1, Side::Buy, 10, 5));
+    set_credit_limit(&mut replay, RiskGroupId::NONE, 200);
+
+    assert_eq!(send_action(&mut replay, 10, create_order(1, Side::Sell, 2, 8)), None);
+    send_action(&mut replay, 10, create_order(1, Side::Sell, 2, 7));
+
+    assert_eq!([RiskGroupId::NONE, GROUP].map(|it| get_exposure(&replay, it)), [[50, 50], [0, 30]]);
+    set_credit_limit(&mut replay, RiskGroupId::NONE, 1);
+    let reduction =
+        Action::create_replace(OrderId(1), Side::Sell, Price(2 * Price::SCALE), Quantity(6));
+    assert!(matches!(send_action(&mut replay, 10, reduction), Some(ReportKind::Replaced { .. })));
+    assert_eq!(get_exposure(&replay, RiskGroupId::NONE), [50, 40]);
+}
+
+#[test]
+fn rejects_only_an_order_that_no_transfer_can_cover() {
+    let mut replay = create_market();
+    set_credit_limit(&mut replay, RiskGroupId::NONE, 100);
+    apply_commands(&mut replay, [create_merge(0, 1, 0, 30 * u128::from(Price::SCALE))]);
+
+    let outcomes = [70, 71]
+        .map(|quantity| send_action(&mut replay, 10, create_order(1, Side::Buy, 1, quantity)));
+
+    assert!(matches!(
+        outcomes,
+        [None, Some(ReportKind::Rejected { reason: RejectReason::TradedNotionalLimit, .. })]
+    ));
+}
+
+#[test]
+fn ignores_gifts_that_are_repeated_or_from_a_later_day_or_an_earlier_generation() {
+    let mut replay = create_market();
+    let merges = [(5, 1, 10), (5, 1, 10), (5, 1, 4), (5, 2, 20), (4, 1, 30)];
+
+    apply_commands(
+        &mut replay,
+        merges.map(|(generation, day, share)| create_merge(generation, day, share, 0)),
+    );
+
+    assert_eq!(replay.ledger.get_credit().get_share(FIRM), HALF as i128 + 10);
+}
+
+#[test]
+fn gives_only_the_share_that_is_unused_when_the_gift_is_applied() {
+    let mut replay = create_market();
+    set_credit_limit(&mut replay, RiskGroupId::NONE, 100);
+    send_action(&mut replay, 10, create_order(1, Side::Buy, 1, 25));
+
+    let gift = CreditCommand::Give { scope: FIRM, peer: PartitionId(1), max_given_share: HALF };
+    apply_commands(&mut replay, [Command::Credit(gift)]);
+
+    assert_eq!(replay.ledger.get_credit().get_share(FIRM), HALF as i128 / 2);
+}
+
+#[test]
+fn answers_a_large_kill_switch_of_a_group_once_with_the_whole_count() {
+    let mut replay = create_market();
+    let limits =
+        WorkLimits { max_fill_count: 100, max_atomic_cancel_count: 10, cancel_step_length: 8 };
+    let orders = (0..36)
+        .map(|id| create_request(10 + id % 3, id % 2, create_quote(id.into(), Side::Sell, 100)));
+    apply_commands(
+        &mut replay,
+        orders.chain([Command::Market(MarketCommand::SetWorkLimits(limits))]),
+    );
+    let action = ProtectionAction::GroupKillSwitch { risk_group: GROUP, is_engaged: true };
+    assert_eq!(send_action(&mut replay, 10, Action::Protection(action)), None);
+
+    let output = apply_in_slices(&mut replay, &vec![Command::ContinueCancels(32); 8]);
+
+    let outcomes = output.reports.iter().filter(|report| report.kind.get_request_id().is_some());
+    let outcomes = Vec::from_iter(outcomes.map(|report| report.kind));
+    assert!(
+        matches!(
+            outcomes[..],
+            [ReportKind::KillSwitchState { canceled_count: 24, is_engaged_by_firm: true, .. }]
+        ),
+        "{outcomes:?}"
+    );
+    assert_eq!(replay.books.pool.get_order_count(), 12);
+}

@@ -1,0 +1,98 @@
+//! Login roles, risk groups and the credit limit.
+
+use crate::common::run_lotus;
+use crate::protection::receive_copy;
+use crate::venue::*;
+use lotus_admin::LocalCluster;
+use lotus_client::*;
+use lotus_types::*;
+
+const SYMBOLS: [Symbol; 2] = [SYMBOL, Symbol(*b"MSFT\0\0\0\0")];
+
+impl Venue {
+    /// Adds a login of firm 0, and returns the arguments with which a member command uses it.
+    pub fn add_client_login(&self, session: u32, options: &str) -> String {
+        let file = self.directory.path().join(format!("{session}.secret"));
+        let secret = format!("--secret-file {}", file.display());
+        self.run_command(&format!("admin add-login {session} --firm 0 {secret} {options}"), 0);
+        format!("--session {session} {secret}")
+    }
+}
+
+#[test]
+fn confines_a_sponsored_client_to_its_roles_and_its_risk_group() {
+    let venue = Venue::start_with(&SYMBOLS, |_| {});
+    let client = venue.add_client_login(8, "--roles trade,drop-copy --risk-group 1");
+    let other_client = venue.add_client_login(9, "--risk-group 2");
+    for login in ["", &other_client, &client] {
+        venue.run_command(&format!("order new buy AAPL 10 99 {login}"), 0);
+    }
+
+    venue.assert_output(&format!("order mass-cancel --firm {client}"), 0, ": 1 orders canceled");
+    venue.assert_output(&format!("book AAPL {client}"), 1, "expected one of [market-data]");
+    venue.assert_output("order kill-switch engage --risk-group 2", 0, ": 1 orders canceled");
+    venue.run_command(&format!("order kill-switch release {other_client}"), 0);
+    venue.assert_output(&format!("order new buy AAPL 1 99 {other_client}"), 3, "kill switch");
+    for request in [
+        "kill-switch release --risk-group 2",
+        "limits --risk-group 1",
+        "set-limits --max-open-orders 0",
+    ] {
+        venue.assert_output(&format!("order {request} {other_client}"), 3, "do not permit");
+    }
+    venue.run_command(
+        "order set-limits --risk-group 1 --max-order-quantity 5 --max-open-orders 9",
+        0,
+    );
+    venue.assert_output(&format!("order new buy AAPL 6 99 {client}"), 3, "max_order_quantity");
+    venue.assert_output(&format!("order limits {client}"), 0, "max_open_orders 9,");
+    venue.assert_output("order kill-switch engage", 0, ": 1 orders canceled");
+    venue.assert_output(&format!("order kill-switch release {client}"), 3, "do not permit");
+    venue.assert_output(&format!("order new buy AAPL 1 99 {client}"), 3, "kill switch");
+
+    let secret = lotus_config::read_secret(&venue.directory.path().join("8.secret")).unwrap();
+    let addresses = venue.cluster.get_config().list_feed_addresses();
+    let options = SubscriberOptions::new(addresses, Credentials { session: SessionId(8), secret });
+    let options = SubscriberOptions { is_drop_copy: true, ..options };
+    let mut subscriber = Subscriber::connect(options, TIMEOUT).unwrap();
+    subscriber.subscribe(SYMBOL.get_partition(PARTITION_COUNT), Start::Number(1)).unwrap();
+    let copies = std::iter::repeat_with(|| receive_copy(&mut subscriber));
+    let copies = copies.inspect(|copy| assert_eq!(copy.session, SessionId(8)));
+    let is_last =
+        |kind| matches!(kind, ReportKind::Rejected { reason: RejectReason::KillSwitch, .. });
+    let numbers =
+        Vec::from_iter(copies.take_while(|it| !is_last(it.report.kind)).map(|it| it.number));
+    assert_eq!(numbers[..3], [3, 4, 5]);
+
+    venue.run_command("admin set-roles 8 risk", 0);
+    venue.assert_output(&format!("order new buy AAPL 1 99 {client}"), 3, "do not permit");
+    venue.run_command("admin set-roles 8 drop-copy", 0);
+    venue.assert_output(&format!("order list {client}"), 1, "expected one of [trade risk]");
+    venue.assert_output("admin logins", 0, "8,0,active,drop-copy,1\n");
+}
+
+#[test]
+fn keeps_the_credit_limit_across_partitions_and_a_restore() {
+    let (venue, output_directory) =
+        (Venue::start_with(&SYMBOLS, |_| {}), tempfile::tempdir().unwrap());
+    let [backup, restored] = ["backup", "restored"].map(|name| output_directory.path().join(name));
+    venue.add_client_login(8, "--roles trade,drop-copy --risk-group 1");
+    venue.run_command("admin set-limits 0 --max-traded-notional 3000", 0);
+    let retries = "--timeout 60 --retries 100";
+    venue.run_operator_command(&format!("order new buy AAPL 29 100 --tif gtc {retries}"), 0);
+    venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
+    venue.run_operator_command("admin set-roles 8 trade,risk", 0);
+    venue.cluster.stop().unwrap();
+    run_lotus(&format!("restore --from {}", backup.display()), &restored, 0);
+    let cluster = LocalCluster::open(&restored).unwrap().with_executable(crate::common::LOTUS);
+    cluster.start().unwrap();
+    cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    run_lotus("admin phase continuous", &restored, 0);
+
+    run_lotus(&format!("order new buy MSFT 1 100 {retries}"), &restored, 0);
+
+    run_lotus("order new buy MSFT 1 0.01 --timeout 60", &restored, 4);
+    let [firms, logins] = ["admin firms", "admin logins"].map(|it| run_lotus(it, &restored, 0));
+    assert!(firms.lines().nth(1).is_some_and(|row| row.ends_with(",3000")), "{firms}");
+    assert!(logins.contains("8,0,active,trade,1"), "{logins}");
+}
