@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lotus_journal::{LogDevice, OsLogBackend};
-use lotus_runtime::{Histogram, Runtime, RuntimeOptions, Time};
+use lotus_runtime::{Histogram, Runtime, RuntimeOptions, System, Time};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 
@@ -16,7 +16,7 @@ use crate::clock::OsClock;
 use crate::cpu_time::IdlePolling;
 use crate::descriptors::prepare_descriptor_table;
 use crate::jobs::JobThreads;
-use crate::network::{ConnectionBudget, Handshakes, ListenerTable, NodeTls, OsNetwork};
+use crate::network::{ConnectionBudget, Handshakes, ListenerTable, NodeTls, OsNetwork, Pacing};
 use crate::sleep::Sleeper;
 use crate::spin::SpinPolicy;
 
@@ -215,6 +215,12 @@ impl Driver {
         self.max_undated_sleep = Some(max_sleep);
     }
 
+    /// Keeps the iterations short and sends to each of `peer_count` peers often. This is for the
+    /// driver that carries the links of other shards.
+    pub fn prioritize_peers(&mut self, peer_count: usize) {
+        self.network.pacing = Pacing::for_shard_zero(peer_count);
+    }
+
     /// Changes the faults that apply to sockets with a peer tag.
     pub fn update_peer_faults(&mut self, update: impl FnOnce(&mut PeerFaults)) {
         self.network.update_faults(update);
@@ -237,13 +243,13 @@ impl Driver {
         let deadline = deadlines.into_iter().flatten().min().unwrap_or(Time::MAX);
         let is_idle = deadline > now && !self.runtime.has_work() && !self.network.has_work();
         if !is_idle {
-            self.runtime.run_turn();
+            self.runtime.run_turn_with_flushes(&mut System::flush_channels);
         }
         // After a failure, such as that of the disk, nothing more may leave the node.
         if self.runtime.get_exit_reason().is_some() {
             return Ok(());
         }
-        self.runtime.flush_channels();
+        self.runtime.get_system().flush_channels();
         self.submit_background_work()?;
         if is_idle && !self.runtime.has_work() {
             return match self.is_secondary {
@@ -263,7 +269,7 @@ impl Driver {
     /// Terminates all processes, sends what they wrote, and briefly waits for the clients to close.
     pub fn shut_down(mut self) {
         self.runtime.shut_down();
-        self.runtime.flush_channels();
+        self.runtime.get_system().flush_channels();
         let deadline = self.runtime.get_system().get_time() + SHUTDOWN_TIMEOUT;
         loop {
             while self.network.write_output() {}

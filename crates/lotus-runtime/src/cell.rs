@@ -186,6 +186,9 @@ impl<P: Process> ProcessCell<P> {
         if class == header.wakeup_class && can_run() && header.is_woken.take() {
             process.handle_wakeup(context)?;
         }
+        if class == Class::Background && can_run() && header.is_deferred.take() {
+            process.handle_deferred_work(context)?;
+        }
         // The length of a background slice is checked between activations.
         let budget = if class == Class::Background { 1 } else { MESSAGE_BUDGET };
         for _ in 0..budget {

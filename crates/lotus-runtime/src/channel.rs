@@ -1,6 +1,6 @@
 //! Batches of messages between the runtimes of one process.
 //!
-//! A turn appends to one batch, and the driver publishes it afterwards, as it does socket output.
+//! Activations append to one batch, which the driver publishes between two of them or after the turn.
 //! Batches arrive whole and in order. Two channels are not ordered with each other. The sender
 //! bounds a channel by [`Outbox::get_backlog`].
 
@@ -14,7 +14,7 @@ use crate::{Runtime, System, Waker};
 /// The most empty batches that wait for reuse.
 const MAX_SPARE_COUNT: usize = 8;
 
-/// What one turn sends on a channel.
+/// What a channel carries at once.
 pub trait Batch: Default + Send + 'static {
     /// Returns the size, in any unit. A batch of size 0 is not sent.
     fn get_length(&self) -> usize;
@@ -185,7 +185,7 @@ impl<B: Batch> ChannelSender<B> {
 }
 
 impl<B: Batch> Outbox<B> {
-    /// Lets `append` extend this turn's batch. It must not use this outbox.
+    /// Lets `append` extend the unpublished batch. It must not use this outbox.
     #[inline]
     pub fn write<R>(&self, append: impl FnOnce(&mut B) -> R) -> R {
         if !self.0.is_pending.replace(true) {
@@ -254,6 +254,11 @@ impl Channels {
         }
     }
 
+    #[inline]
+    pub fn has_pending_output(&self) -> bool {
+        !self.pending_outputs.borrow().is_empty()
+    }
+
     pub fn discard(&self) {
         drop(self.inboxes.take());
     }
@@ -264,12 +269,14 @@ impl Runtime {
     pub fn get_doorbell(&self) -> &Arc<Doorbell> {
         &self.get_system().inner.channels.doorbell
     }
+}
 
+impl System {
     /// Publishes the batches that were written since the last call. A driver calls it in each
     /// iteration, after the turn and before it sleeps.
     #[inline]
     pub fn flush_channels(&self) {
-        let outputs = &mut self.get_system().inner.channels.pending_outputs.borrow_mut();
+        let outputs = &mut self.inner.channels.pending_outputs.borrow_mut();
         while let Some(output) = outputs.pop() {
             output.upgrade().inspect(|output| output.publish_batch());
         }
@@ -277,7 +284,7 @@ impl Runtime {
 
     /// Like [`flush_channels`](Self::flush_channels), but leaves the delivery to the caller.
     pub fn take_channel_deliveries(&self) -> Vec<ChannelDelivery> {
-        let outputs = self.get_system().inner.channels.pending_outputs.take().into_iter();
+        let outputs = self.inner.channels.pending_outputs.take().into_iter();
         outputs.filter_map(|output| Some(output.upgrade()?.create_delivery())).collect()
     }
 }

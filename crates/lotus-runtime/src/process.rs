@@ -45,6 +45,11 @@ pub trait Process: Sized + 'static {
         Ok(())
     }
 
+    /// Runs in [`Class::Background`], after one or more calls to [`Context::defer_work`].
+    fn handle_deferred_work(&mut self, context: &mut Context<Self>) -> Outcome {
+        Ok(())
+    }
+
     /// Runs when the timer has fired. The timer is unset by then.
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         Ok(())
@@ -181,6 +186,13 @@ impl<P: Process> Context<P> {
     /// Schedules [`Process::handle_wakeup`], to continue long work after other processes have run.
     pub fn wake(&self) {
         self.address.wake();
+    }
+
+    /// Schedules [`Process::handle_deferred_work`], behind the turn's work of all other classes.
+    pub fn defer_work(&self) {
+        let header = &self.address.cell.header;
+        header.is_deferred.set(true);
+        header.schedule(Class::Background);
     }
 
     /// Sets the timer to `deadline` unless it is already set to an earlier time.

@@ -6,10 +6,12 @@ use lotus_types::get_reduction_count;
 
 use crate::activations::{ActivationHistory, LongestActivations, TurnLength};
 use crate::budget::{SLICE_REDUCTIONS, TurnBudget};
-use crate::{Clock, ExitReason, JobRequest, Supervisor, SupervisorOptions, System, Time};
+use crate::{Class, Clock, ExitReason, JobRequest, Supervisor, SupervisorOptions, System, Time};
 
 /// Further timers that are due fire in the next turn.
 const MAX_ALARMS_PER_TURN: usize = 1024;
+/// The least time between two flushes of the channels by a turn's foreground classes.
+const CHANNEL_FLUSH_INTERVAL: Duration = Duration::from_micros(20);
 
 /// The parameters of a [`Runtime`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,18 +54,31 @@ impl Runtime {
     ///
     /// Returns [`has_work`](Self::has_work).
     pub fn run_turn(&mut self) -> bool {
+        self.run_turn_with_flushes(&mut |_| {})
+    }
+
+    /// Like [`run_turn`](Self::run_turn). It calls `flush_channels` between two activations, so
+    /// that other shards wait neither for the rest of a long turn nor for its background work.
+    #[inline(never)]
+    pub fn run_turn_with_flushes(&mut self, flush_channels: &mut dyn FnMut(&System)) -> bool {
         let state = &*self.system.inner;
         state.is_in_turn.set(true);
         self.fire_alarms();
         state.channels.wake_receivers();
         let (turn_start_time, turn_start_count) = (self.system.get_time(), get_reduction_count());
         let interval = self.activation_history.open_interval(turn_start_time);
-        let mut budget = TurnBudget::new();
+        let (mut budget, mut flush_time) = (TurnBudget::new(), turn_start_time);
         while !self.system.is_stopped()
             && let Some(class) = state.run_queues.get_highest_class(budget.open_classes)
             && let Some(task) = state.run_queues.pop(class)
         {
             let (start_time, start_count) = (self.system.get_time(), get_reduction_count());
+            if state.channels.has_pending_output()
+                && (class == Class::Background || start_time - flush_time > CHANNEL_FLUSH_INTERVAL)
+            {
+                flush_channels(&self.system);
+                flush_time = start_time;
+            }
             state.slice_end.set(start_count + SLICE_REDUCTIONS);
             task.clone().activate(class);
             let reduction_count = get_reduction_count() - start_count;

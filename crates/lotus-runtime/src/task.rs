@@ -39,6 +39,7 @@ pub(crate) struct Header {
     pub wakeup_class: Class,
     pub timer_class: Class,
     pub is_woken: Cell<bool>,
+    pub is_deferred: Cell<bool>,
     pub is_timer_due: Cell<bool>,
     timer: Cell<Time>,
     /// When the head of a closed lane expires.
@@ -69,6 +70,7 @@ impl Header {
             wakeup_class: options.wakeup_class,
             timer_class: options.timer_class,
             is_woken: Cell::new(false),
+            is_deferred: Cell::new(false),
             is_timer_due: Cell::new(false),
             timer: Cell::new(Time::MAX),
             lane_expiry: Cell::new(Time::MAX),
@@ -157,6 +159,7 @@ impl Header {
     /// Clears the wakeup and the timer of an incarnation that has ended.
     pub fn reset(&self) {
         self.is_woken.set(false);
+        self.is_deferred.set(false);
         self.lane_expiry.set(Time::MAX);
         self.cancel_timer();
     }

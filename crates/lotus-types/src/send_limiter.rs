@@ -4,28 +4,35 @@
 //! to spare would send each message alone, and a node with many such senders would spend its time
 //! on segments. So a busy connection gathers its output, while a quiet one sends at once.
 
-/// The least mean time between two sends, and so the longest that output waits.
-const SEND_INTERVAL_NS: u64 = 200_000;
 /// Sends that may follow each other without an interval, beyond the first.
 const BURST_COUNT: u64 = 2;
 /// Output of this size gains nothing by waiting.
 const LARGE_OUTPUT_BYTES: usize = 16 << 10;
 
 /// Paces the sends of one connection, in a node or a client. Times are in nanoseconds.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct SendLimiter {
     /// When the sends so far would have ended if they had been evenly spaced.
     schedule_end: u64,
+    /// The least mean time between two sends, and so the longest that output waits.
+    pub interval: u64,
+}
+
+impl Default for SendLimiter {
+    fn default() -> Self {
+        Self { schedule_end: 0, interval: Self::DEFAULT_INTERVAL }
+    }
 }
 
 impl SendLimiter {
+    /// The initial [`interval`](Self::interval).
+    pub const DEFAULT_INTERVAL: u64 = 200_000;
+
     /// Returns the time from which `byte_count` bytes may be sent.
     #[inline]
     pub fn get_send_time(&self, byte_count: usize) -> u64 {
         match byte_count {
-            1..LARGE_OUTPUT_BYTES => {
-                self.schedule_end.saturating_sub(SEND_INTERVAL_NS * BURST_COUNT)
-            }
+            1..LARGE_OUTPUT_BYTES => self.schedule_end.saturating_sub(self.interval * BURST_COUNT),
             _ => 0,
         }
     }
@@ -34,7 +41,7 @@ impl SendLimiter {
     #[inline]
     pub fn record_send(&mut self, now: u64) {
         if now >= self.get_send_time(1) {
-            self.schedule_end = self.schedule_end.max(now) + SEND_INTERVAL_NS;
+            self.schedule_end = self.schedule_end.max(now) + self.interval;
         }
     }
 }
@@ -52,6 +59,6 @@ mod tests {
             delay
         });
 
-        assert_eq!(delays, [0, 0, 0, SEND_INTERVAL_NS, 0, SEND_INTERVAL_NS]);
+        assert_eq!(delays, [0, 0, 0, limiter.interval, 0, limiter.interval]);
     }
 }

@@ -241,7 +241,12 @@ impl Connection {
     }
 
     /// Sends as much output as the kernel and the faults permit.
-    pub fn write(&mut self, faults: &PeerFaults, get_time: impl Fn() -> Time) -> WriteResult {
+    pub fn write(
+        &mut self,
+        faults: &PeerFaults,
+        peer_send_interval_ns: u64,
+        get_time: impl Fn() -> Time,
+    ) -> WriteResult {
         let link = self.apply_faults(faults);
         let is_limited = !self.is_closing && !self.is_peer();
         let can_send =
@@ -255,10 +260,11 @@ impl Connection {
             return WriteResult::Waiting;
         };
         let (is_full, now) = (&mut self.is_send_buffer_full, get_time());
-        if self.has_reached_peer
-            && let Some(counts) = self.loss_meter.take_sample(stream, now)
-        {
-            self.port.add_packet_counts(counts);
+        if self.has_reached_peer {
+            self.send_limiter.interval = peer_send_interval_ns;
+            if let Some(counts) = self.loss_meter.take_sample(stream, now) {
+                self.port.add_packet_counts(counts);
+            }
         }
         if link.delay.is_zero() && self.delay_queue.is_none() {
             let length = self.port.get_output_length();

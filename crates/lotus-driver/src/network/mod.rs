@@ -14,6 +14,7 @@ mod limits;
 mod linger;
 mod listener;
 mod loss;
+mod pacing;
 mod peer_datagrams;
 mod stream;
 pub(crate) mod warning_limiter;
@@ -40,14 +41,13 @@ use handshakes::HandshakeRole;
 use limits::AcceptedConnections;
 use listener::Listener;
 pub(crate) use listener::ListenerTable;
+pub(crate) use pacing::Pacing;
 
 /// The most bytes read from one socket in an iteration.
 const PEER_READ_SIZE: usize = 256 << 10;
 const CLIENT_READ_SIZE: usize = 16 << 10;
-/// The budgets of one iteration for all clients together.
-const MAX_CLIENT_READS: u32 = 128;
+/// The budget of one iteration for all clients together, besides those of [`Pacing`].
 const MAX_CLIENT_READ_BYTES: usize = 64 << 10;
-const MAX_CLIENT_WRITES: usize = 48;
 const MAX_ACCEPTS_PER_LISTENER: usize = 16;
 /// While client output is backlogged, clients are read only in one of this many iterations. The
 /// write budget then exceeds the read budget, so responses cannot fall ever further behind.
@@ -68,6 +68,7 @@ pub(crate) struct OsNetwork {
     registry: Registry,
     pub budget: ConnectionBudget,
     pub listener_table: ListenerTable,
+    pub pacing: Pacing,
     peer_address: Option<SocketAddr>,
     peer_socket: Option<PeerSocket>,
     tcp_read_count: Counter,
@@ -113,6 +114,7 @@ impl OsNetwork {
             budget,
             listener_table,
             peer_address,
+            pacing: Pacing::default(),
             peer_socket: None,
             listeners: Slab::new(),
             accepted: AcceptedConnections::new(),
@@ -205,7 +207,8 @@ impl OsNetwork {
         }
         let (mut read_count, mut byte_count) = (0, 0);
         let backlog_count = self.backlog_reads.len();
-        let max_read_count = self.client_reads.len().min(MAX_CLIENT_READS as usize) as u32;
+        let max_read_count =
+            self.client_reads.len().min(self.pacing.max_client_reads as usize) as u32;
         while read_count < max_read_count
             && byte_count < MAX_CLIENT_READ_BYTES
             && let Some(key) = self.client_reads.pop_front()
@@ -218,7 +221,7 @@ impl OsNetwork {
             let Some(key) = self.backlog_reads.pop_front() else { break };
             byte_count += self.read_connection(key, CLIENT_READ_SIZE);
             read_count += 1;
-            if read_count >= MAX_CLIENT_READS || byte_count >= MAX_CLIENT_READ_BYTES {
+            if read_count >= self.pacing.max_client_reads || byte_count >= MAX_CLIENT_READ_BYTES {
                 break;
             }
         }
@@ -254,7 +257,7 @@ impl OsNetwork {
                 self.schedule_write(key);
             }
         }
-        for index in 0..MAX_CLIENT_WRITES {
+        for index in 0..self.pacing.max_client_writes {
             // The two sources alternate, so that thousands of closes do not delay responses.
             let mut pop_scheduled = || self.client_writes.pop_front().map(Some);
             let pop_dirty = || network.pop_dirty_socket().map(|port| port.get_token());
@@ -460,7 +463,9 @@ impl OsNetwork {
             self.check_authentication(key);
         }
         let Some(connection) = self.connections.get_mut(key) else { return };
-        match connection.write(&self.faults, || self.system.get_time()) {
+        match connection
+            .write(&self.faults, self.pacing.peer_send_interval_ns, || self.system.get_time())
+        {
             WriteResult::Waiting => {}
             WriteResult::DelayedUntil(time) => self.set_write_timer(key, time),
             WriteResult::Finished => {

@@ -22,14 +22,14 @@ impl Shard {
 
     fn run_until_idle(&mut self) {
         while self.runtime.run_turn() {}
-        self.runtime.flush_channels();
+        self.runtime.get_system().flush_channels();
     }
 
     /// Sends the records to `owner`, lets it write them, and takes its notices.
     fn exchange_records(&mut self, owner: &mut Node) {
         self.run_until_idle();
         owner.run_until_idle();
-        owner.runtime.flush_channels();
+        owner.runtime.get_system().flush_channels();
         self.run_until_idle();
     }
 }
@@ -49,7 +49,7 @@ fn completes_a_mirrors_ticket_only_once_the_record_survives_a_power_loss() {
     });
     shards.iter_mut().for_each(Shard::run_until_idle);
     owner.run_turn(WRITE_LATENCY);
-    owner.runtime.flush_channels();
+    owner.runtime.get_system().flush_channels();
     shards.iter_mut().for_each(Shard::run_until_idle);
     assert!(shards.iter().all(|shard| shard.journal.get_durable_ticket() == Ticket(0)));
 

@@ -14,6 +14,12 @@ pub(super) struct ApplyLag {
 }
 
 impl ApplyLag {
+    /// Returns for how long the slices have not reached a commit index that one of them observed.
+    #[inline]
+    pub fn get_duration(&self, now: Time) -> Duration {
+        self.marker.map_or(Duration::ZERO, |(_, start_time)| now - start_time)
+    }
+
     /// Records the progress after a slice. Returns whether the lag is excessive, if that has changed.
     #[inline]
     pub fn record_progress(

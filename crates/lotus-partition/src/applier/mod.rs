@@ -29,6 +29,8 @@ const SKIP_VOTE_INTERVAL: Duration = Duration::from_millis(20);
 /// (`journal/long-commands.md`).
 const SINGLE_SLICE_COUNT: u64 = 64;
 const SLICES_PER_TURN: u64 = 4;
+/// A standby that lags less applies in the background class (`journal/short-hops.md`).
+const MAX_DEFERRED_LAG: Duration = Duration::from_millis(4);
 
 enum Phase {
     /// Before the start, between a book's failure and the restart that follows it, and once the output differs.
@@ -389,6 +391,16 @@ impl Applier {
         context.set_timer(context.get_time());
     }
 
+    /// Returns whether this is a current standby, for whose slices no acknowledgement waits.
+    #[inline]
+    fn can_defer(&self, now: Time) -> bool {
+        let Partition { group, peers, .. } = &*self.partition;
+        self.leader.is_none()
+            && self.has_caught_up
+            && self.lag.get_duration(now) < MAX_DEFERRED_LAG
+            && group.get_leader().is_some_and(|leader| leader != peers.get_local_node())
+    }
+
     fn apply_committed(&mut self, context: &mut Context<Self>) -> Outcome {
         if matches!(self.phase, Phase::Installing(..)) {
             self.install_books(context);
@@ -486,6 +498,14 @@ impl Process for Applier {
             self.continue_capture();
         }
         self.poll_rebuild(context)?;
+        if self.can_defer(context.get_time()) {
+            context.defer_work();
+            return Ok(());
+        }
+        self.apply_committed(context)
+    }
+
+    fn handle_deferred_work(&mut self, context: &mut Context<Self>) -> Outcome {
         self.apply_committed(context)
     }
 

@@ -90,7 +90,7 @@ impl Node {
     fn run_turn(&mut self) -> bool {
         let Some(runtime) = &mut self.runtime else { return false };
         runtime.run_turn();
-        let deliveries = runtime.take_channel_deliveries();
+        let deliveries = runtime.get_system().take_channel_deliveries();
         let mut has_progressed = !deliveries.is_empty();
         deliveries.into_iter().for_each(|delivery| (delivery.deliver)());
         for poller in &mut self.pollers {

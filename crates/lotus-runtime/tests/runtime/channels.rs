@@ -1,8 +1,11 @@
 //! Batches between two runtimes.
 
+use crate::fixture::{Fixture, MILLISECOND, send_action};
 use lotus_runtime::testing::ManualClock;
-use lotus_runtime::{Runtime, RuntimeOptions, Waker, create_channel};
+use lotus_runtime::{Runtime, RuntimeOptions, System, Waker, create_channel};
+use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 fn create_runtime() -> Runtime {
     Runtime::new(ManualClock::default(), RuntimeOptions::default())
@@ -19,12 +22,31 @@ fn publishes_one_batch_for_each_flush_and_counts_it_until_it_is_taken() {
     outbox.write(|batch| batch.push(1));
     outbox.write(|batch| batch.push(2));
     assert_eq!((second.has_work(), inbox.take_batch()), (false, None));
-    first.flush_channels();
+    first.get_system().flush_channels();
     outbox.write(|batch| batch.push(3));
 
     assert_eq!((second.has_work(), outbox.get_backlog()), (true, 3));
     assert_eq!((inbox.take_batch(), inbox.take_batch()), (Some(vec![1, 2]), None));
     assert_eq!(outbox.get_backlog(), 1);
+}
+
+#[test]
+fn publishes_the_batch_of_a_long_activation_before_the_next_one() {
+    let (mut fixture, (sender, receiver)) = (Fixture::new(), create_channel::<Vec<u8>>());
+    let (outbox, other) = (Rc::new(sender.attach(&fixture.system)), create_runtime());
+    let inbox = receiver.attach(other.get_system(), Waker::noop());
+    for (value, cost) in [(1, Duration::ZERO), (2, MILLISECOND / 10), (3, Duration::ZERO)] {
+        let (outbox, clock) = (outbox.clone(), fixture.clock.clone());
+        send_action(&fixture.start_temporary("writer"), move |_| {
+            outbox.write(|batch| batch.push(value));
+            clock.advance(cost);
+            Ok(())
+        });
+    }
+
+    fixture.runtime.run_turn_with_flushes(&mut System::flush_channels);
+
+    assert_eq!((inbox.take_batch(), inbox.take_batch()), (Some(vec![1, 2]), None));
 }
 
 struct ThreadWaker(std::thread::Thread);
@@ -45,7 +67,7 @@ fn wakes_a_sleeping_receiver_for_every_batch() {
         let outbox = sender.attach(runtime.get_system());
         for number in 0..BATCH_COUNT {
             outbox.write(|batch| batch.push(number));
-            runtime.flush_channels();
+            runtime.get_system().flush_channels();
             while outbox.get_backlog() > 0 && number % 64 == 0 {
                 std::thread::yield_now();
             }

@@ -68,6 +68,10 @@ impl Process for Recorder {
         self.record("wakeup", context)
     }
 
+    fn handle_deferred_work(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.record("deferred work", context)
+    }
+
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         self.record("timer", context)
     }

@@ -27,6 +27,21 @@ fn classes_run_in_priority_order() {
 }
 
 #[test]
+fn deferred_work_runs_once_after_the_other_classes() {
+    let mut fixture = Fixture::new();
+    let deferring = fixture.start_with("deferring", ProcessOptions::with_class(Class::Urgent));
+    for _ in 0..2 {
+        send_action(&deferring, |context| {
+            context.defer_work();
+            Ok(())
+        });
+    }
+    fixture.start_with("flush", ProcessOptions::with_class(Class::Flush)).wake();
+
+    assert_eq!(fixture.run_until_idle(), ["flush wakeup", "deferring deferred work"]);
+}
+
+#[test]
 fn flooded_process_does_not_starve_its_class() {
     let mut fixture = Fixture::new();
     let (flooded, other) = (fixture.start_temporary("flooded"), fixture.start_temporary("other"));

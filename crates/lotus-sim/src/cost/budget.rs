@@ -34,7 +34,7 @@ fn count_instructions(load: Load) -> Option<u64> {
     let directory = tempfile::tempdir().unwrap();
     let output = Command::new("valgrind")
         .args(["--tool=callgrind", "--callgrind-out-file=counts", "--collect-atstart=no"])
-        .arg("--toggle-collect=*Runtime*::run_turn")
+        .arg("--toggle-collect=*Runtime*::run_turn_with_flushes")
         .args(["--zero-before=*::cost::send_requests", "--dump-after=*::cost::send_requests"])
         .arg(std::env::current_exe().unwrap())
         .args(["--exact", std::thread::current().name().expect("a test's thread has its name")])

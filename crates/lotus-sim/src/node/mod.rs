@@ -263,7 +263,10 @@ impl SimulatedNode {
             incarnation.jobs.run_due_steps(now);
         }
         let start = Instant::now();
-        let has_work = incarnation.runtime.run_turn();
+        let has_work = incarnation.runtime.run_turn_with_flushes(&mut |system| {
+            let now = clock.get_true_time();
+            incarnation.channels.send_batches((0, system), plan, &mut self.random, now)
+        });
         self.turn_duration += start.elapsed();
         self.turn_count += 1;
         if let Some(choice) = self.unconfirmed_choice.filter(|_| self.is_operator_present) {
@@ -307,7 +310,7 @@ impl SimulatedNode {
             incarnation.runtime.get_system(),
             now,
         );
-        incarnation.channels.send_batches((0, &incarnation.runtime), plan, random, now);
+        incarnation.channels.send_batches((0, incarnation.runtime.get_system()), plan, random, now);
         incarnation.log_backend.submit_writes(Time(now), || {
             let latency = random.draw_uniform(plan.max_sync_latency / 4..=plan.max_sync_latency);
             Duration::from_nanos(latency + faults.disk_delay)

@@ -10,7 +10,7 @@ use crate::network::Network;
 use crate::plan::Plan;
 use crate::random::{MICROSECOND, Random};
 use lotus_node::{FeedLink, Node, NodeStatus, ShardLink};
-use lotus_runtime::{Runtime, RuntimeOptions};
+use lotus_runtime::{Runtime, RuntimeOptions, System};
 use lotus_types::PartitionId;
 use std::collections::BTreeMap;
 
@@ -48,12 +48,12 @@ pub(super) struct Channels {
 impl Channels {
     pub fn send_batches(
         &mut self,
-        (shard, runtime): (usize, &Runtime),
+        (shard, system): (usize, &System),
         plan: &Plan,
         random: &mut Random,
         now: u64,
     ) {
-        for delivery in runtime.take_channel_deliveries() {
+        for delivery in system.take_channel_deliveries() {
             let time = self.last_times.entry((shard, delivery.channel_id)).or_default();
             *time = (now + random.draw_logarithmic(1..=plan.max_channel_delay)).max(*time);
             self.serial += 1;
@@ -106,11 +106,12 @@ impl SimulatedNode {
         let is_disk_hung = faults.hang_count > 0;
         for (shard, index) in shards.iter_mut().zip(1..) {
             let ShardThread { runtime, clock, jobs, has_unflushed_output, .. } = shard;
-            let mut flush_output =
+            let flush_output =
                 |runtime: &mut Runtime,
                  jobs: &mut Jobs,
                  network: &mut Network,
-                 sockets: &mut super::Sockets| {
+                 sockets: &mut super::Sockets,
+                 (channels, random): (&mut Channels, &mut Random)| {
                     let now = clock.get_true_time();
                     sockets.flush_output(
                         Thread::Shard(index),
@@ -119,7 +120,7 @@ impl SimulatedNode {
                         runtime.get_system(),
                         now,
                     );
-                    channels.send_batches((index, runtime), plan, random, now);
+                    channels.send_batches((index, runtime.get_system()), plan, random, now);
                     while let Some(job) = runtime.pop_job() {
                         let extra_delay = (faults.job_delay + faults.disk_delay) / 2;
                         let delay_range = 10 * MICROSECOND..=plan.max_job_latency;
@@ -136,7 +137,7 @@ impl SimulatedNode {
             clock.set_wall_offset(faults.wall_offset);
             clock.set_reading_cost(plan.activation_cost + faults.activation_cost);
             if std::mem::take(has_unflushed_output) {
-                flush_output(runtime, jobs, network, sockets);
+                flush_output(runtime, jobs, network, sockets, (channels, random));
             }
             sockets.deliver_segments(Thread::Shard(index), network, clock, now);
             if !is_disk_hung {
@@ -148,12 +149,14 @@ impl SimulatedNode {
                     .map_or(u64::MAX, |time| clock.convert_to_true_time(time))
             };
             if runtime.has_work() || get_timer(runtime) <= now {
-                runtime.run_turn();
+                runtime.run_turn_with_flushes(&mut |system| {
+                    channels.send_batches((index, system), plan, random, clock.get_true_time())
+                });
                 clock.advance_to(clock.get_true_time() + *turn_cost);
             }
             *has_unflushed_output = clock.get_true_time() - now > MAX_ATOMIC_TURN_DURATION;
             if !*has_unflushed_output && runtime.get_exit_reason().is_none() {
-                flush_output(runtime, jobs, network, sockets);
+                flush_output(runtime, jobs, network, sockets, (channels, random));
             }
             let job_time = jobs.get_next_deadline().filter(|_| !is_disk_hung).unwrap_or(u64::MAX);
             let is_ready =

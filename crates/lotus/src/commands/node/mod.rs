@@ -254,6 +254,9 @@ fn start_node(
     let threads = Threads::spawn(&driver, (feed_driver, feed_link), shards, cpus)
         .with_context(|| format!("node {node_id} stopped"))?;
     let shard_count = threads.shards.len() + 1;
+    if shard_count > 1 {
+        driver.prioritize_peers(config.iterate_members().count().saturating_sub(1));
+    }
     tracing::info!(pid = std::process::id(), shard_count, "started {identity}");
     Ok(RunningNode {
         driver,
