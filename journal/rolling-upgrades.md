@@ -41,3 +41,8 @@ The comparison is bound to the leader's term. A digest from before a forced reco
 
 A Cargo feature would be enabled by `--all-features`, and a `cfg` flag rebuilds every dependency. The next release is therefore a list of edits to a copy of the sources, which is also
 the next author's example. Its build takes minutes, so the ordinary tests run the procedure in the simulator with a version that changes nothing.
+
+## Check
+
+`scripts/test-upgrade` passed with the two debug binaries: an upgrade, its reversal, a second upgrade and the finalization, with a fault after each step, at 2,000 requests/s on three nodes.
+422,176 requests had no violation, and the longest gap with a quorum was 335 ms. A binary whose new rule ignored the rules version stopped one replica after its restart, and the previous binary repaired it.

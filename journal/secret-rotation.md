@@ -16,3 +16,6 @@ A new peer secret passed the check of `rolling-restart`, and the first restarted
 `GET /cluster-files` read the secrets from the disk. Between the switch and the restart, and until the retirement, it would have given the new secrets to the holder of the old one. It is now refused during a rotation.
 
 The check of a restart compares fingerprints of the node's files with what each other node uses. Comparing only with the node's own secrets would let two restarts take it two steps ahead.
+
+**Found by a trial with separate directories:** from an outdated copy of the directory, the command told the operator to overwrite the nodes' new secrets with the old ones, and `--copy-command` would have done it.
+It now refuses files that lack a node's current secret, or have one that the node has retired.

@@ -29,6 +29,11 @@ impl NodeSecrets {
         Self { peer: peer.compute_fingerprints(), admin: admin.compute_fingerprints() }
     }
 
+    /// Returns whether the secrets in `config` are older than these, or unrelated.
+    pub fn supersedes(&self, config: &ClusterConfig) -> bool {
+        !config.peer_secret.may_replace(&self.peer) || !config.admin_secret.may_replace(&self.admin)
+    }
+
     fn is_compatible(&self, other: &Self) -> bool {
         [(self, other), (other, self)].into_iter().all(|(receiver, sender)| {
             receiver.peer.accepts_sender(&sender.peer)

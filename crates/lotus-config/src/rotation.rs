@@ -29,6 +29,10 @@ pub struct SecretFingerprints {
     accepted: std::collections::BTreeSet<String>,
 }
 
+fn compute_fingerprint(secret: Secret) -> String {
+    secret.derive_secret("Lotus Exchange secret fingerprint").expose_hex()[..16].to_owned()
+}
+
 impl SecretFingerprints {
     /// Returns whether the holder of these secrets accepts what the holder of `other` sends.
     pub fn accepts_sender(&self, other: &Self) -> bool {
@@ -57,13 +61,18 @@ impl RotatingSecret {
         self.next.or(self.previous).is_some()
     }
 
+    /// Returns whether these files neither lack the secret that a node with `active` sends, nor bring
+    /// back one that it has retired.
+    pub fn may_replace(&self, active: &SecretFingerprints) -> bool {
+        let mut old_secrets = [self.current].into_iter().chain(self.previous);
+        self.compute_fingerprints().accepts_sender(active)
+            && old_secrets.all(|secret| active.accepted.contains(&compute_fingerprint(secret)))
+    }
+
     /// Returns the fingerprints of the secrets.
     pub fn compute_fingerprints(&self) -> SecretFingerprints {
-        let compute = |secret: Secret| {
-            secret.derive_secret("Lotus Exchange secret fingerprint").expose_hex()[..16].to_owned()
-        };
-        let accepted = self.iterate_accepted().map(compute).collect();
-        SecretFingerprints { current: compute(self.current), accepted }
+        let accepted = self.iterate_accepted().map(compute_fingerprint).collect();
+        SecretFingerprints { current: compute_fingerprint(self.current), accepted }
     }
 
     /// The first step: writes a random next secret, unless a rotation has started.

@@ -275,6 +275,7 @@ fn rotates_the_secrets_under_load_and_refuses_a_secret_that_was_only_replaced() 
         1,
         "another peer or admin secret",
     );
+    cluster.assert_failure("admin rotate-secrets --dir cluster", 1, "newer or other secrets");
     write_peer_secret(old.peer_secret.current);
 
     cluster.run_under_load(&format_load(2), || {
@@ -292,6 +293,10 @@ fn rotates_the_secrets_under_load_and_refuses_a_secret_that_was_only_replaced() 
     assert!(!new.peer_secret.is_rotating() && !new.admin_secret.is_rotating());
     assert!(call_node(old.admin_secret.current, "/layout").unwrap_err().contains("401"));
     assert!(call_node(new.admin_secret.current, "/cluster-files").is_ok());
+    // As in a copy of the directory from before the retirement.
+    let path = old.peer_secret.path.with_added_extension("previous");
+    lotus_config::write_secret(&path, &old.peer_secret.current).unwrap();
+    cluster.assert_failure("admin rotate-secrets --dir cluster", 1, "newer or other secrets");
 }
 
 #[test]

@@ -35,6 +35,13 @@ impl Arguments {
         let cluster = open_cluster(&self.restart.directory)?;
         let (expected, reports) =
             (NodeSecrets::new(&cluster.config), cluster.fetch_secret_reports()?);
+        for (id, report) in &reports {
+            ensure!(
+                !report.active.supersedes(&cluster.config),
+                "node {id} has newer or other secrets than {}; copy its files *.secret* there",
+                self.restart.directory.display()
+            );
+        }
         let mut nodes = cluster.list_nodes();
         nodes.retain(|node| !node.removed);
         for node in &nodes {
