@@ -12,16 +12,36 @@ use lotus_access::{Logout, check_credentials};
 use lotus_fix::{Logon, Message, Output, StoredState};
 use lotus_ledger::{CheckpointReply, Login, RegisterKind};
 use lotus_protocol::LogoutReason;
-use lotus_runtime::{Context, ExitReason};
-use lotus_types::{FirmId, PartitionId, Timestamp, charge_reductions};
+use lotus_runtime::{Context, ExitReason, Time};
+use lotus_types::{PartitionId, SessionId, Timestamp, charge_reductions};
 use std::rc::Rc;
+use std::time::Duration;
+
+/// How long a `Logon` waits for the end of the session's connection at this node, whose close can be
+/// behind unread messages.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// An authenticated `Logon` that waits for the checkpoint. It is in `Gateway::pending_logons`.
 pub(crate) struct PendingLogon {
-    pub register: Register,
+    register: Register,
     logon: Logon,
+    /// `None` once the session has no other connection at this node.
+    close_deadline: Option<Time>,
     token: u64,
     gateway: Rc<Gateway>,
+}
+
+impl PendingLogon {
+    /// Reads the checkpoint once the previous connection has stored its last. Returns when to call it again.
+    pub fn poll(&mut self, now: Time) -> Result<Time, Logout> {
+        self.close_deadline.take_if(|_| !self.gateway.is_logged_on(self.logon.session));
+        match self.close_deadline {
+            None => Ok(self.register.poll(&self.gateway)),
+            Some(deadline) if now < deadline => Ok(now + CLOSE_POLL_INTERVAL),
+            Some(_) => Err(LogoutReason::Move.into()),
+        }
+    }
 }
 
 impl Drop for PendingLogon {
@@ -31,6 +51,16 @@ impl Drop for PendingLogon {
 }
 
 impl Gateway {
+    /// Returns whether another FIX connection of `session` is logged on at this node.
+    fn is_logged_on(&self, session: SessionId) -> bool {
+        let is_logged_on = |session: &mut Session, _: &mut Context<Session>| {
+            session.fix.as_ref().is_some_and(FixState::is_logged_on)
+                && !session.connection.socket.is_closed()
+        };
+        self.find_session(session).is_some_and(|previous| previous.call(is_logged_on) == Ok(true))
+            || self.hub.is_logged_on_elsewhere(session, self.shard)
+    }
+
     pub(crate) fn handle_checkpoint(&self, partition: PartitionId, reply: CheckpointReply) {
         charge_reductions(2);
         let unregistered = self.find_pending_logon(reply.session, reply.token);
@@ -81,7 +111,7 @@ impl Session {
     }
 
     fn start_logon_check(&mut self, logon: Logon, context: &Context<Self>) -> Result<(), Logout> {
-        self.authorize_logon(&logon)?;
+        check_credentials(&self.gateway.reference.logins, logon.session, &logon.secret)?;
         // The read of the checkpoint is journaled too.
         self.gateway
             .hub
@@ -95,7 +125,8 @@ impl Session {
             .pending_logons
             .borrow_mut()
             .insert((logon.session, token), context.get_address().clone());
-        let pending = PendingLogon { register, logon, token, gateway };
+        let close_deadline = Some(context.get_time() + CLOSE_TIMEOUT);
+        let pending = PendingLogon { register, logon, close_deadline, token, gateway };
         self.fix = Some(FixState::CheckingLogon(Box::new(pending)));
         Ok(())
     }
@@ -122,27 +153,12 @@ impl Session {
         }
     }
 
-    /// Returns the session's firm, unless the secret is wrong or the session is logged on here.
-    fn authorize_logon(&self, logon: &Logon) -> Result<FirmId, Logout> {
-        let firm = check_credentials(&self.gateway.reference.logins, logon.session, &logon.secret)?;
-        // FIX keeps the first of two connections. Between nodes the later one must win.
-        let is_logged_on = |session: &mut Self, _: &mut Context<Self>| {
-            session.fix.as_ref().is_some_and(FixState::is_logged_on)
-                && !session.connection.socket.is_closed()
-        };
-        let previous = self.gateway.find_session(logon.session);
-        match previous.is_some_and(|previous| previous.call(is_logged_on) == Ok(true)) {
-            true => Err(LogoutReason::Move.into()),
-            false => Ok(firm),
-        }
-    }
-
     /// Makes this the session's connection, which displaces any other.
     pub(super) fn log_on(&mut self, logon: Logon, context: &Context<Self>) -> Result<(), Logout> {
         // The login can have been revoked or used since its first check.
-        let firm = self.authorize_logon(&logon)?;
-        // Only checked now, so that the other gateway has had a commit's time to see a close.
-        if self.gateway.hub.is_logged_on_elsewhere(logon.session, self.gateway.shard) {
+        let firm = check_credentials(&self.gateway.reference.logins, logon.session, &logon.secret)?;
+        // FIX keeps the first of two connections. Between nodes the later one must win.
+        if self.gateway.is_logged_on(logon.session) {
             return Err(LogoutReason::Move.into());
         }
         let mut member = self.create_member(logon.session, firm, logon.epoch, context)?;

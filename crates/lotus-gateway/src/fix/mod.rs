@@ -375,7 +375,7 @@ impl Session {
     #[inline(never)]
     pub fn poll_fix(&mut self, context: &mut Context<Self>) -> Result<(), Logout> {
         if let Some(FixState::CheckingLogon(pending)) = &mut self.fix {
-            context.set_timer(pending.register.poll(&self.gateway));
+            context.set_timer(pending.poll(context.get_time())?);
         }
         let result = self.run_fix(|state, member, shared| {
             shared.should_yield = member.gateway.system.should_yield();

@@ -164,6 +164,22 @@ fn throttles_all_parts_of_a_mass_cancel_or_none() {
 }
 
 #[test]
+fn accepts_a_logon_that_overtakes_the_close_of_the_previous_connection() {
+    run_scenario(|simulation| {
+        let mut first = FixConnection::log_on(simulation, 1);
+        first.expect_message(simulation, "35=A")?;
+        let mut second = FixConnection::log_on(simulation, 2);
+        simulation.run_for(3 * ROUND_TRIP)?;
+        first.send_request(simulation, "D", 2, "11=a|38=9");
+        first.expect_message(simulation, "150=0")?;
+
+        simulation.network.close(first.endpoint, simulation.now);
+
+        second.expect_message(simulation, "35=A")
+    });
+}
+
+#[test]
 fn explains_a_logon_whose_sending_time_is_not_after_the_previous_one() {
     run_scenario(|simulation| {
         let mut first = FixConnection::log_on_with_offset(simulation, 1, 30_000 * MILLISECOND);
