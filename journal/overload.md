@@ -1,5 +1,7 @@
 # How much of a leader a flood may take
 
+A [credit](admission-credit.md) has since replaced the adaptive window that this entry describes.
+
 ## Problem
 
 A firm's window grew until one response in nine took over 3 ms. A flood therefore kept its leader at a median of 3.1 to 3.5 ms, for

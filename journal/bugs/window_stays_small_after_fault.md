@@ -5,5 +5,5 @@
 - **Cause.** The slow responses left its window at the minimum, which grows by one request per eight responses. It opened fully only after four deadlines without any
   request, which an active firm never has.
 - **Fix.** A request that finds fewer than 4 in flight, and is not part of a flood, no longer postpones that. A firm that keeps its window in use is treated as before.
-- **Limit.** A firm that has 4 requests in flight at least once in every four deadlines still regains its window gradually. That is [an open bug](busy_window_recovers_slowly.md).
-- **Test.** `opens_fully_during_light_use_but_not_while_it_is_full` in `crates/lotus-gateway/src/window.rs`.
+- **Since.** A [credit](../admission-credit.md) has replaced that window, and ended [the rest of this bug](busy_window_recovers_slowly.md).
+- **Test.** `admits_a_whole_burst_soon_after_slow_commits_however_often_the_firm_sends` in `crates/lotus-gateway/src/window/tests.rs`.

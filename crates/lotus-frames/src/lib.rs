@@ -212,6 +212,8 @@ pub enum Upstream {
     Undelivered(SessionId, Box<LabeledReport>),
     /// A member request that has entries, with its firm and its deadline in the gateway's clock.
     MassQuote(lotus_types::FirmId, u64, Box<lotus_ledger::QuoteCommand>),
+    /// Measures the queueing on the stream. It holds the time of the gateway's clock.
+    Ping(u64),
 }
 
 impl Item for Upstream {}
@@ -297,6 +299,13 @@ pub enum Downstream {
     /// Precedes [`Downstream::Replayed`] with the long names of its instruments, which the gateway's
     /// reference data may still lack.
     Names(Vec<(lotus_types::Symbol, String)>),
+    /// Answers [`Upstream::Ping`] without a commit.
+    Pong {
+        /// The value of the ping.
+        send_time: u64,
+        /// The firm, if any, that sends most of the partition's requests beside other firms.
+        dominant_firm: Option<lotus_types::FirmId>,
+    },
 }
 
 impl Downstream {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU16};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// The connections that [`GatewayHub::list_connections`] copies under one lock.
@@ -43,12 +43,31 @@ pub(crate) struct ConnectionRecord {
 }
 
 #[derive(Default)]
+struct FirmState {
+    bucket: Arc<FirmBucket>,
+    /// By shard.
+    connection_counts: [u32; GatewayId::MAX_SHARD_COUNT as usize],
+    /// How many of those are not 0.
+    gateway_count: Arc<AtomicU32>,
+}
+
+#[derive(Default)]
 struct Tables {
-    firm_buckets: BTreeMap<FirmId, Arc<FirmBucket>>,
+    firms: BTreeMap<FirmId, FirmState>,
     session_buckets: BTreeMap<SessionId, Arc<SessionBuckets>>,
     connections: BTreeMap<ConnectionKey, Arc<ConnectionRecord>>,
     /// By shard.
     open_route_counts: BTreeMap<u8, Arc<AtomicU16>>,
+}
+
+impl Tables {
+    fn count_connection(&mut self, record: &ConnectionRecord, change: i32) {
+        let firm = self.firms.entry(record.firm).or_default();
+        let count = &mut firm.connection_counts[usize::from(record.gateway.get_shard())];
+        *count = count.saturating_add_signed(change);
+        let gateway_count = firm.connection_counts.iter().filter(|&&count| count > 0).count();
+        firm.gateway_count.store(gateway_count as u32, Relaxed);
+    }
 }
 
 /// The state that the gateways of one node share. Any thread may use it.
@@ -57,7 +76,7 @@ pub struct GatewayHub(Arc<Mutex<Tables>>);
 
 impl GatewayHub {
     fn lock_tables(&self) -> MutexGuard<'_, Tables> {
-        // Each update is one call of a map, so a panic leaves none incomplete.
+        // No update panics halfway.
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -102,7 +121,12 @@ impl GatewayHub {
     }
 
     pub(crate) fn get_firm_bucket(&self, firm: FirmId) -> Arc<FirmBucket> {
-        self.lock_tables().firm_buckets.entry(firm).or_default().clone()
+        self.lock_tables().firms.entry(firm).or_default().bucket.clone()
+    }
+
+    /// Returns the number of gateways at which `firm` has a connection.
+    pub(crate) fn get_gateway_count(&self, firm: FirmId) -> Arc<AtomicU32> {
+        self.lock_tables().firms.entry(firm).or_default().gateway_count.clone()
     }
 
     pub(crate) fn get_session_buckets(&self, session: SessionId) -> Arc<SessionBuckets> {
@@ -111,8 +135,9 @@ impl GatewayHub {
 
     /// Lists the connection until the result is dropped.
     pub(crate) fn add_connection(&self, key: ConnectionKey, record: ConnectionRecord) -> HubEntry {
-        let record = Arc::new(record);
-        self.lock_tables().connections.insert(key, record.clone());
+        let (record, mut tables) = (Arc::new(record), self.lock_tables());
+        tables.count_connection(&record, 1);
+        tables.connections.insert(key, record.clone());
         HubEntry { hub: self.clone(), key, record }
     }
 
@@ -144,7 +169,9 @@ impl HubEntry {
 
 impl Drop for HubEntry {
     fn drop(&mut self) {
-        self.hub.lock_tables().connections.remove(&self.key);
+        let mut tables = self.hub.lock_tables();
+        tables.count_connection(&self.record, -1);
+        tables.connections.remove(&self.key);
     }
 }
 
@@ -174,6 +201,21 @@ mod tests {
         let sessions = Vec::from_iter(hub.list_connections().iter().map(|view| view.session.0));
 
         assert_eq!((sessions, hub.get_session_count()), (Vec::from_iter(0..513), 513));
+    }
+
+    #[test]
+    fn counts_the_gateways_at_which_a_firm_has_a_connection() {
+        let hub = GatewayHub::default();
+        let gateway_count = hub.get_gateway_count(FirmId(1));
+        let mut entries =
+            Vec::from([(1, 0), (2, 0), (3, 5)].map(|(id, shard)| add_connection(&hub, id, shard)));
+
+        let counts = [3, 2, 1, 0].map(|length| {
+            entries.truncate(length);
+            gateway_count.load(Relaxed)
+        });
+
+        assert_eq!(counts, [2, 1, 1, 0]);
     }
 
     #[test]

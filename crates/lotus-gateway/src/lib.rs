@@ -70,7 +70,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU16;
 use watchdog::{ActiveSessions, Watchdog};
-use window::FirmWindows;
+use window::{FirmWindows, PartitionCredits};
 
 /// What the processes of a gateway share. No borrow is held across a call to another process.
 pub struct Gateway {
@@ -105,6 +105,8 @@ pub struct Gateway {
     /// The current connection of each session that is logged in.
     directory: RefCell<directory::Directory<Address<Session>>>,
     active_sessions: RefCell<ActiveSessions>,
+    /// Indexed by partition.
+    credits: Box<[Rc<PartitionCredits>]>,
     firm_windows: RefCell<FxHashMap<FirmId, FirmWindows>>,
     firm_locks: RefCell<FxHashMap<FirmId, Rc<read_lock::FirmLock>>>,
     /// The leases of the connections, for cancel on disconnect.
@@ -180,6 +182,7 @@ impl Gateway {
             metrics: metrics::GatewayMetrics::new(system.get_metrics()),
             directory: RefCell::default(),
             active_sessions: RefCell::default(),
+            credits: (0..partition_count).map(|_| PartitionCredits::new(&options)).collect(),
             firm_windows: RefCell::default(),
             firm_locks: RefCell::default(),
             announcements: Rc::default(),

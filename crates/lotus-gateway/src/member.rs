@@ -93,7 +93,10 @@ impl Member {
         login: Login,
     ) -> Self {
         let partition_count = gateway.get_partition_count();
-        let create_windows = || FirmWindows::new(partition_count, &gateway.options);
+        let create_windows = || {
+            let gateway_count = gateway.hub.get_gateway_count(firm);
+            FirmWindows::new(firm, &gateway.credits, gateway.options.firm_window, &gateway_count)
+        };
         let windows =
             gateway.firm_windows.borrow_mut().entry(firm).or_insert_with(create_windows).clone();
         let read_lock =

@@ -166,13 +166,16 @@ impl InFlight {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::window::FirmWindows;
+    use crate::window::{FirmWindows, PartitionCredits};
     use lotus_types::PartitionId;
 
     #[test]
     fn removes_answered_requests_from_the_middle_in_batches_and_from_the_front_at_once() {
-        let (windows, mut queue) =
-            (FirmWindows::new(1, &Default::default()), RequestQueue::default());
+        let credits = [PartitionCredits::new(&Default::default())];
+        let (windows, mut queue) = (
+            FirmWindows::new(Default::default(), &credits, 4096, &Default::default()),
+            RequestQueue::default(),
+        );
         let action = Action::Protection(ProtectionAction::KillSwitch { is_engaged: true });
         queue.in_flight.extend((0..1000).map(|id| InFlight {
             request: Request { request_id: RequestId(id), symbol: "A".parse().unwrap(), action },
@@ -183,7 +186,7 @@ mod tests {
             is_overtaken: false,
             is_journaled: false,
             exceeds_rate: false,
-            permit: windows.try_acquire(PartitionId(0), &action, || None, Time::ZERO),
+            permit: windows.try_acquire(PartitionId(0), &action, Time::ZERO),
         }));
 
         let actual = [100..400, 0..100, 400..1000].map(|ids| {

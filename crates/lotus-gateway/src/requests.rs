@@ -8,7 +8,7 @@ use super::request_queue::{
 };
 use super::route::Stream;
 use super::window::Permit;
-use lotus_frames::{DeclineReason, RequestEnvelope};
+use lotus_frames::{DeclineReason, RequestEnvelope, Upstream};
 use lotus_ledger::packing::RecordFields;
 use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_protocol::{ServerMessage, is_next_request_id};
@@ -86,6 +86,9 @@ impl Member {
             false => order_deadline.min(expiry),
         };
         if now >= deadline {
+            if now >= order_deadline {
+                self.windows.record_expiry(partition, now);
+            }
             return self.decline(request, DeclineReason::Refused(RefuseReason::DeadlineExpired));
         }
         if self.move_phase == MovePhase::Closing && !request.action.is_cancel() {
@@ -98,13 +101,10 @@ impl Member {
         }
         let RequestQueue { in_flight, answered_count, .. } =
             &self.attachments[usize::from(partition.0)].queue;
-        let get_oldest_send_time = || Some(in_flight.front()?.sent?.1);
         // The windows do not count requests whose reports wait for the client to read.
         let capacity = options.firm_window * (2 + CANCEL_CAPACITY_FACTOR);
-        let permit =
-            (in_flight.len() - usize::from(*answered_count) < capacity as usize).then(|| {
-                self.windows.try_acquire(partition, &request.action, get_oldest_send_time, now)
-            });
+        let permit = (in_flight.len() - usize::from(*answered_count) < capacity as usize)
+            .then(|| self.windows.try_acquire(partition, &request.action, now));
         let Some(permit) = permit.flatten().or_else(|| self.try_exempt(partition, request)) else {
             return self.decline(request, DeclineReason::Refused(RefuseReason::Overloaded));
         };
@@ -133,6 +133,12 @@ impl Member {
         });
         if let Some(stream) = stream {
             self.forward_request(partition, stream, request, deadline);
+            // A stream that has yet to open takes nothing but requests.
+            if route.get_stream().is_some()
+                && self.gateway.credits[usize::from(partition.0)].start_ping(now)
+            {
+                self.send_upstream(partition, stream, &Upstream::Ping(now.0));
+            }
             self.mark_active(partition);
             self.request_timer(pending_time);
         } else {
@@ -471,7 +477,7 @@ impl Member {
             outcome.inspect(|outcome| aliases.record_absent_ids(&request, outcome));
             aliases.handle_outcome(&request);
         }
-        self.remove_request(partition, index);
+        self.remove_request(partition, index, true);
     }
 
     /// Frees the firm's window of the request, if any, whose report cannot be delivered yet.
@@ -494,7 +500,7 @@ impl Member {
         {
             let InFlight { request, exceeds_rate, .. } =
                 self.get_attachment(partition).queue.in_flight[index];
-            self.remove_request(partition, index);
+            self.remove_request(partition, index, false);
             let reason = match (reason, &self.throttle) {
                 (DeclineReason::Refused(RefuseReason::Overloaded), Some(throttle))
                     if exceeds_rate =>
@@ -513,10 +519,12 @@ impl Member {
     }
 
     #[inline(always)]
-    fn remove_request(&mut self, partition: PartitionId, index: usize) {
-        let removed = self.get_attachment(partition).queue.remove_request(index);
-        if let Some((mut permit, (_, send_time))) = removed {
-            permit.record_response(send_time, self.get_time());
+    fn remove_request(&mut self, partition: PartitionId, index: usize, has_report: bool) {
+        let queue = &mut self.get_attachment(partition).queue;
+        let (arrival_time, removed) =
+            (queue.in_flight[index].arrival_time, queue.remove_request(index));
+        if let Some((permit, (_, send_time))) = removed {
+            permit.record_response(has_report, [arrival_time, send_time, self.get_time()]);
         }
         self.recycle_queue(partition);
     }
@@ -552,8 +560,16 @@ impl Member {
                 self.refuse(request, reason, CREDIT_TRANSFER_TIME)
             }
             DeclineReason::Refused(reason) => {
-                let deadline_count = if reason == RefuseReason::Unavailable { 4 } else { 1 };
-                self.refuse(request, reason, self.gateway.options.order_deadline * deadline_count);
+                let deadline = self.gateway.options.order_deadline;
+                let delay = match reason {
+                    RefuseReason::Unavailable => deadline * 4,
+                    // From one to two deadlines, so that the retries of a refused batch do not collide again.
+                    _ => {
+                        let step_count = 64 + request.request_id.0.wrapping_mul(41) % 64;
+                        Duration::from_nanos(deadline.as_nanos() as u64 / 64 * step_count)
+                    }
+                };
+                self.refuse(request, reason, delay);
             }
         }
     }

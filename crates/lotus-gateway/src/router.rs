@@ -11,7 +11,7 @@ use super::undelivered::UndeliveredRuns;
 use lotus_frames::{Downstream, PackedReport, StreamId, StreamPosition, Upstream, send_upstream};
 use lotus_ledger::encoding::Item;
 use lotus_ledger::{AttachReply, RegisterKind};
-use lotus_runtime::{Context, Outcome, Process};
+use lotus_runtime::{Context, Outcome, Process, Time};
 use lotus_transport::GroupId;
 use lotus_types::{NodeId, PartitionId, charge_reductions};
 use std::convert::Infallible;
@@ -163,6 +163,10 @@ impl Router {
                 self.gateway.handle_checkpoint_preview(partition, reply);
             }
             Downstream::Checkpoint(reply) => self.gateway.handle_checkpoint(partition, reply),
+            Downstream::Pong { send_time, dominant_firm } => {
+                let credits = &self.gateway.credits[usize::from(partition.0)];
+                credits.handle_pong(Time(send_time), dominant_firm, self.gateway.system.get_time());
+            }
             Downstream::Closed => self.gateway.close_route(partition),
         }
     }
@@ -183,6 +187,7 @@ impl Router {
         let _ = (self.gateway.attacher)
             .call(|attacher, context| attacher.handle_open(partition, is_complete, context));
         self.publish_route_count();
+        self.gateway.credits[usize::from(partition.0)].handle_open();
         self.gateway.announce_open_route(partition);
     }
 

@@ -25,7 +25,7 @@ pub struct VenueOptions {
     pub commit_window: u32,
     /// The orders that one instrument's mailbox holds. Cancels have four times as much.
     pub mailbox_capacity: usize,
-    /// The most unanswered orders of one firm from one gateway to one partition. Cancels have a
+    /// The most unanswered orders of one firm from one node to one partition. Cancels have a
     /// separate limit that is four times as high.
     pub firm_window: u32,
 }

@@ -21,8 +21,6 @@ const SEND_INTERVAL: u64 = 50 * MICROSECOND;
 const WARM_UP_DIVISOR: u64 = 4;
 /// A run in which a lower percentage of the requests is journaled has measured refusals, and fails.
 const MIN_JOURNALED_PERCENT: u64 = 99;
-/// Above this rate per gateway, the plan's two firms would be throttled at the default deadline.
-const MIN_FLOOD_RATE: u64 = 100_000;
 
 /// A cluster with default settings and the requests that its sessions send to it.
 #[derive(Clone, Copy, Debug)]
@@ -146,9 +144,6 @@ fn configure_plan(plan: &mut Plan, load: Load) {
     (plan.activation_cost, plan.thread_counts) = (10, vec![load.thread_count]);
     plan.fix_garble_percent = load.has_fix_sessions.then_some(0);
     (plan.control, plan.venue, plan.store, plan.replica) = Default::default();
-    if load.rate > MIN_FLOOD_RATE * u64::from(load.node_count) {
-        plan.venue.order_deadline *= 4;
-    }
 }
 
 /// Logs the sessions in again, evenly. They have all gone to the gateways that were ready first.

@@ -82,6 +82,7 @@ impl Intake<'_> {
             charge_reductions(1);
             let (envelope, record) = RequestEnvelope::take_request(&mut items)?;
             sequencer.symbols.prefetch_symbol(envelope.symbol);
+            sequencer.dominance.count_request(envelope.firm, now);
             if let Some(next_symbol) = RequestEnvelope::peek_symbol(items) {
                 sequencer.symbols.prefetch_symbol(next_symbol);
             }
@@ -133,6 +134,12 @@ impl Intake<'_> {
             }
             (Upstream::Attach(batch, versions), Some(_)) => {
                 self.submit_attaches(gateway, batch, &versions)
+            }
+            (Upstream::Ping(send_time), Some(_)) => {
+                let now = self.leader.partition.system.get_time();
+                let firm = self.leader.call_sequencer(|it| it.dominance.find_firm(now)).flatten();
+                let pong = Downstream::Pong { send_time, dominant_firm: firm };
+                self.leader.partition.send_unbuffered((gateway, nonce), &pong)
             }
             (Upstream::CheckClaim(claim), Some(_)) => {
                 let is_valid = ledger.check_report_number(claim.session, claim.number).is_ok();

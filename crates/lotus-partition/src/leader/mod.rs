@@ -8,6 +8,7 @@
 pub(crate) mod admission;
 mod barriers;
 mod cancel_steps;
+mod dominance;
 pub(crate) mod intake;
 pub(crate) mod sequencer;
 pub(crate) mod streams;

@@ -63,6 +63,7 @@ pub(crate) struct Sequencer {
     barrier_end: Time,
     pub allowances: Allowances,
     pub(super) symbols: SymbolCache,
+    pub(super) dominance: super::dominance::Dominance,
     /// The owners whose order lane is closed, and their serial numbers.
     blocked_owners: Vec<Address<InstrumentOwner>>,
     blocked_serials: FxHashSet<u64>,
@@ -90,6 +91,7 @@ impl Sequencer {
             barrier_end: Time::ZERO,
             allowances: Allowances::default(),
             symbols: SymbolCache::new(),
+            dominance: Default::default(),
             blocked_owners: Vec::new(),
             blocked_serials: FxHashSet::default(),
             queue_latency: partition.system.get_metrics().register_stage("queue"),

@@ -119,8 +119,11 @@ fn refuses_a_wrong_secret_and_a_second_logon_and_hides_orders_from_other_firms()
     other_firm.send("q", "11=y|530=7");
     other_firm.expect_messages(&["35=A", "35=9|102=1|37=NONE", "150=I|103=5", "35=r|533=0"]);
 
+    let test_request = owner.receive_any_message().unwrap();
+    assert!(test_request.contains("|35=1|") && test_request.contains("|34=3|"), "{test_request}");
+    owner.send("0", "112=3");
     owner.send("H", "11=resting|55=AAPL|54=1");
-    owner.expect_messages(&["34=3|150=I|151=9"]);
+    owner.expect_messages(&["150=I|151=9"]);
 }
 
 #[test]
