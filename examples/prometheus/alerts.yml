@@ -75,6 +75,11 @@ groups:
         expr: max by (instance) (lotus_partition_output_differs) > 0
         labels: { severity: critical }
         annotations: { summary: "A replica on {{ $labels.instance }} computes other reports than its leader" }
+      - alert: LotusStandbySiteBehind
+        expr: max(lotus_partition_standby_lag_milliseconds) > 1000
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "A promotion would lose the last {{ $value }} ms; see lotus standby status" }
       - alert: LotusArchiveFailing
         expr: max by (instance) (lotus_partition_archive_failing) > 0
         for: 5m

@@ -15,7 +15,8 @@ pub use connection::{
 pub use idle_timer::IdleTimer;
 pub use logins::{Grant, LOGIN_PAGE_COUNT, LoginRecord, LoginTable, Logins, SecretHashes};
 pub use reference::{
-    AffectedLogins, ChangeRequest, FirmLimits, FirmRecord, Importer, ListingRecord, MissingRow,
-    PartitionChanges, PreparedChange, RecordKey, Reference, ReferenceChange, ReferenceError,
-    ReferenceEvent, ReferenceRecord, StoredRecords,
+    ACTIVATION_KEY, AffectedLogins, ChangeRequest, FirmLimits, FirmRecord, Importer, ListingRecord,
+    MIRRORED_KEY_PREFIXES, MissingRow, PartitionChanges, PreparedChange, RecordKey, Reference,
+    ReferenceChange, ReferenceError, ReferenceEvent, ReferenceRecord, StoredRecords,
+    is_mirrored_key,
 };

@@ -11,8 +11,10 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
+use ureq::config::ConfigBuilder;
 use ureq::http::Request;
 use ureq::tls::{Certificate, TlsConfig};
+use ureq::typestate::AgentScope;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -100,14 +102,28 @@ impl AdminClient {
         self.send_request("POST", "/faults", serde_json::to_vec(fault)?).map(drop)
     }
 
-    fn send_request(&self, method: &str, path: &str, body: Vec<u8>) -> Result<Vec<u8>> {
+    fn configure_agent(&self) -> Result<ConfigBuilder<AgentScope>> {
         // A proxy from the environment or a redirect would receive the secret.
         let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
         let config = config.http_status_as_error(false).timeout_global(Some(self.timeout));
-        let (scheme, config) = match self.tls.get_ca_file(self.address)? {
-            Some(ca_file) => ("https", config.tls_config(create_tls_config(ca_file)?)),
-            None => ("http", config),
-        };
+        Ok(match self.tls.get_ca_file(self.address)? {
+            Some(ca_file) => config.tls_config(create_tls_config(ca_file)?),
+            None => config,
+        })
+    }
+
+    fn send_request(&self, method: &str, path: &str, body: Vec<u8>) -> Result<Vec<u8>> {
+        self.run_request(&self.configure_agent()?.build().new_agent(), method, path, body)
+    }
+
+    fn run_request(
+        &self,
+        agent: &ureq::Agent,
+        method: &str,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<Vec<u8>> {
+        let scheme = if self.tls.get_ca_file(self.address)?.is_some() { "https" } else { "http" };
         let request = Request::builder()
             .method(method)
             .uri(format!("{scheme}://{}{path}", self.address))
@@ -115,7 +131,7 @@ impl AdminClient {
             .header("Content-Type", "application/json")
             .body(body)?;
         let exchange = || {
-            let response = config.build().new_agent().run(request);
+            let response = agent.run(request);
             let (head, body) = response.map_err(ureq::Error::into_io)?.into_parts();
             let body = body.into_with_config().limit(MAX_RESPONSE_LENGTH).read_to_vec()?;
             let status = head.status;
@@ -127,6 +143,50 @@ impl AdminClient {
             Ok(body)
         };
         exchange().with_context(|| format!("{method} {path} at {} failed", self.address))
+    }
+}
+
+/// A node's connection to the admin API of the venue's other site. It stays open between calls, so
+/// that each takes one round trip.
+pub struct SiteLink {
+    config: ClusterConfig,
+    connection: Option<(AdminClient, ureq::Agent)>,
+}
+
+impl SiteLink {
+    /// A node that takes longer to accept a connection or to start its answer is left.
+    const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+    /// Allows 8 MiB at under 2 Mbit/s.
+    const TRANSFER_TIMEOUT: Duration = Duration::from_secs(40);
+
+    /// Creates a link with the secret and the authorities of `config`.
+    pub fn new(config: &ClusterConfig) -> Self {
+        Self { config: config.clone(), connection: None }
+    }
+
+    /// Calls `POST path` at `address`. Both bodies are encoded with `postcard`.
+    pub fn call<T: DeserializeOwned>(
+        &mut self,
+        address: SocketAddr,
+        path: &str,
+        request: &impl Serialize,
+    ) -> Result<T> {
+        let (client, agent) = match self.connection.take() {
+            Some(connection) if connection.0.address == address => connection,
+            _ => {
+                let client = AdminClient::for_cluster(&self.config, address);
+                let client = client.with_timeout(Self::TRANSFER_TIMEOUT);
+                let timeout = Some(Self::RESPONSE_TIMEOUT);
+                let config = client.configure_agent()?.timeout_connect(timeout);
+                (client, config.timeout_recv_response(timeout).build().new_agent())
+            }
+        };
+        let mut body = Vec::new();
+        lotus_types::append_encoded(&mut body, request);
+        let response = client.run_request(&agent, "POST", path, body)?;
+        self.connection = Some((client, agent));
+        postcard::from_bytes(&response)
+            .with_context(|| format!("POST {path} at {address} returned an unexpected answer"))
     }
 }
 

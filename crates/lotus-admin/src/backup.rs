@@ -7,9 +7,11 @@ mod archive_links;
 mod contents;
 mod earlier_copies;
 mod restore;
+mod standby;
 
 pub(crate) use contents::check_backup;
 pub use restore::restore_cluster;
+pub use standby::{StandbyOptions, create_standby_site};
 
 use crate::broadcast::list_responsive_nodes;
 use crate::copies::read_complete_copies;

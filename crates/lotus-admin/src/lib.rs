@@ -26,6 +26,7 @@ mod reference;
 mod replicas;
 mod restart_lease;
 mod secrets;
+mod standby;
 mod status;
 mod stream;
 mod threads;
@@ -33,8 +34,10 @@ mod trades;
 mod unconfirmed;
 mod watchdog;
 
-pub use admin::AdminClient;
-pub use backup::{BackupRequest, back_up_cluster, read_json, restore_cluster};
+pub use admin::{AdminClient, SiteLink};
+pub use backup::{
+    BackupRequest, StandbyOptions, back_up_cluster, create_standby_site, read_json, restore_cluster,
+};
 pub use cpus::{CpuReservation, avoid_pinned_cpus, pin_thread, reserve_cpus, run_on_unpinned_cpus};
 pub use create::{LocalClusterOptions, compute_placement, convert_node, create_cluster};
 pub use day_parts::DayParts;
@@ -74,6 +77,10 @@ pub use reference::{
 };
 pub use restart_lease::{LeaseRequest, RestartLease, run_with_restart_lease};
 pub use secrets::{NodeSecrets, SecretReport};
+pub use standby::{
+    SiteView, check_other_site_version, find_other_directory, list_peer_nodes, promote_site,
+    read_first_site_record, switch_over,
+};
 pub use status::{
     ClusterStatus, FileReport, MissingRestriction, NodeReport, PartitionSummary, ReplicaSummary,
     StatusResponse, has_working_disks,

@@ -127,6 +127,7 @@ pub fn execute_market_request(
     request: MarketRequest,
     timeout: Duration,
 ) -> Result<Vec<MarketStatus>> {
+    crate::standby::check_primary(config)?;
     let mut pending: Vec<_> = match request.get_symbol() {
         Some(symbol) => vec![symbol.get_partition(config.partition_count).0],
         None => (0..config.partition_count).collect(),

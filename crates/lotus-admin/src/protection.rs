@@ -68,6 +68,7 @@ pub fn execute_operator_action(
     action: OperatorAction,
     timeout: Duration,
 ) -> Result<u64> {
+    crate::standby::check_primary(config)?;
     execute_started_action(
         config,
         action,

@@ -75,12 +75,12 @@ impl RotatingSecret {
         SecretFingerprints { current: compute_fingerprint(self.current), accepted }
     }
 
-    /// The first step: writes a random next secret, unless a rotation has started.
-    pub fn add_next(&self) -> Result<(), ConfigError> {
+    /// The first step: writes `next`, or else a random secret, unless a rotation has started.
+    pub fn add_next(&self, next: Option<Secret>) -> Result<(), ConfigError> {
         if self.is_rotating() {
             return Ok(());
         }
-        write_secret(&self.path.with_added_extension("next"), &generate_secret())
+        write_secret(&self.path.with_added_extension("next"), &next.unwrap_or_else(generate_secret))
     }
 
     /// The second step: makes the next secret the current one. It can be repeated after an interruption.
@@ -122,7 +122,7 @@ mod tests {
         let mut states = vec![load().compute_fingerprints()];
 
         for step in [
-            RotatingSecret::add_next,
+            |secret: &RotatingSecret| secret.add_next(None),
             RotatingSecret::switch_to_next,
             RotatingSecret::retire_previous,
         ] {

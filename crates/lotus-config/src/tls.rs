@@ -122,6 +122,53 @@ impl ClusterConfig {
         write_certificate(&path, &issued)
     }
 
+    /// Returns the DNS name in the certificate of a node, if it has one.
+    pub fn find_host_name(&self, node_id: u16) -> Option<String> {
+        let hosts = lotus_tls::read_certificate_hosts(&self.get_certificate_file(node_id)).ok()?;
+        hosts.into_iter().find(|host| host.parse::<IpAddr>().is_err())
+    }
+
+    /// Gives this new cluster the admin secret and the authority of `other`, and certificates with
+    /// `host_names`, which is indexed by node id. Returns a notice if it cannot issue them.
+    pub fn adopt_credentials(
+        &self,
+        other: &Self,
+        host_names: &[Option<String>],
+    ) -> Result<Option<String>, ConfigError> {
+        let secret = format!("{}\n", other.admin_secret.current.expose_hex());
+        write_file(
+            &self.path.with_file_name("admin.secret"),
+            secret.as_bytes(),
+            WriteMode::Replace,
+        )?;
+        match [self, other].map(|config| config.get_tls_options().ca_file.is_some()) {
+            [false, false] => return Ok(None),
+            [true, true] => {}
+            _ => return Err(ConfigError::new(&self.path, "both sites must use TLS, or neither")),
+        }
+        let authorities = read_text(&other.get_ca_file())?;
+        write_file(&self.get_ca_file(), authorities.as_bytes(), WriteMode::Replace)?;
+        let mut key_files =
+            std::iter::once(other.get_ca_key_file()).chain(other.list_ca_key_paths()?);
+        let Some(key_file) =
+            key_files.find(|path| matches!(other.load_authority(path), Ok(Some(_))))
+        else {
+            let key_file = self.get_ca_key_file();
+            std::fs::remove_file(&key_file).map_err(|error| ConfigError::new(&key_file, error))?;
+            return Ok(Some(
+                "the key of the primary site's authority is not on this machine; \
+                            replace each tls/node-N.* with a certificate of that authority"
+                    .to_owned(),
+            ));
+        };
+        write_file(&self.get_ca_key_file(), read_text(&key_file)?.as_bytes(), WriteMode::Replace)?;
+        for node in self.nodes.iter().filter(|node| self.needs_certificate(node)) {
+            let name = host_names.get(usize::from(node.id)).map_or(&[][..], Option::as_slice);
+            self.issue_certificate(node.id, &self.list_tls_hosts(node), name)?;
+        }
+        Ok(None)
+    }
+
     fn open_authority(&self) -> Result<Authority, ConfigError> {
         let name = format!("Lotus Exchange CA {}", hex::encode(self.cluster_id));
         let (ca_file, key_file) = (self.get_ca_file(), self.get_ca_key_file());

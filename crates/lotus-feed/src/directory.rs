@@ -30,10 +30,13 @@ impl FeedServer {
     pub(super) fn send_directory(
         &self,
         connection: &Connection,
-        sent_layout: &mut Option<Arc<Layout>>,
+        sent_layout: &mut Option<(Arc<Layout>, bool)>,
     ) {
-        let Some(NodeReport { layout, leaders, .. }) = &*self.report.borrow() else { return };
-        if sent_layout.as_ref().is_some_and(|sent| sent.version == layout.version) {
+        let report = self.report.borrow();
+        let Some(NodeReport { layout, leaders, redirection, .. }) = &*report else { return };
+        let is_redirected = !redirection.is_empty();
+        let sent = sent_layout.as_ref().filter(|sent| sent.1 == is_redirected).map(|sent| &sent.0);
+        if sent.is_some_and(|sent| sent.version == layout.version) {
             return;
         }
         let get_address = |node: NodeId| match self.options.addresses.get(node.get_index()) {
@@ -42,17 +45,20 @@ impl FeedServer {
         };
         for group in layout.placement.iterate_groups() {
             let mut hosts = Vec::from_iter(layout.iterate_hosts(group));
-            if sent_layout.as_ref().is_none_or(|sent| sent.iterate_hosts(group).ne(hosts.clone())) {
+            if sent.is_none_or(|sent| sent.iterate_hosts(group).ne(hosts.clone())) {
                 let leader = leaders[usize::from(group.0)];
                 hosts.sort_by_key(|&host| Some(host) != leader);
-                let addresses =
-                    hosts.into_iter().take(MAX_ADDRESS_COUNT).map(get_address).collect();
+                // Any node of the other site lists that site's replicas.
+                let addresses = match is_redirected {
+                    true => redirection.iter().take(MAX_ADDRESS_COUNT).copied().collect(),
+                    false => hosts.into_iter().take(MAX_ADDRESS_COUNT).map(get_address).collect(),
+                };
                 connection.send(&ServerMessage::ChannelInfo {
                     partition: PartitionId(group.0),
                     addresses,
                 });
             }
         }
-        *sent_layout = Some(layout.clone());
+        *sent_layout = Some((layout.clone(), is_redirected));
     }
 }

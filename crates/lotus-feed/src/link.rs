@@ -76,6 +76,8 @@ pub(crate) struct NodeReport {
     pub logins: Option<Arc<LoginTable>>,
     /// Whether the disk hangs while the feed thread awaits a job.
     pub is_disk_hung: bool,
+    /// See [`FeedPublisher::set_redirection`].
+    pub redirection: Arc<[SocketAddr]>,
 }
 
 pub(crate) struct CaptureRequest {
@@ -144,6 +146,7 @@ pub struct FeedPublisher {
     logins: Rc<Logins>,
     partitions: Partitions,
     queues: RefCell<Queues>,
+    redirection: RefCell<Arc<[SocketAddr]>>,
 }
 
 impl FeedPublisher {
@@ -184,10 +187,25 @@ impl FeedPublisher {
         });
         let (queue, system) = (Rc::new(queue), parent.get_system().clone());
         let address = system.create_address("publisher", ProcessOptions::with_class(Class::Flush));
-        let publisher = Rc::new(Self { queue, system, peers, control, logins, partitions, queues });
+        let redirection = RefCell::default();
+        let publisher = Rc::new(Self {
+            queue,
+            system,
+            peers,
+            control,
+            logins,
+            partitions,
+            queues,
+            redirection,
+        });
         let shared = publisher.clone();
         parent.start_child(&address, Restart::Permanent, move || PublisherProcess(shared.clone()));
         (publisher, link)
+    }
+
+    /// Sends the subscribers to `addresses`, the feed ports of the primary site, unless it is empty.
+    pub fn set_redirection(&self, addresses: Arc<[SocketAddr]>) {
+        self.redirection.replace(addresses);
     }
 
     /// Sends the feed thread the current logins, placement and state of the replicas.
@@ -204,7 +222,8 @@ impl FeedPublisher {
             ReplicaReport {
                 partition: partition.id,
                 is_current: partition.update_publication(&queues.current_interests)
-                    && partition.is_current(),
+                    && partition.is_current()
+                    && !partition.is_following_site(),
                 own_lines: senders.map(|sender| sender == Some(peers.get_local_node())),
             }
         }));
@@ -223,7 +242,9 @@ impl FeedPublisher {
         }
         let is_disk_hung =
             queues.has_slow_job.load(Ordering::Relaxed) && self.partitions.poll_disk_hang();
-        let report = NodeReport { time, replicas, layout, leaders, logins, is_disk_hung };
+        let redirection = self.redirection.borrow().clone();
+        let report =
+            NodeReport { time, replicas, layout, leaders, logins, is_disk_hung, redirection };
         let _ = queues.reports.push(report);
         if has_changed {
             self.queue.signal.raise();

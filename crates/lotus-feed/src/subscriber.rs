@@ -49,7 +49,7 @@ pub(super) struct Subscriber {
     risk_group: RiskGroupId,
     encoding: Encoding,
     /// `None` before the login.
-    sent_layout: Option<Arc<Layout>>,
+    sent_layout: Option<(Arc<Layout>, bool)>,
     subscriptions: BTreeMap<PartitionId, Subscription>,
     pending_subscription: Option<PendingSubscription>,
     snapshot_requests: VecDeque<SnapshotRequest>,

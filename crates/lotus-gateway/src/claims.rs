@@ -131,7 +131,7 @@ impl Session {
         };
         let claims: Vec<_> =
             positions.iter().filter_map(find_stream).take(gateway.routes.len()).collect();
-        if claims.is_empty() || gateway.peers.should_move_clients() {
+        if claims.is_empty() || gateway.should_move_clients() {
             return Ok(None);
         }
         // A refusal is journaled.

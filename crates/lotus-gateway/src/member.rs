@@ -148,7 +148,7 @@ impl Member {
         self.gateway.pending_logons.borrow_mut().remove(&(self.session, self.login.token));
         // Login changes reach the connections in slices, so one may still be queued.
         self.check_grant()?;
-        if self.gateway.peers.should_move_clients() {
+        if self.gateway.should_move_clients() {
             return Err(LogoutReason::Move.into());
         }
         if let Err(epoch) = self.gateway.register_connection(self.session, self.login, &address) {

@@ -13,6 +13,7 @@ use lotus_transport::NodeState;
 use lotus_types::SessionId;
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -104,7 +105,8 @@ impl Mover {
             let Some(session) = moving_session.or_else(|| self.unstarted_sessions.pop()) else {
                 break;
             };
-            self.call_member(session, |_| {
+            self.call_member(session, |member| {
+                member.update_gateway_list();
                 Err(Logout::with_value(LogoutReason::Move, MOVE_ALL_SESSIONS))
             });
         }
@@ -134,7 +136,7 @@ impl Process for Mover {
     fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
         self.distribute_listing(context);
         let (peers, now) = (&self.gateway.peers, context.get_time());
-        if !peers.should_move_clients() {
+        if !self.gateway.should_move_clients() {
             self.unstarted_sessions.clear();
         } else if self.unstarted_sessions.is_empty() && self.moving_sessions.is_empty() {
             self.unstarted_sessions.extend(self.gateway.directory.borrow().keys());
@@ -144,7 +146,7 @@ impl Process for Mover {
         if self.unstarted_sessions.is_empty() && self.moving_sessions.is_empty() {
             return Ok(());
         }
-        if peers.is_isolated() || peers.has_faster_gateway() {
+        if peers.is_isolated() || peers.has_faster_gateway() || self.gateway.is_redirecting() {
             self.next_batch_time = now;
             self.log_out_batch();
         } else if now >= self.next_batch_time {
@@ -164,6 +166,8 @@ impl Process for Mover {
 pub(super) struct GatewayListing {
     address_book: AddressBook,
     layout_version: Option<u64>,
+    /// See [`Gateway::set_redirection`].
+    redirection: Option<Vec<SocketAddr>>,
     message: ServerMessage,
     /// Counts the changes of `message`.
     revision: u32,
@@ -172,7 +176,7 @@ pub(super) struct GatewayListing {
 impl GatewayListing {
     pub fn new(address_book: AddressBook) -> Self {
         let message = ServerMessage::GatewayList { addresses: Vec::new() };
-        Self { address_book, layout_version: None, message, revision: 0 }
+        Self { address_book, layout_version: None, redirection: None, message, revision: 0 }
     }
 
     fn refresh_message(&mut self, gateway: &Gateway) {
@@ -183,16 +187,37 @@ impl GatewayListing {
         let addresses = (layout.placement.iterate_nodes())
             .filter(|&node| layout.placement.get_node_state(node) == NodeState::Active)
             .filter_map(|node| self.address_book.get_addresses(&layout, node).order_address);
-        let message = ServerMessage::GatewayList { addresses: addresses.collect() };
+        let other_addresses = self.redirection.clone().filter(|addresses| !addresses.is_empty());
+        let addresses = other_addresses.unwrap_or_else(|| addresses.collect());
+        let message = ServerMessage::GatewayList { addresses };
         self.revision += u32::from(message != self.message);
         self.message = message;
     }
 }
 
 impl Gateway {
+    /// With `Some`, logs out every session and accepts no login, because this site must not trade.
+    /// The sessions get those addresses as their `GatewayList`, if there are any.
+    pub fn set_redirection(&self, redirection: Option<Vec<SocketAddr>>) {
+        let mut listing = self.listing.borrow_mut();
+        if listing.redirection != redirection {
+            (listing.redirection, listing.layout_version) = (redirection, None);
+            self.mover.wake();
+        }
+    }
+
+    /// Returns whether the last [`set_redirection`](Self::set_redirection) has closed the gateway.
+    pub fn is_redirecting(&self) -> bool {
+        self.listing.borrow().redirection.is_some()
+    }
+
+    pub(super) fn should_move_clients(&self) -> bool {
+        self.peers.should_move_clients() || self.is_redirecting()
+    }
+
     /// Returns whether a session that moves here could trade in every partition at once.
     pub(super) fn is_ready_for_sessions(&self) -> bool {
-        !self.peers.should_move_clients()
+        !self.should_move_clients()
             && self.reference.logins.has_caught_up()
             && self.get_open_route_count() == usize::from(self.get_partition_count())
     }

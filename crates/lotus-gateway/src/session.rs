@@ -103,7 +103,7 @@ impl Session {
     ) -> Result<Member, Logout> {
         self.connection.socket.set_authenticated(session.0);
         let gateway = &self.gateway;
-        if gateway.peers.should_move_clients() {
+        if gateway.should_move_clients() {
             return Err(LogoutReason::Move.into());
         }
         gateway.hub.get_session_buckets(session).admit_login(session, context.get_time())?;

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use crate::directory::Directory;
 use crate::log::manifest::Manifest;
 use crate::store::{LOG_DIRECTORY, get_group_directory};
-use crate::{Archive, ArchiveCopy, Error, FileSystem, GroupId, Identity, Result};
+use crate::{
+    Archive, ArchiveCopy, Entry, Error, FileSystem, GroupId, Identity, LogPosition, Result,
+};
 
 /// Returns the owner of a data directory or copy, or `None` if it has no manifest yet.
 pub fn read_identity(
@@ -36,7 +38,26 @@ pub fn restore_store(
     identity: Identity,
     archives: &BTreeMap<GroupId, Archive>,
 ) -> Result<()> {
-    let root = Directory::new(file_system, directory, identity);
+    fill_store(Directory::new(file_system, directory, identity), archives, None)
+}
+
+/// Like [`restore_store`], for groups that continue the histories of `archives` without a fork. Each
+/// gets one more entry, whose data `create_entry` derives from the position of its archive's last.
+pub fn continue_store(
+    file_system: Arc<dyn FileSystem>,
+    directory: &Path,
+    identity: Identity,
+    archives: &BTreeMap<GroupId, Archive>,
+    create_entry: fn(LogPosition) -> Vec<u8>,
+) -> Result<()> {
+    fill_store(Directory::new(file_system, directory, identity), archives, Some(create_entry))
+}
+
+fn fill_store(
+    root: Directory,
+    archives: &BTreeMap<GroupId, Archive>,
+    create_entry: Option<fn(LogPosition) -> Vec<u8>>,
+) -> Result<()> {
     let (_lock, log) = (root.lock()?, root.get_child(LOG_DIRECTORY));
     let mut manifest = Manifest::read(&log)?;
     let mut is_used = manifest.first_generation.is_some();
@@ -55,12 +76,22 @@ pub fn restore_store(
     interrupted.write(&log)?;
     for (group, stored) in &mut manifest.groups {
         let Some(archive) = archives.get(group) else { continue };
-        let indexes = archive.get_coverage().first_index..=archive.get_last_position().index;
-        let mut copy = ArchiveCopy::start(archive, root.clone(), indexes, Vec::new())?;
+        let end @ LogPosition { term, index } = archive.get_last_position();
+        let tail = Vec::from_iter(create_entry.map(|create_entry| Entry {
+            index: index + 1,
+            term,
+            data: create_entry(end).into(),
+            ..Entry::default()
+        }));
+        let indexes = archive.get_coverage().first_index..=index + tail.len() as u64;
+        let mut copy = ArchiveCopy::start(archive, root.clone(), indexes, tail)?;
         copy.configuration = Some(stored.base_configuration);
         while copy.copy_part()? {}
         *stored = copy.get_stored_group();
-        stored.hard_state.term = crate::get_next_fork_term(stored.base.term);
+        stored.hard_state.term = match create_entry {
+            Some(_) => term + 1,
+            None => crate::get_next_fork_term(term),
+        };
         stored.hard_state.vote = crate::HardState::INITIAL_VOTE;
     }
     manifest.write(&log)

@@ -33,6 +33,8 @@ pub enum EntryHeader {
     },
     /// Every voter failed twice on the command at this earlier position. Nothing follows.
     Skip(CommandPosition),
+    /// Commands follow, at the time of the previous entry.
+    Untimed,
 }
 
 /// One logged change of a partition's state.
@@ -91,6 +93,8 @@ pub enum Command {
     SetPermissions(Vec<(SessionId, lotus_types::Permissions)>),
     /// Changes the partition's shares of the credit limits.
     Credit(crate::CreditCommand),
+    /// Concerns the venue's two sites.
+    Site(Box<crate::SiteCommand>),
 }
 
 /// Lists an instrument, or changes its tick and lot size.

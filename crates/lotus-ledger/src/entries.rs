@@ -137,6 +137,7 @@ impl Ledger {
                     }
                 }
                 EntryHeader::Skip(position) => result = self.check_skipped(position),
+                EntryHeader::Untimed => {}
             },
         );
         decoding_result.or(Err(ApplyError::Malformed(step.position.index)))?;

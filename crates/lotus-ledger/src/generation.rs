@@ -290,9 +290,18 @@ impl Ledger {
             return Err(ApplyError::SkipMissed(CommandPosition { index, offset: 0 }));
         }
         self.renumber_streams(start, step)?;
+        self.generations.fork_count = start.fork_count;
+        self.hold_market(step)
+    }
+
+    /// Closes the market until an operator sets a phase.
+    pub(crate) fn hold_market(
+        &mut self,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
         self.abandon_breaks();
         self.suspend_credit(step);
-        (self.generations.fork_count, self.generations.is_market_held) = (start.fork_count, true);
+        self.generations.is_market_held = true;
         self.close_market_without_uncross(step)
     }
 
@@ -302,9 +311,17 @@ impl Ledger {
         start: GenerationStart,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        if self.generations.has_renumbered(&start) {
-            return Ok(());
+        match self.generations.has_renumbered(&start) {
+            true => Ok(()),
+            false => self.start_numbers(start, step),
         }
+    }
+
+    pub(crate) fn start_numbers(
+        &mut self,
+        start: GenerationStart,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<(), ApplyError> {
         let mut discards = self.generations.pending_discards.iter();
         self.discarded_requests
             .extend(discards.find(|it| it.start_time_us == start.wall_time_us).cloned());

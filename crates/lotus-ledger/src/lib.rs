@@ -37,6 +37,7 @@ mod rules_version;
 mod session_filter;
 mod session_map;
 mod sessions;
+mod site;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -65,6 +66,7 @@ pub use renames::ChainState;
 pub use risk::{CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate};
 pub use rules_version::RULES_VERSION;
 pub use sessions::SessionRecord;
+pub use site::{Activation, SiteCommand, SiteId, SiteState, SourcePosition};
 pub use snapshot::Replay;
 pub use trading_day::{InstrumentStep, TradingDay};
 
@@ -162,6 +164,9 @@ pub struct Ledger {
     quote_triggers: Vec<(FirmId, Symbol)>,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     risk_controls: Box<risk::RiskControls>,
+    /// Whether this site or the venue's other one extends the history.
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    pub site: Box<SiteState>,
     #[serde(skip)]
     continuation: Transient<Option<Box<Continuation>>>,
     #[serde(skip)]
@@ -266,10 +271,10 @@ impl Ledger {
             Command::StartFormat2 => self.set_rules_version(2, step)?,
             Command::StartFormat3 => self.set_rules_version(3, step)?,
             Command::SetRules(version) => self.set_rules_version(version, step)?,
-            Command::Expire(index) => {
-                self.retention_boundary =
-                    index.min(self.applied_index).max(self.retention_boundary);
-            }
+            // The index is one of the other site's log.
+            Command::Expire(_) if self.site.is_following => {}
+            Command::Expire(index) => self.raise_retention_boundary(index),
+            Command::Site(ref command) => self.apply_site_command(**command, step)?,
             Command::ContinueCancels(job_count) => self.continue_cancels(job_count),
             Command::SetPermissions(ref changes) => self.set_permissions(changes, step),
             Command::Credit(ref command) => self.apply_credit_command(command, step),

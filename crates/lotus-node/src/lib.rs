@@ -20,6 +20,7 @@ mod recovery;
 mod reference;
 mod restrictions;
 mod shards;
+mod site;
 mod start;
 mod status;
 
@@ -30,5 +31,9 @@ pub use operator::OperatorCommand;
 pub use options::{NodeOptions, RecordLoader};
 pub use reference::PrepareError;
 pub use restrictions::RestrictionStatus;
+pub use site::{
+    EntryRequest, EntryResponse, PeerNode, PeerSite, RecordRequest, RecordResponse, SiteChange,
+    SiteRecord, SiteRole, SiteStatus, SourceSelector,
+};
 pub use start::ShardLink;
 pub use status::{GatewayStatus, NodeStatus, ShardReport, ShardStatus};

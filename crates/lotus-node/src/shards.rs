@@ -29,6 +29,8 @@ pub(crate) struct ShardGroup {
     is_stopping: AtomicBool,
     /// The nodes that were suspected when an operator forced a group of any shard.
     lost_nodes: Mutex<NodeSet>,
+    /// The highest epoch that the venue's other site has reported since the start, or 0.
+    pub peer_epoch: AtomicU64,
 }
 
 impl ShardGroup {
@@ -40,6 +42,7 @@ impl ShardGroup {
             states,
             is_stopping: false.into(),
             lost_nodes: Mutex::default(),
+            peer_epoch: 0.into(),
         }
     }
 

@@ -7,6 +7,7 @@ use crate::options::{NodeOptions, RecordLoader};
 use crate::presence::{Presence, PresenceOptions};
 use crate::reference::{Follower, OutageTracker, load_reference};
 use crate::shards::ShardGroup;
+use crate::site::Site;
 use lotus_access::Reference;
 use lotus_feed::{FeedFlags, FeedLink, FeedOptions, FeedPublisher};
 use lotus_gateway::{Gateway, GatewayHub, GatewayOptions};
@@ -240,14 +241,16 @@ fn start_roles(
     if replicas.is_some() {
         DayIssuer::start(root, days.clone(), dispatcher.partitions.clone(), group.clone(), shard);
     }
-    let follower = Follower::start(
-        root,
-        reference.clone(),
-        dispatcher.clone(),
-        outages,
-        days.clone(),
-        importer,
-    );
+    let site = Site {
+        reference: reference.clone(),
+        dispatcher: dispatcher.clone(),
+        days: days.clone(),
+        feed_publisher: feed_publisher.clone(),
+        group: group.clone(),
+        start_time: root.get_system().get_time(),
+    };
+    site.follow_record(site.start_time);
+    let follower = Follower::start(root, Rc::new(site), outages, importer);
     peers.register(Service::Application, dispatcher.clone());
     let node = Node {
         shard,

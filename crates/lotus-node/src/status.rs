@@ -1,6 +1,6 @@
 //! What a node reports to its operators.
 
-use crate::Node;
+use crate::{Node, SiteRole};
 use lotus_journal::{DiskStatus, GroupId};
 use lotus_partition::{PartitionPhase, PartitionStatus};
 use lotus_placement::ControlStatus;
@@ -20,6 +20,9 @@ pub struct NodeStatus {
     pub control: ControlStatus,
     /// Whether it has the venue's settings and logins, and so can decide a login.
     pub has_reference_data: bool,
+    /// Its site's role, if the venue has two.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site_role: Option<SiteRole>,
     /// The space on its disk.
     pub disk: DiskStatus,
     /// Its replicas.
@@ -84,6 +87,7 @@ impl Node {
             membership: self.peers.get_status(),
             control: own_report.control.clone(),
             has_reference_data: true,
+            site_role: crate::site::read_record(&self.control).map(|record| record.role),
             disk: self.journal.as_ref().expect("this is shard 0").get_disk_status(),
             partitions: Vec::new(),
             diverged_tombstones: Vec::new(),
@@ -133,7 +137,7 @@ impl NodeStatus {
     /// lose its disk yet.
     pub fn check_readiness(&self) -> Result<(), &'static str> {
         let can_serve = |PartitionStatus { phase, replica, .. }: &PartitionStatus| {
-            replica.is_learner || matches!(phase, PartitionPhase::Standby | PartitionPhase::Trading)
+            replica.is_learner || phase.is_running()
         };
         if self.control.state != NodeState::Active {
             return Err("the node is draining");
@@ -153,12 +157,19 @@ impl NodeStatus {
             Err("the output of a replica differs from its leader's")
         } else if !self.partitions.iter().all(can_serve) {
             Err("a replica is rebuilding its books")
-        } else if self.gateway.is_some_and(|gateway| gateway.open_partition_count == 0) {
+        } else if self.is_primary()
+            && self.gateway.is_some_and(|gateway| gateway.open_partition_count == 0)
+        {
             // The outage of one partition must not take every gateway out of service.
             Err("the gateway reaches no leader")
         } else {
             Ok(())
         }
+    }
+
+    /// Returns whether its site trades.
+    pub fn is_primary(&self) -> bool {
+        self.site_role.is_none_or(|role| role == SiteRole::Primary)
     }
 
     /// Returns whether it stores committed entries that a forced recovery has discarded.

@@ -155,6 +155,31 @@ impl ClusterJournals {
             .map(drop)
     }
 
+    /// Like [`replay_partition`](Self::replay_partition), for the entries that the venue's other site
+    /// lacked at its `activation`.
+    pub fn replay_lost_entries(
+        &self,
+        partition: PartitionId,
+        activation: &lotus_ledger::Activation,
+        mut visit: impl FnMut(JournalRecord),
+    ) -> Result<(), AuditError> {
+        let (replicas, is_lost) = (self.get_replicas(partition)?, std::cell::Cell::new(false));
+        let sink = &mut RecordSink(|record| {
+            if is_lost.get() {
+                visit(record)
+            }
+        });
+        let check_next_entry = |Replay { ledger, .. }: &Replay| {
+            is_lost.set(match activation.source_index {
+                Some(index) => ledger.applied_index >= index,
+                // That site had sealed the partition, and has copied nothing since.
+                None => ledger.site.activation.epoch == activation.previous_epoch,
+            });
+            activation.is_promotion
+        };
+        replay_replica(partition, &replicas[0], replicas, sink, check_next_entry).map(drop)
+    }
+
     /// Like [`replay_partition`](Self::replay_partition), up to the highest stored commit index.
     /// After a majority has lost data, later entries may be ones that a newer leader had replaced.
     pub fn replay_committed_prefix(

@@ -83,7 +83,10 @@ impl Backup {
                 name: partition.get_copy_name(),
                 log,
                 commit_index,
-                phase: partition.get_phase(),
+                phase: match partition.is_following_site() {
+                    true => PartitionPhase::Mirroring,
+                    false => partition.get_phase(),
+                },
                 hash_seed: partition.hash_seed,
                 base_path: None,
             }

@@ -31,6 +31,7 @@ pub mod journal_copy;
 mod leader;
 mod market;
 mod market_control;
+mod mirror;
 mod publication;
 mod recording;
 mod replays;
@@ -53,6 +54,9 @@ pub use hosted::{PartitionHost, Partitions};
 pub use inspection::Depth;
 pub use leader::intake::LoginCheck;
 pub use market_control::{Interruption, MarketError, MarketRequest, MarketStatus};
+pub use mirror::{
+    MirrorBatch, MirrorCursor, MirrorRefusal, MirrorStatus, UnreadBatch, create_first_mirror_entry,
+};
 pub use publication::{
     CopySearch, FeedItem, FeedQueue, FeedSignal, Interests, Numbering, SearchResult,
 };
@@ -138,6 +142,7 @@ pub struct Partition {
     last_failure: Cell<Option<CommandPosition>>,
     /// Whether the replica has stopped applying, because its digest differs from its leader's.
     has_different_output: Cell<bool>,
+    mirror: std::cell::RefCell<mirror::MirrorProgress>,
 }
 
 impl Partition {
@@ -193,6 +198,7 @@ impl Partition {
             hash_seed: system.generate_random(),
             last_failure: Cell::new(None),
             has_different_output: Cell::new(false),
+            mirror: Default::default(),
         });
         partition.group.subscribe(partition.applier.get_waker());
         let shared = partition.clone();
@@ -231,6 +237,7 @@ impl Partition {
             feed_number,
             rules_version: self.access_ledger(Ledger::get_rules_version).unwrap_or(0),
             is_generation_current: self.is_generation_current(),
+            mirror_lag_ms: self.get_mirror_status().and_then(|status| status.lag_ms),
             replica,
             retention: self.get_retention_status(),
         }
@@ -246,9 +253,14 @@ impl Partition {
         self.applier.call(|applier, _| applier.get_phase()).unwrap_or(PartitionPhase::Rebuilding)
     }
 
+    /// Returns whether this replica accepts orders.
+    pub fn is_trading(&self) -> bool {
+        self.get_phase() == PartitionPhase::Trading
+    }
+
     /// Returns whether this replica publishes what a live leader has recently committed.
     pub fn is_current(&self) -> bool {
-        matches!(self.get_phase(), PartitionPhase::Standby | PartitionPhase::Trading)
+        self.get_phase().is_running()
             && (self.get_evidence_delay())
                 .is_some_and(|delay| self.group.is_current(self.system.get_time() + delay))
     }

@@ -23,6 +23,9 @@ pub struct PartitionStatus {
     /// Whether its ledger has started the generation of the latest restore or forced recovery.
     #[serde(default)]
     pub is_generation_current: bool,
+    /// See [`MirrorStatus::lag_ms`](crate::MirrorStatus::lag_ms).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mirror_lag_ms: Option<u64>,
     /// The state of its log.
     pub replica: GroupStatus,
     /// The state of its closed days.
@@ -54,4 +57,13 @@ pub enum PartitionPhase {
     Trading,
     /// It only stores entries, because it has computed other reports from them than its leader.
     OutputDiffers,
+    /// It leads on a site that is not the primary.
+    Mirroring,
+}
+
+impl PartitionPhase {
+    /// Returns whether the replica applies entries as they commit.
+    pub fn is_running(self) -> bool {
+        matches!(self, Self::Standby | Self::Trading | Self::Mirroring)
+    }
 }

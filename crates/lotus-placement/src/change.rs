@@ -1,7 +1,7 @@
 //! Changes, and how the leader turns one into the records of the next version.
 
 use super::layout::LAYOUT_KEY;
-use super::message::{Request, encode_value};
+use super::message::{Request, decode_value, encode_value};
 use super::records::{RESERVED_PREFIX, RecordList, Records};
 use super::{Layout, LayoutChange, Record};
 use bytes::Bytes;
@@ -12,6 +12,18 @@ use serde::{Deserialize, Serialize};
 pub const MAX_CHANGE_LENGTH: usize = 64 << 10;
 /// The most bytes of keys and values.
 const MAX_STATE_LENGTH: usize = 512 << 20;
+
+/// The key of the [`WriteLock`].
+pub const WRITE_LOCK_KEY: &str = "write-lock";
+
+/// Refuses the changes of some keys, except those that also write this record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteLock {
+    /// How those keys start.
+    pub prefixes: Vec<String>,
+    /// The text of the refusal.
+    pub cause: String,
+}
 
 /// The new value of one key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +97,13 @@ pub(super) fn evaluate_request(
 }
 
 fn check_writes(records: &Records, writes: &[RecordWrite]) -> Result<(), ChangeError> {
+    let lock = records.get_record(WRITE_LOCK_KEY).and_then(|record| decode_value(&record.value));
+    if let Some(WriteLock { prefixes, cause }) = lock
+        && writes.iter().all(|write| write.key != WRITE_LOCK_KEY)
+        && writes.iter().any(|write| prefixes.iter().any(|prefix| write.key.starts_with(prefix)))
+    {
+        return Err(ChangeError::Invalid(cause));
+    }
     for RecordWrite { key, value, expected_version } in writes {
         if key.starts_with(RESERVED_PREFIX) {
             return Err(ChangeError::Invalid(format!("the key {key:?} is reserved")));

@@ -30,7 +30,7 @@ mod synchronization;
 mod versions;
 mod voter;
 
-pub use change::{Change, ChangeError, MAX_CHANGE_LENGTH, RecordWrite};
+pub use change::{Change, ChangeError, MAX_CHANGE_LENGTH, RecordWrite, WRITE_LOCK_KEY, WriteLock};
 pub use founding::{FoundingError, check_founding, check_founding_record, record_founding};
 pub use handle::{Control, ControlOptions, ControlStatus};
 pub use hosting::GroupHost;

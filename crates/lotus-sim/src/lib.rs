@@ -30,6 +30,7 @@ mod reference;
 mod runner;
 mod schedule;
 mod simulation;
+mod sites;
 #[cfg(test)]
 mod tests;
 mod upgrade;

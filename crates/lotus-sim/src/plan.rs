@@ -74,6 +74,8 @@ pub(crate) struct Plan {
     pub edited_nodes: Vec<HostIndex>,
     /// A restore changes it.
     pub cluster_id: ClusterId,
+    /// Whether the cluster was created as a standby site, so that it imports no reference data.
+    pub is_standby: bool,
     /// Further logins of the probing firm, which never connect.
     pub idle_login_count: usize,
     /// Whether the nodes that start from now on copy closed days.
@@ -142,6 +144,7 @@ impl Plan {
             other_calendar: None,
             edited_nodes: Vec::new(),
             cluster_id: ClusterId([1; 16]),
+            is_standby: false,
             idle_login_count: 0,
             has_archive_directory: false,
             retention: RetentionPolicy::default(),

@@ -61,7 +61,8 @@ impl Plan {
             let login = LoginRecord { firm, hashes, permissions: self.get_permissions(index) };
             records.push(ReferenceRecord::Login(SessionId(index as u32), login));
         }
-        Rc::new(move || Ok(Some(records.clone())))
+        let records = (!self.is_standby).then_some(records);
+        Rc::new(move || Ok(records.clone()))
     }
 }
 

@@ -22,6 +22,9 @@ const FIVE_REPLICA_SEED_INTERVAL: u64 = 8;
 /// One seed in this many upgrades its nodes during the faults.
 const UPGRADE_SEED_INTERVAL: u64 = 7;
 
+/// One seed in this many also runs a venue with two sites.
+const TWO_SITE_SEED_INTERVAL: u64 = 50;
+
 const LONG_NAME: &str = "S0    270115C00150000";
 
 /// The result of one seed. Every run of a seed on the same build gives the same result.
@@ -58,7 +61,33 @@ pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
         result.applied_faults.extend(impaired.applied_faults);
         return result;
     }
-    simulate_overlapping_faults(seed)
+    let mut result = simulate_overlapping_faults(seed);
+    if seed % TWO_SITE_SEED_INTERVAL == 1 {
+        let sites = simulate_sites(seed);
+        result.violations.extend(sites.violations);
+        result.applied_faults.extend(sites.applied_faults);
+    }
+    result
+}
+
+pub(crate) fn simulate_sites(seed: u64) -> SeedResult {
+    let adjust_plan = |plan: &mut Plan| {
+        let mut random = Random::new(!seed);
+        plan.store.durability = lotus_journal::Durability::Synced;
+        if random.draw_chance(50) {
+            plan.enable_protection(&mut random);
+        }
+        if random.draw_chance(40) {
+            plan.enable_fix(&mut random);
+        }
+        if random.draw_chance(50) {
+            (plan.market, plan.has_market_features) = (generate_market_options(&mut random), true);
+        }
+        if random.draw_chance(30) {
+            plan.enable_shards(&mut random);
+        }
+    };
+    run_plan(seed, adjust_plan, crate::sites::run_sites)
 }
 
 fn simulate_overlapping_faults(seed: u64) -> SeedResult {

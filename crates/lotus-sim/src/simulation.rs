@@ -152,7 +152,9 @@ impl Simulation {
     }
 
     fn run_host(&mut self, host: HostIndex) {
-        if let Some(receivers) = &mut self.receivers
+        if host >= self.nodes.len() && self.members.is_empty() {
+            // The clients are at the venue's other site.
+        } else if let Some(receivers) = &mut self.receivers
             && host == self.plan.get_receiver_host()
         {
             receivers.run(&mut self.network, self.now);

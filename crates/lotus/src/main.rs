@@ -61,6 +61,7 @@ define_commands! {
     Journal => journal,
     Backup => backup,
     Restore => restore,
+    Standby => standby,
     Admin => admin,
     Completions => completions,
 }

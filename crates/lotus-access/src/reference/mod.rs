@@ -39,6 +39,18 @@ const READ_LENGTH: usize = 512 << 10;
 /// A batch for the partitions ends with the version at which it has this many revoked sessions.
 const REVOCATION_BATCH_LENGTH: usize = 2048;
 
+/// The record that a standby site writes when it becomes the primary.
+pub const ACTIVATION_KEY: &str = "site/activation";
+/// How the keys start that only the primary site may change.
+pub const MIRRORED_KEY_PREFIXES: [&str; 2] =
+    [record::KEY_PREFIX, restrictions::RESTRICTION_KEY_PREFIX];
+
+/// Returns whether a standby site copies the record of `key`. An event's effects reach it in the logs.
+pub fn is_mirrored_key(key: &str) -> bool {
+    MIRRORED_KEY_PREFIXES.iter().any(|prefix| key.starts_with(prefix))
+        && !key.starts_with(event::EVENT_KEY_PREFIX)
+}
+
 /// The logins whose connections must be checked again after a change.
 #[derive(Default)]
 pub struct AffectedLogins {
@@ -179,6 +191,8 @@ impl Reference {
         let mut changes = PartitionChanges { version: batch.version, ..Default::default() };
         changes.restriction_changes.extend(batch.iterate_restriction_changes());
         let PartitionChanges { events, records, revoked_sessions, version, .. } = &mut changes;
+        // The ledgers have the effects of this site's events from when it was last the primary.
+        let first_version = self.control.get_record(ACTIVATION_KEY).map_or(0, |it| it.version);
         batch.into_values().for_each(|value| match value {
             StoredValue::LoginPage(_, page) if page.version > *version => {}
             StoredValue::LoginPage(index, page) => {
@@ -194,7 +208,7 @@ impl Reference {
             }
             StoredValue::Record(record) => records.push(record),
             StoredValue::Event(event, event_version) => {
-                events.extend((event_version <= *version).then_some(event));
+                events.extend((first_version..=*version).contains(&event_version).then_some(event));
             }
         });
         changes

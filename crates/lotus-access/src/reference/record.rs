@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-const KEY_PREFIX: &str = "reference/";
+pub(super) const KEY_PREFIX: &str = "reference/";
 const PAGE_KEY_PREFIX: &str = "reference/login-page/";
 /// Format 3 has lists of replaced secrets under these keys. Nothing reads them.
 const RETIRED_KEY_PREFIX: &str = "reference/retired/";

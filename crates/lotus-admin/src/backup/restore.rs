@@ -9,8 +9,8 @@ use crate::{LocalCluster, LocalClusterOptions, UnconfirmedLogins};
 use anyhow::{Context, Result, ensure};
 use lotus_config::{ClusterConfig, ReferenceData, Settings, Transaction};
 use lotus_journal::{
-    ClusterId, Identity, OsFileSystem, RECOVERIES_FILE_NAME, StateFile, get_archive_path,
-    get_log_path, restore_store,
+    ClusterId, Identity, OsFileSystem, RECOVERIES_FILE_NAME, StateFile, continue_store,
+    get_archive_path, get_log_path, restore_store,
 };
 use lotus_types::NodeId;
 use std::collections::BTreeMap;
@@ -47,7 +47,7 @@ pub fn restore_cluster(
             config.path.display()
         );
         let login_notices = reference.resolve_unconfirmed_logins(config, unconfirmed_logins)?;
-        restore_stores(config, copies, transaction)?;
+        restore_stores(config, copies, None, transaction)?;
         Ok([login_notices, reference.restore_files(config, transaction)?].concat())
     };
     // A transaction first undoes a killed restore, which may have written the cluster file.
@@ -119,9 +119,11 @@ fn restore_settings(
     Ok((lotus_config::replace_settings(config, &settings)?, notices))
 }
 
-fn restore_stores(
+/// With `create_entry`, the stores [continue](continue_store) the backup without a generation.
+pub(super) fn restore_stores(
     config: &ClusterConfig,
     copies: &[JournalCopy],
+    create_entry: Option<fn(lotus_journal::LogPosition) -> Vec<u8>>,
     transaction: &mut Transaction,
 ) -> Result<()> {
     let get_identity = |node_id| Identity { cluster_id: ClusterId(config.cluster_id), node_id };
@@ -162,7 +164,12 @@ fn restore_stores(
         let (directory, identity) = (&node.data_directory, get_identity(node.id));
         let file = StateFile::new(file_system.clone(), directory, identity);
         (recoveries.write_file(&file))
-            .and_then(|()| restore_store(file_system.clone(), directory, identity, archives))
+            .and_then(|()| match create_entry {
+                Some(create) => {
+                    continue_store(file_system.clone(), directory, identity, archives, create)
+                }
+                None => restore_store(file_system.clone(), directory, identity, archives),
+            })
             .with_context(|| format!("cannot restore node {}", node.id))
     })
 }

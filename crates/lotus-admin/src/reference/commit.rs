@@ -98,6 +98,7 @@ pub fn commit_changes_since(
     changes: &[ReferenceChange],
     timeout: Duration,
 ) -> Result<(u64, Vec<ReferenceRecord>)> {
+    crate::standby::check_primary(config)?;
     check_login_firms(config, changes, timeout)?;
     let command_id = getrandom::u64().map_err(anyhow::Error::msg)?;
     let (mut last_version, mut results, mut untried_nodes) = (0, Vec::new(), Vec::new());

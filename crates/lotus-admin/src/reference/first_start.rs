@@ -157,6 +157,9 @@ impl RestoredRecords {
 /// Returns what a node imports into a control group that has no settings yet, or `None` if it lacks
 /// one of the CSV files, or the records of its restore.
 pub fn load_initial_records(config: &ClusterConfig) -> Result<Option<Vec<ReferenceRecord>>> {
+    if crate::standby::is_standby_directory(config) {
+        return Ok(None);
+    }
     let files = ReferenceFiles::load(config)?;
     if files.instruments.is_none() || files.firms.is_none() || files.logins.is_none() {
         return Ok(None);

@@ -156,10 +156,13 @@ impl ClusterStatus {
                 itch_address: node.itch_address,
                 pid: view.as_ref().map(|view| view.pid),
                 rss_bytes: view.as_ref().and_then(|view| view.rss_bytes),
-                unreachable_partition_count: (view.as_ref().and_then(|view| view.status.gateway))
-                    .map_or(0, |gateway| {
-                        config.partition_count.saturating_sub(gateway.open_partition_count as u16)
-                    }),
+                unreachable_partition_count: (view
+                    .as_ref()
+                    .filter(|view| view.status.is_primary())
+                    .and_then(|view| view.status.gateway))
+                .map_or(0, |gateway| {
+                    config.partition_count.saturating_sub(gateway.open_partition_count as u16)
+                }),
                 warnings: view.as_ref().map_or(Vec::new(), list_warnings),
                 error,
                 is_down: (is_refused || node.removed) && !linked_nodes.contains(&node.id),
@@ -187,6 +190,11 @@ impl ClusterStatus {
             nodes,
             layout,
         }
+    }
+
+    /// Returns the site's role, if the venue has two sites.
+    pub fn find_site_role(&self) -> Option<lotus_node::SiteRole> {
+        self.iterate_answers().max_by_key(|(_, status)| status.control.version)?.1.site_role
     }
 
     /// Iterates over the nodes that answered.

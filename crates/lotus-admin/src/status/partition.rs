@@ -19,6 +19,8 @@ pub struct PartitionSummary {
     pub leader: Option<u16>,
     /// Whether it has a leader, and enough working disks with free space to accept orders.
     pub is_trading: bool,
+    /// Whether it has a leader, which follows the venue's other site.
+    pub is_mirroring: bool,
     /// Whether no leader answered, but a quorum may follow one whose admin port is out of reach.
     pub is_unknown: bool,
     /// Whether a replica has won the election of `term`. It need not accept orders yet.
@@ -240,6 +242,10 @@ fn find_replica(status: &NodeStatus, group: GroupId) -> Option<ReplicaView<'_>> 
     })
 }
 
+fn is_leading(phase: PartitionPhase) -> bool {
+    matches!(phase, PartitionPhase::Trading | PartitionPhase::Mirroring)
+}
+
 /// Returns whether the `replica` on `node` hears `leader`, which gets its acknowledgements.
 fn is_following(leader: &GroupStatus, node: NodeId, replica: &GroupStatus) -> bool {
     let follower = leader.followers.iter().find(|follower| follower.node == node);
@@ -286,13 +292,13 @@ pub(super) fn summarize_group(
     let term = views().map(|(_, view)| view.replica.term).max().unwrap_or(0);
     let commit_index = views().map(|(_, view)| view.replica.commit_index).max().unwrap_or(0);
     // A deposed leader believes that it trades until it learns of the higher term.
-    let leader = views()
-        .find(|(_, view)| view.phase == PartitionPhase::Trading && view.replica.term == term);
+    let leader = views().find(|(_, view)| is_leading(view.phase) && view.replica.term == term);
+    let is_mirroring = leader.is_some_and(|(_, view)| view.phase == PartitionPhase::Mirroring);
     let is_settled = leader.is_some_and(|(_, ReplicaView { replica, .. })| {
         replica.is_settled && replica.target_voters == layout.placement.get_voters(group)
     });
     let (leader, leader_view) = leader.map(|(node, view)| (node, view.replica)).unzip();
-    let is_trading = leader_view.is_some_and(has_working_disks);
+    let is_trading = !is_mirroring && leader_view.is_some_and(has_working_disks);
     let summarize_replica = |&(node, view): &(u16, Option<ReplicaView<'_>>)| ReplicaSummary {
         node,
         state: match view {
@@ -305,7 +311,7 @@ pub(super) fn summarize_group(
             None => "joining".to_owned(),
             Some(_) if leader == Some(node) => "leader".to_owned(),
             Some(view) if view.replica.has_diverged() => format_variant(RecoveryPhase::Diverged),
-            Some(view) if view.phase == PartitionPhase::Trading => "deposed".to_owned(),
+            Some(view) if is_leading(view.phase) => "deposed".to_owned(),
             Some(view) if leader.is_some() && !view.replica.voters.contains(&NodeId(node)) => {
                 "joining".to_owned()
             }
@@ -356,6 +362,7 @@ pub(super) fn summarize_group(
         id: PartitionId(group.0),
         leader,
         is_trading,
+        is_mirroring,
         is_unknown,
         wait_cause: views().filter(|(_, view)| view.replica.term == term).find_map(|(node, _)| {
             get_status(node)?.partitions.iter().find(|view| view.partition.0 == group.0)?.wait_cause
@@ -396,6 +403,7 @@ mod tests {
             id: PartitionId(0),
             leader: None,
             is_trading: false,
+            is_mirroring: false,
             is_unknown: false,
             is_elected: false,
             wait_cause: None,

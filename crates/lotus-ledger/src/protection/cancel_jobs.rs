@@ -316,6 +316,7 @@ impl Ledger {
                 | Command::Checkpoint(..)
                 | Command::CheckClaim(..)
                 | Command::Expire(_)
+                | Command::Site(_)
                 | Command::Market(
                     MarketCommand::PublishImbalance(_) | MarketCommand::CutJournal(_),
                 )

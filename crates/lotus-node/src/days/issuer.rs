@@ -116,6 +116,9 @@ impl DayIssuer {
             return RECALL_POLL_INTERVAL;
         }
         days.submit_writes(Vec::from_iter(absent_nodes_write));
+        if !crate::site::is_primary(&days.reference.control) {
+            return POLL_INTERVAL;
+        }
         let mut register = days.read_register();
         self.report_partitions(&mut register);
         if self.is_main_shard

@@ -9,7 +9,7 @@ mod recall;
 
 pub(crate) use issuer::DayIssuer;
 
-use lotus_access::{RecordKey, Reference, ReferenceRecord};
+use lotus_access::{ACTIVATION_KEY, RecordKey, Reference, ReferenceRecord};
 use lotus_days::{DayPlan, DayRegister, RegisterVersion, TradingCalendar};
 use lotus_ledger::encoding::append_encoded;
 use lotus_ledger::{Command, Ledger, ProtectionCommand};
@@ -72,12 +72,13 @@ impl Days {
 
     fn get_register_version(&self) -> RegisterVersion {
         let fork_version = self.reference.control.get_last_fork_version();
-        let version = self.get_stored_version(REGISTER_KEY).max(fork_version);
+        let first_version = self.get_stored_version(ACTIVATION_KEY).max(fork_version);
+        let version = self.get_stored_version(REGISTER_KEY).max(first_version);
         RegisterVersion { cluster_id: self.reference.cluster_id, version }
     }
 
     /// A forced recovery of the control group voids the plan and the recall, because the partitions
-    /// may follow newer ones that it has lost.
+    /// may follow newer ones that it has lost. So does the activation of a standby site.
     pub fn read_register(&self) -> DayRegister {
         let mut register: DayRegister = self.read_value(REGISTER_KEY).unwrap_or_default();
         if self.get_stored_version(REGISTER_KEY) < self.get_register_version().version {

@@ -181,6 +181,7 @@ impl Presence {
         let mut groups = peers.get_placement().iterate_groups();
         let is_available = self.is_enabled()
             && !peers.is_isolated()
+            && crate::site::is_primary(&self.options.reference.control)
             && groups.any(|group| peers.get_leader(group).is_some());
         if self.availability.record_sample(now, is_available) {
             self.copy.restart();

@@ -9,9 +9,9 @@ mod sessions;
 pub(crate) use outages::OutageTracker;
 
 use crate::Node;
-use crate::days::Days;
 use crate::dispatch::Dispatcher;
 use crate::options::RecordLoader;
+use crate::site::Site;
 use lotus_access::{AffectedLogins, ChangeRequest, Importer, PreparedChange, Reference};
 use lotus_runtime::{
     Address, Class, Context, ExitReason, JobQueue, Outcome, Process, ProcessOptions, Restart,
@@ -41,23 +41,19 @@ pub enum PrepareError {
 }
 
 pub(crate) struct Follower {
-    reference: Rc<Reference>,
-    dispatcher: Rc<Dispatcher>,
+    site: Rc<Site>,
     /// It outlives a restart of the process, which cannot read the files again.
     importer: Rc<RefCell<Option<Importer>>>,
     sessions: SessionUpdater,
     partitions: PartitionUpdater,
     outages: Rc<OutageTracker>,
-    days: Rc<Days>,
 }
 
 impl Follower {
     pub fn start(
         parent: &Supervisor,
-        reference: Rc<Reference>,
-        dispatcher: Rc<Dispatcher>,
+        site: Rc<Site>,
         outages: Rc<OutageTracker>,
-        days: Rc<Days>,
         importer: Option<Importer>,
     ) -> Address<Self> {
         let system = parent.get_system();
@@ -66,21 +62,20 @@ impl Follower {
         let options = ProcessOptions::with_class(Class::Background);
         let address = system.create_address("reference", options);
         parent.start_child(&address, Restart::Permanent, move || Self {
-            reference: reference.clone(),
-            dispatcher: dispatcher.clone(),
+            site: site.clone(),
             importer: importer.clone(),
             sessions: SessionUpdater::new(),
             partitions: PartitionUpdater::new(partition_count),
             outages: outages.clone(),
-            days: days.clone(),
         });
         address
     }
 
     /// Does the most urgent piece of work, and returns the delay until the next.
     fn advance_work(&mut self, context: &Context<Self>) -> Result<Duration, String> {
-        let (reference, now) = (&*self.reference, context.get_time());
-        let Dispatcher { gateway, partitions, .. } = &*self.dispatcher;
+        let (reference, now) = (&*self.site.reference, context.get_time());
+        let Dispatcher { gateway, partitions, .. } = &*self.site.dispatcher;
+        self.site.follow_record(now);
         for partition in partitions.list_partitions() {
             if self.outages.poll_partition(&partition) {
                 partition.request_market_poll();
@@ -98,11 +93,13 @@ impl Follower {
             drop(context.get_system().spawn_job(JobQueue::Bulk, Waker::noop(), || drop(importer)));
         }
         // A partition gets its days before the settings from which they derive.
-        if self.days.copy_register(partitions) {
+        if self.site.days.copy_register(partitions) {
             return Ok(Duration::ZERO);
         }
         let delay = self.partitions.propose_commands(reference, partitions, now);
-        reference.submit_restrictions();
+        if crate::site::is_primary(&reference.control) {
+            reference.submit_restrictions();
+        }
         let has_work = delay.is_zero()
             || self.sessions.update_sessions(
                 &reference.logins,

@@ -121,6 +121,13 @@ impl Applier {
             Phase::Running(_) if self.leader.as_ref().is_some_and(|leader| leader.is_trading()) => {
                 PartitionPhase::Trading
             }
+            Phase::Running(state)
+                if state.ledger.site.is_following
+                    && self.has_caught_up
+                    && self.partition.group.get_serving_term().is_some() =>
+            {
+                PartitionPhase::Mirroring
+            }
             Phase::Running(_) if self.has_caught_up && !self.is_generation_due() => {
                 PartitionPhase::Standby
             }
@@ -222,7 +229,7 @@ impl Applier {
         }
     }
 
-    fn stop_serving(&mut self) {
+    pub(super) fn stop_serving(&mut self) {
         if let Some(leader) = self.leader.take() {
             self.stream_requests = leader.stop();
         }
@@ -238,7 +245,9 @@ impl Applier {
         let (None, Some(term), Progress::CaughtUp) = (&self.leader, term, progress) else {
             return Ok(());
         };
-        if self.is_generation_due() {
+        if self.get_ledger().is_some_and(|ledger| !self.partition.is_site_active(term, ledger)) {
+            return Ok(());
+        } else if self.is_generation_due() {
             return self.propose_generation(term, context);
         }
         if let Phase::Running(state) = &self.phase {

@@ -5,8 +5,8 @@ use super::boundary::ReplicaReports;
 use crate::Partition;
 use crate::history::{RetentionGoal, find_due_boundary, list_period_ends};
 use lotus_frames::{FrameHeader, RetentionReport, send_frame};
+use lotus_ledger::Ledger;
 use lotus_ledger::encoding::Item;
-use lotus_ledger::{Command, Ledger};
 use lotus_options::RetentionPolicy;
 use lotus_runtime::{Context, Outcome, Process};
 use lotus_transport::NodeSet;
@@ -101,7 +101,7 @@ impl RetentionCoordinator {
         if let Some(index) = reports.find_next_boundary(due_boundary, may_discard) {
             // Every replica gets here, so that full disks can elect a leader and store the entry.
             partition.group.lease_disk_reserve(4 * POLL_INTERVAL);
-            return partition.propose_commands(|_, _| [Command::Expire(index)]);
+            return partition.propose_expiry(index);
         } else if !partition.is_current() {
             // It may have adopted a boundary that its ledger has yet to reach.
             return;

@@ -16,6 +16,10 @@ impl DropCopyClient {
         Self { firm, driver: Driver::new(host, SubscriberState::new(options, 0)) }
     }
 
+    pub fn lose_connections(&mut self) {
+        self.driver.lose_connections();
+    }
+
     pub fn get_next_number(&self, partition: PartitionId) -> Option<u64> {
         self.driver.machine.get_next_number(partition)
     }

@@ -74,6 +74,10 @@ impl Member {
         }
     }
 
+    pub fn lose_connections(&mut self) {
+        self.driver.lose_connections();
+    }
+
     pub fn get_session(&self) -> SessionId {
         self.session
     }

@@ -44,6 +44,8 @@ struct Driver<M> {
     machine: M,
     garbler: Option<Garbler>,
     connections: BTreeMap<ConnectionId, Connection>,
+    /// Those in another network, which the machine takes for open.
+    lost_connections: Vec<ConnectionId>,
     /// When the last close arrived, since [`take_offline_intervals`](Self::take_offline_intervals).
     close_time: Option<u64>,
     /// Each host that has had a connection, and since when the client is offline there.
@@ -57,6 +59,7 @@ impl<M: StateMachine> Driver<M> {
             machine,
             garbler: None,
             connections: BTreeMap::new(),
+            lost_connections: Vec::new(),
             close_time: None,
             offline_times: BTreeMap::new(),
         }
@@ -80,9 +83,17 @@ impl<M: StateMachine> Driver<M> {
         intervals
     }
 
+    /// Forgets the connections, because the client continues in another network.
+    fn lose_connections(&mut self) {
+        self.lost_connections.extend(std::mem::take(&mut self.connections).into_keys());
+    }
+
     /// Delivers the input that has arrived, fires the timer and returns the machine's events.
     fn poll_events(&mut self, network: &mut Network, now: u64) -> Vec<M::Event> {
         let mut events = Vec::new();
+        for id in self.lost_connections.drain(..) {
+            self.machine.handle_close(now, id, &mut events);
+        }
         self.connections.retain(|&id, Connection { endpoint, input, .. }| {
             while let Some((arrival_time, segment)) = network.receive(*endpoint, now, || usize::MAX)
             {

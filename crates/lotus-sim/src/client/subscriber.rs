@@ -43,6 +43,11 @@ impl Subscriber {
         }
     }
 
+    pub fn lose_connections(&mut self) {
+        self.driver.lose_connections();
+        self.drop_copy.iter_mut().for_each(DropCopyClient::lose_connections);
+    }
+
     pub fn get_next_number(&self, partition: PartitionId) -> Option<u64> {
         self.driver.machine.get_next_number(partition)
     }

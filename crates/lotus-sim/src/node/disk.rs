@@ -118,7 +118,6 @@ impl Disk {
     }
 }
 
-#[cfg(test)]
 impl super::SimulatedNode {
     /// Gives the stopped node a disk with `files`.
     pub fn install_disk(&mut self, files: MemoryFileSystem) {

@@ -36,6 +36,7 @@ mod scale;
 mod scenarios;
 mod seeds;
 mod shards;
+mod sites;
 mod stale_feed;
 mod stalls;
 mod storage;

@@ -12,6 +12,7 @@ const EXPECTED_FAULTS: &str = "Delay, Cut full, Cut one way, Cut single link, Re
     Market end of day, Market halt, Market phase, ChangeSchedule, \
     Admin Join, Admin Drain, Admin Remove, Admin WriteRecord, PermanentLoss, LossDuringBackfill, \
     SlowNode, StutteringNode, FlappingNode, \
+    Switchover, Promotion, \
     HeavyMember, Operator, Upgrade, ChangeReference, CrashConnection session, CrashConnection subscriber";
 /// Every kind of permanent process, and some supervisors.
 const EXPECTED_CRASHES: &str = "journal, membership, peer-listener, peer-loopback, peer-relay, \

@@ -28,12 +28,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let mut addresses: Vec<NodeAddresses> = Vec::new();
-    for host in &arguments.hosts {
-        let ip = resolve_host(host)?;
-        let earlier_count = addresses.iter().filter(|addresses| addresses[0].ip() == ip).count();
-        addresses.push(create_addresses(ip, arguments.base_port, earlier_count)?);
-    }
+    let addresses = resolve_hosts(&arguments.hosts, arguments.base_port)?;
     let options = arguments.creation.create_options(addresses.len().try_into()?)?;
     let mut secrets_directory = None;
     let config =
@@ -82,6 +77,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
         writeln!(output, "Of the directory tls, node N needs only ca.pem and node-N.*.")?;
     }
     Ok(writeln!(output, "To replace a lost disk, start its node with an empty data directory.")?)
+}
+
+/// Returns the addresses of one node on each of `hosts`.
+pub(super) fn resolve_hosts(hosts: &[String], base_port: u16) -> Result<Vec<NodeAddresses>> {
+    let mut addresses: Vec<NodeAddresses> = Vec::new();
+    for host in hosts {
+        let ip = resolve_host(host)?;
+        let earlier_count = addresses.iter().filter(|addresses| addresses[0].ip() == ip).count();
+        addresses.push(create_addresses(ip, base_port, earlier_count)?);
+    }
+    Ok(addresses)
 }
 
 /// Returns the addresses of a node whose host has `earlier_count` other nodes from `base_port` on.

@@ -22,6 +22,7 @@ pub mod node;
 pub mod order;
 pub mod restore;
 pub mod sim;
+pub mod standby;
 pub mod status;
 pub mod stream;
 pub mod up;

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use lotus_admin::{
     ClusterStatus, MissingRestriction, NodeReport, PartitionSummary, load_cluster_config,
 };
-use lotus_node::NodeStatus;
+use lotus_node::{NodeStatus, SiteRole};
 use lotus_transport::NodeState;
 use lotus_types::RestrictionScope;
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,7 +54,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     .iter()
                     .try_for_each(|text| writeln!(output, "Warning: node {id}: {text}."))?;
             }
-            if !status.iterate_answers().any(|(_, node)| can_accept_logins(node)) {
+            if let Some(role) = status.find_site_role().filter(|&role| role != SiteRole::Primary) {
+                writeln!(
+                    output,
+                    "This site does not trade. It is {}.",
+                    super::standby::describe_role(role)
+                )?;
+            } else if !status.iterate_answers().any(|(_, node)| can_accept_logins(node)) {
                 writeln!(output, "No gateway accepts logins, among the nodes that answer.")?;
             }
             if !status.is_replicated() {
@@ -199,7 +205,8 @@ pub(super) fn write_waits<'a>(
     partitions: impl Iterator<Item = &'a PartitionSummary>,
 ) -> io::Result<()> {
     let mut waits = BTreeMap::<_, Vec<_>>::new();
-    for partition in partitions.filter(|partition| !partition.is_trading) {
+    for partition in partitions.filter(|partition| !partition.is_trading && !partition.is_mirroring)
+    {
         let cause = match partition.is_unknown {
             true => format!(
                 "are unknown from here, because the admin ports of nodes {:?} do not answer",

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use lotus_access::{ListingRecord, ReferenceRecord};
 use lotus_admin::{Interrupt, LocalCluster, NodeAdministration, ReferenceFiles};
 use lotus_config::{ClusterConfig, MAX_NODE_COUNT, SettingOverride};
+use lotus_node::SiteRole;
 use serde_json::json;
 use std::io::Write;
 use std::path::PathBuf;
@@ -52,6 +53,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if arguments.detach {
         cluster.detach()?;
     }
+    let role = status.find_site_role().filter(|&role| role != SiteRole::Primary);
     if is_restart {
         let mut nodes = NodeAdministration { config: cluster.get_config().clone(), status };
         let error = nodes.store_missing_removals().err();
@@ -71,9 +73,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let config = ClusterConfig::load(&cluster.get_config().path)?;
     print_warnings(super::doctor::find_deadline_warning(&config));
     if arguments.detach {
-        return print_usage(&config, &arguments);
+        return print_usage(&config, &arguments, role);
     }
-    print_usage(&config, &arguments)?;
+    print_usage(&config, &arguments, role)?;
     monitor_nodes(&cluster, &interrupt)?;
     // Nodes may have been added meanwhile.
     LocalCluster::open(&arguments.directory).as_ref().unwrap_or(&cluster).stop()?;
@@ -136,8 +138,17 @@ fn change_venue_settings(config: &ClusterConfig, creation: &CreationArguments) -
     Ok(())
 }
 
-fn print_usage(config: &ClusterConfig, arguments: &Arguments) -> Result<()> {
+fn print_usage(
+    config: &ClusterConfig,
+    arguments: &Arguments,
+    role: Option<SiteRole>,
+) -> Result<()> {
     let directory = arguments.directory.display();
+    if let Some(role) = role.map(super::standby::describe_role) {
+        print_json(json!({ "partition_count": config.partition_count, "nodes": config.nodes }))?;
+        writeln!(open_text_output(), "The site in {directory} is running. It is {role}.")?;
+        return Ok(writeln!(open_text_output(), "  lotus standby status --dir {directory}")?);
+    }
     // The instruments only improve the hints, so a stall of the nodes must not fail the start.
     let venue = lotus_admin::Directory::fetch(config);
     print_warnings(

@@ -280,7 +280,7 @@ fn rotates_the_secrets_under_load_and_refuses_a_secret_that_was_only_replaced() 
 
     cluster.run_under_load(&format_load(2), || {
         // As after an interruption between the two files.
-        old.peer_secret.add_next().unwrap();
+        old.peer_secret.add_next(None).unwrap();
         cluster.run_command("admin rotate-secrets --dir cluster");
         assert!(call_node(old.admin_secret.current, "/layout").is_ok());
         let error = call_node(old.admin_secret.current, "/cluster-files").unwrap_err();

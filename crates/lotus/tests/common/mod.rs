@@ -87,8 +87,10 @@ impl Workspace {
 
 impl Drop for Workspace {
     fn drop(&mut self) {
-        if let Ok(cluster) = LocalCluster::open(&self.get_path("cluster")) {
-            cluster.stop().unwrap();
+        for name in ["cluster", "east", "west"] {
+            if let Ok(cluster) = LocalCluster::open(&self.get_path(name)) {
+                cluster.stop().unwrap();
+            }
         }
     }
 }

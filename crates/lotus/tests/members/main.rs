@@ -34,6 +34,7 @@ mod risk_groups;
 mod sbe;
 mod security;
 mod soup;
+mod standby;
 mod storage;
 mod stream;
 mod tls_failover;

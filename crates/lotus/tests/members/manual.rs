@@ -46,6 +46,12 @@ fn tutorial_commands_run_a_trading_day() {
 }
 
 #[test]
+fn standby_commands_move_the_venue_between_two_sites() {
+    let expected = ["is now the primary", "is running as the standby", "offer 187.50 60 1"];
+    assert_page_prints("docs/operators/standby-site.md", &expected);
+}
+
+#[test]
 fn python_example_enters_an_order_over_tls() {
     let venue = Venue::start_with(&[SYMBOL], |settings| settings.force_tls = true);
     let mut source = list_code_blocks("docs/members/clients.md", "python").remove(0);

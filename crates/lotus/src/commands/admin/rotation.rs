@@ -3,9 +3,11 @@
 use super::nodes::open_cluster;
 use super::restart::{self, run_node_command};
 use crate::output::print_result;
-use anyhow::{Result, ensure};
-use lotus_admin::{NodeAdministration, NodeSecrets};
+use anyhow::{Context, Result, ensure};
+use lotus_admin::{NodeAdministration, NodeSecrets, find_other_directory, load_cluster_config};
 use lotus_config::{ClusterConfig, ConfigError, RotatingSecret};
+use lotus_node::SiteRole;
+use lotus_types::Secret;
 use serde_json::json;
 
 /// Replace the peer secret and the admin secret while the venue trades
@@ -76,7 +78,7 @@ impl Arguments {
     fn take_step(
         &self,
         cluster: &NodeAdministration,
-        step: fn(&RotatingSecret) -> Result<(), ConfigError>,
+        step: impl Fn(&RotatingSecret) -> Result<(), ConfigError>,
     ) -> Result<NodeAdministration> {
         let lock = cluster.lock_directory()?;
         let config = ClusterConfig::load(&cluster.config.path)?;
@@ -90,9 +92,26 @@ impl Arguments {
     }
 }
 
+/// Returns the admin secret of the venue's other site, if that differs from this site's. The primary
+/// site rotates first, because the standby's requests then stay valid.
+fn find_other_secret(cluster: &NodeAdministration, is_retiring: bool) -> Result<Option<Secret>> {
+    let Some(role) = cluster.status.find_site_role() else { return Ok(None) };
+    let other = find_other_directory(&cluster.config).and_then(|path| load_cluster_config(&path));
+    let other = other.context("both sites' directories must be on this machine")?.admin_secret;
+    let own = &cluster.config.admin_secret;
+    let secret = Some(other.current).filter(|&secret| secret != own.current);
+    ensure!(
+        role == SiteRole::Primary || is_retiring || secret.is_some() || own.is_rotating(),
+        "rotate the secrets of the primary site first"
+    );
+    Ok(secret)
+}
+
 pub fn run(arguments: &Arguments) -> Result<()> {
     let cluster = arguments.deploy_secrets()?;
+    let other_secret = find_other_secret(&cluster, arguments.retire)?;
     if arguments.retire {
+        ensure!(other_secret.is_none(), "run this command without --retire on both sites first");
         ensure!(
             list_secrets(&cluster.config).iter().all(|secret| secret.next.is_none()),
             "the nodes do not use the new secrets yet; run this command without --retire first"
@@ -103,7 +122,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             json!({ "state": "retired" }),
         );
     }
-    let cluster = arguments.take_step(&cluster, RotatingSecret::add_next)?;
+    let add_next = |secret: &RotatingSecret| {
+        secret.add_next(other_secret.filter(|_| *secret == cluster.config.admin_secret))
+    };
+    let cluster = arguments.take_step(&cluster, add_next)?;
     arguments.take_step(&cluster, RotatingSecret::switch_to_next)?;
     print_result(
         "The nodes use the new secrets. Give other operators the new admin secret, and write new ones \

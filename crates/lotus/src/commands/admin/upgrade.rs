@@ -118,6 +118,7 @@ fn finalize_upgrade(mut cluster: NodeAdministration, timeout_seconds: u64) -> Re
         lotus_admin::run_with_restart_lease(&config, timeout, |_| {
             cluster.refresh()?;
             check_releases(&cluster.status)
+                .and_then(|()| lotus_admin::check_other_site_version(&config, MAX_CLUSTER_VERSION))
                 .map_err(|error| error.context("nothing was changed"))?;
             cluster.finalize_version(MAX_CLUSTER_VERSION)
         })?;

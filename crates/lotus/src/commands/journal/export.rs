@@ -24,23 +24,28 @@ pub enum Kind {
     Phases,
 }
 
+impl Kind {
+    pub fn get_header(self) -> &'static str {
+        match self {
+            Self::Commands => {
+                "time_ns,session,firm,action,order_id,new_order_id,symbol,side,price,quantity,time_in_force,sequence"
+            }
+            Self::Requests => {
+                "time_ns,session,firm,action,order_id,new_order_id,symbol,side,price,quantity,time_in_force,sequence,\
+             post_only,display_quantity,self_trade_prevention,reject_reason"
+            }
+            Self::Phases => "time_ns,symbol,sequence,event,price,quantity",
+            Self::Trades => {
+                "symbol,sequence,price,quantity,maker_session,maker_order_id,taker_session,taker_order_id"
+            }
+        }
+    }
+}
+
 pub fn write_rows(opened: &OpenedJournals, kind: Kind) -> Result<()> {
     let journals = &opened.journals;
     let mut output = BufWriter::with_capacity(1 << 20, io::stdout().lock());
-    let header = match kind {
-        Kind::Commands => {
-            "time_ns,session,firm,action,order_id,new_order_id,symbol,side,price,quantity,time_in_force,sequence"
-        }
-        Kind::Requests => {
-            "time_ns,session,firm,action,order_id,new_order_id,symbol,side,price,quantity,time_in_force,sequence,\
-             post_only,display_quantity,self_trade_prevention,reject_reason"
-        }
-        Kind::Phases => "time_ns,symbol,sequence,event,price,quantity",
-        Kind::Trades => {
-            "symbol,sequence,price,quantity,maker_session,maker_order_id,taker_session,taker_order_id"
-        }
-    };
-    writeln!(output, "{header}")?;
+    writeln!(output, "{}", kind.get_header())?;
     for partition in opened.iterate_partitions() {
         let (mut written, mut maker) = (Ok(()), None);
         let mut firms = journals.load_initial_firms(partition)?;
@@ -193,7 +198,7 @@ pub fn format_action(symbol: Symbol, action: Action) -> impl Display {
     })
 }
 
-fn write_request(output: &mut impl Write, applied: &AppliedRequest) -> io::Result<()> {
+pub fn write_request(output: &mut impl Write, applied: &AppliedRequest) -> io::Result<()> {
     write_command(output, applied)?;
     let options = match applied.request.action {
         Action::New { options, .. } => Some(options),
@@ -259,7 +264,7 @@ fn write_protective_cancel(
 
 /// A trade is two reports in a row: the maker's, which `maker` keeps, and then the taker's.
 /// In an auction the buyer's comes first, so the buyer is in the maker's columns.
-fn write_trade(
+pub fn write_trade(
     output: &mut impl Write,
     session: SessionId,
     report: &Report,

@@ -43,9 +43,12 @@ const NODE_GAUGES: [Gauge<NodeStatus>; 7] = [
     ("resident_memory_bytes", "Resident memory of the process", |_| read_rss_bytes()),
 ];
 
-const PARTITION_GAUGES: [Gauge<PartitionStatus>; 11] = [
+const PARTITION_GAUGES: [Gauge<PartitionStatus>; 12] = [
     ("partition_output_differs", "1 if the replica's output differs from its leader's", |status| {
         Some((status.phase == PartitionPhase::OutputDiffers).into())
+    }),
+    ("partition_standby_lag_milliseconds", "How far a standby site is behind", |status| {
+        status.mirror_lag_ms
     }),
     ("partition_archive_failing", "1 while a closed day cannot be archived", |status| {
         Some(status.retention.error.is_some().into())
@@ -335,6 +338,7 @@ mod tests {
                 rules_version: 0,
                 partition: PartitionId(0),
                 phase: PartitionPhase::Trading,
+                mirror_lag_ms: None,
                 wait_cause: None,
                 instrument_count: 0,
                 feed_number: 0,

@@ -14,6 +14,7 @@ mod protection;
 mod recovery;
 mod reference;
 mod retention_upgrade;
+mod site;
 mod status;
 mod threads;
 
@@ -128,6 +129,7 @@ pub(super) fn start_server(
         threads: Default::default(),
     };
     retention_upgrade::start_upgrade(api.clone(), &config.settings, node_id)?;
+    site::start_link(api.clone(), config)?;
     let router = Router::new()
         .merge(backup::create_routes())
         .merge(faults::create_routes())
@@ -138,6 +140,7 @@ pub(super) fn start_server(
         .merge(nodes::create_routes(config))
         .merge(recovery::create_routes())
         .merge(reference::create_routes())
+        .merge(site::create_routes(config))
         .merge(status::create_routes())
         .merge(history::create_routes(config.partition_count))
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))

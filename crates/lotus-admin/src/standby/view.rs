@@ -1,0 +1,136 @@
+//! The state of one site, merged from the `GET /site` answers of its nodes.
+
+use super::list_peer_nodes;
+use crate::{AdminClient, map_concurrently};
+use anyhow::{Context, Result, bail, ensure};
+use lotus_config::ClusterConfig;
+use lotus_ledger::SiteId;
+use lotus_node::{PeerNode, SiteChange, SiteRecord, SiteRole, SiteStatus};
+use lotus_partition::MirrorStatus;
+use lotus_types::PartitionId;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The state of one site.
+pub struct SiteView {
+    /// Its cluster id.
+    pub id: SiteId,
+    /// The newest record of any node, or `None` if the venue has one site.
+    pub record: Option<SiteRecord>,
+    /// The partitions that have a leader.
+    pub partitions: BTreeMap<PartitionId, MirrorStatus>,
+    /// The highest cluster version that all its nodes support, if all have answered.
+    pub max_version: Option<u16>,
+    partition_count: u16,
+    trading_count: usize,
+    has_reference_data: bool,
+    /// The nodes that have answered with `record`.
+    addresses: Vec<SocketAddr>,
+}
+
+impl SiteView {
+    /// Asks the nodes of the site in `config`. Fails unless one answers.
+    pub fn fetch(config: &ClusterConfig) -> Result<Self> {
+        let nodes = list_peer_nodes(&crate::refresh_nodes(config, STATUS_TIMEOUT).nodes);
+        Self::fetch_nodes(config, config.cluster_id, &nodes)
+    }
+
+    /// Asks the nodes of the other site.
+    pub fn fetch_other_site(&self, config: &ClusterConfig) -> Result<Self> {
+        let peer = &self.get_record()?.peer;
+        Self::fetch_nodes(config, peer.id, &peer.nodes)
+    }
+
+    fn fetch_nodes(config: &ClusterConfig, id: SiteId, nodes: &[PeerNode]) -> Result<Self> {
+        let results = map_concurrently(nodes, |&PeerNode { admin_address: address, .. }| {
+            let client = AdminClient::for_cluster(config, address).with_timeout(STATUS_TIMEOUT);
+            let status: SiteStatus = client.get_json("/site")?;
+            ensure!(status.id == id, "another cluster answers at {address}");
+            Ok((address, status))
+        });
+        let (mut answers, mut error) = (Vec::new(), None);
+        for result in results {
+            result.map_or_else(|cause| error = Some(cause), |answer| answers.push(answer));
+        }
+        let get_epoch = |status: &SiteStatus| status.record.as_ref().map(|record| record.epoch);
+        let Some((_, newest)) = answers.iter().max_by_key(|(_, status)| get_epoch(status)) else {
+            return Err(error.context("the site has no node")?.context("no node answers"));
+        };
+        let (record, statuses) = (newest.record.clone(), answers.iter().map(|(_, status)| status));
+        let current = answers.iter().filter(|(_, status)| get_epoch(status) == get_epoch(newest));
+        Ok(Self {
+            id,
+            record,
+            partitions: statuses.clone().flat_map(|status| status.partitions.clone()).collect(),
+            max_version: statuses
+                .clone()
+                .map(|it| it.max_version)
+                .min()
+                .filter(|_| error.is_none()),
+            partition_count: config.partition_count,
+            trading_count: statuses.clone().map(|status| status.trading_count).sum(),
+            has_reference_data: current.clone().any(|(_, status)| status.has_reference_data),
+            addresses: current.map(|&(address, _)| address).collect(),
+        })
+    }
+
+    /// Fails if the venue has one site.
+    pub fn get_record(&self) -> Result<&SiteRecord> {
+        self.record.as_ref().context("this site has no other; `lotus standby create` adds one")
+    }
+
+    /// Fails unless every partition has a leader.
+    pub fn check_leaders(&self) -> Result<()> {
+        let is_missing = |&id: &u16| !self.partitions.contains_key(&PartitionId(id));
+        let missing = Vec::from_iter((0..self.partition_count).filter(is_missing));
+        ensure!(missing.is_empty(), "partitions {missing:?} have no leader, or are rebuilding");
+        Ok(())
+    }
+
+    /// Fails unless it is the primary, and every partition accepts requests.
+    pub fn check_trading(&self) -> Result<()> {
+        let role = self.record.as_ref().map_or(SiteRole::Primary, |record| record.role);
+        ensure!(role == SiteRole::Primary, "the site is not the primary");
+        self.check_errors()?;
+        self.check_leaders()?;
+        let waiting_count = usize::from(self.partition_count).saturating_sub(self.trading_count);
+        ensure!(waiting_count == 0, "{waiting_count} partitions do not accept requests yet");
+        Ok(())
+    }
+
+    /// Fails if a partition cannot follow the other site any further.
+    pub fn check_errors(&self) -> Result<()> {
+        for (id, status) in &self.partitions {
+            if let Some(error) = &status.error {
+                bail!("partition {id} has stopped following, because {error}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns how long ago the other site had committed nothing that this standby site lacks.
+    pub fn find_lag_ms(&self) -> Result<u64> {
+        ensure!(self.get_record()?.role == SiteRole::Standby, "the site is not a standby");
+        self.check_errors()?;
+        self.check_leaders()?;
+        ensure!(self.has_reference_data, "the site is still copying the reference data");
+        let lags = self.partitions.values().map(|status| status.lag_ms);
+        let lags: Vec<_> = lags.collect::<Option<_>>().context("the site is still handing over")?;
+        Ok(lags.into_iter().max().unwrap_or(0))
+    }
+
+    /// Commits `change` through the first node that can.
+    pub(crate) fn submit_change(&self, config: &ClusterConfig, change: &SiteChange) -> Result<()> {
+        let mut result = Ok(());
+        for &address in &self.addresses {
+            result = AdminClient::for_cluster(config, address).post_json("/site", change);
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+}

@@ -1,0 +1,254 @@
+//! The two requests between the sites. Each may be lost, repeated or delayed.
+//!
+//! Every node asks for the other site's record, and the leader of a standby site's control group also
+//! for its reference data. The leader of each following partition asks for its entries.
+
+use super::record::{
+    RecordProgress, create_change, create_progress_write, create_record_change, read_progress,
+};
+use super::{PeerNode, PeerSite, SiteRecord, SiteRole, read_record};
+use crate::Node;
+use lotus_access::{ACTIVATION_KEY, is_mirrored_key};
+use lotus_ledger::SiteId;
+use lotus_partition::{MirrorBatch, MirrorCursor, MirrorRefusal, UnreadBatch};
+use lotus_placement::{Change, MAX_CHANGE_LENGTH, Record, RecordWrite};
+use lotus_transport::{CONTROL_GROUP, GroupId};
+use lotus_types::{NodeId, PartitionId, charge_reductions};
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::Ordering;
+
+/// A response ends with the version at which it has this many records, or one change's bytes.
+const MAX_RECORD_COUNT: usize = 512;
+
+/// Asks for a site's record.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RecordRequest {
+    /// The sender's epoch.
+    pub epoch: u64,
+    /// Whether it also asks for the reference data.
+    pub is_copying: bool,
+    /// The version after which that starts. `None` stands for that of the site's activation.
+    pub after_version: Option<u64>,
+}
+
+/// The answer to a [`RecordRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordResponse {
+    request: RecordRequest,
+    /// The responder.
+    site: PeerSite,
+    record: Option<SiteRecord>,
+    /// The changed reference data, and the version up to which that is.
+    changes: Option<(Vec<(String, Record)>, u64)>,
+    /// Whether the responder has no later version.
+    is_complete: bool,
+    /// Whether the responder hears the leader of its control group.
+    pub is_current: bool,
+}
+
+/// Asks for the next entries of a partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EntryRequest {
+    /// The site that is asked.
+    pub source: SiteId,
+    /// The site that asks.
+    pub requester: SiteId,
+    /// The partition.
+    pub partition: PartitionId,
+    /// Where the requester continues.
+    pub cursor: MirrorCursor,
+}
+
+/// The answer to an [`EntryRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EntryResponse<B = MirrorBatch> {
+    /// The nodes with a replica of the partition. The preferred leader is last.
+    pub hosts: Vec<NodeId>,
+    /// The entries.
+    pub batch: Result<B, MirrorRefusal>,
+}
+
+impl Node {
+    /// Returns what this node asks of the other site's control group, if there is another site.
+    pub fn create_record_request(&self) -> Option<(RecordRequest, PeerSite)> {
+        let record = read_record(&self.control)?;
+        let leader = self.peers.get_leader(CONTROL_GROUP).map(|(node, _)| node);
+        let request = RecordRequest {
+            epoch: record.epoch,
+            is_copying: record.role == SiteRole::Standby
+                && leader == Some(self.peers.get_local_node()),
+            after_version: read_progress(&self.control).version,
+        };
+        Some((request, record.peer))
+    }
+
+    /// Answers `request`. `nodes` are the members of this node's layout.
+    pub fn answer_record_request(
+        &self,
+        request: RecordRequest,
+        nodes: Vec<PeerNode>,
+    ) -> RecordResponse {
+        let (control, record) = (&self.control, read_record(&self.control));
+        let is_activated = record.as_ref().is_some_and(|record| {
+            record.epoch > request.epoch
+                || (record.epoch, record.role) == (request.epoch, SiteRole::Primary)
+        });
+        let activation = control.get_record(ACTIVATION_KEY).map_or(0, |record| record.version);
+        let changes = (request.is_copying && is_activated)
+            .then(|| self.list_mirrored_records(request.after_version.unwrap_or(activation)));
+        let layout_version = control.get_layout().version;
+        RecordResponse {
+            request,
+            site: PeerSite { id: self.reference.cluster_id, layout_version, nodes },
+            record,
+            is_complete: (changes.as_ref())
+                .is_some_and(|&(_, version)| control.list_changes(version, 1).is_empty()),
+            changes,
+            is_current: self.peers.get_leader(CONTROL_GROUP).is_some(),
+        }
+    }
+
+    /// Returns the next records after `version`, and the version after them.
+    fn list_mirrored_records(&self, mut version: u64) -> (Vec<(String, Record)>, u64) {
+        // A forced recovery has discarded what the requester has last copied, so it copies all again.
+        if self.control.find_version_before_fork(version).is_some() {
+            version = 0;
+        }
+        let (mut records, mut record_count, mut byte_count) = (Vec::new(), 0, 0);
+        while record_count < MAX_RECORD_COUNT && byte_count < MAX_CHANGE_LENGTH {
+            let changes = self.control.list_changes(version, 1);
+            let Some((_, last)) = changes.last() else { break };
+            (version, record_count) = (last.version, record_count + changes.len());
+            for change in changes.into_iter().filter(|(key, _)| is_mirrored_key(key)) {
+                byte_count += change.0.len() + change.1.value.len();
+                records.push(change);
+            }
+        }
+        charge_reductions(4 * record_count);
+        (records, version)
+    }
+
+    /// Returns the change of the control group that `response` requires, if any.
+    pub fn handle_record_response(&self, response: RecordResponse) -> Option<Change> {
+        let (control, own_id) = (&self.control, self.reference.cluster_id);
+        let (own, other) = (read_record(control)?, response.record.as_ref()?);
+        let is_paired = response.site.id == own.peer.id && other.peer.id == own_id;
+        let is_switchover = is_paired
+            && (own.role, other.role) == (SiteRole::Standby, SiteRole::Standby)
+            && other.epoch == own.epoch + 1;
+        // Only a promotion of both sites has this result. Neither may continue.
+        let is_conflict = (own.role, other.role) == (SiteRole::Primary, SiteRole::Primary)
+            && other.epoch == own.epoch
+            && response.site.id != own_id;
+        let epoch = other.epoch + u64::from(is_conflict);
+        self.group.peer_epoch.fetch_max(epoch, Ordering::Relaxed);
+        let record = if epoch > own.epoch && !is_switchover {
+            tracing::error!(epoch, "the other site has superseded this one");
+            SiteRecord { epoch, role: SiteRole::Superseded, is_promoted: false, ..own }
+        } else if !is_paired {
+            return None;
+        } else if response.site.layout_version > own.peer.layout_version {
+            SiteRecord { peer: response.site, ..own }
+        } else {
+            let progress = read_progress(control);
+            let RecordRequest { epoch: request_epoch, after_version, .. } = response.request;
+            let is_next = (request_epoch, after_version) == (own.epoch, progress.version);
+            let changes = response.changes.filter(|_| is_next && own.role == SiteRole::Standby)?;
+            let writes = self.create_copy_writes(changes, progress, response.is_complete);
+            if !writes.is_empty() {
+                return Some(create_change(control, own.role, writes));
+            }
+            // The other site's write lock precedes its record, so its reference data is final.
+            (is_switchover && response.is_complete).then_some(())?;
+            SiteRecord { epoch, role: SiteRole::Primary, is_promoted: false, ..own }
+        };
+        Some(create_record_change(control, &record))
+    }
+
+    /// Returns the writes of those `records` that differ from this site's and fit into one change.
+    fn create_copy_writes(
+        &self,
+        (records, version): (Vec<(String, Record)>, u64),
+        progress: RecordProgress,
+        is_complete: bool,
+    ) -> Vec<RecordWrite> {
+        let (mut writes, mut byte_count) = (Vec::new(), 0);
+        for (key, Record { value, .. }) in records {
+            if self.control.get_record(&key).is_none_or(|own| own.value != value) {
+                byte_count += key.len() + value.len() + 8;
+                if byte_count > MAX_CHANGE_LENGTH - 1024 && !writes.is_empty() {
+                    return writes;
+                }
+                writes.push(RecordWrite { key, value, expected_version: None });
+            }
+        }
+        let has_completed = progress.has_completed || is_complete;
+        if progress != (RecordProgress { version: Some(version), has_completed }) {
+            writes.push(create_progress_write(Some(version), has_completed));
+        }
+        writes
+    }
+
+    /// Lists the partitions of this shard that it leads, and that follow the other site.
+    pub fn list_following_partitions(&self) -> Vec<PartitionId> {
+        let partitions = self.list_partitions().into_iter();
+        let following =
+            partitions.filter(|it| it.group.get_serving_term().is_some() && it.is_following_site());
+        following.map(|partition| partition.id).collect()
+    }
+
+    /// Returns the record, unless the site must not copy entries.
+    fn read_copying_record(&self) -> Option<SiteRecord> {
+        read_record(&self.control).filter(|it| it.role != SiteRole::Superseded && !it.is_promoted)
+    }
+
+    /// Returns the next request of `partition`, if one is due. It replaces any that is in flight.
+    pub fn create_entry_request(&self, partition: PartitionId) -> Option<(EntryRequest, PeerSite)> {
+        let (peer, requester) = (self.read_copying_record()?.peer, self.reference.cluster_id);
+        let cursor = self.find_partition(partition)?.start_mirror_request(requester)?;
+        Some((EntryRequest { source: peer.id, requester, partition, cursor }, peer))
+    }
+
+    /// Starts one step of the answer to `request`, on the shard of its partition.
+    pub fn answer_entry_request(&self, request: EntryRequest) -> EntryResponse<UnreadBatch> {
+        let (own_id, layout) = (self.reference.cluster_id, self.control.get_layout());
+        let group =
+            layout.placement.iterate_groups().find(|it| *it == GroupId(request.partition.0));
+        let voters = group.map_or(&[][..], |group| layout.placement.get_voters(group));
+        let peer_id = read_record(&self.control).map(|record| record.peer.id);
+        let batch = match self.find_partition(request.partition) {
+            _ if request.source != own_id || peer_id.is_some_and(|id| id != request.requester) => {
+                Err(MirrorRefusal::Diverged("the other site has another standby site".to_owned()))
+            }
+            Some(partition) => partition.capture_mirror_batch(own_id, request.cursor),
+            None => Err(MirrorRefusal::Unavailable),
+        };
+        EntryResponse { hosts: voters.iter().rev().copied().collect(), batch }
+    }
+
+    /// Proposes the next entries of `batch`, the answer to `request`. Returns whether to call it again.
+    pub fn handle_entries(
+        &self,
+        request: EntryRequest,
+        batch: &mut Result<MirrorBatch, MirrorRefusal>,
+    ) -> bool {
+        let (Some(partition), Some(record)) =
+            (self.find_partition(request.partition), self.read_copying_record())
+        else {
+            return false;
+        };
+        match batch {
+            // A ledger that is ahead of the reference data could keep a login that a promotion lacks.
+            Ok(batch) => {
+                let version = read_progress(&self.control).version;
+                (record.role == SiteRole::Primary || version >= Some(batch.reference_version))
+                    && partition.append_mirror_batch(request.requester, batch)
+            }
+            Err(MirrorRefusal::Diverged(cause)) => {
+                partition.record_mirror_error(cause.clone());
+                false
+            }
+            Err(MirrorRefusal::Unavailable) => false,
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Reads the committed entries that the other site lacks.
+
+use crate::Partition;
+use bytes::Bytes;
+use lotus_journal::{Archive, Entry, get_fork_count};
+use lotus_ledger::{Ledger, SiteId, SourcePosition};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// The entries that one call takes from memory, on the scheduler thread.
+const STEP_ENTRY_COUNT: u64 = 512;
+/// A batch ends at either limit. With one in flight, a round trip of 70 ms carries over 100 MB/s.
+const MAX_BATCH_BYTE_COUNT: usize = 8 << 20;
+const MAX_BATCH_ENTRY_COUNT: usize = 16_384;
+
+/// Where a following partition continues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MirrorCursor {
+    /// After this entry.
+    After(SourcePosition),
+    /// With the other site's activation of this epoch.
+    Activation(u64),
+}
+
+/// Why a replica supplies no entries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MirrorRefusal {
+    /// Another replica or a later request may.
+    Unavailable,
+    /// No replica can continue the requester's log, for this reason.
+    Diverged(String),
+}
+
+/// Consecutive committed entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MirrorBatch {
+    /// What `entries` continue.
+    pub cursor: MirrorCursor,
+    /// Each with its data.
+    pub entries: VecDeque<(SourcePosition, Bytes)>,
+    /// The digest of the output after them, if they are all that the replica has applied.
+    pub digest: Option<u64>,
+    /// Whether the replica follows a live leader.
+    pub is_current: bool,
+    /// No entry reflects a later version of the source's control group.
+    pub reference_version: u64,
+}
+
+impl MirrorBatch {
+    /// Returns the cursor of the step that continues this batch, unless it is complete or full.
+    pub fn find_next_cursor(&self) -> Option<MirrorCursor> {
+        let byte_count: usize = self.entries.iter().map(|(_, data)| data.len()).sum();
+        let has_room =
+            byte_count < MAX_BATCH_BYTE_COUNT && self.entries.len() < MAX_BATCH_ENTRY_COUNT;
+        let &(position, _) = self.entries.back()?;
+        (has_room && self.digest.is_none()).then_some(MirrorCursor::After(position))
+    }
+
+    /// Appends the step that was read with the result of [`find_next_cursor`](Self::find_next_cursor).
+    pub fn append_step(&mut self, mut step: Self) {
+        self.entries.append(&mut step.entries);
+        *self = Self { cursor: self.cursor, entries: std::mem::take(&mut self.entries), ..step };
+    }
+}
+
+/// One step of a [`MirrorBatch`], whose entries may still be on disk.
+pub struct UnreadBatch {
+    batch: MirrorBatch,
+    first_index: u64,
+    last_index: u64,
+    fork_count: u64,
+    /// `Some` if the first entry has left memory.
+    archive: Option<Archive>,
+    /// Those of the step that are in memory.
+    tail: Vec<Entry>,
+}
+
+fn create_divergence(cause: &str) -> MirrorRefusal {
+    MirrorRefusal::Diverged(cause.to_owned())
+}
+
+impl UnreadBatch {
+    /// Returns whether [`read_entries`](Self::read_entries) blocks.
+    pub fn is_archived(&self) -> bool {
+        self.archive.is_some()
+    }
+
+    /// Completes the step, and checks that it continues the requester's log.
+    pub fn read_entries(self) -> Result<MirrorBatch, MirrorRefusal> {
+        let Self { mut batch, first_index, last_index, fork_count, archive, tail } = self;
+        let read = |archive: Archive| archive.read(first_index, MAX_BATCH_BYTE_COUNT / 4);
+        let mut entries =
+            archive.map_or(Ok(Vec::new()), read).or(Err(MirrorRefusal::Unavailable))?;
+        let next_index = first_index + entries.len() as u64;
+        entries.extend(tail.into_iter().skip_while(|entry| entry.index != next_index));
+        entries.retain(|entry| entry.index <= last_index);
+        let first_term = entries.first().ok_or(MirrorRefusal::Unavailable)?.term;
+        let expected_term = match batch.cursor {
+            MirrorCursor::After(position) => Some(position.term),
+            MirrorCursor::Activation(_) => None,
+        };
+        if get_fork_count(first_term) != fork_count
+            || expected_term.is_some_and(|term| term != first_term)
+        {
+            return Err(create_divergence(FORK_CAUSE));
+        }
+        batch.digest.take_if(|_| entries.last().is_some_and(|last| last.index < last_index));
+        let new_entries = entries.into_iter().skip(expected_term.is_some().into());
+        let convert = |Entry { index, term, data, .. }| (SourcePosition { index, term }, data);
+        batch.entries = new_entries.map(convert).collect();
+        Ok(batch)
+    }
+}
+
+const FORK_CAUSE: &str = "the primary site's partition has had a forced recovery";
+
+impl Partition {
+    /// Starts to read the entries after `cursor` that this site, `own_id`, has logged itself.
+    pub fn capture_mirror_batch(
+        &self,
+        own_id: SiteId,
+        cursor: MirrorCursor,
+    ) -> Result<UnreadBatch, MirrorRefusal> {
+        let is_current = self.is_current();
+        let capture = |ledger: &Ledger| self.capture_entries(ledger, own_id, cursor, is_current);
+        self.access_ledger(capture).unwrap_or(Err(MirrorRefusal::Unavailable))
+    }
+
+    fn capture_entries(
+        &self,
+        ledger: &Ledger,
+        own_id: SiteId,
+        cursor: MirrorCursor,
+        is_current: bool,
+    ) -> Result<UnreadBatch, MirrorRefusal> {
+        let (site, group) = (&ledger.site, &self.group);
+        if site.source.is_some() || self.is_generation_due(ledger) {
+            return Err(MirrorRefusal::Unavailable);
+        }
+        let last_index = if site.is_following { site.seal_index } else { ledger.applied_index };
+        let fork_count = ledger.generations.fork_count;
+        let first_index = match cursor {
+            MirrorCursor::Activation(epoch) if epoch == site.activation.epoch => {
+                site.activation.index
+            }
+            MirrorCursor::Activation(_) => return Err(MirrorRefusal::Unavailable),
+            MirrorCursor::After(position) if get_fork_count(position.term) < fork_count => {
+                return Err(create_divergence(FORK_CAUSE));
+            }
+            MirrorCursor::After(position) if position.index < site.activation.index => {
+                return Err(create_divergence("the primary site has been activated since"));
+            }
+            MirrorCursor::After(position) => position.index,
+        };
+        if first_index > last_index {
+            return Err(MirrorRefusal::Unavailable);
+        } else if first_index < ledger.retention_boundary {
+            return Err(create_divergence("the primary site no longer retains the next entries"));
+        }
+        let memory_index = group.get_first_index();
+        let indexes =
+            first_index.max(memory_index)..=last_index.min(first_index + STEP_ENTRY_COUNT);
+        let tail = indexes.map_while(|index| group.get_committed_entry(index)).collect();
+        let archive = (first_index < memory_index).then(|| group.get_archive());
+        let batch = MirrorBatch {
+            cursor,
+            entries: VecDeque::new(),
+            digest: (!ledger.is_paused()).then(|| ledger.compute_output_digest()),
+            is_current,
+            reference_version: ledger.protection.get_reference_version(own_id),
+        };
+        Ok(UnreadBatch { batch, first_index, last_index, fork_count, archive, tail })
+    }
+}

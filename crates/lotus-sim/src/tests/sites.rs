@@ -1,0 +1,135 @@
+//! A venue with a standby site. The random seeds cover switchovers and promotions under faults.
+
+use super::scenarios::{PARTITION, REPLICAS, create_kill, run_script};
+use crate::plan::Plan;
+use crate::random::{MILLISECOND, Random, SECOND};
+use crate::simulation::Verdict;
+use crate::sites::Sites;
+use lotus_node::{SiteChange, SiteRole};
+use lotus_partition::MarketRequest;
+use lotus_types::TradingPhase;
+
+fn run_sites(adjust_plan: impl Fn(&mut Plan), script: impl Fn(&mut Sites) -> Verdict) {
+    for seed in 0..2 {
+        let violations = run_script(seed, &adjust_plan, |simulation, _| {
+            simulation.set_trading(true);
+            let mut sites = Sites::create(simulation, Random::new(seed))?;
+            sites.wait_until_synchronized(1)?;
+            script(&mut sites)
+        });
+        assert_eq!(violations, [""; 0], "seed {seed}");
+    }
+}
+
+fn get_role(sites: &mut Sites, index: usize) -> Option<SiteRole> {
+    sites.read_site(index).0.map(|record| record.role)
+}
+
+#[test]
+fn catches_up_after_a_cut_link_and_reports_the_lag_meanwhile() {
+    run_sites(
+        |_| {},
+        |sites| {
+            sites.set_link_cut(true);
+            sites.run_for(3 * SECOND)?;
+            let lag_ms = sites.read_site(1).1[&PARTITION].lag_ms;
+            assert!(lag_ms > Some(2500), "the lag is {lag_ms:?}");
+
+            sites.set_link_cut(false);
+            sites.check_clients()?;
+            sites.check_copy(0)
+        },
+    );
+}
+
+#[test]
+fn trades_on_neither_site_while_the_link_is_cut_after_the_seal() {
+    run_sites(
+        |_| {},
+        |sites| {
+            sites.set_link_cut(true);
+            let successor = sites.sites[1].plan.cluster_id.0;
+            sites.submit_change(0, SiteChange::Switchover { epoch: 1, successor })?;
+            sites.wait_for_partitions(0, |status| status.site.is_following)?;
+            let kill = create_kill(&REPLICAS);
+            sites.sites[0].start_fault(&kill);
+            sites.sites[0].end_fault(&kill);
+            sites.run_for(4 * SECOND)?;
+            assert_eq!([0, 1].map(|index| sites.read_site(index).2), [0, 0]);
+
+            sites.set_link_cut(false);
+            sites.switch_over(1, 1)?;
+            sites.check_clients()?;
+            sites.check_copy(1)
+        },
+    );
+}
+
+#[test]
+fn accepts_no_request_on_an_old_site_that_restarts_after_a_promotion() {
+    run_sites(
+        |_| {},
+        |sites| {
+            let kill = create_kill(&Vec::from_iter(0..sites.sites[0].nodes.len()));
+            sites.sites[0].start_fault(&kill);
+            sites.submit_change(1, SiteChange::Promote { epoch: 1 })?;
+            sites.wait_for_partitions(1, |status| !status.site.is_following)?;
+
+            sites.sites[0].end_fault(&kill);
+            for _ in 0..300 {
+                sites.run_for(10 * MILLISECOND)?;
+                assert!(!sites.sites[0].members.iter().any(|member| member.is_logged_in()));
+            }
+
+            assert_eq!(get_role(sites, 0), Some(SiteRole::Superseded));
+            sites.promote_site(1, 1)
+        },
+    );
+}
+
+#[test]
+fn stops_both_sites_if_both_were_promoted_to_the_same_epoch() {
+    run_sites(
+        |_| {},
+        |sites| {
+            sites.set_link_cut(true);
+            (0..2).try_for_each(|index| {
+                sites.submit_change(index, SiteChange::Promote { epoch: 1 })
+            })?;
+            sites.set_link_cut(false);
+            sites.run_for(4 * SECOND)?;
+
+            assert_eq!([0, 1].map(|index| get_role(sites, index)), [Some(SiteRole::Superseded); 2]);
+            assert_eq!([0, 1].map(|index| sites.read_site(index).2), [0, 0]);
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn expires_closed_days_at_each_sites_own_indexes() {
+    let adjust_plan = |plan: &mut Plan| {
+        (plan.has_archive_directory, plan.retention.retained_day_count) = (true, Some(1));
+    };
+    run_sites(adjust_plan, |sites| {
+        for day_number in 1..=2 {
+            let phase = TradingPhase::Continuous;
+            for request in [MarketRequest::EndDay { day_number }, MarketRequest::SetPhase { phase }]
+            {
+                sites.sites[0].submit_market_request(request);
+                sites.run_for(SECOND)?;
+            }
+        }
+        sites.wait_until(|Sites { sites, .. }| {
+            let starts =
+                sites.each_ref().map(|it| it.open_journals().unwrap().get_start_index(PARTITION));
+            (starts[0] > 1 && starts[1] > starts[0])
+                .then_some(())
+                .ok_or(format!("the starts are {starts:?}"))
+        })?;
+
+        sites.switch_over(1, 1)?;
+        sites.check_clients()?;
+        sites.check_copy(1)
+    });
+}

@@ -1,0 +1,137 @@
+//! Two sites over TLS, with clients that know only the first.
+
+use crate::common::Workspace;
+use crate::venue::*;
+use lotus_admin::{LocalCluster, SiteView, load_cluster_config};
+use lotus_client::*;
+use lotus_testing::retry_until_ok;
+use lotus_types::*;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+const SETTINGS: &str = "--set force_tls=true --set order_deadline=5s --set cancel_deadline=10s \
+    --set failure_timeout=1s --set election_timeout=2s --set journal_segment_size=1MiB --set threads=2";
+
+struct Sites(Workspace);
+
+impl Sites {
+    fn kill_site(&self, name: &str) {
+        let site = LocalCluster::open(&self.0.get_path(name)).unwrap();
+        site.kill_nodes(&Vec::from_iter(site.get_node_ids())).unwrap();
+    }
+
+    /// Waits until the standby site `name` has everything that the other has now.
+    fn wait_until_synchronized(&self, name: &str) {
+        let config = load_cluster_config(&self.0.get_path(name)).unwrap();
+        let start = std::time::Instant::now();
+        retry_until_ok(|| {
+            let max_lag_ms = start.elapsed().as_millis() as u64;
+            let lag_ms = SiteView::fetch(&config).and_then(|site| site.find_lag_ms());
+            let is_current = lag_ms.as_ref().is_ok_and(|&lag_ms| lag_ms + 1 < max_lag_ms);
+            is_current.then_some(()).ok_or(format!("the lag is {lag_ms:?}"))
+        });
+    }
+
+    /// Returns the sequence number of each trade of the stopped site `name`.
+    fn list_trades(&self, name: &str) -> Vec<u64> {
+        parse_sequences(&self.0.run_command(&format!("journal export --dir {name} --kind trades")))
+    }
+}
+
+fn parse_sequences(trades: &str) -> Vec<u64> {
+    trades
+        .lines()
+        .filter_map(|line| line.strip_prefix("AAPL,")?.split(',').next()?.parse().ok())
+        .collect()
+}
+
+/// Buys one share, and returns the sequence number of that trade.
+fn buy_share(client: &mut Client, order_id: u64) -> u64 {
+    submit_action(client, create_order(order_id, Side::Buy, 1, "100"));
+    let report = receive_report(client);
+    let ReportKind::Executed { sequence, .. } = report.kind else { panic!("{report:?}") };
+    sequence.0
+}
+
+#[test]
+fn clients_follow_switchovers_and_agree_with_both_journals_and_the_lost_trades() {
+    let sites = Sites(Workspace::new());
+    let run = |arguments: &str| sites.0.run_command(arguments);
+    run(&format!("up --dir east --detach --partitions 3 {SETTINGS}"));
+    run(&format!("order --dir east --session 1 new sell AAPL 20000 100 {RETRIES}"));
+    run("standby create --dir west --from east");
+    run("up --dir west --detach");
+    sites.0.assert_failure("admin halt --all --dir west", 1, "not the primary");
+    sites.0.assert_failure("standby promote --dir west --primary-is-stopped", 1, "still runs");
+
+    let config = load_cluster_config(&sites.0.get_path("east")).unwrap();
+    let login = config.load_reference_data().unwrap().logins.remove(2);
+    let credentials = Credentials { session: login.session, secret: login.secret };
+    let options = SessionOptions {
+        tls: config.get_tls_options(),
+        login_timeout: TIMEOUT / 10,
+        cancel_on_disconnect: false,
+        ..SessionOptions::new(config.list_order_addresses(), credentials)
+    };
+    let mut client = Client::connect(options, None, TIMEOUT).unwrap();
+    let options = SubscriberOptions::new(config.list_feed_addresses(), credentials);
+    let options = SubscriberOptions { tls: config.get_tls_options(), ..options };
+    let mut subscriber = Subscriber::connect(options, TIMEOUT).unwrap();
+    subscriber.subscribe(SYMBOL.get_partition(3), Start::Number(1)).unwrap();
+
+    let (mut trades, mut printed_trades) = (Vec::new(), Vec::new());
+    let (trade_count, is_stopping) = (AtomicUsize::new(0), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let operator = scope.spawn(|| {
+            for name in ["west", "east"] {
+                run(&format!("standby switchover --dir {name}"));
+                let expected = trade_count.load(Ordering::Relaxed) + 5;
+                retry_until_ok(|| {
+                    (trade_count.load(Ordering::Relaxed) >= expected)
+                        .then_some(())
+                        .ok_or("no trade")
+                });
+            }
+            is_stopping.store(true, Ordering::Relaxed);
+        });
+        while !is_stopping.load(Ordering::Relaxed) && !operator.is_finished() {
+            trades.push(buy_share(&mut client, trades.len() as u64 + 1));
+            while printed_trades.len() < trades.len() {
+                if let SubscriberEvent::Message { message, .. } =
+                    subscriber.receive(TIMEOUT).unwrap().unwrap()
+                    && message.is_trade()
+                {
+                    printed_trades.push(message.sequence.0);
+                }
+            }
+            trade_count.store(trades.len(), Ordering::Relaxed);
+        }
+    });
+    assert_eq!(printed_trades, trades);
+
+    run("admin list-instrument NEW --tick-size 0.01 --lot-size 1 --dir east");
+    sites.wait_until_synchronized("west");
+    sites.kill_site("west");
+    let lost_trade = buy_share(&mut client, u64::from(u32::MAX));
+    sites.kill_site("east");
+    assert_eq!(sites.list_trades("west"), trades);
+    assert_eq!(sites.list_trades("east"), [&trades[..], &[lost_trade]].concat());
+
+    run("up --dir west --detach");
+    run("standby promote --dir west --primary-is-stopped");
+    run("admin phase continuous --dir west");
+    run(&format!("order --dir west --session 1 new sell NEW 1 100 {RETRIES}"));
+    run("up --dir east --detach");
+    retry_until_ok(|| {
+        let status = run("standby status --dir east");
+        status.contains("superseded").then_some(()).ok_or(status)
+    });
+    run("standby rejoin --dir east");
+    let lost_trades = std::fs::read_to_string(sites.0.get_path("east/lost-trades.csv")).unwrap();
+    assert_eq!(parse_sequences(&lost_trades), [lost_trade]);
+    run(&format!("order --dir west --session 2 new buy AAPL 1 100 {RETRIES}"));
+    sites.wait_until_synchronized("east");
+    ["east", "west"].into_iter().for_each(|name| sites.kill_site(name));
+    let actual = sites.list_trades("east");
+    assert_eq!((&actual[..trades.len()], actual.len()), (&trades[..], trades.len() + 1));
+    assert_eq!(sites.list_trades("west"), actual);
+}

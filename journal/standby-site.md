@@ -1,0 +1,36 @@
+# The standby site
+
+## Problem
+
+The only answer to a lost site was the last backup. Losing a site 6 s after one lost 818 of 1,203 trades, and revived a canceled order and a killed firm.
+The old site then restarted and filled the same order again.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The second site's nodes as nonvoters | Recovery awaits every member, so a cut link would block restarts of the primary |
+| Ship archive files, and start nodes from them as a restore does | Indexes stay equal, but each replica crosses the link, a takeover needs every node and a rebuild, and the way back copies everything |
+| **A running cluster whose leaders propose copies of the primary's entries** | Chosen. Failover, healing, retention, status and TLS work there unchanged, and a switchover is two small entries for each partition |
+| A new peer service for the link | Needs a second handshake and membership. The admin API already has TLS, a secret and a way to every shard |
+| **The standby pulls, one request in flight for each partition** | Chosen. The primary keeps no state and no queue, so a slow or cut link cannot cost it anything |
+
+## Decisions
+
+- **A copy is the original's bytes plus one trailing command** with its position. A new header would have defeated the look-ahead, which reads only packed items. Every new leader finds its cursor in its ledger.
+- **Indexes differ between the sites,** because each has its own elections. Only `Expire`, skip records and forced generations hold indexes. The standby logs its own of the first two, and stops at the third.
+- **A switchover is one write,** of the primary's record. There is no intermediate role and no coordinator: the old site seals because its record says "standby", and the new one adopts the higher epoch that names it.
+  Partitions activate one by one, since a seal is final. A request names the epoch that it ends, so a late repetition fails.
+- **No seal is ever lifted.** That would need the successor's durable refusal, which is unavailable in exactly the case that needs it. Promoting the old site does the same with the operator's word, and loses nothing.
+- **The control group got a write lock** for key prefixes. Checking the role in each writer would miss a change that is prepared before the switchover and committed after it.
+- **Events and trading days are not copied.** The ledgers have the events' effects, and an activation starts a new plan from the ledgers, as a restore does.
+- **A promotion's generation does not raise the fork count.** Otherwise the next restore, which adds one to the term's, would start no generation.
+- **Logins carry no site epoch.** A client that has seen the new generation is already refused by the old site, whose numbers are lower. Any other client would not know the epoch either.
+- **The lag needs no synchronized clocks.** It is the age of the last request whose answer was complete and has committed.
+- **`rejoin` creates a new site** and keeps the old directory. Truncating logs, snapshots, archives and control records in place would be a second forced recovery.
+- **Retention does not wait for the standby.** With one retained day it would have to be a day behind.
+
+## Wrong guesses
+
+- Entries without a source time first had the timestamp 0, as log time never decreases. The firms' event accounts follow each entry's own timestamp, so the sites would have throttled differently. Hence `EntryHeader::Untimed`.
+- A batch came either from memory or from the archive, and starts with the cursor's own entry to check its term. When exactly that entry had left memory, every batch was empty. The simulator stalled on 12 of 200 seeds; no real run had.
