@@ -93,6 +93,31 @@ pub(crate) fn check_streams(
     })
 }
 
+/// Removes the further ITCH receivers that have a correct prefix of the first one's events, and were
+/// then told that a day has expired which ends by `start_index`, where the retained history starts.
+pub(crate) fn remove_expired_records(
+    records: &mut Vec<StreamRecord>,
+    journal: &[JournalRecord],
+    start_index: u64,
+) {
+    let is_removed = |day| {
+        journal.iter().any(|record| {
+            matches!(record, JournalRecord::DayEnded(end) if end.day_number == day && end.index <= start_index)
+        })
+    };
+    let others = records.split_off(1);
+    let is_justified = |record: &StreamRecord| {
+        let [prefix @ .., StreamEvent::Expired(position)] = &record.events[..] else {
+            return false;
+        };
+        record.start.session.content == Content::Itch
+            && records[0].events.starts_with(prefix)
+            && is_removed(position.session.day)
+    };
+    let others = Vec::from_iter(others.into_iter().filter(|record| !is_justified(record)));
+    records.extend(others);
+}
+
 fn compare_items<T: PartialEq + std::fmt::Debug>(
     name: &str,
     actual: &[T],
