@@ -72,78 +72,71 @@ pub fn simulate_cluster(seed: u64, is_verbose: bool) -> SeedResult {
 
 pub(crate) fn simulate_sites(seed: u64) -> SeedResult {
     let adjust_plan = |plan: &mut Plan| {
-        let mut random = Random::new(!seed);
+        enable_random_features(plan, seed, false);
+        // The schedule of two sites has no steps or checks for these.
+        (plan.market_data, plan.other_calendar, plan.new_release_percent) = (None, None, None);
+        (plan.has_archive_directory, plan.retention) = Default::default();
         plan.store.durability = lotus_journal::Durability::Synced;
-        if random.draw_chance(50) {
-            plan.enable_protection(&mut random);
-        }
-        if random.draw_chance(40) {
-            plan.enable_fix(&mut random);
-        }
-        if random.draw_chance(50) {
-            (plan.market, plan.has_market_features) = (generate_market_options(&mut random), true);
-        }
-        if random.draw_chance(30) {
-            plan.enable_shards(&mut random);
-        }
     };
     run_plan(seed, adjust_plan, crate::sites::run_sites)
 }
 
 fn simulate_overlapping_faults(seed: u64) -> SeedResult {
-    let adjust_plan = |plan: &mut Plan| {
-        let mut random = Random::new(!seed);
-        if seed.is_multiple_of(FIVE_REPLICA_SEED_INTERVAL) {
-            plan.enable_five_replicas(&mut random.fork());
-        }
-        if seed % UPGRADE_SEED_INTERVAL == 1 {
-            plan.new_release_percent = Some(80);
-        }
-        if random.draw_chance(50) {
-            plan.enable_protection(&mut random);
-        }
-        if random.draw_chance(40) {
-            plan.enable_fix(&mut random);
-        }
-        if random.draw_chance(50) {
-            (plan.market, plan.has_market_features) = (generate_market_options(&mut random), true);
-            plan.other_calendar = crate::days::generate_other_calendar(
-                plan.market.calendar.as_deref(),
-                &mut random.clone().fork(),
-            );
-        }
-        plan.market_data = random.draw_chance(50).then(|| MarketDataPlan::generate(&mut random));
-        if random.draw_chance(35) {
-            crate::administration::enable_administration(plan, random.fork());
-        }
-        if random.draw_chance(20) {
-            plan.enable_sparse_traffic(&mut random);
-        }
-        if random.draw_chance(2) {
-            plan.enable_heavy_member(random.choose(&HeavyCommand::ALL), &mut random);
-        }
-        plan.reuses_order_ids = random.draw_chance(40) && plan.fix_garble_percent.is_none();
-        if plan.has_market_features && random.draw_chance(60) {
-            (plan.has_archive_directory, plan.retention.retained_day_count) =
-                (true, Some(random.choose(&[0, 0, 1])));
-        }
-        if random.draw_chance(25) {
-            let index = random.draw_uniform(0..=plan.instruments.len() as u64 - 1) as usize;
-            plan.instruments[index].symbol = LONG_NAME.parse().expect("the name is valid");
-        }
-        if random.draw_chance(35) {
-            plan.enable_quotes(&mut random);
-        }
-        let mut random = Random::new(seed.rotate_left(32));
-        if random.draw_chance(50) {
-            plan.enable_shards(&mut random);
-        }
-        let mut random = Random::new(seed.rotate_left(16) ^ 0xb0);
-        if plan.protection_percent > 0 && plan.heavy_member.is_none() && random.draw_chance(50) {
-            plan.enable_risk_groups(&mut random);
-        }
-    };
-    run_plan(seed, adjust_plan, run_schedule)
+    run_plan(seed, |plan| enable_random_features(plan, seed, true), run_schedule)
+}
+
+/// Without `has_one_site`, it adds neither spare nodes nor a heavy member.
+fn enable_random_features(plan: &mut Plan, seed: u64, has_one_site: bool) {
+    let mut random = Random::new(!seed);
+    if seed.is_multiple_of(FIVE_REPLICA_SEED_INTERVAL) {
+        plan.enable_five_replicas(&mut random.fork());
+    }
+    if seed % UPGRADE_SEED_INTERVAL == 1 {
+        plan.new_release_percent = Some(80);
+    }
+    if random.draw_chance(50) {
+        plan.enable_protection(&mut random);
+    }
+    if random.draw_chance(40) {
+        plan.enable_fix(&mut random);
+    }
+    if random.draw_chance(50) {
+        (plan.market, plan.has_market_features) = (generate_market_options(&mut random), true);
+        plan.other_calendar = crate::days::generate_other_calendar(
+            plan.market.calendar.as_deref(),
+            &mut random.clone().fork(),
+        );
+    }
+    plan.market_data = random.draw_chance(50).then(|| MarketDataPlan::generate(&mut random));
+    if random.draw_chance(35) && has_one_site {
+        crate::administration::enable_administration(plan, random.fork());
+    }
+    if random.draw_chance(20) {
+        plan.enable_sparse_traffic(&mut random);
+    }
+    if random.draw_chance(2) && has_one_site {
+        plan.enable_heavy_member(random.choose(&HeavyCommand::ALL), &mut random);
+    }
+    plan.reuses_order_ids = random.draw_chance(40) && plan.fix_garble_percent.is_none();
+    if plan.has_market_features && random.draw_chance(60) {
+        (plan.has_archive_directory, plan.retention.retained_day_count) =
+            (true, Some(random.choose(&[0, 0, 1])));
+    }
+    if random.draw_chance(25) {
+        let index = random.draw_uniform(0..=plan.instruments.len() as u64 - 1) as usize;
+        plan.instruments[index].symbol = LONG_NAME.parse().expect("the name is valid");
+    }
+    if random.draw_chance(35) {
+        plan.enable_quotes(&mut random);
+    }
+    let mut random = Random::new(seed.rotate_left(32));
+    if random.draw_chance(50) {
+        plan.enable_shards(&mut random);
+    }
+    let mut random = Random::new(seed.rotate_left(16) ^ 0xb0);
+    if plan.protection_percent > 0 && plan.heavy_member.is_none() && random.draw_chance(50) {
+        plan.enable_risk_groups(&mut random);
+    }
 }
 
 /// Runs a directed `script` on the plan of `seed`, after `adjust_plan` has changed it. The nodes of
