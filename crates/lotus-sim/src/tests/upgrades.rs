@@ -1,6 +1,7 @@
 //! Rolling upgrades, and the comparison of the replicas' output.
 
 use super::administration::{get_control, restart_nodes, run_cluster};
+use crate::fault::Fault;
 use crate::node::Damage;
 use crate::plan::Plan;
 use crate::random::{MILLISECOND, SECOND};
@@ -119,6 +120,12 @@ fn stops_a_standby_whose_output_differs_until_it_restarts() {
                 assert_eq!(simulation.find_leader(PARTITION), Some(leader));
                 let status = simulation.nodes[standby].get_status().unwrap();
                 assert!(status.check_readiness().unwrap_err().contains("differs"));
+                // The stopped replica still stores entries, so the third can take over.
+                let pause = Fault::Pause { nodes: vec![leader] };
+                simulation.check_failover(&pause)?;
+                assert_eq!(get_phase(simulation, standby), PartitionPhase::OutputDiffers);
+                simulation.end_fault(&pause);
+                simulation.run_for(SECOND)?;
                 // A snapshot can have the difference too.
                 restart_nodes(simulation, &[standby], Some(Damage::Wipe));
                 simulation.wait_until_healthy()
