@@ -44,3 +44,29 @@ One run each on a 32-core EPYC host; runs with over 0.5% of steal time are left 
   the work is only moved. That holds at saturation, and on 16 nodes with one thread (3.9 ms with and without), but not for a burst.
 - **Datagrams stay.** A send to a peer took 5.7 µs with them and 8.9 without.
 - Small budgets on the other shards lose: they shorten the iterations, but the requests then expire in the sockets.
+
+## Tried afterwards
+
+Each is added to the chosen variant. Every run with under 1% of steal time is listed; figures are the p99 in ms, or the refused share.
+
+| Variant | Open | Sustained | Burst |
+|---|---|---|---|
+| The chosen variant | 25, 2.0 | 3.6% | 6.0 |
+| I: a standby applies only in an otherwise empty turn, or after 4 ms | 2.5 | | 5.7 |
+| H: I, in slices of a third of the length | 2.7, 4.2 | 7.9 | 5.6 |
+| H, 2 sends in an iteration of shard 0 | 2.8, 3.2 | | |
+| The same, and peers every 50 µs | 2.4 | | |
+| H, 8 sends in an iteration of shard 0 | | | 7.1 |
+| H, and a shard that is never idle gathers members' sends for up to 600 µs | | 1.2%, 7.1 | 6.5 |
+
+None differs from the chosen variant by more than two of its own runs do, so none was kept. With seven threads at 2 million requests/s, a gateway on each partition shard
+refused 1.8% instead of 0.4%, in runs with 1.3% and 0.7% of steal time. Larger nodes keep their separate roles.
+
+In the two bad runs of the first row, the load generator's own lag had a p99 of 6 and 132 ms. The first sustained run on two other new virtual machines had 57 and 84 ms, and the runs after it 0.3.
+The suspect is the first touch of memory that the host has not backed.
+
+## What remains
+
+The sustained load keeps the three shards 70 to 95% busy, and 2.2 of those cores do not depend on the batch size. A p99 of 3 ms needs a fourth core for each node, which one host of 32
+cannot give to six nodes and the load, or half of the cost of applying. The peak of 2 million requests/s needs about four cores in any case.
+A burst of 10,000 requests is about 4 ms of work for each shard, behind a generator that needs 1.3 ms longer than the burst to send it.
