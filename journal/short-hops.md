@@ -39,6 +39,7 @@ One run each on a 32-core EPYC host; runs with over 0.5% of steal time are left 
 ## Decisions
 
 - **Shard 0 stays a gateway on small nodes,** because two cores cannot carry the sustained load. It serves only a few clients in each iteration.
+  I first left its 16 accepts in an iteration beside 8 reads, so a login storm could have piled up unread connections until they were evicted.
 - **Shard 0 sends to each peer more often,** by the number of peers. A node with one thread keeps 200 µs.
 - **A standby applies last.** It is two thirds of all applying, and ran in the class above sessions and proposals. An [earlier attempt](send-order.md) found that
   the work is only moved. That holds at saturation, and on 16 nodes with one thread (3.9 ms with and without), but not for a burst.

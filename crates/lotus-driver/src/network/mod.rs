@@ -48,7 +48,6 @@ const PEER_READ_SIZE: usize = 256 << 10;
 const CLIENT_READ_SIZE: usize = 16 << 10;
 /// The budget of one iteration for all clients together, besides those of [`Pacing`].
 const MAX_CLIENT_READ_BYTES: usize = 64 << 10;
-const MAX_ACCEPTS_PER_LISTENER: usize = 16;
 /// While client output is backlogged, clients are read only in one of this many iterations. The
 /// write budget then exceeds the read budget, so responses cannot fall ever further behind.
 const BACKLOG_READ_INTERVAL: usize = 4;
@@ -350,7 +349,7 @@ impl OsNetwork {
         {
             return;
         }
-        for _ in 0..MAX_ACCEPTS_PER_LISTENER {
+        for _ in 0..self.pacing.max_accepts_per_listener {
             self.publish_connection_counts();
             let is_at_limit = self.is_budget_exhausted();
             let listener = &mut self.listeners[listener_key];

@@ -11,13 +11,20 @@ pub(crate) struct Pacing {
     /// The budgets of one iteration for all clients together.
     pub max_client_reads: u32,
     pub max_client_writes: usize,
+    /// Well below `max_client_reads`, because unread connections are evicted as unauthenticated.
+    pub max_accepts_per_listener: usize,
     pub peer_send_interval_ns: u64,
 }
 
 impl Default for Pacing {
     fn default() -> Self {
         let peer_send_interval_ns = SendLimiter::DEFAULT_INTERVAL;
-        Self { max_client_reads: 128, max_client_writes: 48, peer_send_interval_ns }
+        Self {
+            max_client_reads: 128,
+            max_client_writes: 48,
+            max_accepts_per_listener: 16,
+            peer_send_interval_ns,
+        }
     }
 }
 
@@ -26,6 +33,11 @@ impl Pacing {
     pub fn for_shard_zero(peer_count: usize) -> Self {
         let peer_send_interval_ns = (SEND_INTERVAL_PER_PEER_NS * peer_count as u64)
             .clamp(MIN_PEER_SEND_INTERVAL_NS, SendLimiter::DEFAULT_INTERVAL);
-        Self { max_client_reads: 8, max_client_writes: 4, peer_send_interval_ns }
+        Self {
+            max_client_reads: 8,
+            max_client_writes: 4,
+            max_accepts_per_listener: 2,
+            peer_send_interval_ns,
+        }
     }
 }

@@ -1,12 +1,13 @@
 //! Several drivers of one process.
 
+use std::io::Write;
 use std::net::TcpStream;
 use std::time::Instant;
 
 use lotus_driver::{Driver, DriverOptions};
 use lotus_runtime::{Listener, Socket, Waker, create_channel};
 
-use crate::fixture::{Fixture, TIMEOUT, read_available};
+use crate::fixture::{Fixture, TIMEOUT, read_all, read_available};
 
 struct Shard {
     driver: Driver,
@@ -135,4 +136,24 @@ fn passes_batches_between_the_threads_of_two_shards() {
     }
 
     thread.join().unwrap();
+}
+
+/// Unread connections count as unauthenticated, and a login storm would evict them.
+#[test]
+fn reads_new_connections_as_fast_as_it_accepts_them_when_peers_have_priority() {
+    let mut fixture = Fixture::new();
+    fixture.driver.prioritize_peers(2);
+    let clients = [(); 64].map(|()| TcpStream::connect(fixture.port.address).unwrap());
+    clients.iter().for_each(|mut client| client.write_all(&[1]).unwrap());
+    let (mut accepted_count, mut unread_sockets, start) = (0, Vec::new(), Instant::now());
+
+    while accepted_count < clients.len() {
+        assert!(start.elapsed() < TIMEOUT, "{accepted_count} connections after {TIMEOUT:?}");
+        fixture.driver.run_iteration().unwrap();
+        let sockets = std::iter::from_fn(|| fixture.listener.accept());
+        unread_sockets.extend(sockets.inspect(|_| accepted_count += 1));
+        unread_sockets.retain(|socket| read_all(socket).is_empty());
+    }
+
+    assert!(unread_sockets.len() < 16, "{} connections are unread", unread_sockets.len());
 }
