@@ -132,15 +132,23 @@ fn fail_disk_at_end_of_day(seed: u64) {
                 let fault = Fault::FailDisk { node: third, operation_count };
                 simulation.start_fault(&fault);
                 execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
-                // The history check fails if a node outlives a failed disk operation.
                 is_running.set(true);
                 for _ in 0..1000 {
                     simulation.run_for(MILLISECOND)?;
+                    // Otherwise a later operation would stop a node that has ignored this failure.
+                    if simulation.nodes[third].has_failed_disk() {
+                        simulation.end_fault(&fault);
+                    }
                     is_running.update(|was_running| {
                         was_running && simulation.nodes[third].get_status().is_some()
                     });
                 }
                 if is_running.get() {
+                    let has_failed = simulation.nodes[third].has_failed_disk();
+                    assert!(
+                        !has_failed,
+                        "seed {seed}: the node outlived operation {operation_count}"
+                    );
                     // The earlier iterations have therefore failed each operation of the snapshot.
                     let retention =
                         &simulation.nodes[third].get_status().unwrap().partitions[0].retention;
