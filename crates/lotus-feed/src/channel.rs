@@ -124,19 +124,21 @@ impl Channel {
         self.streams.borrow_mut().entry(encoding).or_default().clone()
     }
 
-    /// Applies `item`, and adds the streams whose readers it concerns to `changed_streams`.
+    /// Applies `item`, and adds the streams whose readers it concerns to `changed_streams`. It reads
+    /// a message in its slot, and takes any other item.
     #[inline(always)]
-    pub fn apply_item(&self, item: FeedItem, changed_streams: &mut Vec<Rc<Stream>>) {
+    pub fn apply_item(&self, item: &mut FeedItem, changed_streams: &mut Vec<Rc<Stream>>) {
         match item {
             FeedItem::Message(message) => self.append_native_message(message, changed_streams),
-            item => self.apply_other_item(item, changed_streams),
+            _ => self
+                .apply_other_item(std::mem::replace(item, FeedItem::ItchStopped), changed_streams),
         }
     }
 
     #[inline(always)]
-    fn append_native_message(&self, message: FeedMessage, changed_streams: &mut Vec<Rc<Stream>>) {
+    fn append_native_message(&self, message: &FeedMessage, changed_streams: &mut Vec<Rc<Stream>>) {
         self.native_stream.mark_changed(changed_streams);
-        self.native_stream.append_message(|output| ServerMessage::Feed(message).encode(output));
+        self.native_stream.append_message(|output| ServerMessage::Feed(*message).encode(output));
     }
 
     #[inline(never)]
@@ -147,7 +149,7 @@ impl Channel {
             stream
         };
         match item {
-            FeedItem::Message(message) => self.append_native_message(message, changed_streams),
+            FeedItem::Message(message) => self.append_native_message(&message, changed_streams),
             FeedItem::ItchMessage(message) => {
                 change_stream(Encoding::Itch).append_message(|output| message.encode(output));
             }
@@ -182,7 +184,7 @@ impl Channel {
                 let Some(oldest) = messages.last() else { return };
                 let numbering = Numbering { next_number: oldest.number, ..Numbering::default() };
                 self.apply_other_item(FeedItem::Numbering(numbering), changed_streams);
-                for &message in messages.into_iter().rev() {
+                for message in messages.into_iter().rev() {
                     self.append_native_message(message, changed_streams);
                 }
             }

@@ -26,6 +26,7 @@ const POLL_DURATION: Duration = Duration::from_millis(2);
 /// A topic stays published for this long without a reader, so that reconnecting in a loop does not
 /// make the scheduler start it again and again.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(10);
+const PREFETCH_DISTANCE: usize = 8;
 
 /// Output that the scheduler publishes only on demand.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -133,11 +134,18 @@ impl FeedServer {
             let report = std::iter::from_fn(|| queues.reports.pop().ok()).last();
             let item_count = queues.items.slots();
             if item_count > 0
-                && let Ok(items) = queues.items.read_chunk(item_count)
+                && let Ok(mut items) = queues.items.read_chunk(item_count)
             {
-                for (PartitionId(index), item) in items {
-                    self.channels[usize::from(index)].apply_item(item, &mut changed_streams);
+                let (first, second) = items.as_mut_slices();
+                for slice in [first, second] {
+                    for position in 0..slice.len() {
+                        // Another core has written the slots.
+                        slice.get(position + PREFETCH_DISTANCE).map(lotus_types::prefetch);
+                        let (PartitionId(index), item) = &mut slice[position];
+                        self.channels[usize::from(*index)].apply_item(item, &mut changed_streams);
+                    }
                 }
+                items.commit_all();
             }
             if let Some(report) = report {
                 queues.is_disk_hung = report.is_disk_hung;

@@ -60,7 +60,7 @@ impl Fixture {
     }
 
     fn publish_item(&self, item: FeedItem) {
-        self.server.channels[0].apply_item(item, &mut Vec::new());
+        self.server.channels[0].apply_item(&mut { item }, &mut Vec::new());
     }
 
     /// Starts to publish the firm's copies at `next_number`, and returns a cursor at the first.
