@@ -88,3 +88,17 @@ So "prefetching takes a third of applying" is the wait for memory, moved; removi
 | Prefetch the id history's entry of a session that changes ids | 11 to 16% on 12 partitions, nothing elsewhere | yes |
 | Rings of 64 slots in place of 32,768, as a bound on what their stores cost | 2 to 7% | no |
 | Prefetch a removed order's extension and list, or a branch's parent | within the noise | no |
+
+## Profiles of real nodes
+
+`perf` samples per request on three nodes, from single runs on a busy host.
+
+| Change | Gain | Kept |
+|---|---|---|
+| The applier passes no reference to a feed message, so it is written once | `send_events` 231 to 191 ns | yes |
+| The feed thread reads a message in its queue slot, and prefetches 8 slots ahead | 141 to 118 ns | yes |
+| A connection's first request, and one that a cancel has overtaken, only read the table of used ids | Three changes of a tree become one lookup. They took 2% of an overloaded scheduler's user time, and 1.5% with 60,000 sessions; not timed afterwards | yes |
+| A firm's pending order lists are a vector in place of a tree | The insertion took 1% with 60,000 sessions, most of whose requests are their first in a partition; not timed afterwards | yes |
+| Huge pages for the 120 MB that a node allocates faster than its heap thread populates them | prefetching 524 to 434 ns, and the whole node 1%, within the noise | no: [the long faults](heap.md) would return |
+
+With 250,000 instruments and 5 million orders, prefetching takes 400 ns per request and replica in place of 170, and the rest of applying is unchanged.

@@ -56,4 +56,4 @@ request goes to the partition of its original, so each ledger can decide alone.
 | **The highest id in each block of 2^28, permanently** | Exact, with no change of the protocol. Each login that trades in the partition takes about 14 bytes in a snapshot and 45 in memory, which retention does not free |
 
 A first id falls into a given old block with a chance of 2^−34, and some requests are then `Invalid`. Smaller blocks would let a client that skips
-ids create one for each request. The order path compares with the session's record only. The first request of a connection, and one that a cancel has overtaken, take a lookup.
+ids create one for each request. The order path compares with the session's record only. The first request of a connection, and one that a cancel has overtaken, take one lookup.

@@ -10,7 +10,7 @@ use crate::arena::{Arena, INDEX_LIMIT, NIL, Slot};
 use crate::hash_index::HashIndex;
 use crate::pool::{BookIndex, QueuedOrder, VISITS_PER_STEP};
 use lotus_types::{FirmId, SessionId, Side, TimeInForce, charge_reductions};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// Set in a link to a list, which precedes its first order and follows its last.
@@ -95,7 +95,7 @@ pub(crate) struct OwnerIndex {
     /// Has every session that has had an order.
     pub session_index: HashIndex,
     /// The session lists that may hold orders of a firm.
-    pending_lists: BTreeSet<(FirmId, u32)>,
+    pending_lists: BTreeMap<FirmId, Vec<u32>>,
     /// Has each group twice: under its session and under its firm.
     groups: BTreeMap<GroupKey, u32>,
 }
@@ -105,7 +105,7 @@ impl OwnerIndex {
         Self {
             lists: Arena::new(),
             session_index: HashIndex::new(hash_seed),
-            pending_lists: BTreeSet::new(),
+            pending_lists: BTreeMap::new(),
             groups: BTreeMap::new(),
         }
     }
@@ -141,7 +141,7 @@ impl OwnerIndex {
             list
         });
         self.lists[list].kind = ListKind::Pending(firm);
-        self.pending_lists.insert((firm, list));
+        self.pending_lists.entry(firm).or_default().push(list);
         list
     }
 
@@ -187,10 +187,10 @@ impl OwnerIndex {
                 self.find_session_list(session).is_none_or(|list| self.drain_list(orders, list))
             }
             Owner::Firm(firm) => {
-                let first = self.pending_lists.range((firm, 0)..=(firm, NIL)).next();
-                let Some(&(_, list)) = first else { return true };
+                let last = self.pending_lists.get(&firm).and_then(|lists| lists.last());
+                let Some(&list) = last else { return true };
                 if self.drain_list(orders, list) {
-                    self.pending_lists.remove(&(firm, list));
+                    self.pending_lists.get_mut(&firm).and_then(Vec::pop);
                     self.lists[list].kind = ListKind::Idle;
                 }
                 false

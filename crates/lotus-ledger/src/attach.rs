@@ -279,6 +279,7 @@ impl SessionTable {
     /// Gives an idle session a record, if `token` is that of its connection.
     #[cold]
     pub(crate) fn activate_session(&mut self, session: SessionId, token: u64) -> Option<()> {
+        self.initial_positions.prefetch(session);
         let idle = *self.find_idle_session(session).filter(|idle| idle.login.token == token)?;
         self.insert_record(SessionRecord {
             last_report_number: self.generation,

@@ -88,9 +88,21 @@ impl Ledger {
     ) -> bool {
         let RequestCommand { session, request_id, .. } = *command;
         let record = self.sessions.records.get_mut(session).expect("the request is admitted");
-        self.used_request_ids.take_highest_id(record);
-        let block = self.used_request_ids.record_id(record, request_id);
-        let offset = get_block_offset(request_id);
+        let (used_ids, offset) = (&mut self.used_request_ids, get_block_offset(request_id));
+        // A connection's first request, or one that a cancel has overtaken, changes no block.
+        let (highest_id, block_number) = (record.highest_request_id, request_id.0 >> BLOCK_BITS);
+        if (highest_id.0 == 0 || highest_id.0 >> BLOCK_BITS == block_number)
+            && used_ids.blocks.get(&(session, block_number)).is_none_or(|block| {
+                highest_id.0 != 0
+                    && block.epoch == record.epoch
+                    && offset >= block.earlier_used_count
+            })
+        {
+            record.highest_request_id = highest_id.max(request_id);
+            return true;
+        }
+        used_ids.take_highest_id(record);
+        let block = used_ids.record_id(record, request_id);
         let is_new = offset >= block.earlier_used_count;
         record.highest_request_id =
             RequestId(request_id.0 + u64::from(block.used_count - 1 - offset));

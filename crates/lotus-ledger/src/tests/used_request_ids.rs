@@ -32,12 +32,12 @@ fn declines_the_ids_of_every_earlier_connection_but_not_reordered_ones() {
     let [first, second, third] = [FIRST_ID, FIRST_ID / 2, FIRST_ID * 2];
     assert_eq!(send_orders(replay, &[first + 1, first + 3, first + 2]), [true; 3]);
     assert_eq!(send_orders(replay, &[second, second + 1]), [true; 2]);
-    assert_eq!(send_orders(replay, &[third]), [true]);
+    assert_eq!(send_orders(replay, &[third + 1, third]), [true; 2]);
 
     let actual = send_orders(replay, &[first + 3, first + 5, first + 4, first + 1]);
 
     assert_eq!(actual, [false, true, true, false]);
-    assert_eq!(send_orders(replay, &[first + 5, second + 1, third]), [false; 3]);
+    assert_eq!(send_orders(replay, &[first + 5, second + 1, third + 1]), [false; 3]);
 }
 
 #[test]
