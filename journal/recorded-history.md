@@ -54,7 +54,24 @@ The first version compressed every block with LZ4, and its job alone took 311 to
 for 16% of the blocks' bytes: the differences have already removed what repeats. Only blocks with FIX labels, which are text, still use it.
 
 The applier's share was within the noise of that benchmark, whose scheduler threads took 6.6 to 7.7 µs per request without recording and 7.1 to 8.3 µs with it.
-The simulator's instruction budget rose by 4,200 per request with recording. Whether recording now fits its 300 ns is therefore not shown.
+The simulator's instruction budget rose by 4,200 per request with recording. 
+### A cheaper encoding
+
+A profile then gave recording about 500 ns per request on three nodes: 390 on the appliers and 110 in the job. Above 2 million requests/s its 39 bytes were also half of what the disk wrote.
+The figures are `perf` samples of single runs of `throughput`, with three one-thread nodes on four CPUs of a busy host, so differences below a tenth mean nothing.
+
+| Change | Appliers, ns per request on three nodes | Bytes per request |
+|---|---|---|
+| Before | about 390 | 38.9 |
+| The timestamp, firm and session get their own rare records; differences are per instrument; a feed message after its report takes 1 to 3 bytes; usual enumerations skip `postcard` | 388 | 30.5 |
+| A slice's output is encoded in batches of 64, after a prefetch of all their slots | 181, and at most 45 for new sessions. That run was overloaded, so its slices were longer | the same |
+
+The simulator's count fell to 20,700 instructions per request, and its budget is 22,000 again. With the job's 80 ns, recording is at about its 300 ns.
+
+**The wrong guess** was that instructions cost the time. The first change removed most of them and gained nothing: half of the encoder's samples waited for its session and instrument slots, which
+eleven other partitions and the kernel evict between two slices.
+
+**Fewer recording replicas were not built.** Two of three would save a third. But leadership moves, and subscribers and operators read from any replica, so each move would replay that partition's day.
 
 ## End of day
 

@@ -8,7 +8,7 @@ use super::publication::Publisher;
 use super::snapshots::Snapshotter;
 use crate::applier::digests::DigestCheck;
 use crate::history::{DaySummary, History, LogView, Rebuilt, Ring};
-use crate::recording::{Recorder, Recording};
+use crate::recording::{OutputBatch, Recording};
 use lotus_book::OrderPool;
 use lotus_frames::{DeclineReason, Downstream};
 use lotus_ledger::{
@@ -130,14 +130,14 @@ impl PartitionState {
             self.prefetch_tables(partition);
         }
         let Self { ledger, pool, reports, meter, snapshotter, recording, digests, .. } = self;
-        let recorder = recording.as_mut().map(|recording| &mut *recording.recorder);
+        let batch = recording.as_mut().map(|it| OutputBatch::new(&mut it.recorder, reports));
         let mut messages = partition.feed_queue.message_buffer.take();
         let mut books = OwnedBooks { partition, pool };
         let mut sink = LiveSink {
             streams,
             reports,
             feed_messages: &mut messages,
-            recorder,
+            batch,
             meter,
             snapshotter,
             digests,
@@ -156,14 +156,17 @@ impl PartitionState {
             SliceEnd::BetweenCommands => Progress::Behind,
             SliceEnd::InsideCommand => Progress::InsideCommand,
         };
-        let LiveSink { trade_count, streams, .. } = sink;
+        let LiveSink { trade_count, streams, batch, reports, feed_messages, .. } = sink;
         if let Some(streams) = streams {
             streams.flush();
+        }
+        if let Some(mut batch) = batch {
+            batch.flush(reports, feed_messages);
         }
         if let Some(recording) = recording {
             recording.finish_slice(ledger);
         }
-        self.publisher.publish(partition, ledger, reports, &messages);
+        self.publisher.publish(partition, ledger, &self.reports, &messages);
         if trade_count > 0 && group.get_serving_term().is_some() {
             (0..trade_count).for_each(|_| partition.trade_count.increment());
         }
@@ -185,7 +188,7 @@ struct LiveSink<'a> {
     streams: Option<&'a mut Streams>,
     reports: &'a mut Ring<RoutedReport>,
     feed_messages: &'a mut Vec<FeedMessage>,
-    recorder: Option<&'a mut Recorder>,
+    batch: Option<OutputBatch<'a>>,
     meter: &'a mut Meter,
     snapshotter: &'a mut Snapshotter,
     digests: &'a mut DigestCheck,
@@ -228,8 +231,8 @@ impl OutputSink for LiveSink<'_> {
         if let Some(streams) = &mut self.streams {
             streams.send_report(routed);
         }
-        if let Some(recorder) = &mut self.recorder {
-            recorder.handle_report(routed);
+        if let Some(batch) = &mut self.batch {
+            batch.add_report(self.reports, self.feed_messages);
         }
     }
 
@@ -237,8 +240,8 @@ impl OutputSink for LiveSink<'_> {
     fn handle_feed_message(&mut self, message: &FeedMessage) {
         self.trade_count += usize::from(message.is_trade());
         self.feed_messages.push(*message);
-        if let Some(recorder) = &mut self.recorder {
-            recorder.handle_feed_message(message);
+        if let Some(batch) = &mut self.batch {
+            batch.add_message(self.reports, self.feed_messages);
         }
     }
 

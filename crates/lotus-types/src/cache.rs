@@ -5,8 +5,10 @@
 pub fn prefetch<T>(value: &T) {
     const LINE_SIZE: usize = 64;
     let start = std::ptr::from_ref(value).cast::<i8>();
-    for offset in (0..size_of::<T>()).step_by(LINE_SIZE) {
+    let mut offset = 0;
+    while offset < size_of::<T>() {
         prefetch_line(start.wrapping_add(offset));
+        offset += LINE_SIZE;
     }
     if align_of::<T>() < size_of::<T>().min(LINE_SIZE) {
         prefetch_line(start.wrapping_add(size_of::<T>() - 1));

@@ -20,6 +20,7 @@ impl<T: Clone> Ring<T> {
         Self { slots, first_number: 1, next_number: 1 }
     }
 
+    #[inline(always)]
     fn get_slot_index(&self, number: u64) -> usize {
         number as usize & (self.slots.len() - 1)
     }
@@ -59,6 +60,16 @@ impl<T: Clone> Ring<T> {
     pub fn get(&self, number: u64) -> Option<&T> {
         let is_present = self.get_numbers().contains(&number);
         self.slots[self.get_slot_index(number)].as_ref().filter(|_| is_present)
+    }
+
+    /// Returns an item that is known to be present.
+    #[inline(always)]
+    pub(crate) fn get_recent(&self, number: u64) -> &T {
+        self.slots[self.get_slot_index(number)].as_ref().expect("the item was pushed")
+    }
+
+    pub(crate) fn get_capacity(&self) -> usize {
+        self.slots.len()
     }
 
     pub fn get_next_number(&self) -> u64 {

@@ -1,37 +1,52 @@
 //! The encoding of consecutive reports and feed messages as one *block*, which decodes on its own.
 //!
 //! A record is a tag, a 4-bit length for each field, and the fields without their high zero bytes.
-//! Most fields are differences from the previous record, or from the session's previous report.
+//! Most fields are differences from the previous record of the same session or instrument. What
+//! rarely changes, such as the timestamp, has its own record, which precedes the one that needs it.
 //! Rare kinds and FIX labels follow in `postcard` encoding.
 
 use lotus_ledger::RoutedReport;
 use lotus_types::{
-    AveragePrice, FeedEvent, FeedMessage, FirmId, LabeledReport, OrderId, Price, Quantity, Report,
-    ReportKind, RequestId, Sequence, SessionId, Symbol, Timestamp,
+    AveragePrice, CancelReason, FeedEvent, FeedMessage, FirmId, LabeledReport, Liquidity, OrderId,
+    OrderOptions, Price, Quantity, RejectReason, Report, ReportKind, RequestId, Sequence,
+    SessionId, Side, Symbol, TimeInForce, Timestamp, prefetch,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// Any 8-byte access at an offset that fits a `u8` is inside a window of this length.
 const WINDOW_LENGTH: usize = 264;
-/// Bounds the two windows and the `postcard` values of one record.
+/// Bounds the windows and the `postcard` values of one report or message.
 pub(super) const MAX_RECORD_LENGTH: usize = 2048;
 const SESSION_SLOT_COUNT: usize = 128;
+const INSTRUMENT_SLOT_COUNT: usize = 256;
 
+/// The high half of a record's first byte. The low half has a report's flags, or the length of an
+/// event's only field.
 mod tag {
-    pub const ACCEPTED: u8 = 0;
-    pub const REPLACED: u8 = 1;
-    pub const CANCELED: u8 = 2;
-    pub const EXECUTED: u8 = 3;
-    pub const REJECTED: u8 = 4;
-    pub const OTHER_REPORT: u8 = 5;
-    /// Added to the tag of a report.
-    pub const HAS_LABELS: u8 = 8;
-    pub const ORDER_ADDED: u8 = 16;
-    pub const ORDER_EXECUTED: u8 = 17;
-    pub const ORDER_REPLACED: u8 = 18;
-    pub const ORDER_DELETED: u8 = 19;
-    pub const OTHER_EVENT: u8 = 20;
+    pub const ACCEPTED: u8 = 0x00;
+    pub const REPLACED: u8 = 0x10;
+    pub const CANCELED: u8 = 0x20;
+    pub const EXECUTED: u8 = 0x30;
+    pub const REJECTED: u8 = 0x40;
+    pub const OTHER_REPORT: u8 = 0x50;
+    pub const ORDER_ADDED: u8 = 0x60;
+    pub const ORDER_EXECUTED: u8 = 0x70;
+    pub const ORDER_REPLACED: u8 = 0x80;
+    pub const ORDER_DELETED: u8 = 0x90;
+    pub const OTHER_EVENT: u8 = 0xa0;
+    pub const TIMESTAMP: u8 = 0xb0;
+    /// Appends a firm, with its last drop copy number, to those of the block.
+    pub const FIRM: u8 = 0xc0;
+    /// Assigns a session slot.
+    pub const SESSION: u8 = 0xd0;
+    /// Sets the values of an event that the preceding report does not have.
+    pub const EVENT_VALUES: u8 = 0xe0;
+
+    pub const HAS_LABELS: u8 = 1;
+    /// The executed quantity and the average price follow.
+    pub const HAS_EXECUTIONS: u8 = 2;
+    pub const IS_SELL: u8 = 4;
 }
 
 /// How much output precedes a record.
@@ -56,25 +71,61 @@ pub(crate) struct RecordedReport {
 }
 
 /// The last values of one session in the block.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
+#[repr(align(32))]
 struct SessionSlot {
     session: u32,
-    firm: u32,
+    /// The index of its firm among those of the block.
+    firm_index: u32,
     /// 0 while the slot is unused.
-    number: u64,
-    copy_number: u64,
+    next_number: u64,
     request_id: u64,
     order_id: u64,
 }
 
-/// The last values of any record in the block.
-#[derive(Clone, Copy, Default)]
-struct RecentValues {
-    timestamp: u64,
+/// The last values of one instrument in the block.
+#[derive(Clone, Copy)]
+#[repr(align(32))]
+struct InstrumentSlot {
     symbol: u64,
     sequence: u64,
     price: u64,
+}
+
+/// What the encoder and the decoder both derive from the preceding records of the block.
+struct BlockState {
+    timestamp: u64,
     quantity: u64,
+    /// The slot of the last record's instrument.
+    instrument_index: u8,
+    sessions: [SessionSlot; SESSION_SLOT_COUNT],
+    instruments: [InstrumentSlot; INSTRUMENT_SLOT_COUNT],
+}
+
+impl BlockState {
+    const INITIAL: Self = Self {
+        timestamp: 0,
+        quantity: 0,
+        instrument_index: 0,
+        sessions: [SessionSlot {
+            session: 0,
+            firm_index: 0,
+            next_number: 0,
+            request_id: 0,
+            order_id: 0,
+        }; _],
+        instruments: [InstrumentSlot { symbol: 0, sequence: 0, price: 0 }; _],
+    };
+}
+
+#[inline(always)]
+fn get_session_index(session: SessionId) -> usize {
+    session.0 as usize % SESSION_SLOT_COUNT
+}
+
+#[inline(always)]
+fn hash_symbol(symbol: u64) -> u8 {
+    (symbol.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
 }
 
 /// Returns the zigzag difference from `previous`, which becomes `value`.
@@ -90,166 +141,265 @@ fn decode_delta(previous: &mut u64, field: u64) -> u64 {
     *previous
 }
 
-/// Returns the `postcard` encoding of a few small enumerations as one field, if it fits.
+/// The values that take no byte. Encoding any other one calls `postcard`.
+const USUAL_ORDER_TERMS: (TimeInForce, bool, OrderOptions) =
+    (TimeInForce::Day, false, OrderOptions::NONE);
+const USUAL_CANCEL_CAUSE: (CancelReason, bool) = (CancelReason::Requested, false);
+
+/// Returns a few small enumerations as one field, if they fit. That is 0 for the `usual` value.
 #[inline(always)]
-fn pack_value(value: &impl Serialize) -> Option<u64> {
+fn pack_value<T: Serialize + PartialEq>(value: T, usual: T) -> Option<u64> {
+    if value == usual {
+        return Some(0);
+    }
     let mut bytes = [0; 8];
-    postcard::to_slice(value, &mut bytes).ok()?;
-    Some(u64::from_le_bytes(bytes))
+    postcard::to_slice(&value, &mut bytes).ok()?;
+    u64::from_le_bytes(bytes).checked_add(1)
 }
 
 #[inline(always)]
-fn unpack_value<T: DeserializeOwned>(field: u64) -> Option<T> {
-    postcard::from_bytes(&field.to_le_bytes()).ok()
+fn unpack_value<T: DeserializeOwned>(field: u64, usual: T) -> Option<T> {
+    if field == 0 { Some(usual) } else { postcard::from_bytes(&(field - 1).to_le_bytes()).ok() }
+}
+
+#[inline(always)]
+fn encode_side(side: Side) -> u8 {
+    u8::from(matches!(side, Side::Sell)) * tag::IS_SELL
+}
+
+#[inline(always)]
+fn decode_side(flags: u8) -> Side {
+    if flags & tag::IS_SELL == 0 { Side::Buy } else { Side::Sell }
 }
 
 /// Encodes one block after another.
 pub(super) struct BlockEncoder {
+    writer: FieldWriter,
+    state: BlockState,
+}
+
+struct FieldWriter {
     buffer: Box<[u8]>,
     length: usize,
-    recent: RecentValues,
-    slots: [SessionSlot; SESSION_SLOT_COUNT],
 }
 
-/// The output of one record.
-struct FieldWriter<'a> {
-    buffer: &'a mut [u8],
-    length: &'a mut usize,
+/// Stores all of `field` at `offset`, and returns its length without the high zero bytes.
+#[inline(always)]
+fn store_field(window: &mut [u8; WINDOW_LENGTH], offset: u8, field: u64) -> u8 {
+    *window[offset as usize..].first_chunk_mut().expect("it fits") = field.to_le_bytes();
+    (71_u32.wrapping_sub(field.leading_zeros()) / 8) as u8
 }
 
-impl FieldWriter<'_> {
+impl FieldWriter {
     #[inline(always)]
-    fn write_fields<const COUNT: usize>(&mut self, tag: Option<u8>, fields: [u64; COUNT]) {
-        let window: &mut [u8; WINDOW_LENGTH] =
-            self.buffer[*self.length..].first_chunk_mut().expect("a record fits");
-        let tag_length = usize::from(tag.is_some());
-        let control_length = COUNT.div_ceil(2);
-        let (mut offset, mut control) = ((tag_length + control_length) as u8, 0_u64);
-        for (index, field) in fields.into_iter().enumerate() {
-            window[usize::from(offset)..][..8].copy_from_slice(&field.to_le_bytes());
-            let length = (71_u32.wrapping_sub(field.leading_zeros()) / 8) as u8;
-            control |= u64::from(length) << (4 * index);
-            offset = offset.wrapping_add(length);
+    fn get_window(&mut self) -> &mut [u8; WINDOW_LENGTH] {
+        self.buffer[self.length..].first_chunk_mut().expect("a record fits")
+    }
+
+    /// Writes `prefix`, the lengths of `fields`, and `fields`.
+    #[inline(always)]
+    fn write_fields<const LENGTH: usize, const COUNT: usize>(
+        &mut self,
+        prefix: [u8; LENGTH],
+        fields: [u64; COUNT],
+    ) {
+        let window = self.get_window();
+        *window.first_chunk_mut().expect("it fits") = prefix;
+        let (mut offset, mut index) = ((LENGTH + COUNT.div_ceil(2)) as u8, 0);
+        while index < COUNT {
+            let mut lengths = store_field(window, offset, fields[index]);
+            offset = offset.wrapping_add(lengths);
+            if index + 1 < COUNT {
+                let length = store_field(window, offset, fields[index + 1]);
+                (lengths, offset) = (lengths | length << 4, offset.wrapping_add(length));
+            }
+            window[LENGTH + index / 2] = lengths;
+            index += 2;
         }
-        window[..tag_length].copy_from_slice(tag.as_slice());
-        window[tag_length..][..control_length]
-            .copy_from_slice(&control.to_le_bytes()[..control_length]);
-        *self.length = self.length.wrapping_add(offset.into());
+        self.length = self.length.wrapping_add(offset as usize);
+    }
+
+    #[inline(always)]
+    fn write_single_field(&mut self, tag: u8, field: u64) {
+        let window = self.get_window();
+        let length = store_field(window, 1, field);
+        window[0] = tag | length;
+        self.length = self.length.wrapping_add(1 + length as usize);
+    }
+
+    /// Follows the fields of the report at `tag_offset`.
+    #[inline(always)]
+    fn write_executions(&mut self, tag_offset: usize, quantity: Quantity, price: AveragePrice) {
+        if quantity.0 | price.0 != 0 {
+            self.buffer[tag_offset] |= tag::HAS_EXECUTIONS;
+            self.write_fields([], [quantity.0, price.0]);
+        }
     }
 
     #[cold]
     fn write_value(&mut self, value: &impl Serialize) {
-        let bytes = postcard::to_slice(value, &mut self.buffer[*self.length..]);
-        *self.length += bytes.expect("a record fits").len();
+        let bytes = postcard::to_slice(value, &mut self.buffer[self.length..]);
+        self.length += bytes.expect("a record fits").len();
     }
 }
 
 impl BlockEncoder {
     /// The caller starts a new block once one has reached `block_length`.
     pub fn new(block_length: usize) -> Self {
-        Self {
-            buffer: vec![0; block_length + MAX_RECORD_LENGTH].into(),
-            length: 0,
-            recent: RecentValues::default(),
-            slots: [SessionSlot::default(); _],
-        }
+        let buffer = vec![0; block_length + MAX_RECORD_LENGTH].into();
+        Self { writer: FieldWriter { buffer, length: 0 }, state: BlockState::INITIAL }
     }
 
     #[inline]
     pub fn get_bytes(&self) -> &[u8] {
-        &self.buffer[..self.length]
+        &self.writer.buffer[..self.writer.length]
+    }
+
+    #[inline(always)]
+    pub fn get_length(&self) -> usize {
+        self.writer.length
     }
 
     #[inline]
-    pub fn get_length(&self) -> usize {
-        self.length
+    pub fn prefetch_buffer(&self) {
+        self.writer.buffer[self.writer.length..].first_chunk::<256>().map(prefetch);
+    }
+
+    /// Starts loading the slots that `routed` changes.
+    #[inline(always)]
+    pub fn prefetch_slots(&self, routed: &RoutedReport) {
+        let instrument_index = hash_symbol(u64::from_le_bytes(routed.report.symbol.0));
+        prefetch(&self.state.sessions[get_session_index(routed.session)]);
+        prefetch(&self.state.instruments[instrument_index as usize]);
     }
 
     pub fn start_block(&mut self) {
-        (self.length, self.recent) = Default::default();
-        self.slots.fill(SessionSlot::default());
+        (self.writer.length, self.state) = (0, BlockState::INITIAL);
     }
 
-    /// Returns false if the block certainly had a report of the same session before.
+    /// Gives `firm` the block's next firm index. Its next report follows `last_copy_number`.
+    pub fn append_firm(&mut self, firm: FirmId, last_copy_number: u64) {
+        self.writer.write_fields([tag::FIRM], [firm.0.into(), last_copy_number]);
+    }
+
+    /// Returns the firm index of the session, if `routed` directly follows its last report in the block.
     #[inline(always)]
-    pub fn append_report(&mut self, routed: &RoutedReport, copy_number: u64) -> bool {
-        let Self { buffer, length, recent, slots } = self;
-        let (tag_offset, session, firm) = (*length, routed.session.0, routed.firm.0);
-        let (mut writer, report) = (FieldWriter { buffer, length }, &routed.report);
-        let slot = &mut slots[session as usize % SESSION_SLOT_COUNT];
-        let is_new_session = (slot.session != session) | (slot.number == 0);
+    pub fn find_firm_index(&self, routed: &RoutedReport) -> Option<usize> {
+        let slot = &self.state.sessions[get_session_index(routed.session)];
+        let is_next = slot.session == routed.session.0 && slot.next_number == routed.report.number;
+        if is_next { Some(slot.firm_index as usize) } else { None }
+    }
+
+    /// Must precede a report for which [`find_firm_index`](Self::find_firm_index) is not `firm_index`.
+    pub fn append_session(&mut self, routed: &RoutedReport, firm_index: u32) {
+        let (session, next_number) = (routed.session.0, routed.report.number);
+        let slot = &mut self.state.sessions[get_session_index(routed.session)];
+        *slot = SessionSlot { session, firm_index, next_number, ..*slot };
+        self.writer.write_fields([tag::SESSION], [session.into(), firm_index.into(), next_number]);
+    }
+
+    #[inline(always)]
+    fn set_timestamp(&mut self, timestamp: Timestamp) {
+        if timestamp.0 != self.state.timestamp {
+            let delta = encode_delta(&mut self.state.timestamp, timestamp.0);
+            self.writer.write_single_field(tag::TIMESTAMP, delta);
+        }
+    }
+
+    #[inline(always)]
+    pub fn append_report(&mut self, routed: &RoutedReport) {
+        self.set_timestamp(routed.report.timestamp);
+        let (report, tag_offset) = (&routed.report, self.writer.length);
+        let Self { writer, state } = self;
         let symbol = u64::from_le_bytes(report.symbol.0);
-        slot.session = session;
-        let common_fields = [
-            session.into(),
-            (std::mem::replace(&mut slot.firm, firm) ^ firm).into(),
-            encode_delta(&mut slot.number, report.number.wrapping_sub(1)),
-            encode_delta(&mut slot.copy_number, copy_number.wrapping_sub(1)),
-            encode_delta(&mut recent.timestamp, report.timestamp.0),
-            std::mem::replace(&mut recent.symbol, symbol) ^ symbol,
-        ];
-        (slot.number, slot.copy_number) = (report.number, copy_number);
-        writer.write_fields(Some(0), common_fields);
-        let mut tag = write_kind(&mut writer, &report.kind, slot, recent).unwrap_or_else(|| {
+        let (session_index, instrument_index) =
+            (get_session_index(routed.session), hash_symbol(symbol));
+        state.instrument_index = instrument_index;
+        let slots = ReportSlots {
+            session: &mut state.sessions[session_index],
+            instrument: &mut state.instruments[instrument_index as usize],
+            quantity: &mut state.quantity,
+        };
+        slots.session.next_number = report.number.wrapping_add(1);
+        let symbol = std::mem::replace(&mut slots.instrument.symbol, symbol) ^ symbol;
+        let indexes = [session_index as u8, instrument_index];
+        if write_kind(writer, (indexes, symbol), &report.kind, slots).is_none() {
+            writer.write_fields([tag::OTHER_REPORT, indexes[0], indexes[1]], [symbol]);
             writer.write_value(&report.kind);
-            tag::OTHER_REPORT
-        });
+        }
         if let Some(labels) = &routed.labels {
             writer.write_value(labels);
-            tag |= tag::HAS_LABELS;
+            writer.buffer[tag_offset] |= tag::HAS_LABELS;
         }
-        writer.buffer[tag_offset] = tag;
-        is_new_session
     }
 
     #[inline(always)]
     pub fn append_message(&mut self, message: &FeedMessage) {
-        let Self { buffer, length, recent, .. } = self;
-        let (mut writer, sequence) = (FieldWriter { buffer, length }, message.sequence.0);
-        let symbol = u64::from_le_bytes(message.symbol.0);
-        let mut write_event = |tag, detail, terms: Option<(Price, Quantity)>| {
-            let (price, quantity) =
-                terms.map_or((recent.price, recent.quantity), |terms| (terms.0.0, terms.1.0));
-            let fields = [
-                encode_delta(&mut recent.timestamp, message.timestamp.0),
-                std::mem::replace(&mut recent.symbol, symbol) ^ symbol,
-                encode_delta(&mut recent.sequence, sequence),
-                detail,
-                encode_delta(&mut recent.price, price),
-                encode_delta(&mut recent.quantity, quantity),
-            ];
-            writer.write_fields(Some(tag), fields);
-        };
-        let measure_age = |reference: Sequence| sequence.wrapping_sub(reference.0);
-        let (tag, detail, terms) = match message.event {
+        self.set_timestamp(message.timestamp);
+        let (state, sequence) = (&self.state, message.sequence.0);
+        let instrument = &state.instruments[state.instrument_index as usize];
+        let last_terms = (Price(instrument.price), Quantity(state.quantity));
+        let (tag, detail, (price, quantity)) = match message.event {
             FeedEvent::Added { side, price, quantity } => {
-                let side = pack_value(&side).expect("a side is one byte");
-                (tag::ORDER_ADDED, side, Some((price, quantity)))
+                (tag::ORDER_ADDED, encode_side(side).into(), (price, quantity))
             }
             FeedEvent::Executed { reference, price, quantity } => {
-                (tag::ORDER_EXECUTED, measure_age(reference), Some((price, quantity)))
+                (tag::ORDER_EXECUTED, sequence.wrapping_sub(reference.0), (price, quantity))
             }
             FeedEvent::Replaced { reference, price, quantity } => {
-                (tag::ORDER_REPLACED, measure_age(reference), Some((price, quantity)))
+                (tag::ORDER_REPLACED, sequence.wrapping_sub(reference.0), (price, quantity))
             }
-            FeedEvent::Deleted { reference } => (tag::ORDER_DELETED, measure_age(reference), None),
-            _ => (tag::OTHER_EVENT, 0, None),
+            FeedEvent::Deleted { reference } => {
+                (tag::ORDER_DELETED, sequence.wrapping_sub(reference.0), last_terms)
+            }
+            _ => (tag::OTHER_EVENT, 0, last_terms),
         };
-        write_event(tag, detail, terms);
-        if tag == tag::OTHER_EVENT {
-            writer.write_value(&message.event);
+        if (instrument.symbol ^ u64::from_le_bytes(message.symbol.0))
+            | (instrument.sequence ^ sequence)
+            | (instrument.price ^ price.0)
+            | (state.quantity ^ quantity.0)
+            != 0
+        {
+            self.append_event_values(message, price, quantity);
         }
+        self.writer.write_single_field(tag, detail);
+        if tag == tag::OTHER_EVENT {
+            self.writer.write_value(&message.event);
+        }
+    }
+
+    #[inline(never)]
+    fn append_event_values(&mut self, message: &FeedMessage, price: Price, quantity: Quantity) {
+        let (state, symbol) = (&mut self.state, u64::from_le_bytes(message.symbol.0));
+        state.instrument_index = hash_symbol(symbol);
+        let instrument = &mut state.instruments[usize::from(state.instrument_index)];
+        let fields = [
+            std::mem::replace(&mut instrument.symbol, symbol) ^ symbol,
+            encode_delta(&mut instrument.sequence, message.sequence.0),
+            encode_delta(&mut instrument.price, price.0),
+            encode_delta(&mut state.quantity, quantity.0),
+        ];
+        self.writer.write_fields([tag::EVENT_VALUES, state.instrument_index], fields);
     }
 }
 
-/// Returns the tag, or `None` without any change if `kind` has no fields of its own.
+/// The values from which the fields of one report are differences.
+struct ReportSlots<'a> {
+    session: &'a mut SessionSlot,
+    instrument: &'a mut InstrumentSlot,
+    quantity: &'a mut u64,
+}
+
+/// Writes a report with its slot `indexes` and its `symbol` field. Returns `None` without any change
+/// if `kind` has no fields of its own.
 #[inline(always)]
 fn write_kind(
     writer: &mut FieldWriter,
+    (indexes, symbol): ([u8; 2], u64),
     kind: &ReportKind,
-    slot: &mut SessionSlot,
-    recent: &mut RecentValues,
-) -> Option<u8> {
+    ReportSlots { session, instrument, quantity: last_quantity }: ReportSlots,
+) -> Option<()> {
+    let tag_offset = writer.length;
     match *kind {
         ReportKind::Accepted {
             request_id,
@@ -262,15 +412,16 @@ fn write_kind(
             options,
         } => {
             let fields = [
-                pack_value(&(side, time_in_force, price.is_none(), options))?,
-                encode_delta(&mut slot.request_id, request_id.0),
-                encode_delta(&mut slot.order_id, order_id.0),
-                encode_delta(&mut recent.sequence, sequence.0),
-                encode_delta(&mut recent.price, price.map_or(0, |price| price.0)),
-                encode_delta(&mut recent.quantity, quantity.0),
+                symbol,
+                pack_value((time_in_force, price.is_none(), options), USUAL_ORDER_TERMS)?,
+                encode_delta(&mut session.request_id, request_id.0),
+                encode_delta(&mut session.order_id, order_id.0),
+                encode_delta(&mut instrument.sequence, sequence.0),
+                encode_delta(&mut instrument.price, price.unwrap_or(Price(0)).0),
+                encode_delta(last_quantity, quantity.0),
             ];
-            writer.write_fields(None, fields);
-            Some(tag::ACCEPTED)
+            writer
+                .write_fields([tag::ACCEPTED | encode_side(side), indexes[0], indexes[1]], fields);
         }
         ReportKind::Replaced {
             request_id,
@@ -284,18 +435,17 @@ fn write_kind(
             average_price,
         } => {
             let fields = [
-                pack_value(&side)?,
-                encode_delta(&mut slot.request_id, request_id.0),
-                encode_delta(&mut slot.order_id, order_id.0),
-                encode_delta(&mut slot.order_id, new_order_id.0),
-                encode_delta(&mut recent.sequence, sequence.0),
-                encode_delta(&mut recent.price, price.0),
-                encode_delta(&mut recent.quantity, open_quantity.0),
-                executed_quantity.0,
-                average_price.0,
+                symbol,
+                encode_delta(&mut session.request_id, request_id.0),
+                encode_delta(&mut session.order_id, order_id.0),
+                encode_delta(&mut session.order_id, new_order_id.0),
+                encode_delta(&mut instrument.sequence, sequence.0),
+                encode_delta(&mut instrument.price, price.0),
+                encode_delta(last_quantity, open_quantity.0),
             ];
-            writer.write_fields(None, fields);
-            Some(tag::REPLACED)
+            writer
+                .write_fields([tag::REPLACED | encode_side(side), indexes[0], indexes[1]], fields);
+            writer.write_executions(tag_offset, executed_quantity, average_price);
         }
         ReportKind::Canceled {
             request_id,
@@ -308,16 +458,16 @@ fn write_kind(
             reason,
         } => {
             let fields = [
-                pack_value(&(side, reason, request_id.is_none()))?,
-                request_id.map_or(0, |id| encode_delta(&mut slot.request_id, id.0)),
-                encode_delta(&mut slot.order_id, order_id.0),
-                encode_delta(&mut recent.sequence, sequence.0),
-                encode_delta(&mut recent.quantity, canceled_quantity.0),
-                executed_quantity.0,
-                average_price.0,
+                symbol,
+                pack_value((reason, request_id.is_none()), USUAL_CANCEL_CAUSE)?,
+                request_id.map_or(0, |id| encode_delta(&mut session.request_id, id.0)),
+                encode_delta(&mut session.order_id, order_id.0),
+                encode_delta(&mut instrument.sequence, sequence.0),
+                encode_delta(last_quantity, canceled_quantity.0),
             ];
-            writer.write_fields(None, fields);
-            Some(tag::CANCELED)
+            writer
+                .write_fields([tag::CANCELED | encode_side(side), indexes[0], indexes[1]], fields);
+            writer.write_executions(tag_offset, executed_quantity, average_price);
         }
         ReportKind::Executed {
             sequence,
@@ -331,29 +481,31 @@ fn write_kind(
             liquidity,
         } => {
             let fields = [
-                pack_value(&(side, liquidity))?,
-                encode_delta(&mut slot.order_id, order_id.0),
-                encode_delta(&mut recent.sequence, sequence.0),
-                encode_delta(&mut recent.price, price.0),
-                encode_delta(&mut recent.quantity, quantity.0),
+                symbol,
+                pack_value(liquidity, Liquidity::Maker)?,
+                encode_delta(&mut session.order_id, order_id.0),
+                encode_delta(&mut instrument.sequence, sequence.0),
+                encode_delta(&mut instrument.price, price.0),
+                encode_delta(last_quantity, quantity.0),
                 open_quantity.0,
                 executed_quantity.0 ^ quantity.0,
                 average_price.0 ^ convert_to_average(price),
             ];
-            writer.write_fields(None, fields);
-            Some(tag::EXECUTED)
+            writer
+                .write_fields([tag::EXECUTED | encode_side(side), indexes[0], indexes[1]], fields);
         }
         ReportKind::Rejected { request_id, order_id, reason } => {
             let fields = [
-                pack_value(&reason)?,
-                encode_delta(&mut slot.request_id, request_id.0),
-                encode_delta(&mut slot.order_id, order_id.0),
+                symbol,
+                pack_value(reason, RejectReason::UnknownOrder)?,
+                encode_delta(&mut session.request_id, request_id.0),
+                encode_delta(&mut session.order_id, order_id.0),
             ];
-            writer.write_fields(None, fields);
-            Some(tag::REJECTED)
+            writer.write_fields([tag::REJECTED, indexes[0], indexes[1]], fields);
         }
-        _ => None,
+        _ => return None,
     }
+    Some(())
 }
 
 /// Returns the average price of an order whose only execution is at `price`.
@@ -380,6 +532,25 @@ impl FieldReader<'_> {
         });
         self.0 = &self.0[offset.into()..];
         Some(fields)
+    }
+
+    #[inline(always)]
+    fn read_byte(&mut self) -> Option<u8> {
+        self.0.split_off_first().copied()
+    }
+
+    #[inline(always)]
+    fn read_single_field(&mut self, length: u8) -> Option<u64> {
+        let field = u64::from_le_bytes(*self.0.first_chunk()?) & FIELD_MASKS[usize::from(length)];
+        self.0 = self.0.get(length.into()..)?;
+        Some(field)
+    }
+
+    #[inline(always)]
+    fn read_executions(&mut self, flags: u8) -> Option<(Quantity, AveragePrice)> {
+        let [quantity, price] =
+            if flags & tag::HAS_EXECUTIONS == 0 { [0; 2] } else { self.read_fields()? };
+        Some((Quantity(quantity), AveragePrice(price)))
     }
 
     #[cold]
@@ -410,36 +581,65 @@ pub(super) fn decode_block(
     mut visit_message: impl FnMut(FeedMessage),
 ) -> Option<()> {
     bytes.extend_from_slice(&[0; WINDOW_LENGTH]);
-    let (mut reader, mut recent) = (FieldReader(bytes), RecentValues::default());
-    let mut slots = [SessionSlot::default(); SESSION_SLOT_COUNT];
+    let (mut reader, mut state, mut firms) = (FieldReader(bytes), BlockState::INITIAL, Vec::new());
     while reader.0.len() > WINDOW_LENGTH {
-        let tag = *reader.0.split_off_first()?;
-        if tag >= tag::ORDER_ADDED {
-            feed_number += 1;
-            visit_message(read_message(&mut reader, tag, feed_number, &mut recent)?);
-            continue;
+        let (tag, low_bits) = reader.read_byte().map(|byte| (byte & 0xf0, byte & 0x0f))?;
+        match tag {
+            ..=tag::OTHER_REPORT => {
+                let session = state.sessions.get_mut(usize::from(reader.read_byte()?))?;
+                state.instrument_index = reader.read_byte()?;
+                let instrument = &mut state.instruments[usize::from(state.instrument_index)];
+                let slots = ReportSlots { session, instrument, quantity: &mut state.quantity };
+                let kind = read_kind(&mut reader, (tag, low_bits), slots)?;
+                let report = Report {
+                    number: session.next_number,
+                    timestamp: Timestamp(state.timestamp),
+                    symbol: Symbol(instrument.symbol.to_le_bytes()),
+                    kind,
+                };
+                let has_labels = low_bits & tag::HAS_LABELS != 0;
+                let labels = if has_labels { Some(reader.read_value()?) } else { None };
+                let (firm, copy_number): &mut (_, u64) =
+                    firms.get_mut(session.firm_index as usize)?;
+                session.next_number = session.next_number.wrapping_add(1);
+                *copy_number = copy_number.wrapping_add(1);
+                report_count += 1;
+                visit_report(RecordedReport {
+                    position: report_count,
+                    session: SessionId(session.session),
+                    firm: *firm,
+                    copy_number: *copy_number,
+                    labeled: LabeledReport { report, labels },
+                });
+            }
+            tag::ORDER_ADDED..=tag::OTHER_EVENT => {
+                feed_number += 1;
+                visit_message(read_message(&mut reader, (tag, low_bits), feed_number, &state)?);
+            }
+            tag::TIMESTAMP => {
+                decode_delta(&mut state.timestamp, reader.read_single_field(low_bits)?);
+            }
+            tag::FIRM => {
+                let [firm, copy_number] = reader.read_fields()?;
+                firms.push((FirmId(firm as u32), copy_number));
+            }
+            tag::SESSION => {
+                let [session, firm_index, next_number] = reader.read_fields()?;
+                let (session, firm_index) = (session as u32, firm_index as u32);
+                let slot = &mut state.sessions[get_session_index(SessionId(session))];
+                *slot = SessionSlot { session, firm_index, next_number, ..*slot };
+            }
+            tag::EVENT_VALUES => {
+                state.instrument_index = reader.read_byte()?;
+                let [symbol, sequence, price, quantity] = reader.read_fields()?;
+                let instrument = &mut state.instruments[usize::from(state.instrument_index)];
+                instrument.symbol ^= symbol;
+                decode_delta(&mut instrument.sequence, sequence);
+                decode_delta(&mut instrument.price, price);
+                decode_delta(&mut state.quantity, quantity);
+            }
+            _ => return None,
         }
-        let [session, firm, number, copy_number, timestamp, symbol] = reader.read_fields()?;
-        let slot = &mut slots[session as usize % SESSION_SLOT_COUNT];
-        slot.firm ^= firm as u32;
-        slot.number = decode_delta(&mut slot.number, number).wrapping_add(1);
-        slot.copy_number = decode_delta(&mut slot.copy_number, copy_number).wrapping_add(1);
-        recent.symbol ^= symbol;
-        let report = Report {
-            number: slot.number,
-            timestamp: Timestamp(decode_delta(&mut recent.timestamp, timestamp)),
-            symbol: Symbol(recent.symbol.to_le_bytes()),
-            kind: read_kind(&mut reader, tag & !tag::HAS_LABELS, slot, &mut recent)?,
-        };
-        let labels = if tag & tag::HAS_LABELS == 0 { None } else { Some(reader.read_value()?) };
-        report_count += 1;
-        visit_report(RecordedReport {
-            position: report_count,
-            session: SessionId(session as u32),
-            firm: FirmId(slot.firm),
-            copy_number: slot.copy_number,
-            labeled: LabeledReport { report, labels },
-        });
     }
     Some(())
 }
@@ -447,18 +647,17 @@ pub(super) fn decode_block(
 #[inline(always)]
 fn read_message(
     reader: &mut FieldReader,
-    tag: u8,
+    (tag, length): (u8, u8),
     number: u64,
-    recent: &mut RecentValues,
+    state: &BlockState,
 ) -> Option<FeedMessage> {
-    let [timestamp, symbol, sequence, detail, price, quantity] = reader.read_fields()?;
-    recent.symbol ^= symbol;
-    let sequence = decode_delta(&mut recent.sequence, sequence);
-    let price = Price(decode_delta(&mut recent.price, price));
-    let quantity = Quantity(decode_delta(&mut recent.quantity, quantity));
+    let detail = reader.read_single_field(length)?;
+    let InstrumentSlot { symbol, sequence, price } =
+        state.instruments[usize::from(state.instrument_index)];
+    let (price, quantity) = (Price(price), Quantity(state.quantity));
     let reference = Sequence(sequence.wrapping_sub(detail));
     let event = match tag {
-        tag::ORDER_ADDED => FeedEvent::Added { side: unpack_value(detail)?, price, quantity },
+        tag::ORDER_ADDED => FeedEvent::Added { side: decode_side(detail as u8), price, quantity },
         tag::ORDER_EXECUTED => FeedEvent::Executed { reference, price, quantity },
         tag::ORDER_REPLACED => FeedEvent::Replaced { reference, price, quantity },
         tag::ORDER_DELETED => FeedEvent::Deleted { reference },
@@ -466,8 +665,8 @@ fn read_message(
     };
     Some(FeedMessage {
         number,
-        timestamp: Timestamp(decode_delta(&mut recent.timestamp, timestamp)),
-        symbol: Symbol(recent.symbol.to_le_bytes()),
+        timestamp: Timestamp(state.timestamp),
+        symbol: Symbol(symbol.to_le_bytes()),
         sequence: Sequence(sequence),
         event,
     })
@@ -476,66 +675,72 @@ fn read_message(
 #[inline(always)]
 fn read_kind(
     reader: &mut FieldReader,
-    tag: u8,
-    slot: &mut SessionSlot,
-    recent: &mut RecentValues,
+    (tag, flags): (u8, u8),
+    ReportSlots { session, instrument, quantity: last_quantity }: ReportSlots,
 ) -> Option<ReportKind> {
-    Some(match tag {
+    let side = decode_side(flags);
+    let (symbol, kind) = match tag {
         tag::ACCEPTED => {
-            let [packed, request_id, order_id, sequence, price, quantity] = reader.read_fields()?;
-            let (side, time_in_force, is_market, options): (_, _, bool, _) = unpack_value(packed)?;
-            let price = Price(decode_delta(&mut recent.price, price));
-            ReportKind::Accepted {
-                request_id: RequestId(decode_delta(&mut slot.request_id, request_id)),
-                sequence: Sequence(decode_delta(&mut recent.sequence, sequence)),
-                order_id: OrderId(decode_delta(&mut slot.order_id, order_id)),
+            let [symbol, packed, request_id, order_id, sequence, price, quantity] =
+                reader.read_fields()?;
+            let (time_in_force, is_market, options) = unpack_value(packed, USUAL_ORDER_TERMS)?;
+            let price = Price(decode_delta(&mut instrument.price, price));
+            let kind = ReportKind::Accepted {
+                request_id: RequestId(decode_delta(&mut session.request_id, request_id)),
+                sequence: Sequence(decode_delta(&mut instrument.sequence, sequence)),
+                order_id: OrderId(decode_delta(&mut session.order_id, order_id)),
                 side,
                 price: (!is_market).then_some(price),
-                quantity: Quantity(decode_delta(&mut recent.quantity, quantity)),
+                quantity: Quantity(decode_delta(last_quantity, quantity)),
                 time_in_force,
                 options,
-            }
+            };
+            (symbol, kind)
         }
         tag::REPLACED => {
-            let [side, request_id, order_id, new_id, sequence, price, open, executed, average] =
+            let [symbol, request_id, order_id, new_id, sequence, price, open] =
                 reader.read_fields()?;
-            ReportKind::Replaced {
-                request_id: RequestId(decode_delta(&mut slot.request_id, request_id)),
-                sequence: Sequence(decode_delta(&mut recent.sequence, sequence)),
-                order_id: OrderId(decode_delta(&mut slot.order_id, order_id)),
-                new_order_id: OrderId(decode_delta(&mut slot.order_id, new_id)),
-                side: unpack_value(side)?,
-                price: Price(decode_delta(&mut recent.price, price)),
-                open_quantity: Quantity(decode_delta(&mut recent.quantity, open)),
-                executed_quantity: Quantity(executed),
-                average_price: AveragePrice(average),
-            }
+            let (executed_quantity, average_price) = reader.read_executions(flags)?;
+            let kind = ReportKind::Replaced {
+                request_id: RequestId(decode_delta(&mut session.request_id, request_id)),
+                sequence: Sequence(decode_delta(&mut instrument.sequence, sequence)),
+                order_id: OrderId(decode_delta(&mut session.order_id, order_id)),
+                new_order_id: OrderId(decode_delta(&mut session.order_id, new_id)),
+                side,
+                price: Price(decode_delta(&mut instrument.price, price)),
+                open_quantity: Quantity(decode_delta(last_quantity, open)),
+                executed_quantity,
+                average_price,
+            };
+            (symbol, kind)
         }
         tag::CANCELED => {
-            let [packed, request_id, order_id, sequence, canceled, executed, average] =
+            let [symbol, packed, request_id, order_id, sequence, canceled] =
                 reader.read_fields()?;
-            let (side, reason, is_unsolicited): (_, _, bool) = unpack_value(packed)?;
-            let request_id = RequestId(decode_delta(&mut slot.request_id, request_id));
-            ReportKind::Canceled {
+            let (executed_quantity, average_price) = reader.read_executions(flags)?;
+            let (reason, is_unsolicited) = unpack_value(packed, USUAL_CANCEL_CAUSE)?;
+            let request_id = RequestId(decode_delta(&mut session.request_id, request_id));
+            let kind = ReportKind::Canceled {
                 request_id: (!is_unsolicited).then_some(request_id),
-                sequence: Sequence(decode_delta(&mut recent.sequence, sequence)),
-                order_id: OrderId(decode_delta(&mut slot.order_id, order_id)),
+                sequence: Sequence(decode_delta(&mut instrument.sequence, sequence)),
+                order_id: OrderId(decode_delta(&mut session.order_id, order_id)),
                 side,
-                canceled_quantity: Quantity(decode_delta(&mut recent.quantity, canceled)),
-                executed_quantity: Quantity(executed),
-                average_price: AveragePrice(average),
+                canceled_quantity: Quantity(decode_delta(last_quantity, canceled)),
+                executed_quantity,
+                average_price,
                 reason,
-            }
+            };
+            (symbol, kind)
         }
         tag::EXECUTED => {
-            let [packed, order_id, sequence, price, quantity, open, executed, average] =
+            let [symbol, packed, order_id, sequence, price, quantity, open, executed, average] =
                 reader.read_fields()?;
-            let (side, liquidity) = unpack_value(packed)?;
-            let price = Price(decode_delta(&mut recent.price, price));
-            let quantity = decode_delta(&mut recent.quantity, quantity);
-            ReportKind::Executed {
-                sequence: Sequence(decode_delta(&mut recent.sequence, sequence)),
-                order_id: OrderId(decode_delta(&mut slot.order_id, order_id)),
+            let liquidity = unpack_value(packed, Liquidity::Maker)?;
+            let price = Price(decode_delta(&mut instrument.price, price));
+            let quantity = decode_delta(last_quantity, quantity);
+            let kind = ReportKind::Executed {
+                sequence: Sequence(decode_delta(&mut instrument.sequence, sequence)),
+                order_id: OrderId(decode_delta(&mut session.order_id, order_id)),
                 side,
                 price,
                 quantity: Quantity(quantity),
@@ -543,16 +748,20 @@ fn read_kind(
                 executed_quantity: Quantity(executed ^ quantity),
                 average_price: AveragePrice(average ^ convert_to_average(price)),
                 liquidity,
-            }
+            };
+            (symbol, kind)
         }
         tag::REJECTED => {
-            let [reason, request_id, order_id] = reader.read_fields()?;
-            ReportKind::Rejected {
-                request_id: RequestId(decode_delta(&mut slot.request_id, request_id)),
-                order_id: OrderId(decode_delta(&mut slot.order_id, order_id)),
-                reason: unpack_value(reason)?,
-            }
+            let [symbol, reason, request_id, order_id] = reader.read_fields()?;
+            let kind = ReportKind::Rejected {
+                request_id: RequestId(decode_delta(&mut session.request_id, request_id)),
+                order_id: OrderId(decode_delta(&mut session.order_id, order_id)),
+                reason: unpack_value(reason, RejectReason::UnknownOrder)?,
+            };
+            (symbol, kind)
         }
-        _ => reader.read_value()?,
-    })
+        _ => (reader.read_fields::<1>()?[0], reader.read_value()?),
+    };
+    instrument.symbol ^= symbol;
+    Some(kind)
 }

@@ -5,6 +5,7 @@
 //! truth, so chunks are never synced, and a missing or damaged one is recomputed. A generation or a
 //! skip record can change earlier output, so each changes the *stamp* that every chunk must have.
 
+mod batch;
 mod block;
 mod chunk_file;
 mod key;
@@ -14,6 +15,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use batch::OutputBatch;
 pub(crate) use block::RecordedReport;
 pub(crate) use key::{Key, get_order_ids, is_trade_report};
 pub(crate) use reader::{Chunk, ChunkSet, select_consecutive, skip_chunks};
@@ -33,7 +35,7 @@ use std::time::Duration;
 use store::{ChunkList, ChunkStore};
 
 /// Changes with the encoding of blocks, keys or files, and of the types in them.
-const FORMAT_VERSION: u16 = 1;
+const FORMAT_VERSION: u16 = 2;
 /// Further complete chunks are dropped while the disk is slow, and are recomputed later.
 const MAX_UNWRITTEN_COUNT: usize = 8;
 /// The delay of the first search for gaps after a rebuild, which lets the replica catch up.

@@ -4,12 +4,12 @@ use super::block::{BlockEncoder, OutputCounts};
 use super::key::{Key, get_order_ids, is_trade_report};
 use lotus_ledger::{Ledger, OutputSink, RoutedReport};
 use lotus_options::VenueOptions;
-use lotus_types::{FeedMessage, FirmId, ReportKind, charge_reductions};
+use lotus_types::{FeedMessage, FirmId, ReportKind, charge_reductions, prefetch};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// About 200 requests. A reader decodes a whole block for one report.
+/// About 400 requests. A reader decodes a whole block for one report.
 const MAX_BLOCK_LENGTH: usize = 8 << 10;
 const MIN_BLOCKS_PER_CHUNK: usize = 4;
 
@@ -52,17 +52,24 @@ pub(super) struct MemoryChunk {
 
 #[derive(Clone, Copy)]
 struct FirmState {
+    /// The last drop copy number before the open block.
     copy_number: u64,
-    /// The last block that has the firm's key, and that of its trades.
-    block_numbers: [u32; 2],
+    /// Its index in [`Recorder::block_firms`], if it is there.
+    block_index: Option<u32>,
+}
+
+/// A firm with a report in the open block. The hot path uses only these few cache lines.
+struct BlockFirm {
+    firm: FirmId,
+    report_count: u16,
+    has_trade_key: bool,
 }
 
 pub(crate) struct Recorder {
     encoder: BlockEncoder,
     block_length: usize,
     block_start: OutputCounts,
-    /// Counts from 1, modulo 2^32.
-    block_number: u32,
+    block_firms: Vec<BlockFirm>,
     keys: Vec<Key>,
     has_trade_key: bool,
     has_labels: bool,
@@ -102,13 +109,13 @@ impl Recorder {
         assert!(!ledger.is_paused(), "entry {} is partly applied", ledger.applied_index + 1);
         let block_length = MAX_BLOCK_LENGTH.min(max_chunk_length / MIN_BLOCKS_PER_CHUNK);
         let create_state =
-            |(firm, copy_number)| (firm, FirmState { copy_number, block_numbers: [0; 2] });
+            |(firm, copy_number)| (firm, FirmState { copy_number, block_index: None });
         let start = get_position(ledger);
         Self {
             encoder: BlockEncoder::new(block_length),
             block_length,
             block_start: start.counts,
-            block_number: 1,
+            block_firms: Vec::new(),
             keys: Vec::with_capacity(block_length / 4),
             has_trade_key: false,
             has_labels: false,
@@ -151,7 +158,41 @@ impl Recorder {
         self.encoder.start_block();
         self.keys.clear();
         (self.block_start, self.has_trade_key, self.has_labels) = (self.counts, false, false);
-        self.block_number = self.block_number.wrapping_add(1);
+        for BlockFirm { firm, report_count, .. } in self.block_firms.drain(..) {
+            let state = self.firms.get_mut(&firm).expect("a block's firm has a state");
+            state.copy_number += u64::from(report_count);
+            state.block_index = None;
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_slots(&self, routed: &RoutedReport) {
+        self.encoder.prefetch_slots(routed);
+    }
+
+    /// Starts loading what any report changes.
+    #[inline]
+    pub(super) fn prefetch_buffers(&self) {
+        self.encoder.prefetch_buffer();
+        self.keys.last().map(prefetch);
+        self.block_firms.iter().step_by(8).take(8).for_each(prefetch);
+    }
+
+    /// Adds the session of `routed` to the block, and returns the index of its firm.
+    #[inline(never)]
+    fn add_session(&mut self, routed: &RoutedReport) -> usize {
+        let RoutedReport { session, firm, .. } = *routed;
+        let state = (self.firms.entry(firm))
+            .or_insert(FirmState { copy_number: self.generation, block_index: None });
+        let index = *state.block_index.get_or_insert_with(|| {
+            self.encoder.append_firm(firm, state.copy_number);
+            self.keys.push(Key::from_firm(firm));
+            self.block_firms.push(BlockFirm { firm, report_count: 0, has_trade_key: false });
+            self.block_firms.len() as u32 - 1
+        });
+        self.encoder.append_session(routed, index);
+        self.keys.push(Key::from_session(session));
+        index as usize
     }
 
     /// Must follow each slice that `ledger` applies. Returns the chunk if it is complete.
@@ -199,18 +240,16 @@ impl Recorder {
 }
 
 impl OutputSink for Recorder {
-    #[inline(never)]
+    #[inline(always)]
     fn handle_report(&mut self, routed: &RoutedReport) {
-        let (keys, kind, block_number) = (&mut self.keys, &routed.report.kind, self.block_number);
-        let firm = (self.firms.entry(routed.firm))
-            .or_insert(FirmState { copy_number: self.generation, block_numbers: [0; 2] });
-        firm.copy_number += 1;
-        if self.encoder.append_report(routed, firm.copy_number) {
-            keys.push(Key::from_session(routed.session));
-        }
-        if std::mem::replace(&mut firm.block_numbers[0], block_number) != block_number {
-            keys.push(Key::from_firm(routed.firm));
-        }
+        let firm_index = match self.encoder.find_firm_index(routed) {
+            Some(index) if self.block_firms[index].firm == routed.firm => index,
+            _ => self.add_session(routed),
+        };
+        self.encoder.append_report(routed);
+        let (keys, kind) = (&mut self.keys, &routed.report.kind);
+        let firm = &mut self.block_firms[firm_index];
+        firm.report_count += 1;
         if let Some([order_id, new_order_id]) = get_order_ids(kind) {
             keys.push(Key::from_order(order_id));
             if new_order_id != order_id {
@@ -219,9 +258,7 @@ impl OutputSink for Recorder {
         }
         if let ReportKind::Accepted { sequence, .. } = *kind {
             keys.push(Key::from_entry(routed.report.symbol, sequence));
-        } else if is_trade_report(kind)
-            && std::mem::replace(&mut firm.block_numbers[1], block_number) != block_number
-        {
+        } else if is_trade_report(kind) && !std::mem::replace(&mut firm.has_trade_key, true) {
             keys.push(Key::from_trading_firm(routed.firm));
             keys.extend((!std::mem::replace(&mut self.has_trade_key, true)).then_some(Key::TRADES));
         }
@@ -237,7 +274,7 @@ impl OutputSink for Recorder {
         }
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn handle_feed_message(&mut self, message: &FeedMessage) {
         self.encoder.append_message(message);
         self.counts.feed_number = message.number;
@@ -247,8 +284,8 @@ impl OutputSink for Recorder {
     }
 
     fn handle_generation(&mut self, generation: u64) {
-        self.firms.clear();
         (self.generation, self.counts.feed_number) = (generation, generation);
         self.finish_block();
+        self.firms.clear();
     }
 }

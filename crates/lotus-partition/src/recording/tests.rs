@@ -2,12 +2,12 @@
 
 use super::store::{ChunkList, ChunkStore};
 use super::*;
-use crate::history::{DaySummary, TraceQuery, TraceSearch, TradeQuery};
+use crate::history::{DaySummary, Ring, TraceQuery, TraceSearch, TradeQuery};
 use crate::testing::{TestLog, create_order};
 use crate::trace::TraceFilter;
 use lotus_journal::{FileSystem, OpenMode};
-use lotus_ledger::{Command, ItchChannel, MarketCommand};
-use lotus_types::{Action, FirmId, OrderId, PartitionId, Price, Quantity, Side};
+use lotus_ledger::{Command, ItchChannel, MarketCommand, RoutedReport};
+use lotus_types::*;
 use std::path::PathBuf;
 
 const CHANNEL: ItchChannel = ItchChannel { partition: PartitionId(0), partition_count: 1 };
@@ -182,4 +182,71 @@ fn reports_a_chunk_whose_contents_differ_from_the_log() {
         ChunkSet { unwritten: vec![recorder.copy_chunk().into()], ..Default::default() };
 
     assert!(!history.compare_recording(CHANNEL).unwrap().is_empty());
+}
+
+/// More sessions and symbols than a block has slots, and sessions that move between firms.
+#[test]
+fn decodes_the_output_of_colliding_sessions_and_symbols_after_batches() {
+    let ledger = Ledger::default();
+    let (mut recorder, mut ring) = (Recorder::new(&ledger, 1 << 20), Ring::new(8));
+    let (mut expected, mut messages) = (Vec::new(), Vec::new());
+    let (mut report_numbers, mut copy_numbers) = ([0; 400], [0; 7]);
+    let mut batch = OutputBatch::new(&mut recorder, &ring);
+    for position in 1..=5000_u64 {
+        let hash = position.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let session = (hash >> 40) as usize % if position % 3 == 0 { 400 } else { 3 };
+        let firm = (session + position as usize / 100) % 7;
+        let symbol = format!("S{}", (hash >> 20) % 700).parse().unwrap();
+        let (timestamp, sequence) = (Timestamp(position / 5), Sequence(hash >> (position % 64)));
+        let kind = ReportKind::Canceled {
+            request_id: (position % 4 > 0).then_some(RequestId(hash)),
+            sequence,
+            order_id: OrderId(!hash),
+            side: [Side::Buy, Side::Sell][session % 2],
+            canceled_quantity: Quantity(hash % 9),
+            executed_quantity: Quantity(hash % 2),
+            average_price: AveragePrice(hash % 3),
+            reason: [CancelReason::Requested, CancelReason::Expired][firm % 2],
+        };
+        report_numbers[session] += 1;
+        copy_numbers[firm] += 1;
+        let report = Report { number: report_numbers[session], timestamp, symbol, kind };
+        let (copy_number, labeled) = (copy_numbers[firm], LabeledReport { report, labels: None });
+        let (session, firm) = (SessionId(session as u32), FirmId(firm as u32));
+        expected.push(RecordedReport { position, session, firm, copy_number, labeled });
+        let (gateway, stream_number, previous_position, labels) = (GatewayId(0), 0, 0, None);
+        let routed = RoutedReport {
+            session,
+            firm,
+            gateway,
+            stream_number,
+            position,
+            previous_position,
+            report,
+            labels,
+        };
+        ring.push(position, routed);
+        batch.add_report(&ring, &messages);
+        for offset in 0..if position % 1000 == 0 { 200 } else { position % 3 } {
+            let (number, sequence) = (messages.len() as u64 + 1, Sequence(sequence.0 ^ offset));
+            let event = FeedEvent::Deleted { reference: Sequence(position) };
+            messages.push(FeedMessage { number, timestamp, symbol, sequence, event });
+            batch.add_message(&ring, &messages);
+        }
+    }
+    batch.flush(&ring, &messages);
+
+    let (mut actual, mut actual_messages) = (Vec::new(), Vec::new());
+    for block in recorder.copy_chunk().blocks {
+        let start = actual.len();
+        let (visit_report, visit_message) = (|it| actual.push(it), |it| actual_messages.push(it));
+        block::decode_block(&mut block.bytes.to_vec(), block.start, visit_report, visit_message)
+            .unwrap();
+        for report in &actual[start..] {
+            assert!(block.keys.contains(&Key::from_session(report.session)), "{report:?}");
+            assert!(block.keys.contains(&Key::from_firm(report.firm)), "{report:?}");
+        }
+    }
+    assert!(actual == expected, "the reports differ");
+    assert!(actual_messages == messages, "the messages differ");
 }
