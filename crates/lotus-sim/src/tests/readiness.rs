@@ -468,7 +468,12 @@ fn releases_a_dead_replica_during_the_backfill_if_an_operator_discards_it() {
         let stop = create_stop(&[node], None);
         simulation.start_fault(&stop);
         simulation.run_for(2 * SECOND)?;
-        assert!(get_status(simulation, leader).is_settled && is_hosted(simulation, node));
+        // The replacement votes once it has a snapshot and the log after it, at the slow rate.
+        simulation.poll_until(SECOND, MILLISECOND, |simulation| {
+            let status = get_status(simulation, leader);
+            status.is_settled.then_some(()).ok_or(format!("{status:?}"))
+        })?;
+        assert!(is_hosted(simulation, node));
 
         let change = LayoutChange::DiscardRetiringReplicas(lotus_types::NodeId(node as u16));
         let _submission = simulation.submit_change(leader, Change::Layout(change));
