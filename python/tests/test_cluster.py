@@ -17,12 +17,14 @@ from conftest import SETTINGS, Venue
 from lotus_exchange import (
     BID_QUOTE_ID,
     OFFER_QUOTE_ID,
+    Capacity,
     Credentials,
     Disconnected,
     DropCopySubscriber,
     ExpiredError,
     FeedSubscriber,
     Level,
+    LimitKind,
     LoggedIn,
     LoggedOutError,
     LotusError,
@@ -31,6 +33,7 @@ from lotus_exchange import (
     SelfTradePrevention,
     Session,
     SessionPosition,
+    ShortSale,
     Side,
     TimeInForce,
     Voided,
@@ -53,6 +56,7 @@ from lotus_exchange.messages import (
     Subscribed,
     SubscribeRejected,
     SubscribeRejectReason,
+    Triggered,
 )
 
 PARTITION_COUNT = 3
@@ -471,3 +475,26 @@ async def test_subscribes_at_its_configured_addresses_if_the_listed_ones_are_unr
         monkeypatch.setattr(channels, "format_address", lambda _: address)
         async with FeedSubscriber(venue.create_options(1, "feed"), ["AAPL"]) as feed:
             assert (await feed.receive_event()).symbol == "AAPL"
+
+
+async def test_triggers_a_stop_that_counts_against_the_firms_own_limit(venue):
+    async with (
+        Session(venue.create_options(1)) as seller,
+        Session(venue.create_options(2)) as buyer,
+    ):
+        terms = {"stop_price": PRICE, "short_sale": ShortSale.SHORT, "capacity": Capacity.AGENCY}
+        await enter_order(buyer, Side.BUY, 10, PRICE)
+        stop = await enter_order(seller, Side.SELL, 4, None, **terms)
+        assert {name: getattr(stop, name) for name in terms} == terms
+        assert [order.stop_price for order in await seller.fetch_open_orders()] == [PRICE]
+        await seller.set_limit(LimitKind.MAX_OPEN_ORDERS, 1)
+        assert {state.max_open_orders for state in await seller.fetch_risk_states()} == {1}
+        rejection = await enter_order(seller, Side.SELL, 1, PRICE + TICK)
+        assert rejection.reason is RejectReason.OPEN_ORDER_LIMIT
+        await seller.set_limit(LimitKind.MAX_OPEN_ORDERS, 0)
+
+        await enter_order(seller, Side.SELL, 1, PRICE)
+
+        assert (await receive_matching(seller, Triggered)).order_id == stop.order_id
+        fill = await receive_matching(seller, Executed)
+        assert (fill.order_id, fill.quantity) == (stop.order_id, 4)

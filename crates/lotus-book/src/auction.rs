@@ -204,6 +204,9 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                     events,
                 );
             }
+            BookControl::ActivateStop(session, order_id, now) => {
+                self.activate_stop((session, order_id), now, events)
+            }
             BookControl::ExtendAuction(phase) => self.enter_phase(phase, events),
             BookControl::CancelOffer(session, order_id) => {
                 self.cancel_order(session, order_id, CancelReason::PriceProtection, events);

@@ -16,8 +16,8 @@ use crate::price_controls::Anchor;
 use crate::removal::CursorSearch;
 use crate::store::{OrderKey, OrderStore};
 use lotus_types::{
-    Action, CancelReason, Instrument, OrderId, OrderOptions, Origin, Price, Quantity, RejectReason,
-    Sequence, SessionId, Side, Symbol, TimeInForce, TradingPhase, TradingRules,
+    Action, CancelReason, Instrument, OrderId, OrderOptions, OrderTerms, Origin, Price, Quantity,
+    RejectReason, Sequence, SessionId, Side, Symbol, TimeInForce, TradingPhase, TradingRules,
 };
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -116,7 +116,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         self.head.state.last_sequence
     }
 
-    /// Returns the number of resting orders.
+    /// Returns the number of resting orders and waiting stops.
     pub fn get_order_count(&self) -> usize {
         self.store.get_order_count()
     }
@@ -207,6 +207,8 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     ) -> Result<bool, RejectReason> {
         if order.side != side {
             return Err(RejectReason::SideMismatch);
+        } else if order.options.terms.is_stop() {
+            return Err(RejectReason::InvalidTerms);
         }
         // The order's price and display quantity can predate a change of tick or lot size.
         let is_reduction =
@@ -222,8 +224,8 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         match (*action, self.head.state.phase) {
             (_, TradingPhase::Halted) => Err(RejectReason::Halted),
             (_, TradingPhase::Closed) => Err(RejectReason::Closed),
-            (Action::New { price, time_in_force, .. }, _)
-                if price.is_none() || !time_in_force.can_rest() =>
+            (Action::New { price, time_in_force, options, .. }, _)
+                if price.is_none() && !options.terms.is_stop() || !time_in_force.can_rest() =>
             {
                 Err(RejectReason::AuctionInProgress)
             }
@@ -348,7 +350,10 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                 if options.is_post_only || options.display_quantity != 0 {
                     self.check_options(options, quantity, can_rest)?;
                 }
-                if let Some(price) = limit {
+                if options.terms != OrderTerms::NONE {
+                    self.check_terms(action)?;
+                }
+                if let Some(price) = limit.filter(|_| !options.terms.is_stop()) {
                     self.check_price(side, price, options)?;
                 }
                 self.check_probe(side, limit)?;
@@ -396,6 +401,23 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         if can_rest && is_display_valid { Ok(()) } else { Err(RejectReason::InvalidOptions) }
     }
 
+    #[cold]
+    fn check_terms(&self, action: &Action) -> Result<(), RejectReason> {
+        let Action::New { side, price, quantity, time_in_force, options, .. } = *action else {
+            return Ok(());
+        };
+        let OrderTerms { stop_price, min_quantity, short_sale, .. } = options.terms;
+        let (is_stop, is_lasting) = (options.terms.is_stop(), time_in_force.can_rest());
+        if is_stop {
+            self.validate_order(None, Some(stop_price), quantity)?;
+        }
+        let is_invalid = short_sale.is_some() && side == Side::Buy
+            || is_stop && (!is_lasting || options.is_post_only || options.display_quantity != 0)
+            || min_quantity > 0 && (is_stop || is_lasting && price.is_some())
+            || u64::from(min_quantity) > quantity.0;
+        if is_invalid { Err(RejectReason::InvalidTerms) } else { Ok(()) }
+    }
+
     /// No export or trade file has a probe's trades, so its orders must not cross.
     #[inline(always)]
     fn check_probe(&self, side: Side, limit: Option<Price>) -> Result<(), RejectReason> {
@@ -440,10 +462,15 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         events: &mut Vec<Event>,
     ) {
         let RestingOrder { session, order_id, side, time_in_force, options, .. } = order;
-        let is_resting =
-            limit.is_some() && time_in_force.can_rest() && !self.is_marketable(side, limit);
-        let quantity = order.open_quantity;
+        let (quantity, is_stop) = (order.open_quantity, options.terms.is_stop());
+        let is_resting = limit.is_some()
+            && time_in_force.can_rest()
+            && !is_stop
+            && !self.is_marketable(side, limit);
+        let scanned_quantity =
+            crate::maker_scan::find_scanned_quantity(quantity, time_in_force, &options);
         let is_killed = time_in_force == TimeInForce::FillOrKill
+            && scanned_quantity.is_none()
             && !self.can_fill(FillQuery { origin: *origin, side, limit, quantity, options });
         order.refresh_display();
         let kind = EventKind::Accepted {
@@ -460,9 +487,16 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         order.reference = self.emit_event(kind, events);
         if is_resting {
             self.store.insert_order(key, order);
+        } else if is_stop {
+            self.insert_stop(key, RestingOrder { ..order });
+        } else if let Some(quantity) = scanned_quantity
+            && let (Some(reason), _) = self.scan_makers(origin, (side, limit, options), quantity)
+        {
+            self.drop_remainder(&order, reason, events);
         } else if is_killed {
             self.drop_remainder(&order, CancelReason::Unfilled, events);
         } else if time_in_force == TimeInForce::FillOrKill
+            && scanned_quantity.is_none()
             && self.exceeds_fill_limit(&RestingOrder { ..order })
         {
             self.drop_remainder(&order, CancelReason::FillLimit, events);
@@ -475,6 +509,9 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
     #[inline(always)]
     pub(crate) fn cancel_slot(&mut self, slot: u32, reason: CancelReason, events: &mut Vec<Event>) {
         let order = self.store.get_order(slot);
+        if order.options.terms.is_stop() {
+            return self.cancel_stop(slot, reason, events);
+        }
         self.store.remove_order(slot);
         let (reference, order) = (order.reference, OrderState::new(&order));
         self.emit_event(EventKind::Canceled { order, reference, reason }, events);

@@ -66,7 +66,10 @@ impl PoolCapture {
                 && order.reference <= state.last_sequence
             {
                 // Prices have fewer than 63 bits.
-                let rank = if order.side == Side::Buy {
+                let extension = self.extensions.get(order.extension as usize);
+                let rank = if extension.is_some_and(|extension| extension.terms.is_stop()) {
+                    u64::MAX - u64::from(order.time_in_force != TimeInForce::Day)
+                } else if order.side == Side::Buy {
                     !order.price.0 ^ 1 << 63
                 } else {
                     order.price.0 | 1 << 63
@@ -104,6 +107,7 @@ impl PoolCapture {
                 display_quantity: extension.display_quantity,
                 is_post_only: order.is_post_only,
                 self_trade_prevention: order.self_trade_prevention,
+                terms: extension.terms,
             },
             first_reference: extension.first_reference,
         }

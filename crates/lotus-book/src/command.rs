@@ -47,14 +47,14 @@ pub enum Preparation {
 }
 
 impl Preparation {
-    /// Returns whether `action`, or its risk check, may read level totals.
+    /// Returns whether `action`, or its risk check, may read level totals, or it has terms.
     #[inline]
     pub fn is_required(action: &Action) -> bool {
         matches!(
             action,
             Action::New { time_in_force: TimeInForce::FillOrKill, .. }
                 | Action::New { price: None, side: Side::Buy, .. }
-        )
+        ) || matches!(action, Action::New { options, .. } if options.terms != lotus_types::OrderTerms::NONE)
     }
 }
 
@@ -105,8 +105,16 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                 Action::New { side, price: limit, quantity, time_in_force, options, .. },
             ) => {
                 self.head.scan_length = 0;
+                let is_continuous = self.get_phase() == TradingPhase::Continuous;
+                let scanned_quantity =
+                    crate::maker_scan::find_scanned_quantity(quantity, time_in_force, &options);
+                if let Some(quantity) = scanned_quantity.filter(|_| is_continuous) {
+                    self.head.scan_length =
+                        self.scan_makers(&origin, (side, limit, options), quantity).1;
+                }
                 let needs_check = time_in_force == TimeInForce::FillOrKill
-                    && self.get_phase() == TradingPhase::Continuous;
+                    && is_continuous
+                    && scanned_quantity.is_none();
                 let query = FillQuery { origin, side, limit, quantity, options };
                 (limit.is_some() || side == Side::Sell || self.store.refresh_sums(Side::Sell))
                     && (!needs_check || self.check_fill(query).is_some())

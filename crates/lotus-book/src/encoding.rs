@@ -1,4 +1,5 @@
-//! The canonical encoding of a book: a header and then its orders in priority order, in postcard.
+//! The canonical encoding of a book: a header and then its orders in priority order and its waiting
+//! stops, in postcard.
 //!
 //! It contains nothing that depends on slots or hashes, so equal books give equal bytes. The
 //! enclosing snapshot supplies the format version and the checksum.
@@ -45,7 +46,7 @@ pub enum DecodeError {
     #[error("{order:?} {cause}")]
     InvalidOrder {
         /// The first such order.
-        order: RestingOrder,
+        order: Box<RestingOrder>,
         /// The violation.
         cause: &'static str,
     },
@@ -57,7 +58,7 @@ pub enum DecodeError {
 impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     /// Appends the canonical encoding of the book to `output`.
     pub fn encode(&self, output: &mut Vec<u8>) {
-        encode_book(self.head.state, self.get_order_count(), self.iterate_orders(), output);
+        encode_book(self.head.state, self.get_order_count(), self.iterate_live_orders(), output);
     }
 }
 
@@ -130,7 +131,7 @@ impl BookHead {
                 (order.first_reference, remainder) = postcard::take_from_bytes(remainder)?;
             }
             if let Some(cause) = state.find_violation(&order, &orders) {
-                return Err(DecodeError::InvalidOrder { order, cause });
+                return Err(DecodeError::InvalidOrder { order: order.into(), cause });
             }
             orders.push(order);
         }
@@ -140,14 +141,17 @@ impl BookHead {
         }
         let mut head = Self::new(state.instrument, pool);
         head.state = state;
-        let Book { mut store, .. } = Book::open(&mut head, pool);
+        let mut book = Book::open(&mut head, pool);
         for order in orders {
-            let key = store.create_key(order.session, order.order_id);
-            if store.find_slot(key).is_some() {
+            let key = book.store.create_key(order.session, order.order_id);
+            if book.store.find_slot(key).is_some() {
                 let cause = "repeats a session and order id";
-                return Err(DecodeError::InvalidOrder { order, cause });
+                return Err(DecodeError::InvalidOrder { order: order.into(), cause });
             }
-            store.insert_order(key, order);
+            match order.options.terms.is_stop() {
+                true => book.insert_stop(key, order),
+                false => book.store.insert_order(key, order),
+            }
         }
         match remainder.len() {
             0 => Ok(head),
@@ -166,7 +170,8 @@ impl BookState {
         let best_bid = earlier_orders.first().filter(|first| first.side == Side::Buy);
         let total_quantity = order.open_quantity.0.saturating_add(order.executed_quantity.0);
         let max_traded_value = u128::from(order.executed_quantity.0) * u128::from(Price::MAX.0);
-        if !VALID_PRICES.contains(&order.price) {
+        let (is_stop, stop_price) = (order.options.terms.is_stop(), order.options.terms.stop_price);
+        if !VALID_PRICES.contains(&order.price.max(stop_price)) {
             Some("has a price out of range")
         } else if order.open_quantity.0 == 0 || total_quantity > Quantity::MAX.0 {
             Some("has a quantity out of range")
@@ -184,6 +189,7 @@ impl BookState {
         {
             Some("is out of priority order")
         } else if self.phase == TradingPhase::Continuous
+            && !is_stop
             && order.side == Side::Sell
             && best_bid.is_some_and(|bid| bid.price >= order.price)
         {
@@ -205,10 +211,18 @@ fn has_valid_display(order: &RestingOrder) -> bool {
     }
 }
 
-/// Returns a key that increases in the order of [`Book::iterate_orders`].
+/// Returns a key that increases in the order of [`Book::iterate_live_orders`].
 fn get_rank(order: &RestingOrder) -> impl Ord + use<> {
     let offer_price = (order.side == Side::Sell).then_some(order.price);
-    (offer_price, Reverse(order.price), order.reference)
+    match order.options.terms.is_stop() {
+        true => (
+            Some(order.time_in_force == lotus_types::TimeInForce::Day),
+            None,
+            Reverse(Price(0)),
+            order.reference,
+        ),
+        false => (None, offer_price, Reverse(order.price), order.reference),
+    }
 }
 
 #[cfg(test)]

@@ -79,6 +79,8 @@ pub(crate) enum EventKind {
     Canceled { reason: CancelReason, order: OrderState, reference: Sequence },
     /// The remainder of an incoming order was canceled.
     Dropped { reason: CancelReason, order: OrderState },
+    /// A stop became an incoming order.
+    Triggered { order: OrderState },
     /// An event without a report.
     Public(FeedEvent),
 }
@@ -87,6 +89,13 @@ impl Event {
     /// Returns whether the limit of its fills has ended an incoming order.
     pub fn is_fill_limit(&self) -> bool {
         matches!(self.kind, EventKind::Dropped { reason: CancelReason::FillLimit, .. })
+    }
+
+    /// Removes from an acknowledgement the self-trade group that its order has only by default.
+    pub fn remove_self_trade_group(&mut self) {
+        if let EventKind::Accepted { options, .. } = &mut self.kind {
+            options.terms.self_trade_group = 0;
+        }
     }
 
     /// Returns the change to the visible book.
@@ -100,7 +109,9 @@ impl Event {
                 displayed_quantity,
                 ..
             } => FeedEvent::Added { side, price, quantity: displayed_quantity },
-            EventKind::Accepted { .. } | EventKind::Dropped { .. } => FeedEvent::Unchanged,
+            EventKind::Accepted { .. }
+            | EventKind::Dropped { .. }
+            | EventKind::Triggered { .. } => FeedEvent::Unchanged,
             EventKind::Replaced {
                 reference,
                 price,
@@ -202,6 +213,11 @@ impl Event {
                     reason,
                 };
                 deliver(order.session, report);
+            }
+            EventKind::Triggered {
+                order: OrderState { session, order_id, side, open_quantity, .. },
+            } => {
+                deliver(session, ReportKind::Triggered { sequence, order_id, side, open_quantity });
             }
             EventKind::Public(_) => {}
         }

@@ -74,7 +74,11 @@ impl FirmDepth {
         if is_selected {
             for _ in 0..VISITS_PER_STEP {
                 let Some(order) = selection.take_order(pool) else { return true };
-                self.add_quantity(pool, order.slot, pool.orders[order.slot].open_quantity.0.into());
+                let (quantity, extension) =
+                    (pool.orders[order.slot].open_quantity, pool.orders[order.slot].extension);
+                if extension == NIL || !pool.extensions[extension].terms.is_stop() {
+                    self.add_quantity(pool, order.slot, quantity.0.into());
+                }
             }
         } else {
             let filter =

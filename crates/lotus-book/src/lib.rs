@@ -33,6 +33,7 @@ mod fill_check;
 pub mod format1;
 mod hash_index;
 mod ladder;
+mod maker_scan;
 mod matching;
 mod order;
 mod owners;
@@ -41,6 +42,7 @@ mod prefetch;
 mod price_controls;
 mod removal;
 mod selection;
+mod stops;
 mod store;
 
 pub use auction::PhaseChange;

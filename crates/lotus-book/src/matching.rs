@@ -36,7 +36,7 @@ impl<H: Deref<Target = BookHead>, P> Book<H, P> {
 }
 
 impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
-    fn get_max_fill_count(&self) -> u64 {
+    pub(crate) fn get_max_fill_count(&self) -> u64 {
         Some(self.store.pool.max_fill_count.into()).filter(|&count| count > 0).unwrap_or(u64::MAX)
     }
 
@@ -128,9 +128,21 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         now: Timestamp,
         events: &mut Vec<Event>,
     ) {
-        let side = taker.side;
-        let prevention = self.get_prevention(taker.options);
-        let protected_limit = limit.or_else(|| self.get_protection_price(side));
+        let protected_limit = limit.or_else(|| self.get_protection_price(taker.side));
+        self.start_match(key, taker, (limit, protected_limit), now, events);
+    }
+
+    /// Like [`match_order`](Self::match_order), which trades no further than the second limit.
+    #[inline(always)]
+    pub(crate) fn start_match(
+        &mut self,
+        key: OrderKey,
+        taker: RestingOrder,
+        (limit, protected_limit): (Option<Price>, Option<Price>),
+        now: Timestamp,
+        events: &mut Vec<Event>,
+    ) {
+        let (side, prevention) = (taker.side, self.get_prevention(taker.options));
         let anchor = self.select_anchor(side, now);
         let remaining_count = self.get_max_fill_count();
         self.run_match(
@@ -166,7 +178,9 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             if next_slot != NIL && taker.open_quantity > maker.get_displayed_quantity() {
                 self.store.pool.prefetch_removal(next_slot);
             }
-            if maker.firm == taker.firm && prevention != SelfTradePrevention::Off {
+            if maker.is_own_for(taker.firm, &taker.options)
+                && prevention != SelfTradePrevention::Off
+            {
                 if prevention != SelfTradePrevention::CancelIncoming {
                     self.cancel_slot(slot, CancelReason::SelfTrade, events);
                 }

@@ -45,6 +45,13 @@ impl RestingOrder {
         if self.first_reference.0 == 0 { self.reference } else { self.first_reference }
     }
 
+    /// Returns whether self-trade prevention applies between this order and an incoming one of `firm`.
+    #[inline(always)]
+    pub(crate) fn is_own_for(&self, firm: FirmId, options: &OrderOptions) -> bool {
+        let groups = [self.options.terms.self_trade_group, options.terms.self_trade_group];
+        self.firm == firm && (groups[0] == groups[1] || groups.contains(&0))
+    }
+
     /// Returns the quantity that the feed shows.
     #[inline(always)]
     pub fn get_displayed_quantity(&self) -> Quantity {

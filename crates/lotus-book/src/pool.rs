@@ -33,6 +33,7 @@ pub struct OrderPool {
     pub(crate) owners: OwnerIndex,
     /// By [`Ladder::create_id`].
     pub(crate) firm_depths: BTreeMap<u64, Box<FirmDepth>>,
+    pub(crate) stops: crate::stops::StopIndex,
     pub(crate) capture: Option<Box<crate::PoolCapture>>,
 }
 
@@ -87,7 +88,7 @@ impl Slot for QueuedOrder {
     }
 }
 
-/// The fields that only iceberg orders and partly filled orders need. Most orders are neither.
+/// The fields that only iceberg orders, partly filled orders and those with terms need.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Extension {
     pub traded_value: u128,
@@ -95,20 +96,25 @@ pub(crate) struct Extension {
     pub hidden_quantity: Quantity,
     pub first_reference: Sequence,
     pub display_quantity: u32,
+    pub terms: lotus_types::OrderTerms,
 }
 
 impl Extension {
     #[inline(always)]
     pub fn from_order(order: &RestingOrder) -> Option<Self> {
         let RestingOrder { traded_value, executed_quantity, hidden_quantity, .. } = *order;
-        let display_quantity = order.options.display_quantity;
-        (executed_quantity.0 != 0 || display_quantity != 0).then_some(Self {
-            traded_value,
-            executed_quantity,
-            hidden_quantity,
-            first_reference: order.first_reference,
-            display_quantity,
-        })
+        let (display_quantity, terms) = (order.options.display_quantity, order.options.terms);
+        (executed_quantity.0 != 0
+            || display_quantity != 0
+            || terms != lotus_types::OrderTerms::NONE)
+            .then_some(Self {
+                terms,
+                traded_value,
+                executed_quantity,
+                hidden_quantity,
+                first_reference: order.first_reference,
+                display_quantity,
+            })
     }
 }
 
@@ -132,6 +138,7 @@ impl OrderPool {
             roots: Arena::new(),
             owners: OwnerIndex::new(hash_seed),
             firm_depths: BTreeMap::new(),
+            stops: crate::stops::StopIndex::new(),
             capture: None,
         }
     }

@@ -74,9 +74,18 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
 
     /// Returns the worst price at which a market order on `side` may trade, if it is limited.
     pub(crate) fn get_protection_price(&self, side: Side) -> Option<Price> {
+        self.get_protection_around(side, self.get_best_price(side.get_opposite()))
+    }
+
+    /// Returns the price that market protection allows from `price`, if that control is on.
+    pub(crate) fn find_protection_from(&self, side: Side, price: Price) -> Option<Price> {
         let basis_points = self.head.state.rules.market_protection_bps;
-        let best_price = self.get_best_price(side.get_opposite()).filter(|_| basis_points != 0);
-        let protection = best_price.map(|price| self.extend_price(price, side, basis_points));
+        (basis_points != 0).then(|| self.extend_price(price, side, basis_points))
+    }
+
+    /// Like [`get_protection_price`](Self::get_protection_price), measured from `price`.
+    pub(crate) fn get_protection_around(&self, side: Side, price: Option<Price>) -> Option<Price> {
+        let protection = price.and_then(|price| self.find_protection_from(side, price));
         let limits = protection.into_iter().chain(self.get_band_limit(side));
         if side == Side::Buy { limits.min() } else { limits.max() }
     }

@@ -74,7 +74,8 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         (!next_order.as_ref().is_some_and(is_ahead)).then_some(next_order)
     }
 
-    /// Cancels up to `limit` day orders from `cursor` on, in priority order. Returns where to
+    /// Cancels up to `limit` day orders from `cursor` on, in priority order after the waiting stops.
+    /// Returns where to
     /// continue, or `None` at the end. Between steps the book must accept only cancels.
     pub fn expire_orders(
         &mut self,
@@ -82,6 +83,9 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         limit: usize,
         events: &mut Vec<Event>,
     ) -> Option<ExpiryCursor> {
+        if self.expire_stops(limit, events) {
+            return Some(cursor);
+        }
         let start = std::iter::repeat_with(|| self.seek_cursor(cursor)).flatten().next()??;
         let (mut expired, mut next_cursor) = (Vec::new(), None);
         for (visit_count, order) in self.store.iterate_orders_from(Some(start)).enumerate() {

@@ -121,6 +121,10 @@ impl Selection {
             self.runs.insert(Run::new(book.store.pool, slot, false));
         }
         self.next_order = orders.next();
+        for slot in book.iterate_stop_slots(false).take_while(|_| self.next_order.is_none()) {
+            charge_reductions(3);
+            self.runs.insert(Run::new(book.store.pool, slot, false));
+        }
         self.next_order.is_none()
     }
 

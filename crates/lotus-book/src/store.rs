@@ -72,6 +72,7 @@ impl<P: Deref<Target = OrderPool>> OrderStore<P> {
             hidden_quantity,
             first_reference,
             display_quantity,
+            terms,
         } = if order.extension == NIL {
             Extension::default()
         } else {
@@ -90,7 +91,7 @@ impl<P: Deref<Target = OrderPool>> OrderStore<P> {
             executed_quantity,
             traded_value,
             time_in_force: order.time_in_force,
-            options: OrderOptions { display_quantity, is_post_only, self_trade_prevention },
+            options: OrderOptions { display_quantity, is_post_only, self_trade_prevention, terms },
             first_reference,
         }
     }
@@ -173,13 +174,25 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
     /// book may have a higher reference.
     #[inline(always)]
     pub fn insert_order(&mut self, key: OrderKey, order: RestingOrder) {
+        self.insert_order_into::<false>(key, order);
+    }
+
+    /// Returns the slot. `IS_STOP` selects the ladder of the waiting stops.
+    #[inline(always)]
+    pub fn insert_order_into<const IS_STOP: bool>(
+        &mut self,
+        key: OrderKey,
+        order: RestingOrder,
+    ) -> u32 {
         let pool = &mut *self.pool;
         let RestingOrder { reference, side, price, open_quantity, firm, time_in_force, .. } = order;
         let extension =
             Extension::from_order(&order).map_or(NIL, |value| insert_extension(pool, value));
         let roots = &mut pool.roots[self.book];
         roots.order_count += 1;
-        let level = pool.levels.find_or_insert_level(&mut roots.ladders[side as usize], price);
+        let ladder =
+            if IS_STOP { &mut pool.stops.ladder } else { &mut roots.ladders[side as usize] };
+        let level = pool.levels.find_or_insert_level(ladder, price);
         let queue = pool.levels.add_quantity(level, order.open_quantity.0.into());
         let (owner_next, list) = pool.owners.open_session_list(key.session, firm);
         let previous = queue.tail;
@@ -206,16 +219,22 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
         *(if previous == NIL { &mut queue.head } else { &mut pool.orders[previous].next }) = slot;
         list.append_slot(&mut pool.orders, slot);
         pool.index.insert_slot(key.hash, slot);
-        if roots.firm_depth_count != 0 {
+        if !IS_STOP && roots.firm_depth_count != 0 {
             pool.update_firm_depth(slot, open_quantity.0.into());
         }
+        slot
     }
 
     #[inline(always)]
     pub fn remove_order(&mut self, slot: u32) {
+        self.remove_order_from::<false>(slot);
+    }
+
+    #[inline(always)]
+    pub fn remove_order_from<const IS_STOP: bool>(&mut self, slot: u32) {
         let pool = &mut *self.pool;
         pool.prepare_order_change(slot);
-        if pool.roots[self.book].firm_depth_count != 0 {
+        if !IS_STOP && pool.roots[self.book].firm_depth_count != 0 {
             pool.update_firm_depth(slot, -i128::from(pool.orders[slot].open_quantity.0));
         }
         let order @ QueuedOrder { extension, level, previous, next, .. } = pool.orders[slot];
@@ -231,7 +250,12 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
         let queue = pool.levels.add_quantity(level, -i128::from(order.open_quantity.0));
         queue.order_count -= 1;
         if previous == NIL && next == NIL {
-            return pool.levels.remove_level(&mut roots.ladders[order.side as usize], level);
+            let ladder = if IS_STOP {
+                &mut pool.stops.ladder
+            } else {
+                &mut roots.ladders[order.side as usize]
+            };
+            return pool.levels.remove_level(ladder, level);
         }
         *(if previous == NIL { &mut queue.head } else { &mut pool.orders[previous].next }) = next;
         *(if next == NIL { &mut queue.tail } else { &mut pool.orders[next].previous }) = previous;

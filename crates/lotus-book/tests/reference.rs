@@ -193,12 +193,20 @@ fn generate_prevention() -> impl Strategy<Value = SelfTradePrevention> {
 }
 
 fn generate_options() -> impl Strategy<Value = OrderOptions> {
+    let terms = (select(&[0, 0, 0, 0, 0, 0, 0, 0, 2, 5]), select(&[0, 0, 0, 1, 2])).prop_map(
+        |(min_quantity, self_trade_group)| lotus_types::OrderTerms {
+            min_quantity,
+            self_trade_group,
+            ..Default::default()
+        },
+    );
     let prevention = proptest::option::weighted(0.3, generate_prevention());
-    (select(&[0, 0, 0, 0, 0, 1, 2, 3]), proptest::bool::weighted(0.1), prevention).prop_map(
-        |(display_quantity, is_post_only, self_trade_prevention)| OrderOptions {
+    (select(&[0, 0, 0, 0, 0, 1, 2, 3]), proptest::bool::weighted(0.1), prevention, terms).prop_map(
+        |(display_quantity, is_post_only, self_trade_prevention, terms)| OrderOptions {
             display_quantity,
             is_post_only,
             self_trade_prevention,
+            terms,
         },
     )
 }

@@ -107,7 +107,8 @@ impl JournalModel {
             let Some(book) = book.filter(|_| only_symbol.unwrap_or(symbol) == symbol) else {
                 continue;
             };
-            let orders = book.iterate_orders().inspect(|_| book_order_count += 1).filter(is_owned);
+            let orders =
+                book.iterate_live_orders().inspect(|_| book_order_count += 1).filter(is_owned);
             let mut orders = Vec::from_iter(orders.filter(|order| is_selected(symbol, order)));
             orders.sort_by_key(|order| order.reference);
             keys.extend(orders.iter().map(|order| (symbol, order.session, order.order_id)));
@@ -115,7 +116,7 @@ impl JournalModel {
         let max_count = self.work_limits.max_atomic_cancel_count as usize;
         let mut owned_counts = BTreeMap::<_, usize>::new();
         if (1..book_order_count).contains(&max_count) && !matches!(owners, Owners::Any) {
-            let orders = self.books.values().flat_map(|book| book.iterate_orders());
+            let orders = self.books.values().flat_map(|book| book.iterate_live_orders());
             orders
                 .filter(is_owned)
                 .for_each(|order| *owned_counts.entry(order.session).or_default() += 1);

@@ -111,6 +111,11 @@ impl JournalModel {
         if timestamp < previous {
             add_violation!(violations, "log timestamp decreases from {previous} at {applied:?}");
         }
+        if let Some(stop) =
+            self.books.get(&request.symbol).and_then(ReferenceBook::find_triggered_stop)
+        {
+            add_violation!(violations, "{stop:?} was not activated before {applied:?}");
+        }
         // A skipped command never reaches the book.
         let expected = if applied.outcome == Err(RejectReason::InternalError) {
             applied.outcome
@@ -150,6 +155,7 @@ impl JournalModel {
             let (origin, is_fix) =
                 (Origin { session, firm, timestamp }, applied.restated_terms.is_some());
             book.max_fill_count = self.work_limits.max_fill_count;
+            book.default_self_trade_group = self.risk.get_scope(session, firm).risk_group.0;
             book.apply_request(origin, request.request_id, &request.action, is_fix).map(|events| {
                 events
                     .iter()
@@ -204,6 +210,7 @@ impl JournalModel {
         let Some(book) = self.books.get_mut(&symbol) else {
             return add_violation!(violations, "{symbol} is not listed: {control:?}");
         };
+        book.max_fill_count = self.work_limits.max_fill_count;
         let cause = self.day.check_control(symbol, control, book);
         if let Some(cause) = cause.or_else(|| self.protection.check_control(control, book)) {
             add_violation!(violations, "{control:?} of {symbol} at {timestamp}: {cause}");

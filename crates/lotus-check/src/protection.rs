@@ -159,6 +159,7 @@ fn create_status(request_id: RequestId, order: &ReferenceOrder) -> ReportKind {
         executed_quantity: order.executed_quantity,
         average_price: order.get_average_price(),
         time_in_force: order.time_in_force,
+        stop_price: order.options.terms.stop_price,
     }
 }
 
@@ -204,7 +205,7 @@ impl JournalModel {
         };
         let accepted_count = self.protection.sessions.get(&session).map_or(0, |s| s.accepted_count);
         let order_count = if may_rest && (1..=accepted_count).contains(&limits.max_open_orders) {
-            let orders = self.books.values().flat_map(ReferenceBook::iterate_orders);
+            let orders = self.books.values().flat_map(ReferenceBook::iterate_live_orders);
             orders.filter(|order| order.session == session).count() as u128 + 1
         } else {
             0
@@ -309,7 +310,7 @@ impl JournalModel {
                     let Some(book) = self.books.get(&listed).filter(|_| is_selected) else {
                         continue;
                     };
-                    let mut own = Vec::from_iter(book.iterate_orders().filter(|order| {
+                    let mut own = Vec::from_iter(book.iterate_live_orders().filter(|order| {
                         order.session == session && side.unwrap_or(order.side) == order.side
                     }));
                     own.sort_by_key(|order| order.reference);

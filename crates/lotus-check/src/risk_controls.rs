@@ -103,7 +103,7 @@ impl RiskModel {
         self.order_prices
             .get(&(symbol, order.session, order.order_id))
             .copied()
-            .unwrap_or(order.price)
+            .unwrap_or(order.price.max(order.options.terms.stop_price))
     }
 
     fn get_share(&self, scope: RiskScope) -> i128 {
@@ -177,7 +177,7 @@ impl JournalModel {
     fn sum_exposure(&self, scope: RiskScope) -> [u128; 2] {
         let mut open_value = 0;
         for (&symbol, book) in self.books.iter().filter(|_| self.risk.is_tracked(scope.firm)) {
-            for order in book.iterate_orders() {
+            for order in book.iterate_live_orders() {
                 let firm = self.protection.get_firm(order.session).unwrap_or(order.firm);
                 if self
                     .risk
@@ -215,7 +215,11 @@ impl JournalModel {
 
     /// Returns why an order or replace must not reach its book, if it must not.
     pub(crate) fn find_risk_violation(&mut self, applied: &AppliedRequest) -> Option<RejectReason> {
-        let AppliedRequest { session, firm, request, .. } = *applied;
+        let mut applied = *applied;
+        if let Some(book) = self.books.get(&applied.request.symbol) {
+            applied.request.action = book.convert_stop(applied.request.action);
+        }
+        let applied @ &AppliedRequest { session, firm, request, .. } = &applied;
         let (side, limit, quantity, may_rest) = match request.action {
             Action::New { side, price, quantity, time_in_force, .. } => {
                 (side, price, quantity, time_in_force.can_rest() && price.is_some())
@@ -264,7 +268,7 @@ impl JournalModel {
         }
         let limits = scope.iterate_enclosing().map(|scope| self.risk.get_limits(scope));
         let limits = limits.fold(RiskLimits::default(), RiskLimits::combine_with);
-        let orders = self.books.values().flat_map(ReferenceBook::iterate_orders);
+        let orders = self.books.values().flat_map(ReferenceBook::iterate_live_orders);
         let order_count = match may_rest && limits.max_open_orders > 0 {
             true => orders.filter(|order| order.session == session).count() as u128 + 1,
             false => 0,

@@ -37,7 +37,7 @@ impl DayModel {
         book: &ReferenceBook,
     ) -> Option<&'static str> {
         let has_day_order =
-            || book.iterate_orders().any(|order| order.time_in_force == TimeInForce::Day);
+            || book.iterate_live_orders().any(|order| order.time_in_force == TimeInForce::Day);
         let extension_count = self.extension_counts.get(&symbol).copied().unwrap_or(0);
         match control {
             BookControl::ExtendAuction(_) => {
@@ -71,6 +71,13 @@ impl DayModel {
                 if book.get_phase() == TradingPhase::Halted =>
             {
                 Some("a halt ends without an auction")
+            }
+            BookControl::ActivateStop(session, order_id, _)
+                if book
+                    .find_triggered_stop()
+                    .is_none_or(|it| (it.session, it.order_id) != (session, order_id)) =>
+            {
+                Some("that stop is not the next")
             }
             BookControl::EndDay if is_accepting_orders(book) => {
                 Some("the instrument is not closed")

@@ -9,11 +9,13 @@ use crate::cluster::Cluster;
 use crate::pipeline::Recorder;
 use crate::population::get_firm;
 use crate::record::{
-    Action, JournalRow, NewOrder, Record, Request, SelfTradePrevention, Side, Symbol, TimeInForce,
+    Action, JournalRow, NewOrder, OrderConditions, Record, Request, SelfTradePrevention, Side,
+    Symbol, TimeInForce,
 };
 
 const REQUEST_COLUMNS: &str = "symbol,time_ns,session,firm,action,order_id,new_order_id,side,price,\
-    quantity,time_in_force,sequence,post_only,display_quantity,self_trade_prevention";
+    quantity,time_in_force,sequence,post_only,display_quantity,self_trade_prevention,\
+    stop_price,min_quantity,self_trade_group";
 const TRADE_COLUMNS: &str =
     "symbol,sequence,price,quantity,maker_session,maker_order_id,taker_session,taker_order_id";
 
@@ -83,8 +85,9 @@ fn parse_trade(symbol: Symbol, fields: [&[u8]; 8]) -> Option<JournalRow> {
     })
 }
 
-fn parse_request(symbol: Symbol, fields: [&[u8]; 15]) -> Option<JournalRow> {
+fn parse_request(symbol: Symbol, fields: [&[u8]; 18]) -> Option<JournalRow> {
     let [_, time, session, firm, action, order_id, new_order_id, side, rest @ ..] = fields;
+    let [rest @ .., stop_price, min_quantity, group] = rest;
     let [price, quantity, time_in_force, sequence, post_only, display_quantity, mode] = rest;
     let session =
         parse_number(session).filter(|&session| parse_number(firm) == Some(get_firm(session)))?;
@@ -102,6 +105,11 @@ fn parse_request(symbol: Symbol, fields: [&[u8]; 15]) -> Option<JournalRow> {
                     _ => return None,
                 },
                 display_quantity: parse_number(display_quantity).unwrap_or(0),
+                conditions: OrderConditions {
+                    stop_price: parse_number(stop_price).unwrap_or(0),
+                    min_quantity: parse_number(min_quantity).unwrap_or(0),
+                    self_trade_group: parse_number(group).unwrap_or(0),
+                },
                 is_post_only: post_only == b"true",
                 self_trade_prevention: match mode {
                     b"" => SelfTradePrevention::Default,

@@ -149,6 +149,15 @@ pub struct NewOrder {
     pub display_quantity: u32,
     pub is_post_only: bool,
     pub self_trade_prevention: SelfTradePrevention,
+    pub conditions: OrderConditions,
+}
+
+/// The fields of `NewOrderWithTerms` that affect matching. In each, 0 stands for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct OrderConditions {
+    pub stop_price: u64,
+    pub min_quantity: u32,
+    pub self_trade_group: u32,
 }
 
 impl NewOrder {
@@ -224,6 +233,10 @@ pub enum ReportBody {
     },
     Rejected {
         reason: RejectReason,
+    },
+    Triggered {
+        side: Side,
+        open_quantity: u64,
     },
     MassCanceled {
         count: u64,

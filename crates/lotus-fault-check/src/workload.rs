@@ -100,7 +100,7 @@ impl Workload {
         request.id = (self.request_count * partition_count
             + request.symbol.get_partition(partition_count)) as u64;
         let can_rest = match request.action {
-            Action::New(order) => order.can_rest(),
+            Action::New(order) => order.can_rest() || order.conditions.stop_price > 0,
             action => matches!(action, Action::Replace { .. }),
         };
         if can_rest && self.random.random_bool(0.11) {
@@ -170,7 +170,9 @@ impl Workload {
             display_quantity: 0,
             is_post_only: false,
             self_trade_prevention: SelfTradePrevention::Default,
+            conditions: Default::default(),
         };
+        let is_native = !is_fix_session(self.session);
         let crossing_price = Some(get_price(side, -8));
         match self.random.random_range(0..100) {
             0..6 => {
@@ -185,9 +187,20 @@ impl Workload {
             18..43 if has_auctions => {
                 order.price = Some(get_price(side, self.random.random_range(-12..0)))
             }
+            // The naive book does not activate stops after an uncross.
+            18..20 if is_native => {
+                order.price = crossing_price.filter(|_| self.random.random());
+                order.conditions.stop_price = get_price(side, self.random.random_range(-2..2));
+            }
+            20 if is_native => {
+                (order.price, order.time_in_force) =
+                    (Some(get_price(side, -1)), TimeInForce::ImmediateOrCancel);
+                order.conditions.min_quantity = self.random.random_range(1..=order.quantity as u32);
+            }
             _ => {}
         }
-        if !is_fix_session(self.session) && self.random.random_bool(0.3) {
+        if is_native && self.random.random_bool(0.3) {
+            order.conditions.self_trade_group = self.random.random_range(0..3);
             let modes = [Off, CancelIncoming, CancelResting, CancelBoth];
             order.self_trade_prevention = *modes.choose(&mut self.random).expect("not empty");
         }
@@ -234,7 +247,10 @@ impl Workload {
             self.live_orders.remove(&order_id);
         }
         let (order_id, side, price) = match report.body {
-            ReportBody::Accepted { side, order } if order.can_rest() => {
+            // A stop is no target, because it cannot be replaced while it waits.
+            ReportBody::Accepted { side, order }
+                if order.can_rest() && order.conditions.stop_price == 0 =>
+            {
                 (report.request_id, side, order.price)
             }
             ReportBody::Replaced { side, new_order_id, price, .. } => {

@@ -4,7 +4,8 @@ use crate::{FieldProblem, MILLISECOND, SECOND};
 use arrayvec::{ArrayString, ArrayVec};
 use chrono::{DateTime, Datelike, NaiveDate, Timelike};
 use lotus_types::{
-    AveragePrice, PartitionId, Price, Quantity, Side, Symbol, TimeInForce, Timestamp,
+    AveragePrice, Capacity, PartitionId, Price, Quantity, ShortSale, Side, Symbol, TimeInForce,
+    Timestamp,
 };
 
 /// Holds one formatted value.
@@ -206,6 +207,15 @@ macro_rules! define_codes {
 define_codes! {
     bool { b'N' => [false], b'Y' => [true], }
     Side { b'1' => [Self::Buy], b'2' => [Self::Sell], }
+    ShortSale { b'5' => [Self::Short], b'6' => [Self::Exempt], }
+    Capacity {
+        b'A' => [Self::Agency],
+        b'G' => [Self::Proprietary],
+        b'I' => [Self::Individual],
+        b'P' => [Self::Principal],
+        b'R' => [Self::RisklessPrincipal],
+        b'W' => [Self::AgentForOtherMember],
+    }
     TimeInForce {
         b'0' => [Self::Day],
         b'1' => [Self::GoodTillCancel],

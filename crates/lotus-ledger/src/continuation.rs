@@ -29,6 +29,8 @@ pub(super) enum Continuation {
     DaySkip(Restatement),
     /// An incoming order with many trades.
     Match(InstrumentIndex, RequestId),
+    /// The next activation of a cascade of stops.
+    NextStop,
     /// The first instrument that does not have the new rules.
     Rules(InstrumentIndex),
     /// An admitted request whose book is not prepared, with its firm and the session's order count.
@@ -73,6 +75,7 @@ impl Ledger {
             Continuation::Match(instrument, request_id) => {
                 self.continue_match(*instrument, *request_id, step)
             }
+            Continuation::NextStop => self.activate_next_stop(step).map(|()| true),
             Continuation::Venue(pass) => self.continue_venue_pass(pass, step),
             Continuation::Rules(instrument) => self.continue_rules(instrument, step),
             Continuation::UnpreparedRequest(command, firm, order_count) => {
@@ -93,6 +96,10 @@ impl Ledger {
         action: &Action,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
+        if matches!(action, Action::New { options, .. } if options.terms.has_description()) {
+            self.sessions.labels.session_filter.insert(origin.session);
+        }
+        let action = &self.add_self_trade_group(origin.session, *action).unwrap_or(*action);
         let purchase = self.protection.risk.find_market_purchase(origin.firm, action);
         let preparations =
             [Some(Preparation::Action(origin, *action)), purchase.map(Preparation::Purchase)];

@@ -96,6 +96,7 @@ impl Ledger {
                 if self.continuation.is_some() {
                     self.continue_command(&mut step, &should_yield)?;
                     self.withdraw_triggered_quotes(&mut step);
+                    self.activate_triggered_stops();
                     continue;
                 }
                 let offset = (index, cursor.read_length);
@@ -104,6 +105,7 @@ impl Ledger {
                 cursor.read_length = data.len() - commands.len();
                 step.position.offset += 1;
                 self.withdraw_triggered_quotes(&mut step);
+                self.activate_triggered_stops();
             }
             if !self.pending_skips.is_empty() {
                 self.record_unreached_skips(index);

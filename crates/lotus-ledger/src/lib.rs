@@ -39,6 +39,7 @@ mod session_map;
 mod sessions;
 mod site;
 mod snapshot;
+mod stops;
 #[cfg(test)]
 mod tests;
 mod trading_day;
@@ -162,6 +163,8 @@ pub struct Ledger {
     /// The firms whose quotes the current command has yet to withdraw, each with its last fill's instrument.
     #[serde(skip)]
     quote_triggers: Vec<(FirmId, Symbol)>,
+    #[serde(skip)]
+    stop_cascade: Option<stops::StopCascade>,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     risk_controls: Box<risk::RiskControls>,
     /// Whether this site or the venue's other one extends the history.
@@ -481,6 +484,7 @@ impl Ledger {
             _ => None,
         });
         let resolved_cancel;
+        let mut grouped_action = None;
         let mut result = Ok(());
         if is_skipped {
             result = Err(RejectReason::InternalError);
@@ -499,6 +503,7 @@ impl Ledger {
                 (instrument, action),
                 step,
             )?;
+            grouped_action = self.add_self_trade_group(session, *action);
         } else if self.protection.risk.has_rules() && !action.is_cancel() {
             result = step.read_book(instrument, |book| {
                 self.protection.risk.check_order(origin, open_order_count, action, book)
@@ -519,10 +524,18 @@ impl Ledger {
         }
         self.events.clear();
         let (symbol, result) = match result {
-            Ok(()) => (step.books.send_action(instrument, &origin, action, &mut self.events))
-                .ok_or(ApplyError::BookFailed(step.position))?,
+            Ok(()) => (step.books.send_action(
+                instrument,
+                &origin,
+                grouped_action.as_ref().unwrap_or(action),
+                &mut self.events,
+            ))
+            .ok_or(ApplyError::BookFailed(step.position))?,
             Err(_) => (self.get_symbol(instrument, step.position)?, result),
         };
+        if grouped_action.is_some() {
+            self.events.iter_mut().take(1).for_each(Event::remove_self_trade_group);
+        }
         step.sink.handle_request(&AppliedRequest {
             timestamp: step.timestamp,
             session,
@@ -601,6 +614,9 @@ impl Ledger {
     ) {
         if self.risk_controls.is_active {
             self.track_exposure(symbol);
+        }
+        if step.books.get_pool().has_stops() {
+            self.record_trade_prices(symbol);
         }
         match self.breaks.recordings.is_empty() {
             true => self.send_events::<true>(symbol, request_id, step.timestamp, step.sink),

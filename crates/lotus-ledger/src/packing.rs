@@ -162,7 +162,7 @@ fn split_action(action: &Action) -> Option<ActionFields> {
     };
     Some(match *action {
         Action::New { order_id, side, price, quantity, time_in_force, options }
-            if options.display_quantity == 0 =>
+            if options.display_quantity == 0 && options.terms == lotus_types::OrderTerms::NONE =>
         {
             let prevention = options.self_trade_prevention.map_or(15, |value| value as u8);
             let terms = time_in_force as u8
@@ -221,6 +221,7 @@ fn read_body<const N: usize>(body: &[u8], flags: u8, terms: u8) -> Option<(Reque
         display_quantity: 0,
         is_post_only: terms & POST_ONLY_TERM != 0,
         self_trade_prevention: PREVENTIONS.get(usize::from(terms >> 4)).copied(),
+        terms: lotus_types::OrderTerms::NONE,
     };
     Some((request_id, Action::New { order_id, side, price, quantity, time_in_force, options }))
 }

@@ -133,7 +133,7 @@ impl Replay {
             books.heads.push(head.map_err(|error| error.to_string())?);
         }
         ledger.has_moved_sessions = books.iterate_books().any(|book| {
-            book.iterate_orders().any(|order| ledger.has_other_firm(order.session, order.firm))
+            book.iterate_live_orders().any(|order| ledger.has_other_firm(order.session, order.firm))
         });
         Ok(Self { ledger, books })
     }

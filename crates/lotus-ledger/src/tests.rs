@@ -10,6 +10,7 @@ mod look_ahead;
 mod preparations;
 mod renumbered_breaks;
 mod risk_controls;
+mod stops;
 mod sweep_positions;
 mod used_request_ids;
 mod venue;

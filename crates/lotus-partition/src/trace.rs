@@ -137,7 +137,7 @@ impl Tracer {
     pub(crate) fn needs_earlier_start(&self, Replay { ledger, books, .. }: &Replay) -> bool {
         let Some((symbol, sequence)) = self.entry else { return false };
         ledger.find_instrument(symbol).is_some_and(|index| {
-            books.get_book(index).iterate_orders().any(|order| {
+            books.get_book(index).iterate_live_orders().any(|order| {
                 order.reference > sequence
                     && self.is_in_scope(symbol, order.session)
                     && ledger.find_order_label(order.session, order.order_id, symbol).is_none()
@@ -154,7 +154,7 @@ impl Tracer {
     pub fn start_pass(&mut self, Replay { ledger, books, .. }: &Replay) {
         for book in books.iterate_books() {
             let symbol = book.get_instrument().symbol;
-            for RestingOrder { session, order_id, reference, .. } in book.iterate_orders() {
+            for RestingOrder { session, order_id, reference, .. } in book.iterate_live_orders() {
                 if !self.is_in_scope(symbol, session) {
                     continue;
                 }

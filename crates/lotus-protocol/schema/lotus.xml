@@ -90,6 +90,20 @@
       <validValue name="MaxOpenOrders">3</validValue>
       <validValue name="MaxTradedNotional">4</validValue>
     </enum>
+    <enum name="ShortSale" encodingType="uint8" sinceVersion="3">
+      <validValue name="None">0</validValue>
+      <validValue name="Short">1</validValue>
+      <validValue name="Exempt">2</validValue>
+    </enum>
+    <enum name="Capacity" encodingType="uint8" sinceVersion="3">
+      <validValue name="None">0</validValue>
+      <validValue name="Agency">1</validValue>
+      <validValue name="Proprietary">2</validValue>
+      <validValue name="Individual">3</validValue>
+      <validValue name="Principal">4</validValue>
+      <validValue name="RisklessPrincipal">5</validValue>
+      <validValue name="AgentForOtherMember">6</validValue>
+    </enum>
     <enum name="CancelReason" encodingType="uint8">
       <validValue name="Requested">1</validValue>
       <validValue name="Unfilled">2</validValue>
@@ -129,6 +143,7 @@
       <validValue name="ReservedOrderId" sinceVersion="3">38</validValue>
       <validValue name="InvalidEntryCount" sinceVersion="3">39</validValue>
       <validValue name="NotPermitted" sinceVersion="3">48</validValue>
+      <validValue name="InvalidTerms" sinceVersion="3">49</validValue>
     </enum>
     <enum name="RefuseReason" encodingType="uint8">
       <validValue name="DeadlineExpired">1</validValue>
@@ -342,6 +357,25 @@
     <field name="expiry" id="11" type="uint64" offset="16"/>
     <field name="risk_group" id="501" type="uint32" offset="24"/>
   </sbe:message>
+  <sbe:message name="NewOrderWithTerms" id="43" blockLength="78" sinceVersion="3" description="A NewOrder with further terms, each of which is 0 for none">
+    <field name="request_id" id="9" type="uint64" offset="0"/>
+    <field name="symbol" id="10" type="Symbol" offset="8"/>
+    <field name="expiry" id="11" type="uint64" offset="16"/>
+    <field name="order_id" id="12" type="uint64" offset="24"/>
+    <field name="price" id="13" type="OptionalPrice" offset="32"/>
+    <field name="quantity" id="14" type="uint64" offset="40"/>
+    <field name="side" id="15" type="Side" offset="48"/>
+    <field name="time_in_force" id="16" type="TimeInForce" offset="49"/>
+    <field name="display_quantity" id="54" type="uint32" offset="50"/>
+    <field name="is_post_only" id="55" type="Boolean" offset="54"/>
+    <field name="self_trade_prevention" id="56" type="SelfTradePrevention" offset="55"/>
+    <field name="stop_price" id="542" type="Price" offset="56"/>
+    <field name="min_quantity" id="543" type="uint32" offset="64"/>
+    <field name="self_trade_group" id="544" type="uint32" offset="68"/>
+    <field name="account_number" id="545" type="uint32" offset="72"/>
+    <field name="short_sale" id="540" type="ShortSale" offset="76"/>
+    <field name="capacity" id="541" type="Capacity" offset="77"/>
+  </sbe:message>
   <sbe:message name="LoginAccepted" id="101" blockLength="34" description="Requests may follow">
     <field name="gateway_time" id="23" type="uint64" offset="0"/>
     <field name="order_deadline_ns" id="24" type="uint64" offset="8"/>
@@ -495,7 +529,7 @@
     <field name="canceled_count" id="203" type="uint64" offset="32"/>
   </sbe:message>
 
-  <sbe:message name="OrderStatus" id="118" blockLength="74" description="The state of a live order">
+  <sbe:message name="OrderStatus" id="118" blockLength="82" description="The state of a live order">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
     <field name="symbol" id="10" type="Symbol" offset="16"/>
@@ -507,13 +541,16 @@
     <field name="average_price" id="58" type="AveragePrice" offset="64"/>
     <field name="side" id="15" type="Side" offset="72"/>
     <field name="time_in_force" id="16" type="TimeInForce" offset="73"/>
+    <field name="stop_price" id="542" type="Price" offset="74" sinceVersion="3"/>
   </sbe:message>
 
-  <sbe:message name="DropCopy" id="119" blockLength="84" description="Directly precedes each report of a drop copy channel">
+  <sbe:message name="DropCopy" id="119" blockLength="86" description="Directly precedes each report of a drop copy channel">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="session" id="2" type="uint32" offset="8"/>
     <field name="client_order_id" id="240" type="ClientOrderId" offset="12" sinceVersion="2"/>
     <field name="account" id="241" type="Account" offset="52" sinceVersion="2"/>
+    <field name="short_sale" id="540" type="ShortSale" offset="84" sinceVersion="3"/>
+    <field name="capacity" id="541" type="Capacity" offset="85" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="MoveRequest" id="120" blockLength="0" sinceVersion="2" description="Log in at another gateway; this one serves the session meanwhile"/>
@@ -751,5 +788,35 @@
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="count" id="21" type="uint64" offset="8"/>
     <field name="partition" id="6" type="uint16" offset="16"/>
+  </sbe:message>
+  <sbe:message name="AcceptedWithTerms" id="162" blockLength="94" sinceVersion="3" description="Report: takes the place of Accepted for an order with further terms">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="request_id" id="9" type="uint64" offset="32"/>
+    <field name="order_id" id="12" type="uint64" offset="40"/>
+    <field name="price" id="13" type="OptionalPrice" offset="48"/>
+    <field name="quantity" id="14" type="uint64" offset="56"/>
+    <field name="side" id="15" type="Side" offset="64"/>
+    <field name="time_in_force" id="16" type="TimeInForce" offset="65"/>
+    <field name="display_quantity" id="54" type="uint32" offset="66"/>
+    <field name="is_post_only" id="55" type="Boolean" offset="70"/>
+    <field name="self_trade_prevention" id="56" type="SelfTradePrevention" offset="71"/>
+    <field name="stop_price" id="542" type="Price" offset="72"/>
+    <field name="min_quantity" id="543" type="uint32" offset="80"/>
+    <field name="self_trade_group" id="544" type="uint32" offset="84"/>
+    <field name="account_number" id="545" type="uint32" offset="88"/>
+    <field name="short_sale" id="540" type="ShortSale" offset="92"/>
+    <field name="capacity" id="541" type="Capacity" offset="93"/>
+  </sbe:message>
+  <sbe:message name="Triggered" id="163" blockLength="49" sinceVersion="3" description="Report: a stop order has become an incoming market or limit order">
+    <field name="number" id="35" type="uint64" offset="0"/>
+    <field name="timestamp" id="36" type="Timestamp" offset="8"/>
+    <field name="symbol" id="10" type="Symbol" offset="16"/>
+    <field name="sequence" id="37" type="uint64" offset="24"/>
+    <field name="order_id" id="12" type="uint64" offset="32"/>
+    <field name="open_quantity" id="38" type="uint64" offset="40"/>
+    <field name="side" id="15" type="Side" offset="48"/>
   </sbe:message>
 </sbe:messageSchema>

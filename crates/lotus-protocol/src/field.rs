@@ -2,10 +2,10 @@
 
 use crate::{LogoutReason, SubscribeRejectReason};
 use lotus_types::{
-    Account, Auction, AveragePrice, CancelReason, CancelScope, ClientOrderId, FirmId, GenerationId,
-    LimitKind, Liquidity, OrderId, PartitionId, Price, Quantity, RefuseReason, RejectReason,
-    RequestId, RiskGroupId, Secret, SelfTradePrevention, Sequence, SessionId, Side, Symbol,
-    TimeInForce, Timestamp, TradingPhase,
+    Account, Auction, AveragePrice, CancelReason, CancelScope, Capacity, ClientOrderId, FirmId,
+    GenerationId, LimitKind, Liquidity, OrderId, PartitionId, Price, Quantity, RefuseReason,
+    RejectReason, RequestId, RiskGroupId, Secret, SelfTradePrevention, Sequence, SessionId,
+    ShortSale, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::Ipv6Addr;
 
@@ -174,6 +174,20 @@ define_enumerations! {
         3 => [Self::MaxOpenOrders],
         4 => [Self::MaxTradedNotional],
     }
+    Option<ShortSale> as "ShortSale" {
+        0 => [None],
+        1 => [Some(ShortSale::Short)],
+        2 => [Some(ShortSale::Exempt)],
+    }
+    Option<Capacity> as "Capacity" {
+        0 => [None],
+        1 => [Some(Capacity::Agency)],
+        2 => [Some(Capacity::Proprietary)],
+        3 => [Some(Capacity::Individual)],
+        4 => [Some(Capacity::Principal)],
+        5 => [Some(Capacity::RisklessPrincipal)],
+        6 => [Some(Capacity::AgentForOtherMember)],
+    }
     CancelReason as "CancelReason" {
         1 => [Self::Requested],
         2 => [Self::Unfilled],
@@ -213,6 +227,7 @@ define_enumerations! {
         38 => [Self::ReservedOrderId],
         39 => [Self::InvalidEntryCount],
         48 => [Self::NotPermitted],
+        49 => [Self::InvalidTerms],
     }
     RefuseReason as "RefuseReason" {
         1 => [Self::DeadlineExpired],

@@ -13,12 +13,12 @@ use crate::{
     tail::Tail,
 };
 use lotus_types::{
-    Account, Action, Auction, AveragePrice, BrokenExecution, CancelReason, CancelScope,
+    Account, Action, Auction, AveragePrice, BrokenExecution, CancelReason, CancelScope, Capacity,
     ClientOrderId, FeedEvent, FeedMessage, FirmId, Fork, GenerationId, Instrument, LimitKind,
-    Liquidity, OrderId, OrderNames, OrderOptions, PartitionId, Price, ProtectionAction, Quantity,
-    QuoteEntry, QuoteLimits, RefuseReason, RejectReason, Report, ReportKind, Request, RequestId,
-    RiskGroupId, RiskLimits, RiskState, Secret, SelfTradePrevention, Sequence, SessionId, Side,
-    Symbol, TimeInForce, Timestamp, TradingPhase,
+    Liquidity, OrderId, OrderNames, OrderOptions, OrderTerms, PartitionId, Price, ProtectionAction,
+    Quantity, QuoteEntry, QuoteLimits, RefuseReason, RejectReason, Report, ReportKind, Request,
+    RequestId, RiskGroupId, RiskLimits, RiskState, Secret, SelfTradePrevention, Sequence,
+    SessionId, ShortSale, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -185,7 +185,10 @@ define_codec! { ClientMessage
     } = [Self::Request { expiry, request: Request {
         request_id, symbol, action: Action::New {
             order_id, side, price, quantity, time_in_force,
-            options: OrderOptions { display_quantity, is_post_only, self_trade_prevention },
+            options: OrderOptions {
+                display_quantity, is_post_only, self_trade_prevention,
+                terms: OrderTerms::NONE,
+            },
         },
     } }]
 
@@ -288,6 +291,25 @@ define_codec! { ClientMessage
     = [Self::Request { expiry, request: Request {
         request_id, symbol, action: Action::Protection(ProtectionAction::RiskStatus { risk_group }),
     } }]
+
+    43 NewOrderWithTerms {
+        request_id: RequestId, symbol: Symbol, expiry: u64, order_id: OrderId,
+        price: Option<Price>, quantity: Quantity, side: Side, time_in_force: TimeInForce,
+        display_quantity: u32, is_post_only: bool,
+        self_trade_prevention: Option<SelfTradePrevention>,
+        stop_price: Price, min_quantity: u32, self_trade_group: u32, account_number: u32,
+        short_sale: Option<ShortSale>, capacity: Option<Capacity>,
+    } = [Self::Request { expiry, request: Request {
+        request_id, symbol, action: Action::New {
+            order_id, side, price, quantity, time_in_force,
+            options: OrderOptions {
+                display_quantity, is_post_only, self_trade_prevention,
+                terms: OrderTerms {
+                    stop_price, min_quantity, self_trade_group, account_number, short_sale, capacity,
+                },
+            },
+        },
+    } }]
 }
 
 define_codec! { ServerMessage:
@@ -334,7 +356,10 @@ define_codec! { ServerMessage:
         self_trade_prevention: Option<SelfTradePrevention>,
     } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::Accepted {
         request_id, sequence, order_id, side, price, quantity, time_in_force,
-        options: OrderOptions { display_quantity, is_post_only, self_trade_prevention },
+        options: OrderOptions {
+            display_quantity, is_post_only, self_trade_prevention,
+            terms: OrderTerms::NONE,
+        },
     } })]
 
     112 Replaced {
@@ -394,16 +419,19 @@ define_codec! { ServerMessage:
     118 OrderStatus {
         number: u64, timestamp: Timestamp, symbol: Symbol, request_id: RequestId,
         order_id: OrderId, price: Price, open_quantity: Quantity, executed_quantity: Quantity,
-        average_price: AveragePrice, side: Side, time_in_force: TimeInForce,
+        average_price: AveragePrice, side: Side, time_in_force: TimeInForce, stop_price: Price,
     } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::OrderStatus {
         request_id, order_id, side, price, open_quantity, executed_quantity, average_price,
-        time_in_force,
+        time_in_force, stop_price,
     } })]
 
     119 DropCopy {
         number: u64, session: SessionId, client_order_id: ClientOrderId = ClientOrderId::new(),
-        account: Account = Account::new(),
-    } = [Self::DropCopy { number, session, names: OrderNames { client_order_id, account } }]
+        account: Account = Account::new(), short_sale: Option<ShortSale> = None,
+        capacity: Option<Capacity> = None,
+    } = [Self::DropCopy {
+        number, session, names: OrderNames { client_order_id, account, short_sale, capacity },
+    }]
 
     120 MoveRequest {} = [Self::MoveRequest]
 
@@ -573,4 +601,30 @@ define_codec! { ServerMessage:
 
     161 DropCopySkipped { number: u64, count: u64, partition: PartitionId }
     = [Self::DropCopySkipped { partition, number, count }]
+
+    162 AcceptedWithTerms {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence,
+        request_id: RequestId, order_id: OrderId, price: Option<Price>, quantity: Quantity,
+        side: Side, time_in_force: TimeInForce,
+        display_quantity: u32, is_post_only: bool,
+        self_trade_prevention: Option<SelfTradePrevention>,
+        stop_price: Price, min_quantity: u32, self_trade_group: u32, account_number: u32,
+        short_sale: Option<ShortSale>, capacity: Option<Capacity>,
+    } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::Accepted {
+        request_id, sequence, order_id, side, price, quantity, time_in_force,
+        options: OrderOptions {
+            display_quantity, is_post_only, self_trade_prevention,
+            terms: OrderTerms {
+                stop_price, min_quantity, self_trade_group, account_number, short_sale, capacity,
+            },
+        },
+    } })]
+
+    163 Triggered {
+        number: u64, timestamp: Timestamp, symbol: Symbol, sequence: Sequence, order_id: OrderId,
+        open_quantity: Quantity, side: Side,
+    } = [Self::Report(Report {
+        number, timestamp, symbol,
+        kind: ReportKind::Triggered { sequence, order_id, side, open_quantity },
+    })]
 }

@@ -35,8 +35,8 @@ impl<'a> ReportFrame<'a> {
             |offset: usize| Some(u64::from_le_bytes(*body.get(offset..)?.first_chunk()?));
         // The template ids and offsets are those in `layout.rs`, which can never change.
         let request_id = match template_id {
-            111..=113 => read_u64(32)?,
-            114 | 116 | 144 => 0,
+            111..=113 | 162 => read_u64(32)?,
+            114 | 116 | 144 | 163 => 0,
             115 | 117 | 118 | 130 | 143 | 145 | 160 => read_u64(24)?,
             _ => return None,
         };
@@ -53,7 +53,7 @@ impl<'a> ReportFrame<'a> {
     pub fn find_order_id(&self) -> Option<OrderId> {
         let Frame { template_id, body, .. } = Frame::parse(self.bytes).ok()??;
         let offset = match template_id {
-            111 | 113 => 40,
+            111 | 113 | 162 => 40,
             114 => 32,
             _ => return None,
         };

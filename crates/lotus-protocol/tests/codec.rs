@@ -37,10 +37,23 @@ fn generate_values() -> impl Strategy<Value = Values> {
                 display_quantity: numbers[7] as u32,
                 is_post_only: !is_set,
                 self_trade_prevention: is_set.then_some(SelfTradePrevention::CancelBoth),
+                terms: OrderTerms::NONE,
             },
             price,
             is_set,
         })
+}
+
+fn add_terms(options: OrderOptions, numbers: [u64; 8]) -> OrderOptions {
+    let terms = OrderTerms {
+        stop_price: Price(numbers[3]),
+        min_quantity: numbers[4] as u32,
+        self_trade_group: numbers[5] as u32,
+        account_number: numbers[6] as u32,
+        short_sale: options.is_post_only.then_some(ShortSale::Exempt),
+        capacity: Some(Capacity::RisklessPrincipal),
+    };
+    OrderOptions { terms, ..options }
 }
 
 fn create_limits(numbers: [u64; 8]) -> QuoteLimits {
@@ -87,6 +100,14 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
                 partitions,
             },
             create_request(Action::New { order_id, side, price, quantity, time_in_force, options }),
+            create_request(Action::New {
+                order_id,
+                side,
+                price,
+                quantity,
+                time_in_force,
+                options: add_terms(options, numbers),
+            }),
             create_request(Action::Cancel { order_id, side }),
             create_request(Action::Replace {
                 order_id,
@@ -175,6 +196,17 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
             time_in_force,
             options,
         },
+        ReportKind::Accepted {
+            request_id,
+            sequence,
+            order_id,
+            side,
+            price: limit,
+            quantity,
+            time_in_force,
+            options: add_terms(options, numbers),
+        },
+        ReportKind::Triggered { sequence, order_id, side, open_quantity },
         ReportKind::Replaced {
             request_id,
             sequence,
@@ -265,6 +297,7 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
             executed_quantity,
             average_price,
             time_in_force,
+            stop_price: Price(numbers[7]),
         },
     ];
     let events = [
@@ -343,6 +376,8 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
                 names: OrderNames {
                     client_order_id: numbers[0].to_string().parse().unwrap(),
                     account: "A".repeat(32).parse().unwrap(),
+                    short_sale: is_set.then_some(ShortSale::Short),
+                    capacity: Some(Capacity::Agency),
                 },
             },
             FeedLoginAccepted { partition_count, heartbeat_interval_ms },

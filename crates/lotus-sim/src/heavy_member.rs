@@ -109,7 +109,7 @@ fn create_order(
         price: Some(Price(BASE_PRICE + level)),
         quantity: Quantity(quantity),
         time_in_force,
-        options: OrderOptions { display_quantity, is_post_only: false, self_trade_prevention },
+        options: OrderOptions { display_quantity, self_trade_prevention, ..OrderOptions::NONE },
     }
 }
 

@@ -62,6 +62,8 @@ pub(crate) struct Plan {
     pub protection_percent: u32,
     /// The share of a native member's requests that concern quotes.
     pub quote_percent: u32,
+    /// The share of the new orders that have terms, such as a stop price.
+    pub terms_percent: u32,
     /// Those of the first members. Unless it is empty, the members also set limits and switches of groups.
     pub permissions: Vec<lotus_types::Permissions>,
     pub market: MarketOptions,
@@ -137,6 +139,7 @@ impl Plan {
             },
             protection_percent: 0,
             quote_percent: 0,
+            terms_percent: 0,
             permissions: Vec::new(),
             market: MarketOptions::default(),
             protection: ProtectionOptions::default(),

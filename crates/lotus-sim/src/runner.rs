@@ -137,6 +137,7 @@ fn enable_random_features(plan: &mut Plan, seed: u64, has_one_site: bool) {
     if plan.protection_percent > 0 && plan.heavy_member.is_none() && random.draw_chance(50) {
         plan.enable_risk_groups(&mut random);
     }
+    plan.terms_percent = random.choose(&[0, 0, 10, 40]);
 }
 
 /// Runs a directed `script` on the plan of `seed`, after `adjust_plan` has changed it. The nodes of

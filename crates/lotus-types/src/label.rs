@@ -137,7 +137,8 @@ pub struct RequestLabel {
     pub side: Option<Side>,
     /// The name of the request, and of the order that it creates.
     pub client_order_id: ClientOrderId,
-    /// The order that a cancel or replace names, or the optional id of a status request.
+    /// The order that a cancel or replace names, the optional id of a status request, or the FIX
+    /// `Side` of a new short sale.
     pub original_client_order_id: ClientOrderId,
     /// Empty if the request names none.
     pub account: Account,
@@ -217,17 +218,21 @@ pub struct ReportLabels {
     pub replaced_name: Option<ClientOrderId>,
 }
 
-/// The member's names in a FIX report. Each is empty if the report has none.
+/// The member's names and descriptions of a report's order. Each is empty if it has none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OrderNames {
     /// `ClOrdID`: that of the request that the report answers, or else of the order.
     pub client_order_id: ClientOrderId,
     /// `Account`.
     pub account: Account,
+    /// The order's marking as a short sale.
+    pub short_sale: Option<crate::ShortSale>,
+    /// The order's capacity.
+    pub capacity: Option<crate::Capacity>,
 }
 
 impl OrderNames {
-    /// Returns `None` if both names are empty.
+    /// Returns `None` if all are empty.
     pub fn into_boxed(self) -> Option<Box<Self>> {
         (self != Self::default()).then(|| Box::new(self))
     }
@@ -239,7 +244,15 @@ impl ReportLabels {
         let request = self.request.filter(|request| !request.kind.is_mass_status());
         let request = request.map(|request| (request.client_order_id, request.account));
         let order = self.order.map(|order| (order.client_order_id, order.account));
+        let terms = self
+            .order
+            .and_then(|order| order.terms)
+            .unwrap_or((TimeInForce::Day, OrderOptions::NONE))
+            .1
+            .terms;
         OrderNames {
+            short_sale: terms.short_sale,
+            capacity: terms.capacity,
             client_order_id: request.or(order).unwrap_or_default().0,
             account: order.or(request).unwrap_or_default().1,
         }

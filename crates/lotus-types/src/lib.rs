@@ -27,6 +27,7 @@ mod secret;
 mod send_limiter;
 mod shard_layout;
 mod symbol;
+mod terms;
 mod trade_break;
 mod versions;
 
@@ -77,5 +78,6 @@ pub use symbol::{
     MAX_INSTRUMENT_COUNT, MAX_NAME_LENGTH, MAX_PARTITION_COUNT, PROBE_ORDER, ParseSymbolError,
     ProductKey, Symbol,
 };
+pub use terms::{Capacity, OrderTerms, ShortSale};
 pub use trade_break::{BreakAttempt, BreakCommand, BrokenSide, CrossTrade, OrderChange};
 pub use versions::{FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION};

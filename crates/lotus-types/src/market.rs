@@ -138,6 +138,8 @@ pub enum BookControl {
         /// Whether the volatility band keeps its center.
         keeps_anchor: bool,
     },
+    /// Makes a waiting stop an incoming order at this log time.
+    ActivateStop(crate::SessionId, crate::OrderId, Timestamp),
 }
 
 /// What breaking a trade does to its book. It is part of the journal format.

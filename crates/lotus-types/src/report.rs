@@ -128,7 +128,7 @@ pub enum ReportKind {
         order_id: OrderId,
         /// Side of the order.
         side: Side,
-        /// Limit price.
+        /// Limit price, or 0 for a waiting stop without one.
         price: Price,
         /// Quantity that can still trade, any hidden part included.
         open_quantity: Quantity,
@@ -138,6 +138,8 @@ pub enum ReportKind {
         average_price: AveragePrice,
         /// Time in force of the order.
         time_in_force: TimeInForce,
+        /// The stop price while the order waits for it, and otherwise 0.
+        stop_price: Price,
     },
     /// The operator has broken a trade, which will not settle. The order does not change.
     TradeBroken(BrokenExecution),
@@ -194,6 +196,17 @@ pub enum ReportKind {
         /// The limits in effect.
         limits: crate::QuoteLimits,
     },
+    /// A trade has triggered a stop order, which is now an incoming market or limit order.
+    Triggered {
+        /// Instrument sequence number of the event.
+        sequence: Sequence,
+        /// The order.
+        order_id: OrderId,
+        /// Side of the order.
+        side: Side,
+        /// Its whole quantity.
+        open_quantity: Quantity,
+    },
 }
 
 /// One side of a broken trade, and the present state of its order. It is part of the journal format.
@@ -240,7 +253,10 @@ impl ReportKind {
             Self::Canceled { request_id, .. } | Self::QuoteProtectionState { request_id, .. } => {
                 request_id
             }
-            Self::Executed { .. } | Self::TradeBroken(_) | Self::QuoteRejected { .. } => None,
+            Self::Executed { .. }
+            | Self::Triggered { .. }
+            | Self::TradeBroken(_)
+            | Self::QuoteRejected { .. } => None,
         }
     }
 }
@@ -366,6 +382,13 @@ pub enum RejectReason {
     /// The login lacks a role, or belongs to a risk group.
     #[error("the login's roles or risk group do not permit the request")]
     NotPermitted,
+    /// The terms do not fit the order, or a replace names a waiting stop.
+    #[error(
+        "a short sale must be a sale; a minimum quantity needs an order that cannot rest, and must not \
+         exceed its quantity; a stop must be a day or good-till-cancel order that is neither post-only \
+         nor an iceberg, has no minimum quantity, and cannot be replaced while it waits"
+    )]
+    InvalidTerms,
 }
 
 /// Why a request was not sequenced. It has had no effect and never will, so it can be retried.

@@ -106,6 +106,7 @@ impl std::fmt::Display for SelfTradePrevention {
 
 /// Optional instructions of a new order. A replace keeps them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "crate::terms::StoredOptions", into = "crate::terms::StoredOptions")]
 pub struct OrderOptions {
     /// Makes an iceberg order, which shows at most this quantity at a time. 0 shows all of it.
     pub display_quantity: u32,
@@ -113,12 +114,18 @@ pub struct OrderOptions {
     pub is_post_only: bool,
     /// Applies while the order is the incoming one. `None` selects the venue's default.
     pub self_trade_prevention: Option<SelfTradePrevention>,
+    /// Stop price, minimum quantity, self-trade group and descriptions.
+    pub terms: crate::OrderTerms,
 }
 
 impl OrderOptions {
     /// A plain order.
-    pub const NONE: Self =
-        Self { display_quantity: 0, is_post_only: false, self_trade_prevention: None };
+    pub const NONE: Self = Self {
+        display_quantity: 0,
+        is_post_only: false,
+        self_trade_prevention: None,
+        terms: crate::OrderTerms::NONE,
+    };
     /// An iceberg order's quantity is at most this many times its `display_quantity`, which bounds
     /// the events that one resting order can cause in one command.
     pub const MAX_ICEBERG_RATIO: u64 = 100;

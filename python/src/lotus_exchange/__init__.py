@@ -18,7 +18,16 @@ from .errors import (
 )
 from .events import Disconnected, LoggedIn, Outcome, SessionEvent, SessionPosition, Voided
 from .feed import FeedSubscriber, Snapshot
-from .messages import CancelScope, MassQuoteEntry, SelfTradePrevention, Side, TimeInForce
+from .messages import (
+    CancelScope,
+    Capacity,
+    LimitKind,
+    MassQuoteEntry,
+    SelfTradePrevention,
+    ShortSale,
+    Side,
+    TimeInForce,
+)
 from .quotes import BID_QUOTE_ID, OFFER_QUOTE_ID, QuoteResult
 from .session import Session
 from .values import format_price, get_partition, parse_price
@@ -27,6 +36,7 @@ __all__ = [
     "BID_QUOTE_ID",
     "OFFER_QUOTE_ID",
     "CancelScope",
+    "Capacity",
     "ConnectionOptions",
     "Credentials",
     "Disconnected",
@@ -37,6 +47,7 @@ __all__ = [
     "HistoryLostError",
     "InDoubtError",
     "Level",
+    "LimitKind",
     "LoggedIn",
     "LoggedOutError",
     "LotusError",
@@ -51,6 +62,7 @@ __all__ = [
     "Session",
     "SessionEvent",
     "SessionPosition",
+    "ShortSale",
     "Side",
     "Snapshot",
     "TimeInForce",

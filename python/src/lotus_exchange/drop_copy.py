@@ -7,7 +7,7 @@ from .channels import DAY_START_NUMBER, UNKNOWN_NUMBER, Channel, ChannelSubscrib
 from .codec import Message
 from .connection import Connection, ConnectionOptions
 from .errors import ProtocolError
-from .messages import DropCopy, DropCopyLogin, DropCopySkipped, Report
+from .messages import Capacity, DropCopy, DropCopyLogin, DropCopySkipped, Report, ShortSale
 from .values import get_partition
 
 
@@ -25,6 +25,8 @@ class DropCopyReport:
     """FIX's `Account`, if the report has one."""
     generation_id: int = 0
     """The generation of `number`."""
+    short_sale: ShortSale = ShortSale.NONE
+    capacity: Capacity = Capacity.NONE
 
 
 class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
@@ -107,5 +109,7 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
                 report,
                 *names,
                 self._channels[partition].generation_id,
+                message.short_sale,
+                message.capacity,
             )
             self._queue_event(copy)

@@ -29,6 +29,7 @@ from .messages import (
     MassQuote,
     MoveRequest,
     NewOrder,
+    NewOrderWithTerms,
     Replace,
     ReplayComplete,
     Report,
@@ -123,7 +124,7 @@ class FailoverSession(Client[SessionEvent]):
         if self._monitor is not None:
             self._monitor.leave_failed_gateway()
         batch, expiry = RequestBatch(expiry_ns=None), 0
-        if request_class in (NewOrder, Replace, MassQuote):
+        if request_class in (NewOrder, NewOrderWithTerms, Replace, MassQuote):
             lifetime_ns = self._order_lifetime_ns or 2 * self._order_deadline_ns
             batch.expiry_ns = time.monotonic_ns() + lifetime_ns
             expiry = max(self._clock.convert_expiry(batch.expiry_ns), 1)

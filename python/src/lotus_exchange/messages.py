@@ -99,6 +99,22 @@ class LimitKind(Enum):
     MAX_TRADED_NOTIONAL = 4
 
 
+class ShortSale(Enum):
+    NONE = 0
+    SHORT = 1
+    EXEMPT = 2
+
+
+class Capacity(Enum):
+    NONE = 0
+    AGENCY = 1
+    PROPRIETARY = 2
+    INDIVIDUAL = 3
+    PRINCIPAL = 4
+    RISKLESS_PRINCIPAL = 5
+    AGENT_FOR_OTHER_MEMBER = 6
+
+
 class CancelReason(Enum):
     REQUESTED = 1
     UNFILLED = 2
@@ -139,6 +155,7 @@ class RejectReason(Enum):
     RESERVED_ORDER_ID = 38
     INVALID_ENTRY_COUNT = 39
     NOT_PERMITTED = 48
+    INVALID_TERMS = 49
 
 
 class RefuseReason(Enum):
@@ -468,6 +485,30 @@ class RiskStatusRequest:
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
+class NewOrderWithTerms(NewOrder):
+    """A NewOrder with further terms, each of which is 0 for none."""
+
+    TEMPLATE_ID: ClassVar[int] = 43
+    request_id: Uint64
+    symbol: Symbol
+    expiry: Uint64
+    order_id: Uint64
+    price: OptionalPrice
+    quantity: Uint64
+    side: Side
+    time_in_force: TimeInForce
+    display_quantity: Uint32
+    is_post_only: bool
+    self_trade_prevention: SelfTradePrevention
+    stop_price: Price
+    min_quantity: Uint32
+    self_trade_group: Uint32
+    account_number: Uint32
+    short_sale: ShortSale
+    capacity: Capacity
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
 class LoginAccepted:
     """Requests may follow."""
 
@@ -707,6 +748,7 @@ class OrderStatus:
     average_price: AveragePrice
     side: Side
     time_in_force: TimeInForce
+    stop_price: Price = 0
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -718,6 +760,8 @@ class DropCopy:
     session: Uint32
     client_order_id: ClientOrderId = ""
     account: Account = ""
+    short_sale: ShortSale = ShortSale.NONE
+    capacity: Capacity = Capacity.NONE
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -1075,6 +1119,46 @@ class DropCopySkipped:
     partition: Uint16
 
 
+@dataclass(frozen=True, slots=True, kw_only=True)
+class AcceptedWithTerms(Accepted):
+    """Report: takes the place of Accepted for an order with further terms."""
+
+    TEMPLATE_ID: ClassVar[int] = 162
+    number: Uint64
+    timestamp: Timestamp
+    symbol: Symbol
+    sequence: Uint64
+    request_id: Uint64
+    order_id: Uint64
+    price: OptionalPrice
+    quantity: Uint64
+    side: Side
+    time_in_force: TimeInForce
+    display_quantity: Uint32
+    is_post_only: bool
+    self_trade_prevention: SelfTradePrevention
+    stop_price: Price
+    min_quantity: Uint32
+    self_trade_group: Uint32
+    account_number: Uint32
+    short_sale: ShortSale
+    capacity: Capacity
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Triggered:
+    """Report: a stop order has become an incoming market or limit order."""
+
+    TEMPLATE_ID: ClassVar[int] = 163
+    number: Uint64
+    timestamp: Timestamp
+    symbol: Symbol
+    sequence: Uint64
+    order_id: Uint64
+    open_quantity: Uint64
+    side: Side
+
+
 ClientMessage = (
     Login
     | NewOrder
@@ -1101,6 +1185,7 @@ ClientMessage = (
     | GroupKillSwitch
     | SetLimit
     | RiskStatusRequest
+    | NewOrderWithTerms
 )
 ServerMessage = (
     LoginAccepted
@@ -1150,6 +1235,8 @@ ServerMessage = (
     | QuoteProtectionState
     | RiskState
     | DropCopySkipped
+    | AcceptedWithTerms
+    | Triggered
 )
 Report = (
     Accepted
@@ -1165,6 +1252,8 @@ Report = (
     | QuoteRejected
     | QuoteProtectionState
     | RiskState
+    | AcceptedWithTerms
+    | Triggered
 )
 FeedMessage = (
     FeedAdded

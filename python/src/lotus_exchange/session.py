@@ -11,6 +11,7 @@ from .failover import FailoverSession
 from .messages import (
     Cancel,
     CancelScope,
+    Capacity,
     GroupKillSwitch,
     KillSwitch,
     KillSwitchStatusRequest,
@@ -20,6 +21,7 @@ from .messages import (
     MassQuoteEntry,
     MassStatusRequest,
     NewOrder,
+    NewOrderWithTerms,
     OptionalSide,
     OrderStatus,
     OrderStatusRequest,
@@ -32,6 +34,7 @@ from .messages import (
     SelfTradePrevention,
     SetLimit,
     SetQuoteLimits,
+    ShortSale,
     Side,
     TimeInForce,
 )
@@ -76,13 +79,29 @@ class Session(FailoverSession):
         display_quantity: int = 0,
         is_post_only: bool = False,
         self_trade_prevention: SelfTradePrevention = SelfTradePrevention.NONE,
+        stop_price: int = 0,
+        min_quantity: int = 0,
+        self_trade_group: int = 0,
+        account_number: int = 0,
+        short_sale: ShortSale = ShortSale.NONE,
+        capacity: Capacity = Capacity.NONE,
     ) -> Outcome:
         """Enters a limit order, or a market order if `price` is `None`.
 
         A `display_quantity` makes it an iceberg. `SelfTradePrevention.NONE` is the venue's default.
+        With a `stop_price` it waits for a trade at that price or beyond.
         """
+        terms = {
+            "stop_price": stop_price,
+            "min_quantity": min_quantity,
+            "self_trade_group": self_trade_group,
+            "account_number": account_number,
+            "short_sale": short_sale,
+            "capacity": capacity,
+        }
+        has_terms = any(value not in (0, ShortSale.NONE, Capacity.NONE) for value in terms.values())
         return await self._submit_request(
-            NewOrder,
+            NewOrderWithTerms if has_terms else NewOrder,
             symbol,
             order_id=self.generate_order_id() if order_id is None else order_id,
             side=side,
@@ -92,6 +111,7 @@ class Session(FailoverSession):
             display_quantity=display_quantity,
             is_post_only=is_post_only,
             self_trade_prevention=self_trade_prevention,
+            **(terms if has_terms else {}),
         )
 
     async def replace_order(

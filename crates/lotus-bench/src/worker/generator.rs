@@ -238,6 +238,7 @@ fn classify_response(event: &SessionEvent) -> (Outcome, Sequence) {
             ReportKind::Rejected { .. }
             | ReportKind::QuoteRejected { .. }
             | ReportKind::Executed { .. }
+            | ReportKind::Triggered { .. }
             | ReportKind::TradeBroken(_) => Outcome::Rejected,
         },
         SessionEvent::Invalid { .. } => Outcome::Rejected,

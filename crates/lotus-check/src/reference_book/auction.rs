@@ -56,6 +56,9 @@ impl ReferenceBook {
                     [None, None],
                 );
             }
+            BookControl::ActivateStop(session, order_id, now) => {
+                self.activate_stop(session, order_id, now)
+            }
             BookControl::ExtendAuction(phase) => self.enter_phase(phase),
             BookControl::CancelOffer(session, order_id) => {
                 self.cancel_order(session, order_id, CancelReason::PriceProtection);
@@ -111,6 +114,7 @@ impl ReferenceBook {
         if self.phase == phase {
             return;
         }
+        self.traded_prices = None;
         if let Some(auction) = self.find_ending_auction(phase) {
             self.uncross(auction);
         }

@@ -24,9 +24,13 @@ impl ReferenceBook {
         (basis_points > 0).then_some(Price(worse))
     }
 
-    /// Returns the limits of a market order on `side`.
-    fn iterate_market_limits(&self, side: Side) -> impl Iterator<Item = Price> + use<> {
-        let best_price = self.get_best_price(side.get_opposite());
+    /// Returns the limits of a market order on `side`, which a stop measures from its `stop_price`.
+    fn iterate_market_limits(
+        &self,
+        side: Side,
+        stop_price: Option<Price>,
+    ) -> impl Iterator<Item = Price> + use<> {
+        let best_price = stop_price.or(self.get_best_price(side.get_opposite()));
         let basis_points = self.rules.market_protection_bps;
         let protection = best_price.and_then(|best| self.worsen_price(best, side, basis_points));
         protection.into_iter().chain(self.get_band_limit(side))
@@ -42,7 +46,7 @@ impl ReferenceBook {
         let prevention = options.self_trade_prevention.unwrap_or(self.rules.self_trade_prevention);
         let skips_own_offers =
             self.rules_version >= 3 && prevention == SelfTradePrevention::CancelResting;
-        let limit = self.iterate_market_limits(Side::Buy).min().unwrap_or(Price::MAX);
+        let limit = self.iterate_market_limits(Side::Buy, None).min().unwrap_or(Price::MAX);
         let (mut remaining_quantity, mut price) = (quantity.0, None);
         for offer in self.offers.values().filter(|offer| !skips_own_offers || offer.firm != firm) {
             if remaining_quantity == 0 || offer.price > limit {
@@ -73,11 +77,17 @@ impl ReferenceBook {
     }
 
     /// Trades an acknowledged order, and then rests or cancels its remainder.
-    pub(super) fn match_order(&mut self, order: ReferenceOrder, is_market: bool, now: Timestamp) {
+    pub(super) fn match_order(
+        &mut self,
+        order: ReferenceOrder,
+        is_market: bool,
+        stop_price: Option<Price>,
+        now: Timestamp,
+    ) {
         let (mut taker, side) = (order, order.side);
         let best_price = self.get_best_price(side.get_opposite());
         if is_market {
-            for limit in self.iterate_market_limits(side) {
+            for limit in self.iterate_market_limits(side, stop_price) {
                 if taker.accepts_price(limit) {
                     taker.price = limit;
                 }
@@ -90,10 +100,19 @@ impl ReferenceBook {
             _ => self.get_reference_price().or(best_price).map(|price| (price, now)),
         };
         let is_fill_or_kill = taker.time_in_force == TimeInForce::FillOrKill;
-        let reason = if is_fill_or_kill && !self.can_fill(taker, anchor, 0) {
+        let terms = taker.options.terms;
+        let min_quantity =
+            if is_fill_or_kill { taker.open_quantity } else { Quantity(terms.min_quantity.into()) };
+        let minimum = ReferenceOrder { open_quantity: min_quantity, ..taker };
+        let reason = if is_fill_or_kill
+            && terms.self_trade_group == 0
+            && self.try_fill(taker, anchor, 0).is_err()
+        {
             CancelReason::Unfilled
-        } else if is_fill_or_kill && !self.can_fill(taker, anchor, self.max_fill_count) {
-            CancelReason::FillLimit
+        } else if min_quantity.0 > 0
+            && let Err(reason) = self.try_fill(minimum, anchor, self.max_fill_count)
+        {
+            reason
         } else if let Err(reason) = self.trade_order(&mut taker, anchor) {
             reason
         } else if taker.open_quantity.0 == 0 {
@@ -110,12 +129,12 @@ impl ReferenceBook {
     }
 
     /// Tries the order on a copy of the orders that it can reach.
-    fn can_fill(
+    fn try_fill(
         &self,
         mut taker: ReferenceOrder,
         anchor: Option<(Price, Timestamp)>,
         max_fill_count: u32,
-    ) -> bool {
+    ) -> Result<(), CancelReason> {
         let Self { rules, last_sequence, last_price, operator_price, .. } = *self;
         let mut trial =
             Self { rules, last_sequence, last_price, operator_price, ..Self::new(self.instrument) };
@@ -126,11 +145,16 @@ impl ReferenceBook {
                 break;
             }
             trial.insert_order(*maker);
-            if maker.firm != taker.firm || self.get_prevention(&taker) == SelfTradePrevention::Off {
+            if !maker.is_own_for(&taker) || self.get_prevention(&taker) == SelfTradePrevention::Off
+            {
                 copied_quantity += maker.displayed_quantity.0;
             }
         }
-        trial.trade_order(&mut taker, anchor).is_ok() && taker.open_quantity.0 == 0
+        match trial.trade_order(&mut taker, anchor) {
+            Ok(()) if taker.open_quantity.0 == 0 => Ok(()),
+            Err(CancelReason::FillLimit) => Err(CancelReason::FillLimit),
+            _ => Err(CancelReason::Unfilled),
+        }
     }
 
     fn get_prevention(&self, taker: &ReferenceOrder) -> SelfTradePrevention {
@@ -152,7 +176,7 @@ impl ReferenceBook {
                 return Err(CancelReason::FillLimit);
             }
             match self.get_prevention(taker) {
-                _ if maker.firm != taker.firm => {}
+                _ if !maker.is_own_for(taker) => {}
                 SelfTradePrevention::Off => {}
                 SelfTradePrevention::CancelIncoming => return Err(CancelReason::SelfTrade),
                 SelfTradePrevention::CancelResting => {
@@ -195,6 +219,8 @@ impl ReferenceBook {
         liquidity: Liquidity,
     ) -> Option<(SessionId, ReportKind)> {
         (self.last_price, self.operator_price) = (Some(price), None);
+        let (low, high) = self.traded_prices.unwrap_or((price, price));
+        self.traded_prices = Some((low.min(price), high.max(price)));
         order.open_quantity.0 -= quantity.0;
         order.displayed_quantity.0 = order.displayed_quantity.0.saturating_sub(quantity.0);
         order.executed_quantity.0 += quantity.0;

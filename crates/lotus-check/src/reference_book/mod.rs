@@ -6,6 +6,7 @@
 mod auction;
 mod matching;
 mod requests;
+mod stops;
 
 use lotus_types::{
     AveragePrice, CancelReason, FeedEvent, FirmId, Instrument, OrderId, OrderOptions, Price,
@@ -62,6 +63,13 @@ impl ReferenceOrder {
         Self { reference, displayed_quantity, ..self }
     }
 
+    /// Returns whether self-trade prevention applies between the two orders.
+    fn is_own_for(&self, other: &Self) -> bool {
+        let [own_group, other_group] =
+            [self, other].map(|order| order.options.terms.self_trade_group);
+        self.firm == other.firm && !(own_group > 0 && other_group > 0 && own_group != other_group)
+    }
+
     fn accepts_price(&self, price: Price) -> bool {
         if self.side == Side::Buy { price <= self.price } else { price >= self.price }
     }
@@ -105,6 +113,8 @@ pub struct ReferenceBook {
     pub rules_version: u16,
     /// The most trades and self-trade cancels of an incoming order, or 0 for any number.
     pub max_fill_count: u32,
+    /// That of a new order which names none.
+    pub default_self_trade_group: u32,
     instrument: Instrument,
     rules: TradingRules,
     phase: TradingPhase,
@@ -117,6 +127,9 @@ pub struct ReferenceBook {
     bids: BTreeMap<Priority, ReferenceOrder>,
     offers: BTreeMap<Priority, ReferenceOrder>,
     locations: FxHashMap<(SessionId, OrderId), (Side, Priority)>,
+    stops: FxHashMap<(SessionId, OrderId), ReferenceOrder>,
+    /// The lowest and the highest trade since the last request or change of phase.
+    traded_prices: Option<(Price, Price)>,
     /// Events of the current operation.
     events: Vec<ReferenceEvent>,
 }
@@ -128,6 +141,7 @@ impl ReferenceBook {
             instrument,
             rules_version: 0,
             max_fill_count: 0,
+            default_self_trade_group: 0,
             rules: TradingRules::default(),
             phase: TradingPhase::Continuous,
             last_price: None,
@@ -137,6 +151,8 @@ impl ReferenceBook {
             bids: BTreeMap::new(),
             offers: BTreeMap::new(),
             locations: FxHashMap::default(),
+            stops: FxHashMap::default(),
+            traded_prices: None,
             events: Vec::new(),
         }
     }
@@ -188,13 +204,15 @@ impl ReferenceBook {
 
     /// Returns the live order that `session` calls `order_id`.
     pub fn get_order(&self, session: SessionId, order_id: OrderId) -> Option<ReferenceOrder> {
-        let (side, priority) = self.locations.get(&(session, order_id))?;
+        let Some((side, priority)) = self.locations.get(&(session, order_id)) else {
+            return self.stops.get(&(session, order_id)).copied();
+        };
         Some(self.get_side(*side)[priority])
     }
 
     /// Returns whether `session` has a live order `order_id`.
     pub(crate) fn has_order(&self, session: SessionId, order_id: OrderId) -> bool {
-        self.locations.contains_key(&(session, order_id))
+        self.get_order(session, order_id).is_some()
     }
 
     /// Returns the bids, then the offers, each in priority order.
@@ -229,8 +247,11 @@ impl ReferenceBook {
         request_id: Option<RequestId>,
         reason: CancelReason,
     ) {
-        self.remove_order(order.session, order.order_id);
         let canceled = self.create_cancel_report(order, request_id, reason);
+        if self.stops.remove(&(order.session, order.order_id)).is_some() {
+            return self.emit_event(FeedEvent::Unchanged, [canceled, None]);
+        }
+        self.remove_order(order.session, order.order_id);
         self.emit_event(FeedEvent::Deleted { reference: order.reference }, [canceled, None]);
     }
 

@@ -31,6 +31,7 @@ impl ReferenceBook {
         requires_new_id: bool,
     ) -> Result<&[ReferenceEvent], RejectReason> {
         self.events.clear();
+        self.traded_prices = None;
         if !action.is_cancel() {
             require(self.phase != TradingPhase::Halted, RejectReason::Halted)?;
             require(self.phase != TradingPhase::Closed, RejectReason::Closed)?;
@@ -68,6 +69,7 @@ impl ReferenceBook {
             Action::Replace { order_id, new_order_id, side, price, quantity } => {
                 let old = find_order(order_id)?;
                 require(old.side == side, RejectReason::SideMismatch)?;
+                require(!old.options.terms.is_stop(), RejectReason::InvalidTerms)?;
                 let keeps_id =
                     self.rules_version >= 4 && new_order_id == order_id && !requires_new_id;
                 self.replace_order(
@@ -118,11 +120,37 @@ impl ReferenceBook {
         require(!options.is_post_only || may_rest, RejectReason::InvalidOptions)
     }
 
-    fn validate_new_price(&self, order: &ReferenceOrder) -> Result<(), RejectReason> {
-        let is_in_band = self.get_band_limit(order.side).is_none_or(|limit| {
+    fn validate_terms(&self, order: &ReferenceOrder, may_rest: bool) -> Result<(), RejectReason> {
+        let (options, terms) = (order.options, order.options.terms);
+        if terms.is_stop() {
+            self.validate_order(
+                &ReferenceOrder { price: terms.stop_price, options: Default::default(), ..*order },
+                false,
+                None,
+                false,
+            )?;
+            let is_plain = !options.is_post_only && options.display_quantity == 0;
+            require(
+                is_plain && order.time_in_force.can_rest() && terms.min_quantity == 0,
+                RejectReason::InvalidTerms,
+            )?;
+        }
+        require(
+            terms.short_sale.is_none() || order.side == Side::Sell,
+            RejectReason::InvalidTerms,
+        )?;
+        let max_minimum = if may_rest { 0 } else { order.open_quantity.0 };
+        require(u64::from(terms.min_quantity) <= max_minimum, RejectReason::InvalidTerms)
+    }
+
+    pub(super) fn is_in_band(&self, order: &ReferenceOrder) -> bool {
+        self.get_band_limit(order.side).is_none_or(|limit| {
             ReferenceOrder { price: limit, ..*order }.accepts_price(order.price)
-        });
-        require(is_in_band, RejectReason::PriceOutOfBand)?;
+        })
+    }
+
+    fn validate_new_price(&self, order: &ReferenceOrder) -> Result<(), RejectReason> {
+        require(self.is_in_band(order), RejectReason::PriceOutOfBand)?;
         require(!(order.options.is_post_only && self.is_crossing(order)), RejectReason::WouldTrade)
     }
 
@@ -135,14 +163,23 @@ impl ReferenceBook {
         &mut self,
         origin: Origin,
         request_id: RequestId,
-        order: ReferenceOrder,
+        mut order: ReferenceOrder,
         limit: Option<Price>,
     ) -> Result<(), RejectReason> {
+        let acknowledged_options = order.options;
+        if order.options.terms.self_trade_group == 0 {
+            order.options.terms.self_trade_group = self.default_self_trade_group;
+        }
         let may_rest = limit.is_some() && order.time_in_force.can_rest();
         let is_continuous = self.phase == TradingPhase::Continuous;
-        require(may_rest || is_continuous, RejectReason::AuctionInProgress)?;
+        let is_stop = order.options.terms.is_stop();
+        require(
+            may_rest || is_stop && order.time_in_force.can_rest() || is_continuous,
+            RejectReason::AuctionInProgress,
+        )?;
         self.validate_order(&order, limit.is_none(), None, false)?;
-        if limit.is_some() {
+        self.validate_terms(&order, may_rest)?;
+        if limit.is_some() && !is_stop {
             self.validate_new_price(&order)?;
         }
         self.validate_probe(&order)?;
@@ -154,14 +191,21 @@ impl ReferenceBook {
             price: limit,
             quantity: order.open_quantity,
             time_in_force: order.time_in_force,
-            options: order.options,
+            options: acknowledged_options,
         };
         let acknowledgement = Some((order.session, accepted));
-        if may_rest && !(is_continuous && self.is_crossing(&order)) {
+        if is_stop {
+            let (reference, price) = (self.get_next_sequence(), limit.unwrap_or_default());
+            self.stops.insert(
+                (order.session, order.order_id),
+                ReferenceOrder { price, ..order }.requeue(reference),
+            );
+            self.emit_event(FeedEvent::Unchanged, [acknowledgement, None]);
+        } else if may_rest && !(is_continuous && self.is_crossing(&order)) {
             self.rest_order(order, acknowledgement);
         } else {
             self.emit_event(FeedEvent::Unchanged, [acknowledgement, None]);
-            self.match_order(order, limit.is_none(), origin.timestamp);
+            self.match_order(order, limit.is_none(), None, origin.timestamp);
         }
         Ok(())
     }
@@ -213,7 +257,7 @@ impl ReferenceBook {
             self.insert_order(ReferenceOrder { displayed_quantity: open_quantity, ..new });
         } else if self.phase == TradingPhase::Continuous && self.is_crossing(&new) {
             self.emit_event(FeedEvent::Deleted { reference }, reports);
-            self.match_order(new, false, origin.timestamp);
+            self.match_order(new, false, None, origin.timestamp);
         } else {
             let new = new.requeue(sequence);
             let quantity = new.displayed_quantity;

@@ -13,7 +13,19 @@ use serde::de::{DeserializeOwned, IntoDeserializer, value};
 pub(super) fn get_request_type(request: &Request) -> Option<&'static str> {
     Some(match request.action {
         _ if request.symbol.get_wildcard_partition().is_some() => return None,
-        Action::New { options, .. } if options.self_trade_prevention.is_some() => return None,
+        Action::New { side: lotus_types::Side::Buy, options, .. }
+            if options.terms.short_sale.is_some() =>
+        {
+            return None;
+        }
+        Action::New { options, .. } if options.terms.min_quantity == 1 => return None,
+        Action::New { options, .. }
+            if options.self_trade_prevention.is_some()
+                || options.terms.self_trade_group != 0
+                || options.terms.account_number != 0 =>
+        {
+            return None;
+        }
         Action::New { .. } => message_type::NEW_ORDER_SINGLE,
         Action::Cancel { .. } => message_type::ORDER_CANCEL_REQUEST,
         Action::Replace { .. } => message_type::ORDER_CANCEL_REPLACE_REQUEST,
@@ -33,8 +45,17 @@ pub(super) fn write_request(writer: &mut Writer, request: &Request) {
     match request.action {
         Action::New { order_id, side, price, quantity, time_in_force, options } => {
             let display_quantity = Some(options.display_quantity).filter(|&floor| floor > 0);
-            writer.put_value(tag::CL_ORD_ID, order_id.0).put_value(tag::SIDE, side);
-            writer.put_text(tag::ORD_TYPE, if price.is_some() { "2" } else { "1" });
+            let terms = options.terms;
+            writer.put_value(tag::CL_ORD_ID, order_id.0).put_optional(tag::SIDE, terms.short_sale);
+            writer.put_optional(tag::SIDE, terms.short_sale.is_none().then_some(side));
+            writer.put_value(
+                tag::ORD_TYPE,
+                1 + u32::from(price.is_some()) + 2 * u32::from(terms.is_stop()),
+            );
+            writer.put_optional(tag::STOP_PX, terms.is_stop().then_some(terms.stop_price));
+            writer
+                .put_optional(tag::MIN_QTY, (terms.min_quantity > 0).then_some(terms.min_quantity));
+            writer.put_optional(tag::ORDER_CAPACITY, terms.capacity);
             writer.put_optional(tag::PRICE, price).put_value(tag::ORDER_QTY, quantity);
             writer.put_optional(tag::EXEC_INST, options.is_post_only.then_some(6_u32));
             writer.put_optional(tag::MAX_FLOOR, display_quantity);
@@ -86,7 +107,7 @@ pub(super) enum RequestName {
 /// Returns the request that an `ExecutionReport`, cancel reject or mass cancel report answers.
 pub(super) fn read_request_name(message: &Message) -> Result<Option<RequestName>, FieldError> {
     Ok(match (message.get_type(), message.find_field(tag::EXEC_TYPE)?) {
-        (_, Some("F" | "C")) => None,
+        (_, Some("F" | "C" | "D")) => None,
         (_, Some("4")) if message.find_field::<&str>(tag::ORIG_CL_ORD_ID)?.is_none() => None,
         (_, Some("I")) => {
             Some(RequestName::Id(RequestId(message.get_field(tag::ORD_STATUS_REQ_ID)?)))
@@ -152,8 +173,14 @@ pub(super) fn read_report(
     // The name of a cancel is not an order id.
     let order_id =
         OrderId(message.get_field(tag::CL_ORD_ID).or_else(|error| original_id.ok_or(error))?);
-    let (previous_id, side) =
-        (original_id.map_or(order_id, OrderId), message.get_field(tag::SIDE)?);
+    let (previous_id, short_sale) =
+        (original_id.map_or(order_id, OrderId), message.get_field(tag::SIDE).ok());
+    let side = if short_sale.is_some() {
+        lotus_types::Side::Sell
+    } else {
+        message.get_field(tag::SIDE)?
+    };
+    let stop_price = message.find_field(tag::STOP_PX)?.unwrap_or_default();
     let sequence = Sequence(message.find_field(tag::SECONDARY_EXEC_ID)?.unwrap_or(0));
     let (quantity, executed_quantity): (Quantity, Quantity) =
         (message.get_field(tag::ORDER_QTY)?, message.get_field(tag::CUM_QTY)?);
@@ -171,9 +198,17 @@ pub(super) fn read_report(
             options: OrderOptions {
                 display_quantity: message.find_field(tag::MAX_FLOOR)?.unwrap_or(0),
                 is_post_only: message.find_field(tag::EXEC_INST)? == Some("6"),
-                ..OrderOptions::NONE
+                self_trade_prevention: None,
+                terms: lotus_types::OrderTerms {
+                    stop_price,
+                    min_quantity: message.find_field(tag::MIN_QTY)?.unwrap_or(0),
+                    short_sale,
+                    capacity: message.find_field(tag::ORDER_CAPACITY)?,
+                    ..Default::default()
+                },
             },
         },
+        "D" => ReportKind::Triggered { sequence, order_id, side, open_quantity },
         "5" => ReportKind::Replaced {
             request_id,
             sequence,
@@ -204,7 +239,11 @@ pub(super) fn read_report(
             request_id,
             order_id,
             side,
-            price: message.get_field(tag::PRICE)?,
+            price: message.find_field(tag::PRICE)?.unwrap_or_default(),
+            stop_price: match message.find_field(tag::WORKING_INDICATOR)? {
+                Some(false) => stop_price,
+                _ => Default::default(),
+            },
             open_quantity,
             executed_quantity,
             average_price,

@@ -141,6 +141,7 @@ impl PartitionChecker {
                 self.last_acceptance_time = Some(previous_time.max(time));
                 self.end_limited_gap(time);
             }
+            (ReportBody::Triggered { .. }, _) => self.findings.increment_counter("triggered stops"),
             (ReportBody::Rejected { reason }, ReportHeader::Native { timestamp, .. }) => {
                 let phase = match reason {
                     RejectReason::Halted => TradingPhase::Halted,

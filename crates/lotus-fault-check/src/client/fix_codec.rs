@@ -223,6 +223,7 @@ impl<'a> Message<'a> {
             display_quantity: self.get_integer(111).unwrap_or(0).try_into().ok()?,
             is_post_only: self.get_text(18) == Some("6"),
             self_trade_prevention: SelfTradePrevention::Default,
+            conditions: Default::default(),
         })
     }
 }

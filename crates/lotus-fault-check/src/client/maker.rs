@@ -173,6 +173,7 @@ impl MarketMaker {
                     display_quantity: 0,
                     is_post_only: false,
                     self_trade_prevention: SelfTradePrevention::Off,
+                    conditions: Default::default(),
                 });
                 sbe::write_request(output, &Request { id, symbol, side, action }, 0);
             }

@@ -2,8 +2,9 @@
 
 use super::{Credentials, Disconnect};
 use crate::record::{
-    Action, CancelReason, FeedBody, FeedMessage, Liquidity, NewOrder, RejectReason, Report,
-    ReportBody, Request, SelfTradePrevention, Side, Symbol, TimeInForce, Totals, TradingPhase,
+    Action, CancelReason, FeedBody, FeedMessage, Liquidity, NewOrder, OrderConditions,
+    RejectReason, Report, ReportBody, Request, SelfTradePrevention, Side, Symbol, TimeInForce,
+    Totals, TradingPhase,
 };
 
 const HEADER_LENGTH: usize = 10;
@@ -26,6 +27,7 @@ pub mod template {
     pub const SUBSCRIBE: u16 = 22;
     pub const SNAPSHOT_REQUEST: u16 = 23;
     pub const DROP_COPY_LOGIN: u16 = 31;
+    pub const NEW_ORDER_WITH_TERMS: u16 = 43;
     pub const LOGIN_ACCEPTED: u16 = 101;
     pub const REPLAY_COMPLETE: u16 = 102;
     pub const REFUSED: u16 = 103;
@@ -64,6 +66,8 @@ pub mod template {
     pub const MASS_QUOTE_APPLIED: u16 = 143;
     pub const QUOTE_REJECTED: u16 = 144;
     pub const QUOTE_PROTECTION_STATE: u16 = 145;
+    pub const ACCEPTED_WITH_TERMS: u16 = 162;
+    pub const TRIGGERED: u16 = 163;
 }
 
 /// Writes a frame whose root block is `words` and then `bytes`, followed by `group`.
@@ -101,7 +105,15 @@ pub fn write_request(output: &mut Vec<u8>, request: &Request, expiry: u64) {
             let mut bytes = vec![side, order.time_in_force as u8];
             bytes.extend(order.display_quantity.to_le_bytes());
             bytes.extend([order.is_post_only.into(), order.self_trade_prevention as u8]);
-            write_frame(output, template::NEW_ORDER, &words, &bytes, &[]);
+            if order.conditions == OrderConditions::default() {
+                return write_frame(output, template::NEW_ORDER, &words, &bytes, &[]);
+            }
+            bytes.extend(order.conditions.stop_price.to_le_bytes());
+            bytes.extend(order.conditions.min_quantity.to_le_bytes());
+            bytes.extend(order.conditions.self_trade_group.to_le_bytes());
+            // It has no account number, short sale marking or capacity.
+            bytes.extend([0; 6]);
+            write_frame(output, template::NEW_ORDER_WITH_TERMS, &words, &bytes, &[]);
         }
         Action::Cancel { order_id } => {
             write_frame(output, template::CANCEL, &[id, symbol, 0, order_id], &[side], &[])
@@ -196,7 +208,7 @@ impl Frame<'_> {
     pub fn decode_report(&self) -> Option<Report> {
         let word = |offset| self.get_u64(offset);
         let body = match self.template {
-            template::ACCEPTED => ReportBody::Accepted {
+            template::ACCEPTED | template::ACCEPTED_WITH_TERMS => ReportBody::Accepted {
                 side: self.get_side(64)?,
                 order: NewOrder {
                     price: Some(word(48)?).filter(|&price| price != u64::MAX),
@@ -205,8 +217,19 @@ impl Frame<'_> {
                     display_quantity: self.get_u32(66)?,
                     is_post_only: self.get_u8(70)? == 1,
                     self_trade_prevention: SelfTradePrevention::decode(self.get_u8(71)?)?,
+                    conditions: match self.template {
+                        template::ACCEPTED => OrderConditions::default(),
+                        _ => OrderConditions {
+                            stop_price: word(72)?,
+                            min_quantity: self.get_u32(80)?,
+                            self_trade_group: self.get_u32(84)?,
+                        },
+                    },
                 },
             },
+            template::TRIGGERED => {
+                ReportBody::Triggered { open_quantity: word(40)?, side: self.get_side(48)? }
+            }
             template::REPLACED => ReportBody::Replaced {
                 new_order_id: word(48)?,
                 price: word(56)?,
@@ -238,7 +261,7 @@ impl Frame<'_> {
             _ => return None,
         };
         let (sequence, request_id, order_id) = match body {
-            ReportBody::Executed { .. } => (word(24)?, 0, word(32)?),
+            ReportBody::Executed { .. } | ReportBody::Triggered { .. } => (word(24)?, 0, word(32)?),
             ReportBody::Rejected { .. } => (0, word(24)?, word(32)?),
             ReportBody::MassCanceled { .. } | ReportBody::KillSwitchState { .. } => {
                 (0, word(24)?, 0)

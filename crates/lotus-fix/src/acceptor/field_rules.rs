@@ -12,6 +12,18 @@ pub(super) fn find_unsupported_tag(message: &Message, kind: RequestKind) -> Opti
     let is_supported = |tag, value| {
         is_instrument_supported(message, tag, value)
             && match kind {
+                // Only a new order sets these terms.
+                RequestKind::New(_)
+                    if matches!(
+                        tag,
+                        tag::STOP_PX
+                            | tag::MIN_QTY
+                            | tag::SELF_MATCH_PREVENTION_ID
+                            | tag::SELF_MATCH_PREVENTION_INSTRUCTION
+                    ) =>
+                {
+                    true
+                }
                 RequestKind::New(_) | RequestKind::Replace(_) => is_term_supported(tag, value),
                 RequestKind::Cancel | RequestKind::Status => true,
                 _ => is_filter_supported(tag, value, kind),

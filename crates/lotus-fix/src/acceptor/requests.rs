@@ -4,8 +4,9 @@ use super::field_rules::find_unsupported_tag;
 use super::unsupported::check_echoed_lengths;
 use crate::{FieldError, FieldProblem, Message, ParseValue, message_type, tag};
 use lotus_types::{
-    Action, CancelScope, ClientOrderId, OrderId, OrderOptions, Price, ProtectionAction, Quantity,
-    RequestKind, RequestLabel, RestatedTerms, Side, Symbol, TimeInForce,
+    Action, CancelScope, ClientOrderId, OrderId, OrderOptions, OrderTerms, Price, ProtectionAction,
+    Quantity, RequestKind, RequestLabel, RestatedTerms, SelfTradePrevention, ShortSale, Side,
+    Symbol, TimeInForce,
 };
 
 /// If a field is unsupported, a placeholder stands for its value and `action` must not be executed.
@@ -85,6 +86,9 @@ pub(super) fn decode_request(
     if let Some(tag) = find_unsupported_tag(message, kind) {
         reader.reject_field(tag, FieldProblem::Unsupported);
     }
+    if matches!(kind, RequestKind::New(_)) && reader.read_short_sale().is_some() {
+        label.original_client_order_id.push_str(message.get_field(tag::SIDE)?);
+    }
     let action = reader.read_action(&mut label)?;
     let unsupported_field = reader.unsupported_field;
     if unsupported_field.is_some() {
@@ -145,10 +149,61 @@ impl<'b> FieldReader<'_, 'b> {
 
     fn read_side(&mut self) -> Result<Option<Side>, FieldError> {
         let side = self.message.find_field(tag::SIDE);
-        if side.is_err() {
+        if self.read_short_sale().is_some() {
+            return Ok(Some(Side::Sell));
+        } else if side.is_err() {
             self.read_code(tag::SIDE, b"3456789ABCDEFG")?;
         }
         self.record_unsupported(side)
+    }
+
+    fn read_short_sale(&self) -> Option<ShortSale> {
+        self.message.find_field(tag::SIDE).ok().flatten()
+    }
+
+    /// Reads what only a new order has.
+    fn read_new_options(&mut self) -> Result<OrderOptions, FieldError> {
+        let is_stop = matches!(self.message.get_field(tag::ORD_TYPE)?, "3" | "4");
+        let stop_price = self.read_optional(tag::STOP_PX)?.unwrap_or(Price(0));
+        if is_stop != (stop_price.0 > 0) {
+            let problem = if is_stop { FieldProblem::Missing } else { FieldProblem::Unsupported };
+            self.reject_field(tag::STOP_PX, problem);
+        }
+        let Quantity(min_quantity) = self.read_optional(tag::MIN_QTY)?.unwrap_or(Quantity(0));
+        let group = self.message.find_field::<&str>(tag::SELF_MATCH_PREVENTION_ID)?;
+        let mut check_range = |tag, value: Option<u32>| {
+            value.is_none().then(|| self.reject_field(tag, FieldProblem::OutOfRange));
+            value.unwrap_or(0)
+        };
+        // Any trade has a quantity of 1, so that minimum fits every order.
+        let min_quantity = if min_quantity == 1 { 0 } else { min_quantity };
+        let min_quantity = check_range(tag::MIN_QTY, min_quantity.try_into().ok());
+        let self_trade_group =
+            check_range(tag::SELF_MATCH_PREVENTION_ID, group.unwrap_or("0").parse().ok());
+        let self_trade_prevention = match self
+            .message
+            .find_field(tag::SELF_MATCH_PREVENTION_INSTRUCTION)?
+        {
+            None => None,
+            Some("1") => Some(SelfTradePrevention::CancelIncoming),
+            Some("2") => Some(SelfTradePrevention::CancelResting),
+            Some("3") => Some(SelfTradePrevention::CancelBoth),
+            Some(_) => {
+                self.reject_field(tag::SELF_MATCH_PREVENTION_INSTRUCTION, FieldProblem::OutOfRange);
+                None
+            }
+        };
+        let (short_sale, capacity) =
+            (self.read_short_sale(), self.read_optional(tag::ORDER_CAPACITY)?);
+        let terms = OrderTerms {
+            stop_price,
+            min_quantity,
+            self_trade_group,
+            account_number: 0,
+            short_sale,
+            capacity,
+        };
+        Ok(OrderOptions { self_trade_prevention, terms, ..self.read_options()? })
     }
 
     /// Returns whether a mass request is for one instrument.
@@ -210,7 +265,7 @@ impl<'b> FieldReader<'_, 'b> {
                     time_in_force: self
                         .read_optional(tag::TIME_IN_FORCE)?
                         .unwrap_or(TimeInForce::Day),
-                    options: self.read_options()?,
+                    options: self.read_new_options()?,
                 }
             }
             RequestKind::Cancel => {
@@ -221,7 +276,7 @@ impl<'b> FieldReader<'_, 'b> {
                 let time_in_force = self.read_optional(tag::TIME_IN_FORCE)?;
                 *terms = RestatedTerms { time_in_force, display_quantity, is_post_only };
                 let price = self.read_price()?;
-                if price.is_none() {
+                if price.is_none() || message.get_field(tag::ORD_TYPE) != Ok("2") {
                     self.reject_field(tag::ORD_TYPE, FieldProblem::OutOfRange);
                 }
                 Action::Replace {
@@ -259,10 +314,10 @@ impl<'b> FieldReader<'_, 'b> {
     fn read_price(&mut self) -> Result<Option<Price>, FieldError> {
         let price = self.read_optional(tag::PRICE)?;
         match (self.message.get_field(tag::ORD_TYPE)?, price) {
-            ("1", None | Some(Price(0))) => {}
-            ("1", Some(_)) => self.reject_field(tag::PRICE, FieldProblem::OutOfRange),
-            ("2", None) => self.reject_field(tag::PRICE, FieldProblem::Missing),
-            ("2", _) => return Ok(price),
+            ("1" | "3", None | Some(Price(0))) => {}
+            ("1" | "3", Some(_)) => self.reject_field(tag::PRICE, FieldProblem::OutOfRange),
+            ("2" | "4", None) => self.reject_field(tag::PRICE, FieldProblem::Missing),
+            ("2" | "4", _) => return Ok(price),
             _ => self.reject_field(tag::ORD_TYPE, FieldProblem::OutOfRange),
         }
         Ok(None)

@@ -135,6 +135,13 @@ impl Response<'_> {
                 ("H", Some(execution.trade_sequence))
             }
             ReportKind::OrderStatus { .. } => ("I", None),
+            // The `ExecType` L was added after FIX 4.4.
+            ReportKind::Triggered { sequence, .. } => {
+                writer
+                    .put_value(tag::EXEC_RESTATEMENT_REASON, 8_u32)
+                    .put_value(tag::WORKING_INDICATOR, true);
+                ("D", Some(sequence))
+            }
             ReportKind::Rejected { .. }
             | ReportKind::MassCanceled { .. }
             | ReportKind::KillSwitchState { .. }
@@ -169,15 +176,28 @@ impl Response<'_> {
             ReportKind::TradeBroken(execution) if execution.is_canceled => {
                 (removed_quantity, final_status) = (execution.remaining_quantity.0, Some("4"));
             }
-            ReportKind::OrderStatus { price: limit, time_in_force, .. } => {
-                price = Some(limit);
-                terms.get_or_insert((time_in_force, OrderOptions::NONE));
+            ReportKind::OrderStatus { price: limit, time_in_force, stop_price, .. } => {
+                price = Some(limit).filter(|price| price.0 > 0);
+                let options = &mut terms.get_or_insert((time_in_force, OrderOptions::NONE)).1;
+                options.terms.stop_price = options.terms.stop_price.max(stop_price);
+                writer.put_optional(
+                    tag::WORKING_INDICATOR,
+                    options.terms.is_stop().then_some(stop_price.0 == 0),
+                );
             }
             _ => {}
         }
         if let Some((time_in_force, options)) = terms {
             let display_quantity = Some(options.display_quantity).filter(|&floor| floor > 0);
-            writer.put_text(tag::ORD_TYPE, if price.is_some() { "2" } else { "1" });
+            let terms = options.terms;
+            writer.put_value(
+                tag::ORD_TYPE,
+                1 + u32::from(price.is_some()) + 2 * u32::from(terms.is_stop()),
+            );
+            writer.put_optional(tag::STOP_PX, terms.is_stop().then_some(terms.stop_price));
+            writer
+                .put_optional(tag::MIN_QTY, (terms.min_quantity > 0).then_some(terms.min_quantity));
+            writer.put_optional(tag::ORDER_CAPACITY, terms.capacity);
             writer.put_value(tag::TIME_IN_FORCE, time_in_force);
             writer.put_optional(tag::EXEC_INST, options.is_post_only.then_some(6_u32));
             writer.put_optional(tag::MAX_FLOOR, display_quantity);
@@ -273,7 +293,16 @@ impl Response<'_> {
         writer.put_optional(tag::SECONDARY_ORDER_ID, (kind == "I").then_some(self.id));
         writer.put_text(tag::EXEC_TYPE, kind);
         writer.put_text(tag::ORD_STATUS, status).put_value(tag::SYMBOL, self.symbol);
-        writer.put_value(tag::SIDE, order.side).put_value(tag::LEAVES_QTY, order.open_quantity);
+        let short_sale =
+            self.labels.order.as_ref().and_then(|order| order.terms?.1.terms.short_sale);
+        let new_order =
+            self.labels.request.as_ref().filter(|it| matches!(it.kind, RequestKind::New(_)));
+        match (short_sale, new_order.map(|request| request.original_client_order_id.as_str())) {
+            (Some(short_sale), _) => writer.put_value(tag::SIDE, short_sale),
+            (None, Some(code @ ("5" | "6"))) => writer.put_text(tag::SIDE, code),
+            _ => writer.put_value(tag::SIDE, order.side),
+        };
+        writer.put_value(tag::LEAVES_QTY, order.open_quantity);
         writer
             .put_value(tag::CUM_QTY, order.executed_quantity)
             .put_value(tag::AVG_PX, order.average_price);
@@ -476,7 +505,7 @@ pub(super) fn get_order_rejection_code(reason: RejectReason) -> u32 {
         QuantityLimit | NotionalLimit | OpenOrderLimit | TradedNotionalLimit => 3,
         UnknownOrder => 5,
         DuplicateOrderId => 6,
-        InvalidOptions => 11,
+        InvalidOptions | InvalidTerms => 11,
         InvalidQuantity => 13,
         _ => 99,
     }
@@ -505,6 +534,7 @@ fn get_order_state(kind: &ReportKind) -> OrderState {
         Accepted { order_id, side, quantity: open_quantity, .. }
         | Replaced { new_order_id: order_id, side, open_quantity, .. }
         | Executed { order_id, side, open_quantity, .. }
+        | Triggered { order_id, side, open_quantity, .. }
         | OrderStatus { order_id, side, open_quantity, .. } => (order_id, side, open_quantity),
         Canceled { order_id, side, .. }
         | TradeBroken(BrokenExecution { order_id, side, is_canceled: true, .. }) => {

@@ -67,9 +67,10 @@ impl Restatements {
         let request_kind = labels.request.map(|label| label.kind);
         let label_key = labels.order.map(|order| OrderKey::EntrySequence(order.entry_sequence));
         let (order_id, new_order_id) = match kind {
-            Accepted { order_id, .. } | Executed { order_id, .. } | Canceled { order_id, .. } => {
-                (order_id, order_id)
-            }
+            Accepted { order_id, .. }
+            | Executed { order_id, .. }
+            | Triggered { order_id, .. }
+            | Canceled { order_id, .. } => (order_id, order_id),
             Replaced { order_id, new_order_id, .. } => (order_id, new_order_id),
             Rejected { order_id, .. } => {
                 let is_unknown = labels.target == TargetState::NeverEntered;

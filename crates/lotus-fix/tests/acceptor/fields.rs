@@ -12,7 +12,7 @@ const MASS_STATUS: &str = "35=AF|34=2|584=a|585=1|55=AAPL";
 /// The first field of each case is the unsupported one.
 const OTHER_INSTRUMENTS: &str = "65=WI 167=OPT|201=1 167=FUT 201=0 202=150 200=202703 461=OCXXXX \
     460=2 231=100 48=MSFT|22=8 711=1|311=MSFT 100=XNAS";
-const OTHER_TERMS: &str = "40=P 54=5 44=1.00001 44=-1 38=0.5 59=6 59=7 18=G 110=5 111=0 \
+const OTHER_TERMS: &str = "40=P 54=8 44=1.00001 44=-1 38=0.5 59=6 59=7 18=G 111=0 \
     99=1 152=500 625=4|386=1|336=1 336=PRE 1138=0 1138=5|111=10 1084=3 63=1 64=20270120 423=1 854=1 \
     236=4 114=Y 847=1 1100=1 2362=x 117=q 126=20270115-09:00:00";
 
@@ -46,7 +46,10 @@ fn rejects_an_order_for_another_instrument_or_on_other_terms() {
     for changes in OTHER_INSTRUMENTS.split(' ').chain(OTHER_TERMS.split(' ')) {
         expect_rejection(ORDER, changes, "35=8|150=8|39=8|11=a|55=AAPL");
     }
-    expect_rejection(ORDER, "54=5", "150=8|54=5|38=100|103=11");
+    expect_rejection(ORDER, "54=8", "150=8|54=8|38=100|103=11");
+    for changes in ["110=4294967296", "528=X", "2964=4", "99=0|40=4"] {
+        expect_rejection(ORDER, changes, "35=8|150=8|39=8|11=a");
+    }
     expect_rejection(ORDER, "44=1|40=1", "150=8");
     expect_rejection(&ORDER.replace("|38=100", ""), "152=500", "150=8");
     send_changed(&ORDER.replace("|44=1.25", ""), "40=2").expect_messages(&["150=8|11=a"]);
@@ -85,7 +88,11 @@ fn rejects_a_symbol_or_an_id_that_no_order_can_have() {
 #[test]
 fn submits_only_a_status_request_for_an_unsupported_cancel_or_replace() {
     let cancels = OTHER_INSTRUMENTS.split(' ').map(|changes| (CANCEL, changes));
-    let replaces = OTHER_INSTRUMENTS.split(' ').chain(OTHER_TERMS.split(' ')).chain(["40=1|44=0"]);
+    let replaces = OTHER_INSTRUMENTS.split(' ').chain(OTHER_TERMS.split(' ')).chain([
+        "40=1|44=0",
+        "40=4",
+        "110=5",
+    ]);
     for (request, changes) in cancels.chain(replaces.map(|changes| (REPLACE, changes))) {
         let [actual] = send_changed(request, changes).take_requests()[..] else {
             panic!("expected one request for {changes}")
@@ -105,8 +112,7 @@ fn accepts_values_that_change_nothing() {
     for request in [ORDER, CANCEL, REPLACE, STATUS, MASS_CANCEL, MASS_STATUS] {
         assert_eq!(get_action(request, description), get_action(request, "58=x"));
     }
-    let defaults =
-        "110=0|99=0.00|211=0|63=0|423=2|854=0|114=N|386=1|336=1|21=1|15=USD|528=A|18=1 E";
+    let defaults = "110=0|99=0.00|211=0|63=0|423=2|854=0|114=N|386=1|336=1|21=1|15=USD|18=1 E";
     for request in [ORDER, REPLACE] {
         assert_eq!(get_action(request, defaults), get_action(request, "58=x"));
     }

@@ -15,6 +15,7 @@ fn deliver_status(gateway: &mut Gateway, request: &LabeledRequest, number: u64, 
         executed_quantity: Quantity(0),
         average_price: AveragePrice::default(),
         time_in_force: TimeInForce::Day,
+        stop_price: Price(0),
     };
     gateway.deliver_report((request.symbol, Some(request.label)), number, kind);
 }

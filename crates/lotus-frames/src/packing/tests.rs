@@ -29,6 +29,7 @@ fn list_actions(base: u64, side: Side) -> Vec<Action> {
         display_quantity: base as u32 + 4,
         is_post_only: true,
         self_trade_prevention: Some(SelfTradePrevention::CancelBoth),
+        ..OrderOptions::NONE
     };
     let prevention_off = OrderOptions {
         self_trade_prevention: Some(SelfTradePrevention::Off),
@@ -55,6 +56,12 @@ fn list_actions(base: u64, side: Side) -> Vec<Action> {
         }),
         Action::Protection(ProtectionAction::KillSwitch { is_engaged: side == Side::Buy }),
     ]);
+    let terms = lotus_types::OrderTerms { self_trade_group: 1, ..Default::default() };
+    actions.push(create_order(
+        Some(price),
+        TimeInForce::Day,
+        OrderOptions { terms, ..OrderOptions::NONE },
+    ));
     use SelfTradePrevention::{CancelBoth, CancelIncoming, CancelResting};
     actions.extend([CancelIncoming, CancelResting, CancelBoth].map(|prevention| {
         let self_trade_prevention = Some(prevention);
@@ -83,7 +90,8 @@ fn list_report_kinds(base: u64, side: Side) -> Vec<ReportKind> {
         Rejected { request_id, order_id, reason: RejectReason::TradedNotionalLimit },
         MassCanceled { request_id, canceled_count: base + 9 },
         OrderStatus { request_id, order_id, side, price, open_quantity, executed_quantity,
-            average_price, time_in_force },
+            average_price, time_in_force, stop_price: price },
+        Triggered { sequence, order_id, side, open_quantity },
     ];
     for request_id in [None, Some(request_id)] {
         kinds.push(Canceled { request_id, sequence, order_id, side, canceled_quantity: quantity,
@@ -153,7 +161,7 @@ fn list_requests(base: u64, side: Side) -> Vec<RequestCommand> {
 
 #[test]
 fn restores_commands_with_every_kind_of_action() {
-    assert_round_trip(51, |base, side| {
+    assert_round_trip(54, |base, side| {
         let mut requests = list_requests(base, side);
         requests.push(RequestCommand { instrument: 1 << 16, ..requests[0].clone() });
         requests.into_iter().map(Command::Request).collect()
@@ -235,7 +243,7 @@ fn lets_a_gateway_copy_a_broken_trade_but_no_labeled_report() {
 
 #[test]
 fn restores_every_kind_of_report() {
-    assert_round_trip(18, |base, side| {
+    assert_round_trip(20, |base, side| {
         let create_items = |kind| {
             let report =
                 Report { number: base + 10, timestamp: Timestamp(base + 11), symbol: SYMBOL, kind };

@@ -243,6 +243,12 @@ impl LabelTable {
         let (order_id, entry_sequence, price, has_executed) = match report.kind {
             ReportKind::Accepted { order_id, sequence, price, time_in_force, options, .. } => {
                 terms = Some((time_in_force, options));
+                // The drop copy and the trade file need the description of a native order too.
+                if name.is_none() && options.terms.has_description() {
+                    name = order_id.0.to_string().parse().ok();
+                    let number = Some(options.terms.account_number).filter(|&number| number > 0);
+                    account = number.and_then(|it| it.to_string().parse().ok()).unwrap_or_default();
+                }
                 (order_id, sequence, price, false)
             }
             ReportKind::Replaced {
@@ -289,7 +295,9 @@ impl LabelTable {
             {
                 return None;
             }
-            ReportKind::Rejected { order_id, .. } | ReportKind::OrderStatus { order_id, .. } => {
+            ReportKind::Rejected { order_id, .. }
+            | ReportKind::Triggered { order_id, .. }
+            | ReportKind::OrderStatus { order_id, .. } => {
                 return self.orders.get(&get_key(order_id)).copied();
             }
         };

@@ -127,7 +127,8 @@ impl Ledger {
         let mut has_moved_orders = false;
         for index in self.get_instrument_range().take_while(|_| self.has_moved_sessions) {
             has_moved_orders |= step.read_book(index, |book| {
-                book.iterate_orders().any(|order| self.has_other_firm(order.session, order.firm))
+                book.iterate_live_orders()
+                    .any(|order| self.has_other_firm(order.session, order.firm))
             })?;
         }
         (self.work_limits, self.cancel_jobs.has_moved_orders) = (limits, has_moved_orders);
@@ -258,8 +259,15 @@ impl Ledger {
         let has_conflict = is_covered
             || !self.pending_skips.contains(&step.position)
                 && step.read_book(instrument, |book| {
+                    // A trade can activate a stop, which may be selected or reach any order.
+                    let may_cascade = book.iterate_stops().next().is_some()
+                        && self
+                            .cancel_jobs
+                            .jobs
+                            .values()
+                            .any(|job| job.instruments.contains(&instrument));
                     (book.iterate_reachable_orders(firm, side, limit, quantity))
-                        .any(|order| self.is_selected((instrument, symbol), &order))
+                        .any(|order| may_cascade || self.is_selected((instrument, symbol), &order))
                 })?;
         if has_conflict {
             step.sink.handle_conflict(gateway, command);

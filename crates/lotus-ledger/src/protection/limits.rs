@@ -57,6 +57,12 @@ impl RiskTable {
         action: &Action,
         book: BookRef,
     ) -> Result<(), RejectReason> {
+        let limit_order;
+        let mut action = action;
+        if let Action::New { price: None, .. } = action {
+            limit_order = book.convert_stop(action);
+            action = &limit_order;
+        }
         match self.check_limits(origin.firm, open_order_count, action, book) {
             Err(reason)
                 if reason != RejectReason::KillSwitch && is_reduction(origin, action, book) =>

@@ -29,6 +29,7 @@ fn create_report(
             executed_quantity: order.executed_quantity,
             average_price: order.get_average_price(),
             time_in_force: order.time_in_force,
+            stop_price: order.options.terms.stop_price,
         },
         Err(reason) => ReportKind::Rejected { request_id, order_id, reason },
     }

@@ -271,7 +271,9 @@ impl Ledger {
         };
         let mut result = Ok(());
         let order_count = self.sessions.get(origin.session).map_or(0, |it| it.open_order_count);
+        let mut grouped_action = None;
         if self.risk_controls.is_active {
+            grouped_action = self.add_self_trade_group(origin.session, action);
             result =
                 self.check_controlled_order((origin, order_count), (instrument, &action), step)?;
         } else if self.protection.risk.has_rules() {
@@ -281,8 +283,13 @@ impl Ledger {
         }
         if result.is_ok() {
             self.events.clear();
-            (_, result) = (step.books.send_action(instrument, &origin, &action, &mut self.events))
-                .ok_or(ApplyError::BookFailed(step.position))?;
+            (_, result) = (step.books.send_action(
+                instrument,
+                &origin,
+                grouped_action.as_ref().unwrap_or(&action),
+                &mut self.events,
+            ))
+            .ok_or(ApplyError::BookFailed(step.position))?;
         }
         if result.is_ok() {
             if old.is_none() {

@@ -75,6 +75,8 @@ impl From<&ReportKind> for IdChange {
             MassCanceled { request_id, .. }
             | ReportKind::KillSwitchState { request_id, .. }
             | ReportKind::RiskState { request_id, .. } => Self::MassCancelFinished(request_id),
+            // A waiting stop cannot be replaced, so no rename precedes this report.
+            ReportKind::Triggered { order_id, .. } => Self::Ended(order_id),
             Rejected { request_id, order_id, .. } => Self::Rejected(request_id, order_id),
             Executed { .. }
             | ReportKind::OrderStatus { .. }

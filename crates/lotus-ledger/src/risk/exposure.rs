@@ -73,7 +73,7 @@ impl CreditTable {
         action: &Action,
         book: BookRef,
     ) -> Option<ValuedOrder> {
-        match *action {
+        match book.convert_stop(action) {
             Action::New { side, price: limit, quantity, time_in_force, .. } => {
                 // The book rejects a higher price or quantity, and sums of these values cannot overflow.
                 let price = find_highest_price(book, origin.firm, (side, limit, quantity));
@@ -220,13 +220,14 @@ impl Ledger {
         for index in (0..self.instruments.len() as InstrumentIndex).take_while(|_| needs_scan) {
             let symbol = self.instruments[index as usize].symbol;
             step.read_book(index, |book| {
-                for order in book.iterate_orders() {
+                for order in book.iterate_live_orders() {
                     let firm = sessions.get_firm(order.session);
                     if new_firms.contains(&firm)
                         || tracks_all_firms && !controls.credit.is_tracked(firm)
                     {
                         let scope = controls.get_scope(order.session, firm);
-                        let (price, open_quantity) = (order.price, order.open_quantity);
+                        let (price, open_quantity) =
+                            (order.price.max(order.options.terms.stop_price), order.open_quantity);
                         let key = (order.session, order.order_id, symbol);
                         controls
                             .credit

@@ -6,7 +6,7 @@ use rand_pcg::Pcg64Mcg;
 
 const BOOK_COUNT: u32 = 5;
 
-/// Returns an order, iceberg, cancel or replace, which sometimes trades.
+/// Returns an order, iceberg, stop, cancel or replace, which sometimes trades.
 fn draw_request(random: &mut Pcg64Mcg) -> Command {
     let id = random.random_range(0..4000);
     let side = if id % 2 == 0 { Side::Buy } else { Side::Sell };
@@ -25,6 +25,7 @@ fn draw_request(random: &mut Pcg64Mcg) -> Command {
                 Action::Replace { order_id, new_order_id, side, price: Price(price), quantity };
         }
         3 => options.display_quantity = 2,
+        4 if id % 3 == 0 => options.terms.stop_price = Price(random.random_range(8..14)),
         _ => {}
     }
     command

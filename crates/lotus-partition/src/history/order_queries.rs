@@ -93,7 +93,7 @@ impl History {
         let mut orders = (books.iterate_books().zip(ledger.get_instruments()))
             .filter(|(_, instrument)| query.symbol.is_none_or(|only| only == instrument.symbol))
             .flat_map(|(book, instrument)| {
-                let selected = book.iterate_orders().filter(|order| {
+                let selected = book.iterate_live_orders().filter(|order| {
                     query.session.is_none_or(|only| only == order.session)
                         && query.firm.is_none_or(|only| only == order.firm)
                 });

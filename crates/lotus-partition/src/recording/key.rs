@@ -66,6 +66,7 @@ pub(crate) fn get_order_ids(kind: &ReportKind) -> Option<[OrderId; 2]> {
         ReportKind::Accepted { order_id, .. }
         | ReportKind::Canceled { order_id, .. }
         | ReportKind::Executed { order_id, .. }
+        | ReportKind::Triggered { order_id, .. }
         | ReportKind::Rejected { order_id, .. } => Some([order_id; 2]),
         ReportKind::TradeBroken(execution) => Some([execution.order_id; 2]),
         _ => None,

@@ -9,8 +9,8 @@ use crate::plan::Plan;
 use crate::protection::{generate_mass_action, generate_risk_action};
 use crate::random::Random;
 use lotus_types::{
-    Action, Instrument, OrderId, OrderOptions, Price, ProtectionAction, Quantity, Side, Symbol,
-    TimeInForce,
+    Action, Capacity, Instrument, OrderId, OrderOptions, OrderTerms, Price, ProtectionAction,
+    Quantity, ShortSale, Side, Symbol, TimeInForce,
 };
 
 const MAX_TARGET_COUNT: usize = 30;
@@ -38,6 +38,7 @@ pub(crate) struct Workload {
     partition_count: u16,
     has_order_options: bool,
     has_risk_groups: bool,
+    terms_percent: u32,
     /// The latest ids of orders and replaces, newest last. `None` unless they are reused.
     recent_ids: Option<Vec<(Symbol, OrderId)>>,
 }
@@ -61,6 +62,7 @@ impl Workload {
             protection_percent,
             partition_count,
             has_order_options: plan.has_market_features,
+            terms_percent: plan.terms_percent,
             has_risk_groups: !plan.permissions.is_empty(),
             recent_ids: plan.reuses_order_ids.then(Vec::new),
         }
@@ -135,19 +137,39 @@ impl Workload {
         } else {
             self.random.choose(&[TimeInForce::ImmediateOrCancel, TimeInForce::FillOrKill])
         };
-        let price = self.random.draw_chance(97).then_some(price);
-        let quantity = self.draw_quantity(instrument);
-        (
-            instrument.symbol,
-            Action::New {
-                order_id,
-                side,
-                price,
-                quantity,
-                time_in_force,
-                options: self.draw_options(instrument),
-            },
-        )
+        let mut price = self.random.draw_chance(97).then_some(price);
+        let (quantity, mut options) =
+            (self.draw_quantity(instrument), self.draw_options(instrument));
+        if self.terms_percent > 0 && self.random.draw_chance(self.terms_percent) {
+            options.terms = self.draw_terms(instrument, side, time_in_force);
+            price.take_if(|_| options.terms.is_stop() && self.random.draw_chance(40));
+        }
+        (instrument.symbol, Action::New { order_id, side, price, quantity, time_in_force, options })
+    }
+
+    /// Returns terms that occasionally do not fit the order.
+    fn draw_terms(
+        &mut self,
+        instrument: Instrument,
+        side: Side,
+        time_in_force: TimeInForce,
+    ) -> OrderTerms {
+        let (stop_price, random) =
+            (self.draw_price(instrument, side.get_opposite()), &mut self.random);
+        let (stop_percent, minimum_percent) =
+            if time_in_force.can_rest() { (50, 3) } else { (3, 50) };
+        OrderTerms {
+            stop_price: if random.draw_chance(stop_percent) { stop_price } else { Price(0) },
+            min_quantity: u32::from(random.draw_chance(minimum_percent))
+                * random.choose(&[2, 4])
+                * instrument.lot_size.0 as u32,
+            self_trade_group: random.choose(&[0, 0, 1, 2]),
+            account_number: random.choose(&[0, 0, 0, 7]),
+            short_sale: random
+                .draw_chance(if side == Side::Sell { 30 } else { 2 })
+                .then_some(ShortSale::Short),
+            capacity: random.draw_chance(20).then_some(Capacity::Agency),
+        }
     }
 
     fn draw_options(&mut self, instrument: Instrument) -> OrderOptions {
@@ -159,6 +181,7 @@ impl Workload {
             display_quantity: random.choose(&[0, 0, 1, 2]) * instrument.lot_size.0 as u32,
             is_post_only: random.draw_chance(20),
             self_trade_prevention: random.draw_chance(50).then(|| draw_prevention(random)),
+            terms: OrderTerms::NONE,
         }
     }
 

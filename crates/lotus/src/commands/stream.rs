@@ -135,8 +135,16 @@ fn describe_trade(sides: [&TradeSide; 2]) -> Value {
             other => unreachable!("the reader has accepted {other:?} as a trade"),
         };
         let mut party = describe_side(side);
-        const PARTY_KEYS: [&str; 6] =
-            ["firm", "session", "order_id", "liquidity", "client_order_id", "account"];
+        const PARTY_KEYS: [&str; 8] = [
+            "firm",
+            "session",
+            "order_id",
+            "liquidity",
+            "client_order_id",
+            "account",
+            "short_sale",
+            "capacity",
+        ];
         party
             .as_object_mut()
             .into_iter()

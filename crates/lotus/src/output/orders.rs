@@ -19,7 +19,11 @@ pub fn create_order_view(OpenOrder { symbol, order, label }: &OpenOrder) -> Orde
         venue_order_id: label.map(|label| format!("{symbol}-{}", label.entry_sequence)),
         account: label.map(|label| label.account.to_string()).filter(|text| !text.is_empty()),
         side: format_side(order.side).to_owned(),
-        price: order.price.format_decimal(),
+        price: match (order.price, order.options.terms.stop_price) {
+            (price, lotus_types::Price(0)) => price.format_decimal(),
+            (lotus_types::Price(0), stop) => format!("stop {}", stop.format_decimal()),
+            (price, stop) => format!("{} stop {}", price.format_decimal(), stop.format_decimal()),
+        },
         open_quantity: order.open_quantity.to_string(),
         executed_quantity: order.executed_quantity.to_string(),
     }
@@ -28,7 +32,7 @@ pub fn create_order_view(OpenOrder { symbol, order, label }: &OpenOrder) -> Orde
 /// Like [`describe_report`], with those of the FIX identifiers that are not empty.
 pub fn describe_named_report(
     report: &Report,
-    OrderNames { client_order_id, account }: OrderNames,
+    OrderNames { client_order_id, account, short_sale, capacity }: OrderNames,
 ) -> (String, Value) {
     let (mut text, mut value) = describe_report(report);
     for (key, tag, name) in
@@ -37,6 +41,16 @@ pub fn describe_named_report(
         if !name.is_empty() {
             text += &format!(", {tag} {name:?}");
             value[key] = name.into();
+        }
+    }
+    let descriptions = [
+        ("short_sale", short_sale.map(|it| it.to_string())),
+        ("capacity", capacity.map(|it| it.to_string())),
+    ];
+    for (key, description) in descriptions {
+        if let Some(description) = description {
+            text += &format!(", {key} {description}");
+            value[key] = description.into();
         }
     }
     (text, value)

@@ -66,6 +66,12 @@ fn describe_risk_state(state: lotus_types::RiskState) -> (String, Value) {
     )
 }
 
+/// Returns a suffix for the text form, and the JSON value.
+fn describe_stop_price(stop_price: Price) -> (String, Option<String>) {
+    let value = (stop_price.0 > 0).then(|| stop_price.format_decimal());
+    (value.as_ref().map(|price| format!(" with stop {price}")).unwrap_or_default(), value)
+}
+
 /// The patterns name every field, so that a new one cannot be forgotten.
 fn describe_kind(kind: ReportKind) -> (String, Value) {
     let (sequence, text, mut value) = match kind {
@@ -79,20 +85,41 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
             time_in_force,
             options,
         } => {
-            let OrderOptions { display_quantity, is_post_only, self_trade_prevention } = options;
+            let OrderOptions { display_quantity, is_post_only, self_trade_prevention, terms } =
+                options;
+            let lotus_types::OrderTerms {
+                stop_price,
+                min_quantity,
+                self_trade_group,
+                account_number,
+                short_sale,
+                capacity,
+            } = terms;
+            let (stop_text, stop_price) = describe_stop_price(stop_price);
+            let [min_quantity, self_trade_group, account_number] =
+                [min_quantity, self_trade_group, account_number].map(std::num::NonZeroU32::new);
             let (side, price) = (format_side(side), price.map(Price::format_decimal));
             let price_text = price.as_deref().unwrap_or("market");
             (
                 sequence,
-                format!("accepted: order {order_id}, {side} {quantity} at {price_text}"),
+                format!("accepted: order {order_id}, {side} {quantity} at {price_text}{stop_text}"),
                 json!({ "type": "accepted", "order_id": order_id.to_string(),
                         "side": side, "price": price,
                         "quantity": quantity, "time_in_force": format_time_in_force(time_in_force),
                         "display_quantity": (display_quantity > 0).then_some(display_quantity),
                         "is_post_only": is_post_only,
-                        "self_trade_prevention": self_trade_prevention }),
+                        "self_trade_prevention": self_trade_prevention, "stop_price": stop_price,
+                        "min_quantity": min_quantity, "self_trade_group": self_trade_group,
+                        "account_number": account_number, "short_sale": short_sale,
+                        "capacity": capacity }),
             )
         }
+        ReportKind::Triggered { sequence, order_id, side, open_quantity } => (
+            sequence,
+            format!("triggered: order {order_id}"),
+            json!({ "type": "triggered", "order_id": order_id.to_string(),
+                    "side": format_side(side), "open_quantity": open_quantity }),
+        ),
         ReportKind::Replaced {
             request_id: _,
             sequence,
@@ -269,16 +296,19 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
             executed_quantity,
             average_price,
             time_in_force,
+            stop_price,
             request_id: _,
         } => {
-            let (side, price) = (format_side(side), price.format_decimal());
+            let (side, price) = (format_side(side), (price.0 > 0).then(|| price.format_decimal()));
+            let (price_text, (stop_text, stop_price)) =
+                (price.as_deref().unwrap_or("market"), describe_stop_price(stop_price));
             return (
                 format!(
-                    "live: order {order_id}, {side} {open_quantity} open at {price}, \
+                    "live: order {order_id}, {side} {open_quantity} open at {price_text}{stop_text}, \
                      {executed_quantity} executed"
                 ),
                 json!({ "type": "status", "order_id": order_id.to_string(),
-                        "side": side, "price": price,
+                        "side": side, "price": price, "stop_price": stop_price,
                         "open_quantity": open_quantity, "executed_quantity": executed_quantity,
                         "time_in_force": format_time_in_force(time_in_force),
                         "average_price": average_price.format_decimal() }),

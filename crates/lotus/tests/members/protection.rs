@@ -173,12 +173,12 @@ fn gives_each_firm_only_its_own_drop_copy_and_trades_through_a_failover() {
         )
     };
     let expected = [
-        "AAPL,sell,4,100.00,maker,0,Firm 0,0,#18446744073709551615,,",
-        "AAPL,buy,4,100.00,taker,1,Firm 1,1,#7,,",
+        "AAPL,sell,4,100.00,maker,0,Firm 0,0,#18446744073709551615,,,,",
+        "AAPL,buy,4,100.00,taker,1,Firm 1,1,#7,,,,",
     ];
     assert_eq!(list_rows(""), expected);
     assert_eq!(list_rows(" --firm 1"), expected[1..]);
-    assert_eq!(list_rows(" --firm 2 --day 2"), ["AAPL,buy,1,100.00,maker,2,Firm 2,2,#1,,"]);
+    assert_eq!(list_rows(" --firm 2 --day 2"), ["AAPL,buy,1,100.00,maker,2,Firm 2,2,#1,,,,"]);
 }
 
 #[test]
@@ -194,6 +194,7 @@ fn prints_every_field_of_a_drop_copy_as_json_without_large_numbers() {
             display_quantity: 10,
             is_post_only: true,
             self_trade_prevention: Some(SelfTradePrevention::CancelBoth),
+            ..OrderOptions::NONE
         },
     };
     submit_action(&mut venue.connect_client(0, 0), order);

@@ -159,7 +159,7 @@ fn trades_with_every_request_type() {
         ("35=H|11=second|55=AAPL|54=1", "150=I|39=4|38=80|151=0|14=40|6=101.5"),
         ("35=D|11=e|55=NOPE|54=1|38=1|40=2|44=1", "150=8|103=1|11=e|55=NOPE"),
         ("35=q|11=f|530=1|55=NOPE", "35=r|531=0|532=1"),
-        ("35=D|11=g|55=AAPL|54=1|38=1|40=3|99=5", "150=8|11=g|103=11"),
+        ("35=D|11=g|55=AAPL|54=1|38=1|40=3", "150=8|11=g|103=11"),
         ("35=M|66=h", "35=j|372=M|380=3"),
         ("35=D|11=7|55=AAPL|54=1|38=50|40=2|44=100|59=1|111=5", "150=0|11=7|59=1|111=5"),
         ("35=D|11=i|55=AAPL|54=2|38=1|40=2|44=100|18=6", "150=8|103=99"),
@@ -175,6 +175,34 @@ fn trades_with_every_request_type() {
     fix.expect_message("35=r|11=m|530=7|531=7|533=2");
     fix.exchange_messages("35=D|11=n|55=AAPL|54=1|38=5|40=1|59=3", "150=0|59=3");
     fix.expect_message("150=4|11=n|38=5|58=Unfilled");
+}
+
+#[test]
+fn triggers_a_short_stop_and_applies_a_minimum_quantity_and_self_trade_groups() {
+    let venue = Venue::start();
+    let mut fix = QuickFix::log_on(&venue);
+    let stop = "54=5|38=4|40=4|44=99|99=100|528=A";
+    for (request, expected) in [
+        (&*format!("35=D|11=a|55=AAPL|{stop}|2362=1"), &*format!("150=0|{stop}")),
+        ("35=H|11=a|55=AAPL|54=5", &format!("150=I|636=N|{stop}")),
+        ("35=G|41=a|11=x|55=AAPL|54=5|38=9|40=2|44=99", "35=9|39=0|434=2"),
+        ("35=D|11=x|55=AAPL|54=6|38=9|40=2|44=99|110=5", "150=8|54=6|103=11"),
+        ("35=D|11=b|55=AAPL|54=1|38=9|40=2|44=100|2362=2", "150=0|11=b"),
+        ("35=D|11=c|55=AAPL|54=2|38=20|40=1|59=3|110=10|2362=1", "150=0|110=10"),
+    ] {
+        fix.exchange_messages(request, expected);
+    }
+    fix.expect_message("150=4|11=c|14=0|58=Unfilled");
+
+    fix.exchange_messages("35=D|11=d|55=AAPL|54=6|38=2|40=1|110=2|2362=1", "150=0|54=6");
+
+    fix.expect_message("150=F|11=b|32=2");
+    fix.expect_message("150=F|11=d|54=6|39=2");
+    fix.expect_message(&format!("150=D|11=a|39=0|378=8|636=Y|{stop}"));
+    fix.expect_message("150=F|11=b|32=4");
+    fix.expect_message(&format!("150=F|11=a|39=2|31=100|{stop}"));
+    fix.exchange_messages("35=D|11=e|55=AAPL|54=2|38=1|40=2|44=100|2362=2|2964=2", "150=0");
+    fix.expect_message("150=4|11=b|58=SelfTrade");
 }
 
 #[test]

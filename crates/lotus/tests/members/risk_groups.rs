@@ -96,3 +96,26 @@ fn keeps_the_credit_limit_across_partitions_and_a_restore() {
     assert!(firms.lines().nth(1).is_some_and(|row| row.ends_with(",3000")), "{firms}");
     assert!(logins.contains("8,0,active,trade,1"), "{logins}");
 }
+
+#[test]
+fn matches_two_sponsored_clients_and_exports_the_terms_of_a_stop() {
+    let venue = Venue::start();
+    let [buyer, seller] =
+        [8, 9].map(|id| venue.add_client_login(id, &format!("--risk-group {id}")) + " " + RETRIES);
+    let terms = "--stop 100 --short --capacity agency --account 77";
+    venue.run_command(&format!("order new buy AAPL 10 100 {buyer}"), 0);
+    venue.run_command(&format!("order new sell AAPL 4 99 {terms} {seller}"), 0);
+    venue.assert_output(&format!("order list {seller}"), 0, "stop");
+    venue.assert_output(&format!("order new buy AAPL 1 99 --short {buyer}"), 3, "short sale");
+
+    venue.run_command(&format!("order new sell AAPL 1 100 {seller}"), 0);
+
+    let path = venue.directory.path().join("trades.csv");
+    venue.run_operator_command("admin end-day", 0);
+    venue.run_operator_command(&format!("admin trade-file {}", path.display()), 0);
+    let text = std::fs::read_to_string(path).unwrap();
+    let rows = Vec::from_iter(text.lines().filter(|row| row.ends_with(",#77,short,agency")));
+    assert!(matches!(rows[..], [row] if row.contains(",sell,4,100.00,taker,")), "{text}");
+    let requests = venue.read_output("journal export --kind requests");
+    assert!(requests.contains(",1000000,,,77,short,agency\n"), "{requests}");
+}

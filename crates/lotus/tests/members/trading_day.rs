@@ -15,7 +15,7 @@ impl Venue {
     }
 
     /// Runs a command that has no `--timeout`.
-    fn read_output(&self, arguments: &str) -> String {
+    pub fn read_output(&self, arguments: &str) -> String {
         let mut command = create_command(arguments);
         let [output, _] = capture_output(command.arg("--dir").arg(self.directory.path()), 0);
         output
@@ -89,7 +89,10 @@ fn runs_a_day_by_hand_and_exports_it() {
     assert_eq!(events.join(" "), expected);
     assert!(venue.read_output("journal export --kind trades").contains(",100200,20,0,1,1,3\n"));
     let requests = venue.read_output("journal export --kind requests");
-    assert!(requests.contains(",gtc,3,true,,,\n") && requests.contains(",Closed\n"), "{requests}");
+    assert!(
+        requests.contains(",gtc,3,true,,,,,,,,,\n") && requests.contains(",Closed,,,,,,\n"),
+        "{requests}"
+    );
 }
 
 /// Returns a schedule that opens at the Unix time `open_time`. It is then about noon in its zone, so

@@ -1,6 +1,7 @@
 //! A naive book, written from `docs/concepts/rule-book.md`.
 
 mod auction;
+mod stops;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -69,6 +70,10 @@ pub struct Book {
     symbol: Symbol,
     orders: BTreeMap<Position, Order>,
     positions: HashMap<(u32, u64), Position>,
+    /// The waiting stops, in order of entry.
+    stops: Vec<Order>,
+    /// The prices of the trades since the last request began.
+    trade_prices: Vec<u64>,
     last_sequence: u64,
     last_price: Option<u64>,
     pub phase: TradingPhase,
@@ -78,9 +83,19 @@ pub struct Book {
 
 impl Book {
     pub fn new(symbol: Symbol) -> Self {
-        let (orders, positions, events) = Default::default();
+        let (orders, positions, stops, trade_prices, events) = Default::default();
         let phase = TradingPhase::Continuous;
-        Self { symbol, orders, positions, last_sequence: 0, last_price: None, phase, events }
+        Self {
+            symbol,
+            orders,
+            positions,
+            stops,
+            trade_prices,
+            last_sequence: 0,
+            last_price: None,
+            phase,
+            events,
+        }
     }
 
     /// Returns the sequence of the last event that the caller has removed from `events`.
@@ -89,7 +104,7 @@ impl Book {
     }
 
     pub fn enter_order(&mut self, session: u32, id: u64, side: Side, terms: NewOrder) {
-        let mut order = Order {
+        let order = Order {
             session,
             id,
             side,
@@ -98,6 +113,11 @@ impl Book {
             executed_quantity: 0,
             executed_notional: 0,
         };
+        if terms.conditions.stop_price > 0 {
+            self.push_event(FeedBody::Unchanged);
+            self.push_report(&order, id, ReportBody::Accepted { side, order: terms });
+            return self.stops.push(order);
+        }
         let is_passive = terms.can_rest() && self.find_match(&order).is_none();
         if is_passive {
             self.add_order(order);
@@ -105,20 +125,24 @@ impl Book {
             self.push_event(FeedBody::Unchanged);
         }
         self.push_report(&order, id, ReportBody::Accepted { side, order: terms });
-        if terms.time_in_force == TimeInForce::FillOrKill {
+        let min_quantity = match terms.time_in_force {
+            TimeInForce::FillOrKill => terms.quantity,
+            _ => terms.conditions.min_quantity.into(),
+        };
+        if min_quantity > 0 {
             let mut trial_order = order;
             self.clone().match_order(&mut trial_order, u32::MAX);
-            if trial_order.get_open_quantity() > 0 {
+            if trial_order.executed_quantity < min_quantity {
                 return self.cancel_remainder(&order, CancelReason::Unfilled);
             }
             trial_order = order;
             self.clone().match_order(&mut trial_order, MAX_FILL_COUNT);
-            if trial_order.get_open_quantity() > 0 {
+            if trial_order.executed_quantity < min_quantity {
                 return self.cancel_remainder(&order, CancelReason::FillLimit);
             }
         }
         if !is_passive {
-            self.match_order(&mut order, MAX_FILL_COUNT);
+            self.match_with_stops(order);
         }
     }
 
@@ -130,8 +154,11 @@ impl Book {
         request_id: u64,
         reason: CancelReason,
     ) -> Option<()> {
-        let (reference, order) = self.remove_order(session, order_id)?;
-        self.push_event(FeedBody::Deleted { reference });
+        let (feed_body, order) = match self.remove_order(session, order_id) {
+            Some((reference, order)) => (FeedBody::Deleted { reference }, order),
+            None => (FeedBody::Unchanged, self.remove_stop(session, order_id)?),
+        };
+        self.push_event(feed_body);
         self.push_canceled(&order, request_id, reason);
         Some(())
     }
@@ -172,7 +199,7 @@ impl Book {
         let body = ReportBody::Replaced { side, new_order_id, price, open_quantity, totals };
         self.push_report(&old_order, request_id, body);
         if is_crossing {
-            self.match_order(&mut order, MAX_FILL_COUNT);
+            self.match_with_stops(order);
         }
         Some(())
     }
@@ -198,7 +225,9 @@ impl Book {
                 return self.cancel_remainder(taker, CancelReason::FillLimit);
             }
             remaining_count -= 1;
-            if mode == Off || get_firm(maker.session) != get_firm(taker.session) {
+            let groups = [&maker, taker].map(|order| order.terms.conditions.self_trade_group);
+            let is_other_group = groups[0] != groups[1] && !groups.contains(&0);
+            if mode == Off || is_other_group || get_firm(maker.session) != get_firm(taker.session) {
                 self.execute_trade(maker, taker);
                 if taker.get_open_quantity() == 0 {
                     return;
@@ -229,6 +258,7 @@ impl Book {
             self.push_report(order, 0, body);
         }
         self.last_price = Some(price);
+        self.trade_prices.push(price);
         self.rest_remainder(reference, maker, quantity);
     }
 

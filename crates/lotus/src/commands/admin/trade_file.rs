@@ -16,7 +16,7 @@ use tempfile::NamedTempFile;
 
 const TRADE_ID_COLUMN: usize = 2;
 const COLUMNS: &str = "day time trade_id symbol side quantity price liquidity firm firm_name \
-    session order_id client_order_id account";
+    session order_id client_order_id account short_sale capacity";
 
 /// Write a trading day's trades as CSV, with one row for each side
 #[derive(clap::Args)]
@@ -118,6 +118,7 @@ fn format_row(
     };
     let time = SystemTime::UNIX_EPOCH + Duration::from_nanos(report.timestamp.0);
     let label = execution.labels.as_ref().and_then(|labels| labels.order);
+    let names = execution.labels.as_ref().map(|labels| labels.get_names()).unwrap_or_default();
     Ok((
         (day_number, humantime::format_rfc3339_nanos(time).to_string()),
         (format_trade_id(symbol, generation_id, sequence), symbol.to_string()),
@@ -131,5 +132,6 @@ fn format_row(
                 .filter(|label| !label.account.is_empty())
                 .map(|label| escape_cell(&format!("#{}", label.account))),
         ),
+        (names.short_sale, names.capacity),
     ))
 }

@@ -32,7 +32,8 @@ impl Kind {
             }
             Self::Requests => {
                 "time_ns,session,firm,action,order_id,new_order_id,symbol,side,price,quantity,time_in_force,sequence,\
-             post_only,display_quantity,self_trade_prevention,reject_reason"
+             post_only,display_quantity,self_trade_prevention,reject_reason,\
+             stop_price,min_quantity,self_trade_group,account_number,short_sale,capacity"
             }
             Self::Phases => "time_ns,symbol,sequence,event,price,quantity",
             Self::Trades => {
@@ -204,13 +205,20 @@ pub fn write_request(output: &mut impl Write, applied: &AppliedRequest) -> io::R
         Action::New { options, .. } => Some(options),
         _ => None,
     };
+    let terms = options.unwrap_or_default().terms;
+    let [min_quantity, group, account_number] =
+        [terms.min_quantity, terms.self_trade_group, terms.account_number]
+            .map(|value| Field(Some(value).filter(|&value| value > 0)));
     writeln!(
         output,
-        ",{},{},{},{}",
+        ",{},{},{},{},{},{min_quantity},{group},{account_number},{},{}",
         Field(options.map(|options| options.is_post_only)),
         Field(options.map(|options| options.display_quantity).filter(|&quantity| quantity > 0)),
         Field(options.and_then(|options| options.self_trade_prevention)),
-        Field(applied.outcome.err().map(|reason| format!("{reason:?}")))
+        Field(applied.outcome.err().map(|reason| format!("{reason:?}"))),
+        Field(terms.is_stop().then_some(terms.stop_price)),
+        Field(terms.short_sale),
+        Field(terms.capacity)
     )
 }
 

@@ -187,9 +187,10 @@ fn print_fills(
 ) -> anyhow::Result<()> {
     // No report says that a remainder rests, but an order that cannot rest has a last report.
     let (order_id, can_rest) = match acknowledgement.kind {
-        ReportKind::Accepted { price, time_in_force, .. } => {
-            (action.get_order_id(), price.is_some() && time_in_force.can_rest())
-        }
+        ReportKind::Accepted { price, time_in_force, options, .. } => (
+            action.get_order_id(),
+            price.is_some() && time_in_force.can_rest() || options.terms.is_stop(),
+        ),
         ReportKind::Replaced { new_order_id, .. } => (new_order_id, true),
         _ => return Ok(()),
     };
@@ -205,6 +206,7 @@ fn print_fills(
                 open_quantity.0 == 0
             }
             ReportKind::Canceled { order_id: id, .. } if id == order_id => true,
+            ReportKind::Triggered { order_id: id, .. } if id == order_id => false,
             _ => continue,
         };
         print(describe_report(&report));

@@ -1,7 +1,8 @@
 //! The subcommands of `lotus order` that act on one order.
 
 use lotus_types::{
-    Action, OrderId, OrderOptions, Price, Quantity, SelfTradePrevention, Side, Symbol, TimeInForce,
+    Action, Capacity, OrderId, OrderOptions, OrderTerms, Price, Quantity, SelfTradePrevention,
+    ShortSale, Side, Symbol, TimeInForce,
 };
 use std::num::NonZeroU32;
 
@@ -75,6 +76,27 @@ pub struct NewOrderOptions {
     /// What to cancel if the order meets an order of its own firm [default: the venue's setting]
     #[arg(long, visible_alias = "stp", value_name = "MODE", ignore_case = true)]
     self_trade_prevention: Option<SelfTradeArgument>,
+    /// Wait outside the book for a trade at this price or beyond
+    #[arg(long = "stop", value_name = "PRICE", value_parser = parse_stop_price)]
+    stop_price: Option<Price>,
+    /// Cancel an immediate order without a trade, unless this quantity trades at once
+    #[arg(long, value_name = "QUANTITY")]
+    min_quantity: Option<NonZeroU32>,
+    /// Let it trade with the firm's orders of other groups [default: the login's risk group]
+    #[arg(long, value_name = "ID")]
+    self_trade_group: Option<NonZeroU32>,
+    /// The firm's number for the account, which drop copies and trade files repeat
+    #[arg(long = "account", value_name = "NUMBER")]
+    account_number: Option<NonZeroU32>,
+    /// Mark a sale as a short sale
+    #[arg(long = "short")]
+    is_short: bool,
+    /// Mark a sale as a short sale that is exempt from price tests
+    #[arg(long = "short-exempt", conflicts_with = "is_short")]
+    is_short_exempt: bool,
+    /// For whom the firm enters it
+    #[arg(long, ignore_case = true)]
+    capacity: Option<CapacityArgument>,
     /// Id of the order [default: the Unix time in microseconds]
     #[arg(long, value_name = "ID")]
     order_id: Option<u64>,
@@ -115,6 +137,49 @@ enum SelfTradeArgument {
     CancelBoth,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum CapacityArgument {
+    Agency,
+    Proprietary,
+    Individual,
+    Principal,
+    RisklessPrincipal,
+    AgentForOtherMember,
+}
+
+/// A stop price of 0 would make an order that trades at once.
+fn parse_stop_price(text: &str) -> anyhow::Result<Price> {
+    let price = Price::parse_decimal(text)?;
+    anyhow::ensure!(price.0 > 0, "expected a price above 0");
+    Ok(price)
+}
+
+impl NewOrderOptions {
+    fn create_terms(&self) -> OrderTerms {
+        let [min_quantity, self_trade_group, account_number] =
+            [self.min_quantity, self.self_trade_group, self.account_number]
+                .map(|value| value.map_or(0, NonZeroU32::get));
+        OrderTerms {
+            stop_price: self.stop_price.unwrap_or_default(),
+            min_quantity,
+            self_trade_group,
+            account_number,
+            short_sale: self
+                .is_short
+                .then_some(ShortSale::Short)
+                .or(self.is_short_exempt.then_some(ShortSale::Exempt)),
+            capacity: self.capacity.map(|capacity| match capacity {
+                CapacityArgument::Agency => Capacity::Agency,
+                CapacityArgument::Proprietary => Capacity::Proprietary,
+                CapacityArgument::Individual => Capacity::Individual,
+                CapacityArgument::Principal => Capacity::Principal,
+                CapacityArgument::RisklessPrincipal => Capacity::RisklessPrincipal,
+                CapacityArgument::AgentForOtherMember => Capacity::AgentForOtherMember,
+            }),
+        }
+    }
+}
+
 impl RequestArguments {
     pub fn create_action(&self, default_order_id: u64) -> (Symbol, Action) {
         let (Self::New { target, .. }
@@ -140,6 +205,7 @@ impl RequestArguments {
             options: OrderOptions {
                 display_quantity: display_quantity.map_or(0, NonZeroU32::get),
                 is_post_only,
+                terms: options.create_terms(),
                 self_trade_prevention: options.self_trade_prevention.map(|mode| match mode {
                     SelfTradeArgument::Off => SelfTradePrevention::Off,
                     SelfTradeArgument::CancelIncoming => SelfTradePrevention::CancelIncoming,

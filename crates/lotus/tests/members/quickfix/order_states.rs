@@ -92,7 +92,7 @@ fn rejects_unsupported_fields_with_messages_of_the_dictionary_and_the_true_order
     for (request, expected) in [
         (&*format!("35=D|11=b|{BUY}|167=OPT|201=1"), "150=8|11=b|103=11"),
         (&format!("35=D|11=b|{BUY}|386=1|336=1|625=4"), "150=8|11=b|103=11"),
-        ("35=D|11=b|55=AAPL|54=5|38=9|40=1", "150=8|11=b|54=5"),
+        ("35=D|11=b|55=AAPL|54=8|38=9|40=1", "150=8|11=b|54=8"),
         ("35=D|11=b|55=AAPL|54=1|38=9|40=P", "150=8|11=b"),
         ("35=D|11=b|55=RELIANCE.NS|54=1|38=9|40=1", "150=8|11=b|55=RELIANCE.NS|103=1"),
         ("35=F|11=b|41=x|55=RELIANCE.NS|54=1", "35=9|11=b|39=8|102=1"),

@@ -34,6 +34,18 @@ fn has_same_values(actual: &str, expected: &str) -> bool {
     })
 }
 
+/// Removes the columns that release 0.4.0 has appended, which must be empty in an earlier history.
+fn remove_new_columns<'a>(arguments: &str, line: &'a str) -> &'a str {
+    let suffixes: &[&str] = if arguments.contains("--kind requests") {
+        &[",stop_price,min_quantity,self_trade_group,account_number,short_sale,capacity", ",,,,,,"]
+    } else if arguments.contains("trade-file") {
+        &[",short_sale,capacity", ",,"]
+    } else {
+        &[]
+    };
+    suffixes.iter().find_map(|suffix| line.strip_suffix(suffix)).unwrap_or(line)
+}
+
 /// Each file in `outputs` has a command in its first line, and then what the old release printed.
 fn check_history(path: &str, [offline_count, online_count]: [usize; 2]) -> Venue {
     let directory = extract_cluster(path);
@@ -45,8 +57,9 @@ fn check_history(path: &str, [offline_count, online_count]: [usize; 2]) -> Venue
             let text = fs::read_to_string(path).unwrap();
             let (arguments, expected) = text.split_once('\n').unwrap();
             let [actual, _] = capture_output(create_command(arguments).arg("--dir").arg(&root), 0);
+            let lines = actual.lines().map(|line| remove_new_columns(arguments, line));
             let difference =
-                actual.lines().zip(expected.lines()).find(|pair| !has_same_values(pair.0, pair.1));
+                lines.zip(expected.lines()).find(|pair| !has_same_values(pair.0, pair.1));
             assert_eq!(
                 (difference, actual.lines().count()),
                 (None, expected.lines().count()),

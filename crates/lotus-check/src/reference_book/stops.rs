@@ -1,0 +1,60 @@
+//! Stop orders.
+
+use super::{ReferenceBook, ReferenceOrder};
+use lotus_types::{
+    Action, CancelReason, FeedEvent, OrderId, Price, ReportKind, SessionId, Side, Timestamp,
+    TradingPhase,
+};
+
+impl ReferenceBook {
+    /// Returns the resting orders and the waiting stops. The `price` of a stop without a limit is 0.
+    pub fn iterate_live_orders(&self) -> impl Iterator<Item = &ReferenceOrder> {
+        self.iterate_orders().chain(self.stops.values())
+    }
+
+    /// Returns the stop that must be activated next.
+    pub fn find_triggered_stop(&self) -> Option<ReferenceOrder> {
+        let (low, high) = self.traded_prices.filter(|_| self.phase == TradingPhase::Continuous)?;
+        let list_side = |side| self.stops.values().filter(move |stop| stop.side == side);
+        let get_stop_price = |stop: &ReferenceOrder| stop.options.terms.stop_price;
+        let purchase = (list_side(Side::Buy).filter(|stop| get_stop_price(stop) <= high))
+            .min_by_key(|stop| (get_stop_price(stop), stop.reference));
+        let sale = (list_side(Side::Sell).filter(|stop| get_stop_price(stop) >= low))
+            .min_by_key(|stop| (std::cmp::Reverse(get_stop_price(stop)), stop.reference));
+        purchase.into_iter().chain(sale).min_by_key(|stop| stop.reference).copied()
+    }
+
+    /// Returns the limit order as which a stop without a limit counts against limits.
+    pub(crate) fn convert_stop(&self, mut action: Action) -> Action {
+        if let Action::New { side, price: price @ None, options, .. } = &mut action
+            && options.terms.is_stop()
+        {
+            let stop_price = options.terms.stop_price.min(Price::MAX);
+            let protection = self.worsen_price(stop_price, *side, self.rules.market_protection_bps);
+            *price = Some(protection.filter(|_| *side == Side::Buy).unwrap_or(stop_price));
+        }
+        action
+    }
+
+    pub(super) fn activate_stop(&mut self, session: SessionId, order_id: OrderId, now: Timestamp) {
+        let Some(mut order) = self.stops.remove(&(session, order_id)) else { return };
+        let stop_price = std::mem::take(&mut order.options.terms.stop_price);
+        let ReferenceOrder { side, open_quantity, .. } = order;
+        let report = ReportKind::Triggered {
+            sequence: self.get_next_sequence(),
+            order_id,
+            side,
+            open_quantity,
+        };
+        self.emit_event(FeedEvent::Unchanged, [Some((session, report)), None]);
+        if order.price == Price(0) {
+            order.price = Price(if side == Side::Buy { u64::MAX } else { 0 });
+            self.match_order(order, true, Some(stop_price), now);
+        } else if self.is_in_band(&order) {
+            self.match_order(order, false, None, now);
+        } else {
+            let canceled = self.create_cancel_report(&order, None, CancelReason::PriceProtection);
+            self.emit_event(FeedEvent::Unchanged, [canceled, None]);
+        }
+    }
+}
