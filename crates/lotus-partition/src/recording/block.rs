@@ -410,10 +410,7 @@ fn write_kind(
             quantity,
             time_in_force,
             options,
-        } if options.terms == lotus_types::OrderTerms::NONE => {
-            // These have the encoding of `options`, without the cost of its conversion.
-            let options =
-                (options.display_quantity, options.is_post_only, options.self_trade_prevention);
+        } => {
             let fields = [
                 symbol,
                 pack_value((time_in_force, price.is_none(), options), USUAL_ORDER_TERMS)?,
