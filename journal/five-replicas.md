@@ -25,3 +25,16 @@ A group does not grow if its five would give a zone three, and the command refus
 
 - A day expired after two verified copies, both of which two failures can take. It now needs a majority.
 - The two shortcuts that treat a standby and its leader as a quorum stay off above three members. After a forced recovery of five, more entries therefore need the operator's choice.
+
+## Measured cost
+
+Six nodes on an otherwise idle 32-core EPYC host, one run each.
+
+| Load | Replicas | p50; p99 of the worst second, ms | CPU time per request, µs | Outages, ms | Steal time |
+|---|---|---|---|---|---|
+| `open` | 3 | 1.6; 6.3 | 56.5 | | 1.0% |
+| `open` | 5 | 1.5; 4.1 | 65.7 | | 0.1% |
+| `steady` for 6 s, the leader of one partition killed at 2 and 3 s | 5 | 1.9; 10.7 | 94.7 | 23, 27 | 3.5% |
+| The same | 5 | 1.3; 4.9 | 95.9 | 15, 12 | 0.3% |
+
+The CPU time grows by much less than 5/3, presumably because most of it is spent on the 60,000 sockets at this rate. The steal time decided the tails.

@@ -9,3 +9,4 @@ Status: open
   The measured nodes share one disk and their CPUs, which the simulated ones do not. That is the likely cause, but it was not isolated.
 - **Not fixed.** No change was tried.
 - **Test.** The known-issue script `catch_up_slows_matching.py`. An idle release build missed 5 ms under its load in two of three runs. A debug build on a busy host misses 5 ms also without the trigger.
+- **At 1 million requests/s** from 60,000 sessions on six nodes, one run with a wiped standby refused 38% and missed 5 ms in every second, also before the fault. The host withheld 6% of the CPU time. The node caught up in 9.5 s.
