@@ -33,3 +33,29 @@ The codec is lossless for any bytes, so the record's layout decides only the rat
 a group there anyway, and stops at the first gap. A group's records must come from one encoder, which the log asserts.
 
 Checkpoints are still paced by the uncompressed size. That keeps the memory and the restart time, and four segments now hold almost three times the delay of a checkpoint.
+
+## Results
+
+`throughput` on three nodes at 2.5 million/s, on an otherwise idle 32-core EPYC host. The runs alternate one build with a switch.
+
+| | Without | With |
+|---|---|---|
+| Archived bytes per request | 42, 42, 43 | 18, 18, 18 |
+| Written MB/s | 594 (while stalled), 882, 879 | 512, 551, 539 |
+| Refused, % | 18.1, 2.8, 2.8 | 4.1, 1.6, 0.7 |
+| p50, ms | 4.8, 3.7, 3.4 | 4.4, 2.9, 2.4 |
+| p99 of an append, ms | 706, 10.2, 9.1 | 9.3, 8.1, 6.7 |
+| The archive's thread, user + system % of a core | 4 + 27, 5 + 19, 5 + 19 | 12 + 14, 10 + 16, 12 + 16 |
+| CPU time per request, µs | 9.0, 7.1, 7.1 | 7.5, 7.2, 7.1 |
+
+The first run without compression was also the first on its machine, where touching new memory is slow. No compressed run waited for a segment. Data that does not compress still can.
+
+**Wrong guesses.**
+
+- I expected the archive's CPU time to halve with its bytes. The codec took what the kernel saved, so that thread still needs about 330 ns per request on three nodes, against a budget of 100.
+- I expected the volume to be the whole cause. At 3 million/s, 4.7% was still refused, and leaving the recorded output in the page cache, at 307 MB/s, was no better (9.5%, with 1.9% of steal time).
+  What remains is the latency of one write and its flush: 0.5 to 0.8 ms at the median and 3 to 5 ms at the 99th percentile. It rose with the steal time in every series, so the host's disk thread may be
+  short of CPU time while 32 virtual CPUs spin. That was not isolated.
+
+**Unexplained cost.** With compression the nodes read 31 MB/s from the disk instead of 1, and the snapshots' thread takes 30% of a core instead of 22. The suspect is a replay that reads again
+what `ReadWindow` has evicted, since a file now holds more requests.

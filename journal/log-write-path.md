@@ -101,6 +101,19 @@ A fixed piece of one live write would let archiving fall behind on a disk that i
 16 live writes, for each tenth of the groups whose checkpoint is due. Copies of history, and `written`, keep 16. The table has fixed sizes; this rule was not timed on an idle machine.
 At a load average of 30, two runs of 5 s had a p99 of 5.0 and 3.5 ms with it, and 4.6 and 6.4 ms without.
 
+**That rule was removed.** On real nodes it lost to a fixed piece of 16 live writes. These are three alternating runs of `throughput` at 2.5 million/s with [compression](log-compression.md), on an
+otherwise idle 32-core EPYC host. The first run of each row had 1.4 to 1.8% of steal time, except with `write_depth` 2, and the others at most 0.4%.
+
+| Archive's piece, in live writes | Recorded output's | Refused, % | p99 of a log write, ms | p99 of a request, ms |
+|---|---|---|---|---|
+| 1 to 16 | 16 | 4.1, 1.6, 0.7 | 4.7, 3.2, 2.9 | miss, miss, 9.9 |
+| 1 to 16 | 2, at least 128 KiB | 7.2, 0.6, 1.1 | 5.5, 3.0, 2.8 | miss, 10.4, miss |
+| **16** | 2, at least 128 KiB | 4.9, 0.2, 0.3 | 4.9, 2.2, 2.2 | miss, 7.6, 8.0 |
+| 1 to 16, with `write_depth` 2 | 2, at least 128 KiB | 0.6, 0.4, 1.2 | | 9.9, 9.0, miss |
+
+So the rule's own gain was negative. `log_latency` writes no recorded output and no snapshots, which may be why it misled. Small pieces also slow the filling of a new segment, for which the log may be waiting.
+The output's piece made no clear difference and stays at 16; the combination of 16 and 16 was not among these runs. `write_depth` 2 gained nothing certain.
+
 ## Whole blocks under `written`
 
 A segment is evicted from the page cache when it is created, so the scheduler's `pwrite` of part of a block waited for a read of that block. A write that enters a

@@ -100,11 +100,6 @@ impl CheckpointSchedule {
         self.turns.len() < self.groups.len()
     }
 
-    /// Returns the share of the groups that are due, in tenths and rounded down.
-    pub fn get_due_tenths(&self) -> usize {
-        10 * (self.groups.len() - self.turns.len()) / self.groups.len().max(1)
-    }
-
     pub fn is_due(&self, group: GroupId) -> bool {
         self.has_due_group() && self.groups.get(&group).is_some_and(|state| state.is_due)
     }

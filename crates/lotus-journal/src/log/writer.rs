@@ -230,10 +230,6 @@ impl LogWriter {
             .push_back((Prefix { end_position, replay_position: header.replay_position }, false));
         self.consume_queue(payload_length);
         self.factory.directory.pacing.add_live_write(payload_length);
-        // An unsynced write waits for no piece.
-        if durability == Durability::Synced {
-            self.factory.directory.pacing.set_due_tenths(self.schedule.get_due_tenths());
-        }
 
         let append_bytes = self.queued_append_bytes.min(payload_length);
         if append_bytes > 0 {
