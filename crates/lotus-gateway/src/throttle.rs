@@ -293,6 +293,18 @@ mod tests {
     }
 
     #[test]
+    fn counts_quote_entries_apart_from_requests_and_never_a_cancel_of_quotes() {
+        let limits = RateLimits { session_rate: 100, firm_rate: 0, ..LIMITS };
+        let throttle = Throttle::new((limits, 0), Default::default(), 1).unwrap();
+        let quote = Action::MassQuote { entry_count: 250, digest: 0 };
+
+        let actions = [quote, STATUS, Action::QUOTE_CANCEL];
+        let counts = actions.map(|action| count_admitted(&throttle, action, Time(0)));
+
+        assert_eq!(counts, [4, 100, 1000]);
+    }
+
+    #[test]
     fn admits_the_parts_of_all_partitions_after_the_delay_of_one_refused_part() {
         let mass_cancel = ProtectionAction::MassCancel { scope: CancelScope::Session, side: None };
         for action in [mass_cancel, ProtectionAction::MassStatus { side: None }] {

@@ -109,6 +109,30 @@ impl Client {
         action: Action,
         timeout: Duration,
     ) -> Result<Outcome, ClientError> {
+        self.submit_with(action, timeout, |session, now, start_time| {
+            session.send_with_start_time(now, symbol, action, start_time)
+        })
+    }
+
+    /// Like [`submit`](Self::submit), for a mass quote with up to 256 `entries` of one partition, such
+    /// as those of a product. Its `QuoteRejected` reports stay queued as events.
+    pub fn submit_quotes(
+        &mut self,
+        entries: &[QuoteEntry],
+        timeout: Duration,
+    ) -> Result<Outcome, ClientError> {
+        self.submit_with(Action::create_mass_quote(entries), timeout, |session, now, start_time| {
+            session.send_quotes_with_start_time(now, entries.to_vec(), start_time)
+        })
+    }
+
+    /// `send` gets the present time and that of this call.
+    fn submit_with(
+        &mut self,
+        action: Action,
+        timeout: Duration,
+        send: impl FnOnce(&mut SessionState, u64, u64) -> Result<SentRequest, crate::SendError>,
+    ) -> Result<Outcome, ClientError> {
         let start_time = self.driver.poller.get_time();
         // The connection may have ended since the last call.
         self.driver.poll(Duration::ZERO)?;
@@ -124,9 +148,8 @@ impl Client {
             }
             result => result?,
         }
-        let SentRequest { request_id, .. } = self
-            .driver
-            .update(|session, now| session.send_with_start_time(now, symbol, action, start_time))?;
+        let SentRequest { request_id, .. } =
+            self.driver.update(|session, now| send(session, now, start_time))?;
         let is_outcome = |event: &SessionEvent| event.get_resolved_request_id() == Some(request_id);
         match self.driver.wait_for_event(timeout, is_outcome) {
             Ok(Some(SessionEvent::Report { report, .. })) => Ok(Outcome::Report(report)),

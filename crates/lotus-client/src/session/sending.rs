@@ -57,6 +57,15 @@ impl SessionState {
         now: u64,
         entries: Vec<QuoteEntry>,
     ) -> Result<SentRequest, SendError> {
+        self.send_quotes_with_start_time(now, entries, now)
+    }
+
+    pub(crate) fn send_quotes_with_start_time(
+        &mut self,
+        now: u64,
+        entries: Vec<QuoteEntry>,
+        start_time: u64,
+    ) -> Result<SentRequest, SendError> {
         let partition_count = self.get_known_partition_count()?;
         let mut partitions =
             entries.iter().map(|entry| entry.symbol.get_partition(partition_count));
@@ -64,7 +73,7 @@ impl SessionState {
         let partition = (partition.filter(|_| entries.len() <= MAX_QUOTE_ENTRY_COUNT))
             .ok_or(SendError::InvalidEntries)?;
         let action = Action::create_mass_quote(&entries);
-        self.send_request(now, (Symbol::create_wildcard(partition), action, entries), now)
+        self.send_request(now, (Symbol::create_wildcard(partition), action, entries), start_time)
     }
 
     /// Divides any number of `entries` into mass quotes. Those of one instrument keep their order.

@@ -261,6 +261,47 @@ fn refuses_an_interrupted_mass_cancel_only_if_it_canceled_nothing() {
 }
 
 #[test]
+fn answers_a_resent_mass_quote_by_the_parts_that_were_journaled() {
+    let symbols = ["S0", "S1", "S2", "S3"].map(|name| name.parse::<lotus_types::Symbol>().unwrap());
+    let entries = [0, 1].map(|partition| {
+        let symbol = symbols.iter().find(|symbol| symbol.get_partition(2).0 == partition).unwrap();
+        format!("299=e|55={symbol}|132=1|134=1")
+    });
+    let mass_quote = format!("35=i|34=2|117=q|296=1|302=s|295=2|{}", entries.join("|"));
+    for (part_count, expected) in
+        [(0, "35=j|379=q|380=4"), (1, "35=b|117=q|297=5"), (2, "35=b|117=q|297=0")]
+    {
+        let mut gateway = Gateway::start_with(2);
+        gateway.send(&mass_quote);
+        let requests = gateway.take_requests();
+        assert_eq!(requests.len(), 2);
+
+        gateway.log_on("34=3");
+        gateway.resend("35=4|34=1|123=Y|36=2");
+        gateway.resend(&mass_quote);
+        gateway.take_messages();
+        for request in &requests[..part_count] {
+            let kind = ReportKind::MassQuoteApplied {
+                request_id: request.min_request_id,
+                entry_count: 1,
+                rejected_count: 0,
+                first_feed_number: 1,
+                feed_message_count: 1,
+            };
+            gateway.deliver_report((request.symbol, Some(request.label)), 1, kind);
+        }
+        gateway.run(|acceptor, context| {
+            acceptor.handle_replay_complete(context, PartitionId(1), (part_count > 1).into());
+            Ok(())
+        });
+        gateway.complete_replay((part_count > 0).into());
+
+        gateway.expect_messages(&[expected]);
+        assert_eq!(gateway.take_requests(), []);
+    }
+}
+
+#[test]
 fn accepts_a_checked_logon_although_the_previous_connection_has_advanced() {
     let mut gateway = Gateway::start_with_confirmed_order();
     gateway.previewed_checkpoint = Some(Vec::new());

@@ -176,3 +176,25 @@ fn gives_each_mass_quote_one_outcome_when_the_leader_fails() {
         Ok(())
     });
 }
+
+/// Only the history checker judges the result.
+#[test]
+fn withdraws_the_quotes_after_one_fill() {
+    run_quotes(|simulation, symbols, _| {
+        let limits = QuoteLimits { window_ms: 1, max_quantity: 10, ..QuoteLimits::default() };
+        let action = Action::Protection(ProtectionAction::SetQuoteLimits(limits));
+        send_request(simulation, MAKER, symbols[1], action);
+        send_quotes(simulation, &symbols[..2], 100, 10);
+        receive_reports(simulation)?;
+
+        send_request(
+            simulation,
+            TAKER,
+            symbols[0],
+            create_order(1, Side::Buy, 102, TimeInForce::Day),
+        );
+
+        assert!(matches!(receive_reports(simulation)?[0], ReportKind::Executed { .. }));
+        Ok(())
+    });
+}

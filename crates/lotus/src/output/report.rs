@@ -277,8 +277,14 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
                 _ => format!("triggered, trigger id {trigger_id}"),
             };
             return (
-                format!("quote protection: {state}"),
-                json!({ "type": "quote_protection_state", "trigger_id": trigger_id, "limits": limits }),
+                format!(
+                    "quote protection: {state}; window {} ms, max fill count {}, max quantity {}, max notional {}",
+                    limits.window_ms,
+                    limits.max_fill_count,
+                    limits.max_quantity,
+                    limits.max_notional
+                ),
+                json!({ "type": "quote_protection_state", "trigger_id": trigger_id.to_string(), "limits": limits }),
             );
         }
         ReportKind::RiskState { request_id: _, state } => return describe_risk_state(state),

@@ -3,7 +3,7 @@
 use crate::common::run_lotus;
 use crate::fix::RawSession;
 use crate::venue::*;
-use lotus_client::{Client, Outcome, SessionEvent};
+use lotus_client::{Client, Credentials, Outcome, SessionEvent};
 use lotus_testing::{TIMEOUT, retry_until_ok};
 use lotus_types::*;
 
@@ -25,20 +25,16 @@ fn create_entry(symbol: Symbol, [bid, offer]: [&str; 2], quantity: u64) -> Quote
 
 /// Sends the `entries` of one partition until they are applied, and returns the reports before the outcome.
 fn submit_quotes(client: &mut Client, entries: &[QuoteEntry]) -> Vec<ReportKind> {
-    let mut reports = Vec::new();
-    retry_until_ok(|| {
-        let request_id = client.send_quotes(entries).map_err(|it| it.to_string())?[0].0.request_id;
-        loop {
-            let event = client.receive(TIMEOUT).unwrap().expect("no outcome arrived");
-            match (event.get_resolved_request_id() == Some(request_id), event) {
-                (true, SessionEvent::Report { .. }) => return Ok(()),
-                (true, event) => return Err(format!("{event:?}")),
-                (_, SessionEvent::Report { report, .. }) => reports.push(report.kind),
-                _ => {}
-            }
-        }
+    retry_until_ok(|| match client.submit_quotes(entries, TIMEOUT).unwrap() {
+        Outcome::Report(_) => Ok(()),
+        outcome => Err(format!("{entries:?} got {outcome:?}")),
     });
-    reports
+    let events = std::iter::from_fn(|| client.receive(std::time::Duration::ZERO).unwrap());
+    let get_kind = |event| match event {
+        SessionEvent::Report { report, .. } => Some(report.kind),
+        _ => None,
+    };
+    events.filter_map(get_kind).collect()
 }
 
 fn submit_request(client: &mut Client, symbol: Symbol, action: Action) -> ReportKind {
@@ -115,4 +111,103 @@ fn quotes_protects_and_cancels_over_fix() {
     maker.send("Z", "117=z|298=4");
     maker.expect_messages(&[&format!("150=4|55={other}|54=1"), &format!("150=4|55={other}|54=2")]);
     maker.expect_messages(&["35=b|117=z|297=4"]);
+}
+
+#[test]
+fn quotes_and_resets_the_protection_from_the_command_line() {
+    let venue = Venue::start();
+    venue.run_steps(&[
+        ("order quote-protection AAPL --window-ms 60000 --max-quantity 5", 0, "not triggered"),
+        ("order quote AAPL 10 99.001 101 10", 3, "bid quote rejected: the price"),
+        ("order quote AAPL 10 99 101 10", 0, "1 entries, 0 sides rejected"),
+        ("order mass-cancel --quotes --side buy", 0, "1 orders canceled"),
+        ("order new buy AAPL 5 101 --session 1", 0, "accepted"),
+        ("order quote AAPL 10 99 101 10", 3, "needs a reset"),
+        ("order quote-protection AAPL --reset 1", 3, "trigger id"),
+    ]);
+    let state = venue.run_command("order quote-protection AAPL", 0);
+    let trigger_id = state.split("trigger id ").nth(1).unwrap().split(';').next().unwrap();
+
+    venue.run_steps(&[
+        (&format!("order quote-protection AAPL --reset {trigger_id}"), 0, "not triggered"),
+        ("order quote AAPL 10 99 101 10", 0, "0 sides rejected"),
+    ]);
+}
+
+#[test]
+fn gives_each_partition_of_one_native_message_the_next_request_id() {
+    use lotus_protocol::{ClientMessage, Message, ServerMessage};
+    use std::io::{Read, Write};
+    let (venue, symbols) = start_venue();
+    let Credentials { session, secret } = venue.get_credentials(0);
+    let address = venue.create_session_options(0, 0).gateways[0];
+    let mut stream = std::net::TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    // Returns the next `count` outcomes or login replies.
+    let mut exchange = |message: ClientMessage, count| {
+        stream.write_all(&message.encode_frame()).unwrap();
+        let messages = std::iter::repeat_with(|| {
+            let mut frame = vec![0; 2];
+            stream.read_exact(&mut frame).unwrap();
+            frame.resize(u16::from_le_bytes([frame[0], frame[1]]).into(), 0);
+            stream.read_exact(&mut frame[2..]).unwrap();
+            ServerMessage::decode(&frame).unwrap().unwrap().0
+        });
+        let describe = |message| match message {
+            ServerMessage::LoginAccepted { first_request_id: id, .. } => {
+                Some((id.0, String::new()))
+            }
+            ServerMessage::Invalid { request_id, reason } => {
+                Some((request_id.0, reason.to_string()))
+            }
+            ServerMessage::Refused { request_id, .. } => Some((request_id.0, "refused".to_owned())),
+            ServerMessage::Report(it) => Some((it.kind.get_request_id()?.0, it.symbol.to_string())),
+            _ => None,
+        };
+        std::collections::BTreeMap::from_iter(messages.filter_map(describe).take(count))
+    };
+    let login = ClientMessage::Login {
+        protocol_version: lotus_protocol::PROTOCOL_VERSION,
+        session,
+        secret,
+        login_epoch: 1,
+        cancel_on_disconnect: false,
+        is_auxiliary: false,
+        disconnect_grace_period_ms: 0,
+        next_request_id: None,
+        skips_replay: true,
+        partitions: Vec::new(),
+    };
+    let mut next_id = exchange(login, 1).into_keys().next().unwrap();
+    let mut check_outcomes = |create_message: &dyn Fn(RequestId) -> ClientMessage,
+                              expected: &[String]| {
+        retry_until_ok(|| {
+            let actual = exchange(create_message(RequestId(next_id)), expected.len());
+            let expected =
+                std::collections::BTreeMap::from_iter((next_id..).zip(expected.to_vec()));
+            next_id += expected.len() as u64;
+            if actual.values().any(|text| text == "refused") {
+                return Err(format!("{actual:?}"));
+            }
+            assert_eq!(actual, expected);
+            Ok(())
+        })
+    };
+    let entries = symbols.map(|symbol| create_entry(symbol, ["99", "101"], 10));
+    let create_quote = |count| {
+        let entries = Vec::from_iter(entries.into_iter().cycle().take(count));
+        move |request_id| ClientMessage::MassQuote {
+            request_id,
+            expiry: 0,
+            entries: entries.clone(),
+        }
+    };
+    let mut wildcards =
+        [0, 2].map(|index| format!("*{}", symbols[index].get_partition(PARTITION_COUNT)));
+    wildcards.sort();
+
+    check_outcomes(&create_quote(257), &["a mass quote must have 1 to 256 entries".to_owned()]);
+    check_outcomes(&create_quote(256), &wildcards);
+    let create_cancel = |request_id| ClientMessage::QuoteCancel { request_id };
+    check_outcomes(&create_cancel, &["*0", "*1", "*2"].map(str::to_owned));
 }

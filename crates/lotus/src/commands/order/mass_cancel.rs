@@ -20,6 +20,9 @@ pub enum Command {
         /// Include the orders of the other sessions of the login's risk group, or else its firm
         #[arg(long = "firm")]
         includes_firm: bool,
+        /// Only the session's quotes
+        #[arg(long = "quotes", conflicts_with = "includes_firm")]
+        is_quotes_only: bool,
     },
     /// Engage or release the kill switch of the firm or a risk group, or show all that apply
     KillSwitch {
@@ -45,8 +48,9 @@ impl Command {
     /// Returns the instrument, or `None` for every partition, and the action.
     pub fn create_action(&self) -> (Option<Symbol>, ProtectionAction) {
         match *self {
-            Self::MassCancel { symbol, side, includes_firm } => {
+            Self::MassCancel { symbol, side, includes_firm, is_quotes_only } => {
                 let scope = if includes_firm { CancelScope::Firm } else { CancelScope::Session };
+                let scope = if is_quotes_only { CancelScope::Quotes } else { scope };
                 (symbol, ProtectionAction::MassCancel { scope, side: side.map(Into::into) })
             }
             Self::KillSwitch { operation, ref group } if group.risk_group.is_some() => {

@@ -2,6 +2,7 @@
 
 mod list;
 mod mass_cancel;
+mod quotes;
 mod request;
 mod retries;
 mod risk;
@@ -49,6 +50,8 @@ pub struct Arguments {
 enum Command {
     #[command(flatten)]
     Order(RequestArguments),
+    #[command(flatten)]
+    Quotes(quotes::Command),
     /// Show the state of a live order
     Status {
         /// The instrument
@@ -78,6 +81,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
         Command::Order(ref request) => {
             let (symbol, action) = request.create_action(default_order_id);
+            (Some(symbol), action)
+        }
+        Command::Quotes(ref command) => {
+            let (symbol, action) = command.create_action();
             (Some(symbol), action)
         }
         Command::Status { symbol, order_id } => {
@@ -136,6 +143,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (description, status) = match outcome {
         Ok(Outcome::Report(report)) if !matches!(report.kind, ReportKind::Rejected { .. }) => {
             print(describe_report(&report));
+            if quotes::print_failures(&mut client, action, &report, print) {
+                return Ok(ExitCode::from(EXIT_REJECTED));
+            }
             if let Err(error) = print_fills(&mut client, &report, action, &arguments, print) {
                 print_diagnostic(format_args!("warning: later fills may be missing: {error}"));
             }

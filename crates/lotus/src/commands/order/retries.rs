@@ -42,7 +42,13 @@ pub(super) fn submit_with_retries(
             let reason = RefuseReason::DeadlineExpired;
             return Ok(Outcome::Refused { reason, retry_after: Duration::ZERO });
         }
-        let outcome = client.submit(symbol, action, arguments.connection.timeout)?;
+        let timeout = arguments.connection.timeout;
+        let outcome = match &arguments.command {
+            super::Command::Quotes(command) if let Some(entry) = command.create_entry() => {
+                client.submit_quotes(&[entry], timeout)?
+            }
+            _ => client.submit(symbol, action, timeout)?,
+        };
         let (cause, retry_after) = match outcome {
             Outcome::Refused { reason, retry_after } => (reason.to_string(), retry_after),
             Outcome::Voided => ("the connection ended".to_owned(), Duration::ZERO),
