@@ -46,3 +46,16 @@ not their protection, which uses the whole hash.
 
 A sweep of the owner's orders would first group all of them, because each requote moves an order out of its group. Instead each session has one bit for each instrument where it may have a quote. A cancel of quotes then costs
 nothing for the session's other orders, so it needs no throttle. It is one command, which yields but is not divided into jobs.
+
+## Cost
+
+Commit `6fd39c6f` ran three times on a 32-vCPU AMD EPYC virtual machine, the third time with steal. CPU time is that of all nodes.
+
+| Load | CPU time per request or entry (µs) | Refused |
+|---|---|---|
+| 3 nodes, 48 sessions, 1 million replaces/s | 7.6, 6.6, 7.2 | |
+| The same changes of the books as 500,000 entries/s | 8.3, 8.4, 9.1 | |
+| 2 million entries/s on 4,000 instruments | 5.4, 5.1, 6.1 | 16%, 12%, 22% |
+| 6 nodes, 2 million entries/s on 250,000 instruments | | 91%, 94%, 96% |
+
+An entry costs 0.55 to 0.64 of two replaces, which misses the goal of one half. The last row misses its target entirely. It includes the first quote of every instrument, which the scenario now enters before the load.
