@@ -34,3 +34,18 @@ The old site then restarted and filled the same order again.
 
 - Entries without a source time first had the timestamp 0, as log time never decreases. The firms' event accounts follow each entry's own timestamp, so the sites would have throttled differently. Hence `EntryHeader::Untimed`.
 - A batch came either from memory or from the archive, and starts with the cursor's own entry to check its term. When exactly that entry had left memory, every batch was empty. The simulator stalled on 12 of 200 seeds; no real run had.
+
+## Measurements
+
+Both sites shared one 32-core machine, whose host withheld 3 to 19% of the CPU time. Each had three nodes with four threads, the standby's on a memory file system.
+A proxy delayed the standby's requests by 35 ms each way. The load was `throughput` at 1 million requests/s for 6 s, in three rounds.
+
+| Case | Refused | p99 of accepted orders (ms) | Steal | Lag: median, maximum (ms) |
+|---|---|---|---|---|
+| One site | 17%, 2.6%, 12% | 11.1, 8.7, 11.2 | 6%, 3%, 4% | |
+| With the standby | 74%, 33%, 24% | 17.9, 11.8, 12.6 | 19%, 12%, 11% | 147, 433; 149, 189; 155, 355 |
+| With the link cut | 78%, 5.3%, 2.4% | 19.6, 10.4, 9.3 | 16%, 6%, 5% | |
+
+The refusals follow the steal, also with the link cut, when the primary does nothing for the standby. So these runs do not show the cost to the primary, which needs separate machines,
+and the standby got less than the full rate in them. One run with `order_deadline=100ms` journaled 5.7 of 6 million requests across two switchovers, with a lag of at most 297 ms and no violation.
+The proxy has no congestion window, so a real link with losses will be slower.

@@ -23,6 +23,7 @@ groups:
         expr: >
           group by (partition) (last_over_time(lotus_partition_trading[1d]))
           unless on (partition) lotus_partition_trading == 1
+          unless on (partition) lotus_partition_standby_lag_milliseconds
           unless on (partition) (lotus_partition_leader unless on (node) lotus_node_present)
         for: 15s
         labels: { severity: critical }

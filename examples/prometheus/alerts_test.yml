@@ -28,7 +28,8 @@ tests:
       - { series: 'lotus_disk_level{instance="a"}', values: 0+0x40 1+0x40 }
       - { series: 'lotus_disk_level{instance="b"}', values: 0+0x40 2+0x40 }
       - { series: 'lotus_partition_output_differs{partition="0"}', values: 0+0x60 1+0x20 }
-      - { series: 'lotus_partition_standby_lag_milliseconds{partition="0"}', values: 150+0x60 5000+0x20 }
+      - { series: 'lotus_partition_trading{partition="9"}', values: 0+0x81 }
+      - { series: 'lotus_partition_standby_lag_milliseconds{partition="9"}', values: 150+0x60 5000+0x20 }
       - { series: 'lotus_partition_archive_failing{partition="0"}', values: 0+0x40 1+0x40 }
       - { series: lotus_certificate_expiry_timestamp_seconds, values: 2592900+0x81 }
     promql_expr_test:

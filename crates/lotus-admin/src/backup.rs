@@ -57,6 +57,7 @@ pub fn back_up_cluster(
     directory: &Path,
     base_directory: Option<&Path>,
 ) -> Result<String> {
+    crate::standby::check_primary(config)?;
     let directory = &std::path::absolute(directory)?;
     let bases =
         base_directory.map(|base| list_bases(config, base)).transpose()?.unwrap_or_default();

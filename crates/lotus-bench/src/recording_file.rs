@@ -2,6 +2,7 @@
 //! partition's recording, encoded with `postcard`.
 
 use anyhow::{Context, Result, ensure};
+use lotus_admin::{find_other_directory, load_cluster_config};
 use lotus_check::PartitionRecording;
 use lotus_config::ClusterConfig;
 use std::{
@@ -42,8 +43,11 @@ pub(crate) fn append_recordings(
         bytes.strip_prefix(SIGNATURE).context("it is not a recording of format version 2")?;
     let (cluster_id, recordings): (ClusterId, Vec<&[u8]>) =
         postcard::from_bytes(body).context("it is truncated or malformed")?;
+    // Both sites of a venue have its history.
+    let other_site = find_other_directory(config).and_then(|path| load_cluster_config(&path));
+    let is_other_site = other_site.is_ok_and(|other| other.cluster_id == cluster_id);
     ensure!(
-        cluster_id == config.cluster_id && recordings.len() == partitions.len(),
+        (cluster_id == config.cluster_id || is_other_site) && recordings.len() == partitions.len(),
         "its cluster id or partition count differs from that of {}",
         config.path.display()
     );

@@ -357,7 +357,9 @@ pub enum LogoutReason {
     SlowConsumer,
     /// The client should log in at another node. `value` is 0 or
     /// [`MOVE_ALL_SESSIONS`](crate::MOVE_ALL_SESSIONS).
-    #[error("the node is starting, draining or cut off from the cluster")]
+    #[error(
+        "the node is starting, draining or cut off from the cluster, or its site is not the primary"
+    )]
     Move,
     /// The operator revoked the login, or replaced its secret.
     #[error("the credentials were revoked")]

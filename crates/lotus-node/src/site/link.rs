@@ -57,6 +57,8 @@ pub struct EntryRequest {
     pub partition: PartitionId,
     /// Where the requester continues.
     pub cursor: MirrorCursor,
+    /// The version of the source's records up to which the requester has copied them.
+    pub record_version: Option<u64>,
 }
 
 /// The answer to an [`EntryRequest`].
@@ -94,8 +96,9 @@ impl Node {
                 || (record.epoch, record.role) == (request.epoch, SiteRole::Primary)
         });
         let activation = control.get_record(ACTIVATION_KEY).map_or(0, |record| record.version);
-        let changes = (request.is_copying && is_activated)
-            .then(|| self.list_mirrored_records(request.after_version.unwrap_or(activation)));
+        let changes =
+            (request.is_copying && is_activated && !self.is_discarded(request.after_version))
+                .then(|| self.list_mirrored_records(request.after_version.unwrap_or(activation)));
         let layout_version = control.get_layout().version;
         RecordResponse {
             request,
@@ -108,12 +111,13 @@ impl Node {
         }
     }
 
+    /// Returns whether a forced recovery has discarded `version`, whose records the other site has.
+    fn is_discarded(&self, version: Option<u64>) -> bool {
+        version.and_then(|version| self.control.find_version_before_fork(version)).is_some()
+    }
+
     /// Returns the next records after `version`, and the version after them.
     fn list_mirrored_records(&self, mut version: u64) -> (Vec<(String, Record)>, u64) {
-        // A forced recovery has discarded what the requester has last copied, so it copies all again.
-        if self.control.find_version_before_fork(version).is_some() {
-            version = 0;
-        }
         let (mut records, mut record_count, mut byte_count) = (Vec::new(), 0, 0);
         while record_count < MAX_RECORD_COUNT && byte_count < MAX_CHANGE_LENGTH {
             let changes = self.control.list_changes(version, 1);
@@ -206,7 +210,8 @@ impl Node {
     pub fn create_entry_request(&self, partition: PartitionId) -> Option<(EntryRequest, PeerSite)> {
         let (peer, requester) = (self.read_copying_record()?.peer, self.reference.cluster_id);
         let cursor = self.find_partition(partition)?.start_mirror_request(requester)?;
-        Some((EntryRequest { source: peer.id, requester, partition, cursor }, peer))
+        let record_version = read_progress(&self.control).version;
+        Some((EntryRequest { source: peer.id, requester, partition, cursor, record_version }, peer))
     }
 
     /// Starts one step of the answer to `request`, on the shard of its partition.
@@ -220,6 +225,9 @@ impl Node {
             _ if request.source != own_id || peer_id.is_some_and(|id| id != request.requester) => {
                 Err(MirrorRefusal::Diverged("the other site has another standby site".to_owned()))
             }
+            _ if self.is_discarded(request.record_version) => Err(MirrorRefusal::Diverged(
+                "the primary site's control group has had a forced recovery".to_owned(),
+            )),
             Some(partition) => partition.capture_mirror_batch(own_id, request.cursor),
             None => Err(MirrorRefusal::Unavailable),
         };

@@ -3,10 +3,10 @@
 use super::scenarios::{PARTITION, REPLICAS, create_kill, run_script};
 use crate::plan::Plan;
 use crate::random::{MILLISECOND, Random, SECOND};
-use crate::simulation::Verdict;
+use crate::simulation::{Simulation, Verdict};
 use crate::sites::Sites;
-use lotus_node::{SiteChange, SiteRole};
-use lotus_partition::MarketRequest;
+use lotus_node::{Node, SiteChange, SiteRole};
+use lotus_partition::{MarketRequest, MirrorBatch, MirrorCursor};
 use lotus_types::TradingPhase;
 
 fn run_sites(adjust_plan: impl Fn(&mut Plan), script: impl Fn(&mut Sites) -> Verdict) {
@@ -132,4 +132,36 @@ fn expires_closed_days_at_each_sites_own_indexes() {
         sites.check_clients()?;
         sites.check_copy(1)
     });
+}
+
+#[test]
+fn stops_following_if_the_same_entries_give_other_output() {
+    run_sites(
+        |_| {},
+        |sites| {
+            let ids = sites.sites.each_ref().map(|site| site.plan.cluster_id.0);
+            let corrupt_batch = |node: &Node| {
+                let (request, _) = node.create_entry_request(PARTITION)?;
+                let MirrorCursor::After(position) = request.cursor else { return None };
+                let mut batch = Ok(MirrorBatch {
+                    cursor: request.cursor,
+                    entries: [(position, Default::default())].into(),
+                    digest: Some(0),
+                    is_current: true,
+                    reference_version: 0,
+                });
+                Some(node.handle_entries(request, &mut batch))
+            };
+            let Simulation { nodes, now, .. } = &mut sites.sites[1];
+            nodes
+                .iter_mut()
+                .for_each(|node| _ = node.access_partition(*now, PARTITION, corrupt_batch));
+            sites.wait_for_partitions(1, |status| status.error.is_some())?;
+
+            sites.submit_change(0, SiteChange::Switchover { epoch: 1, successor: ids[1] })?;
+            sites.run_for(2 * SECOND)?;
+            assert_eq!(sites.read_site(1).2, 0);
+            Ok(())
+        },
+    );
 }
