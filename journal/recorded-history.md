@@ -66,7 +66,16 @@ The figures are `perf` samples of single runs of `throughput`, with three one-th
 | The timestamp, firm and session get their own rare records; differences are per instrument; a feed message after its report takes 1 to 3 bytes; usual enumerations skip `postcard` | 388 | 30.5 |
 | A slice's output is encoded in batches of 64, after a prefetch of all their slots | 181, and at most 45 for new sessions. That run was overloaded, so its slices were longer | the same |
 
-The simulator's count fell to 20,700 instructions per request, and its budget is 22,000 again. With the job's 80 ns, recording is at about its 300 ns.
+The simulator's count fell to 20,700 instructions per request, and its budget is 22,000 again.
+
+Three alternated runs at 220,000 requests/s, where slices are short, gave these figures in ns. The later build also had other changes.
+
+| | Appliers | Job, without the kernel | Whole nodes |
+|---|---|---|---|
+| Before | 528, 533, 522 | 63, 63, 63 | 10,700, 11,100, 10,900 |
+| After | 320, 314, 321 | 52, 58, 48 | 10,600, 10,600, 11,300 |
+
+So recording costs a third less, which the whole nodes' noise hides. **It meets its 300 ns only with long slices.** Batches that span slices should close that gap, and need a queue of feed messages for each partition.
 
 **The wrong guess** was that instructions cost the time. The first change removed most of them and gained nothing: half of the encoder's samples waited for its session and instrument slots, which
 eleven other partitions and the kernel evict between two slices.
