@@ -98,3 +98,18 @@ only later probes count, while the clock starts before the injection. Waiting fo
 reaped would add its teardown to the figure, so a kill is SIGSTOP, then the message to the prober, then
 SIGKILL. A cut link or a slow disk can cause its outage long after the first accepted probe;
 `longest_probe_gap_ms` shows that case.
+
+## Is the load the same as in 0.3.0?
+
+The generator was rewritten for speed, and loads with 48 sessions now use four or five generators instead of eight. These are the journaled requests of
+`throughput --nodes 3 --rate 15000 --seconds 8`, one run each. All four had 120,000 requests within 0.5%, and no refusal.
+
+| Release | Generators | New, cancel, replace in % | Busiest symbol in % | Trades |
+|---|---|---|---|---|
+| 0.3.0 | 8 | 58.8, 36.2, 5.0 | 6.6 | 5,364 |
+| 0.4.0 | 8 | 58.7, 36.2, 5.1 | 6.7 | 5,364 |
+| 0.3.0 | 5 | 56.4, 38.1, 5.5 | 6.7 | 5,183 |
+| 0.4.0 | 5 | 56.5, 38.0, 5.5 | 6.6 | 5,300 |
+
+So the mix is the same at the same count. Fewer generators send about 2% more cancels here, because a generator adds an order whenever it has none in the symbol. That should vanish at high rates, whose books are deeper;
+it was not measured there. Two differences are intended: a replace keeps its id unless `--change-order-ids` is given, which is cheaper for the venue, and fewer generators make longer writes for each session.
