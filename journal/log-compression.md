@@ -27,7 +27,7 @@ Only the chosen one was built. The other sizes are computed from the fields.
 | The same without the token, if the leader's state proves it current | 24 | A session lookup at the leader, and a new rule for entries that are not applied yet |
 | Differences within one entry | about 35 | An entry has some 30 requests of 48 sessions, so few have a predecessor |
 | LZ4 | about 22 | Recorded output had dropped it for its CPU time |
-| **Differences from the session's previous record, in the storage layer** | 16 | Chosen. Entries in memory and between nodes are unchanged, and so are all commands |
+| **Differences from the session's previous record, in the storage layer** | 18 | Chosen. Entries in memory and between nodes are unchanged, and so are all commands |
 
 The codec is lossless for any bytes, so the record's layout decides only the ratio. Its state restarts with each frame of an archive, and with each checkpoint of a group in the log. Replay starts
 a group there anyway, and stops at the first gap. A group's records must come from one encoder, which the log asserts.
@@ -57,5 +57,6 @@ The first run without compression was also the first on its machine, where touch
   What remains is the latency of one write and its flush: 0.5 to 0.8 ms at the median and 3 to 5 ms at the 99th percentile. It rose with the steal time in every series, so the host's disk thread may be
   short of CPU time while 32 virtual CPUs spin. That was not isolated.
 
-**Unexplained cost.** With compression the nodes read 31 MB/s from the disk instead of 1, and the snapshots' thread takes 30% of a core instead of 22. The suspect is a replay that reads again
-what `ReadWindow` has evicted, since a file now holds more requests.
+**Unexplained cost.** With compression the nodes read 31 MB/s from the disk instead of 1, and the snapshots' thread takes 30% of a core instead of 22. A trace of one node showed that
+`Archive::compute_origin` scans a file up to each snapshot's index, only for that entry's term, and that `ReadWindow` then evicts what it has read. A file now spans several snapshots, so a later reader
+may find it evicted. That was not confirmed at the full rate.
