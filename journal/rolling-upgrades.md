@@ -46,3 +46,9 @@ the next author's example. Its build takes minutes, so the ordinary tests run th
 
 `scripts/test-upgrade` passed with the two debug binaries: an upgrade, its reversal, a second upgrade and the finalization, with a fault after each step, at 2,000 requests/s on three nodes.
 422,176 requests had no violation, and the longest gap with a quorum was 335 ms. A binary whose new rule ignored the rules version stopped one replica after its restart, and the previous binary repaired it.
+
+The fault check also ran for 30 minutes with five replicas on six nodes, at 1,000 requests/s, with that upgrade at its start: 132 faults of 23 kinds, and no violation in 1,801,180 requests.
+The nodes shared four CPUs of a busy host, and at that rate the limit of a gap is seconds, so its longest gap with a quorum, 2,105 ms, says nothing about the time of a failover.
+
+**Two sites** each have a cluster version, and the standby follows the primary's logged rules whatever its own says. Its status therefore called an upgrade reversible that was not, and it could be finalized first. Both are corrected.
+`rolling-restart` there still accepts the previous binary between the two finalizations; the first node then exits and names the rules version.

@@ -5,6 +5,7 @@ use crate::output::print_result;
 use anyhow::{Context, Result, bail, ensure};
 use lotus_admin::{ClusterStatus, NodeAdministration};
 use lotus_ledger::RULES_VERSION;
+use lotus_node::SiteRole;
 use lotus_transport::NodeState;
 use lotus_types::MAX_CLUSTER_VERSION;
 use serde_json::json;
@@ -35,6 +36,11 @@ pub enum Command {
 
 /// Fails unless every member runs a release with this command's cluster version, and applies its log.
 fn check_releases(status: &ClusterStatus) -> Result<()> {
+    ensure!(
+        status.find_site_role() != Some(SiteRole::Standby)
+            || status.get_rules_version() >= Some(RULES_VERSION),
+        "this standby site has not received the new rules; finalize the primary site first"
+    );
     for node in status.nodes.iter().filter(|node| node.state != NodeState::Removed) {
         let (id, Some(answer)) = (node.id, &node.parsed_status) else {
             bail!(
