@@ -53,3 +53,45 @@ With the target of 60%, in runs of 3 s against `9e52868a`:
 | 600,000/s on one thread: on time | 71, 73% | 78, 83% |
 | One instrument at 1.2 million/s: on time | 65, 85% | 78, 71% |
 | A flood: p99 of the others | 4.7, 3.7 ms | 4.6 ms, and 10.3 ms with 4% of steal |
+
+With the falling target, `fc1ce6c5` against `731f8fbb`, in the same way:
+
+| Load | Window | Credit |
+|---|---|---|
+| 2.4 million/s on one thread: on time; p99 of the cancels | | 21.6, 19.1%; 17, 34 ms |
+| 600,000/s on one thread: on time | 42% | 46, 87% |
+| 2 million/s: on time | 76% | 83% |
+| One instrument at 1.2 million/s: on time | 98, 87% | 82, 88, 78% |
+| A flood: p99 of the others | 3.6 ms | 5.4 ms, and over 1% missed |
+
+**The flood had become worse.** In the model, the other firms were late for the first 56 ms of a flood, which is over 1% of a run of 4 s: the limit waited for two deadlines,
+and then halved once in each long round trip. A flood's limit now starts at the first slow round, with a fifth of the load, and that time is 9 ms. This change is timed only in the model.
+
+## Which limit refuses
+
+In percent of the offered requests, with the credit. "Queued" is the share that went through the leader's mailboxes, which happens when a commit takes longer than the deadline.
+
+| Load | Credit | Expired in the gateway's socket | Expired at the leader | Queued |
+|---|---|---|---|---|
+| 2.4 million/s on one thread | 63 to 65 | 3.6 to 6.7 | 0.5 to 0.8 | 0.2 to 0.4 |
+| One instrument at 1.2 million/s | 4 to 10 | 0 | 2 to 3.5 | 5 to 9 |
+| 2 million/s | 0 | 0 | 2.1 | 7.7 |
+| 1 million/s from 60,000 sessions | 0.2 to 3.8 | 2.2 to 3.4 | 3.4 to 5.2 | 4.6 to 8.5 |
+
+A firm's window refused nothing in these. So below three times the capacity, stalled commits cause the misses, and not a limit that is too low.
+
+## Without a gain
+
+| Change | Result |
+|---|---|
+| An iteration reads 256 KiB from clients instead of 64 | At 2.4 million/s, under 1% expire in the socket, but 19.4 and 18.3% are on time, and the cancels take as long |
+| The watchdog skips a session whose only request is answered | With 60,000 sessions the gateway had 5.95% of a shard's samples, against 5.38%. One run each |
+| That, and a read prefetches its session's state | 5.15%, which is within the noise. Neither is adopted |
+
+## What remains
+
+- At three times the capacity, the cancels' p99 is 15 to 35 ms. They share the sockets with the refused orders.
+- One hot instrument is no better than with the window, and may be worse. A request that goes through a mailbox costs its leader more, which probably prolongs a stall.
+- A mass quote counts as one request, whatever its entries, and does not count towards a flood.
+- FIX saturates long before the native protocol. Of 600,000 requests/s on three nodes, 19% were on time with four threads and 63% with seven. TLS held 1 million/s with four threads at a p99 of 4.5 ms,
+  and 1.5 million/s with seven at 7.9 ms. Changing ids at 1.5 million/s gave 6.7 ms. One run each.

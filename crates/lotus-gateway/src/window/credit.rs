@@ -29,8 +29,10 @@ const FLOOD_PERCENT: u64 = 25;
 /// A flood is limited from this mean latency on, and any other load from the deadline. The target of
 /// cancels stays there, so that orders yield first.
 const FLOOD_START_PERCENT: u64 = 50;
-/// A limit starts once the latency has stayed above that for this long, in the same unit, and has not
-/// fallen by a tenth. After a stall it falls by itself.
+/// The first limit of a flood, in percent of its load. That has grown since the measured requests were sent.
+const FLOOD_START_CUT_PERCENT: u64 = 20;
+/// Any other limit starts once the latency has stayed too high for this percentage of the deadline,
+/// and has not fallen by a tenth. After a stall it falls by itself.
 const START_DELAY_PERCENT: u64 = 200;
 /// A target rises by this at [`MIN_LIMIT`], and by less as the limit grows. Among the credits that
 /// share a bottleneck, the larger ones thus yield first.
@@ -210,7 +212,8 @@ impl Credit {
         let offered_count = refused_count + u64::from(round.admitted_count.take());
         self.refused_percent
             .update(|mean| (3 * mean + 100 * refused_count / offered_count.max(1)) / 4);
-        let target_percent = self.compute_target(probe.dominant_firm.get().is_some());
+        let is_flood = probe.dominant_firm.get().is_some();
+        let target_percent = self.compute_target(is_flood);
         // By Little's law, a saturated path has a latency in proportion to its load.
         let divide =
             |percent, actual_ns: u64| 100 * self.scale_deadline(percent) / actual_ns.max(1);
@@ -221,8 +224,14 @@ impl Credit {
         let (limit, peak_load) = (self.limit.get(), round.peak_load.replace(self.load.get()));
         let scale = |load: u32, percent: u64| u32::try_from(u64::from(load) * percent / 100);
         let is_slow = percent < 100 && peak_load >= limit.min(LIGHT_LOAD);
-        if self.record_round(is_slow, latency_ns, now) || (is_slow && limit != UNLIMITED) {
-            let limit = scale(limit.min(peak_load), percent.max(50)).unwrap_or(limit);
+        let has_queue = self.record_round(is_slow, latency_ns, now);
+        // The other firms wait behind all that a flood gets before its limit.
+        if has_queue || (is_slow && (is_flood || limit != UNLIMITED)) {
+            let percent = match (is_flood, limit) {
+                (true, UNLIMITED) => percent.min(FLOOD_START_CUT_PERCENT),
+                _ => percent.max(50),
+            };
+            let limit = scale(limit.min(peak_load), percent).unwrap_or(limit);
             self.set_limit(limit.max(MIN_LIMIT), now);
         } else if percent >= 100 {
             // Half of the step, because other gateways take theirs.

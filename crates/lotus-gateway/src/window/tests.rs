@@ -189,6 +189,23 @@ fn answers_every_request_of_other_firms_on_time_during_a_flood() {
 }
 
 #[test]
+fn delays_other_firms_for_under_three_deadlines_when_a_flood_starts() {
+    let mut path = Path::new(6);
+    path.add_firm(REPLACE, 0);
+    path.add_firm(REPLACE, 3000);
+    path.run_for(50);
+    path.senders[..6].iter_mut().for_each(|sender| sender.rate = 200_000);
+    path.run_for(3);
+    path.dominant_firm = Some(FirmId(0));
+
+    let (offered_count, on_time_count) = path.measure_firms(500)[1];
+
+    // The other firm sends 18 requests per millisecond.
+    let late_count = offered_count - on_time_count;
+    assert!(late_count < 18 * 15, "{late_count} of {offered_count} requests were late");
+}
+
+#[test]
 fn refuses_nothing_of_one_firm_below_the_capacity_even_after_a_stall() {
     let mut path = Path::new(1);
     path.sync_ns = 1_700_000;
