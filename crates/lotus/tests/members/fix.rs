@@ -241,8 +241,14 @@ fn resends_the_retained_reports_after_the_earlier_ones_have_expired() {
     }
     submit_action(&mut venue.connect_client(1, 1), create_order(1, Side::Sell, 1100, "100"));
     (0..1100).for_each(|_| session.expect_messages(&["150=F"]));
-    let request = session.receive_any_message().unwrap();
-    session.send("0", request.split('|').find(|field| field.starts_with("112=")).unwrap());
+    // The id of a `TestRequest` is the position that it confirms, which must follow message 14.
+    let mut confirmed_number = 0;
+    while confirmed_number <= 14 {
+        let request = session.receive_any_message().unwrap();
+        let id = request.split('|').find_map(|field| field.strip_prefix("112=")).unwrap();
+        session.send("0", &format!("112={id}"));
+        confirmed_number = id.parse().unwrap_or(0);
+    }
 
     session.send("2", "7=14|16=0");
     session.send("1", "112=ReplayComplete");
