@@ -1,9 +1,9 @@
 //! Runs the commands and examples of the README and the manual, as they are written there.
 
-use crate::common::{Workspace, capture_output};
+use crate::common::{Workspace, format_output};
 use crate::venue::*;
 use lotus_config::Settings;
-use lotus_testing::{Tool, create_python_command, get_repository_path};
+use lotus_testing::{Tool, create_python_command, get_repository_path, retry_until_ok};
 use std::fs;
 
 fn read_page(path: &str) -> String {
@@ -20,7 +20,16 @@ fn run_page(path: &str) -> String {
     let workspace = Workspace::new();
     let run_line = |line: &str| {
         let arguments = line.strip_prefix("lotus ")?.split('#').next()?;
-        Some(capture_output(&mut workspace.create_command(arguments), 0).concat())
+        Some(retry_until_ok(|| {
+            let output = workspace.create_command(arguments).output().unwrap();
+            let text = format_output(&output);
+            // A stalled host makes an order miss its deadline, and such an order has no effect.
+            if output.status.code() == Some(4) && text.contains("order_deadline") {
+                return Err(text);
+            }
+            assert!(output.status.success(), "{line}:\n{text}");
+            Ok(text)
+        }))
     };
     list_code_blocks(path, "sh").concat().lines().filter_map(run_line).collect()
 }
