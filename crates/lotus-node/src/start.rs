@@ -7,7 +7,7 @@ use crate::options::{NodeOptions, RecordLoader};
 use crate::presence::{Presence, PresenceOptions};
 use crate::reference::{Follower, OutageTracker, load_reference};
 use crate::shards::ShardGroup;
-use crate::site::Site;
+use crate::site::{Confirmation, Site, read_record};
 use lotus_access::Reference;
 use lotus_feed::{FeedFlags, FeedLink, FeedOptions, FeedPublisher};
 use lotus_gateway::{Gateway, GatewayHub, GatewayOptions};
@@ -181,6 +181,7 @@ fn start_roles(
     let partitions = Partitions::default();
     let outages = Rc::new(OutageTracker::new(peers.clone(), reference.clone()));
     let days = Rc::new(Days::new(peers.clone(), reference.clone(), rules_parser.clone()));
+    let confirmation = Confirmation { group: group.clone(), start_time: peers.get_time() };
     let start_hosting = |replicas: Replicas| {
         let supervisor = match group.layout.get_partition_shards().contains(&shard) {
             true => root.start_supervisor("partitions", SupervisorOptions::default()),
@@ -191,9 +192,16 @@ fn start_roles(
         let (publisher, link) =
             FeedPublisher::start(root, options.feed, options.feed_flags, handles);
         let (outages, days, shared_replicas) = (outages.clone(), days.clone(), replicas.clone());
+        let (confirmation, records, clock) = (confirmation.clone(), control.clone(), peers.clone());
+        let is_site_confirmed = Rc::new(move || {
+            read_record(&records)
+                .is_none_or(|record| confirmation.check_record(&record, clock.get_time()))
+        });
         let options = PartitionOptions {
+            is_site_confirmed: is_site_confirmed.clone(),
             is_reference_current: Rc::new(move |partition, term, ledger| {
-                outages.check_ledger(partition, term, ledger)
+                // The site's record can arrive with the others, after the leader has started.
+                outages.check_ledger(partition, term, ledger) && is_site_confirmed()
             }),
             has_newer_days: Rc::new(move |ledger| days.has_newer_register(ledger)),
             peers: peers.clone(),
@@ -246,10 +254,10 @@ fn start_roles(
         dispatcher: dispatcher.clone(),
         days: days.clone(),
         feed_publisher: feed_publisher.clone(),
-        group: group.clone(),
-        start_time: root.get_system().get_time(),
+        confirmation,
+        was_confirmed: true.into(),
     };
-    site.follow_record(site.start_time);
+    site.follow_record(site.confirmation.start_time);
     let follower = Follower::start(root, Rc::new(site), outages, importer);
     peers.register(Service::Application, dispatcher.clone());
     let node = Node {

@@ -105,6 +105,8 @@ pub struct PartitionOptions {
     pub is_reference_current: ReferenceCheck,
     /// Returns whether the node has a newer register of the trading days than a ledger.
     pub has_newer_days: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
+    /// Returns false while the venue's other site may have superseded this one. No leader starts then.
+    pub is_site_confirmed: Rc<dyn Fn() -> bool>,
     /// Each replica copies each closed day into a subdirectory of this one. No other cluster may use it.
     pub archive_directory: Option<std::path::PathBuf>,
     /// Where market data and drop copies leave the scheduler thread.
@@ -132,6 +134,7 @@ pub struct Partition {
     rules_parser: Rc<RulesParser>,
     is_reference_current: ReferenceCheck,
     has_newer_days: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
+    is_site_confirmed: Rc<dyn Fn() -> bool>,
     retention: Address<Retention>,
     retention_coordinator: Address<RetentionCoordinator>,
     credit_allocator: Address<credit::CreditAllocator>,
@@ -182,6 +185,7 @@ impl Partition {
             rules_parser: options.rules_parser,
             is_reference_current: options.is_reference_current,
             has_newer_days: options.has_newer_days,
+            is_site_confirmed: options.is_site_confirmed,
             retention: system.create_address(
                 format!("retention-{id}"),
                 ProcessOptions::with_class(Class::Background),

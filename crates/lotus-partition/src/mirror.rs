@@ -64,7 +64,17 @@ impl Partition {
     pub(crate) fn is_site_active(&self, term: u64, ledger: &Ledger) -> bool {
         let progress = self.mirror.borrow();
         !ledger.site.is_following
+            && (self.is_site_confirmed)()
             && (progress.term != term || ledger.applied_index >= progress.required_index)
+    }
+
+    /// Stops or starts serving after a change of
+    /// [`is_site_confirmed`](crate::PartitionOptions::is_site_confirmed).
+    pub fn handle_site_confirmation(&self, is_confirmed: bool) {
+        match is_confirmed {
+            true => self.applier.wake(),
+            false => _ = self.applier.call(|applier, _| applier.stop_serving()),
+        }
     }
 
     /// Returns whether the replica has only copies of the other site's entries from now on.

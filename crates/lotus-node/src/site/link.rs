@@ -145,7 +145,10 @@ impl Node {
             && other.epoch == own.epoch
             && response.site.id != own_id;
         let epoch = other.epoch + u64::from(is_conflict);
-        self.group.peer_epoch.fetch_max(epoch, Ordering::Relaxed);
+        // A node that hears no leader may have missed its site's promotion.
+        if response.is_current || epoch > own.epoch {
+            self.group.peer_epoch.fetch_max(epoch, Ordering::Relaxed);
+        }
         let record = if epoch > own.epoch && !is_switchover {
             tracing::error!(epoch, "the other site has superseded this one");
             SiteRecord { epoch, role: SiteRole::Superseded, is_promoted: false, ..own }

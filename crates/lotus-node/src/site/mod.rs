@@ -25,12 +25,13 @@ use lotus_types::PartitionId;
 use record::SITE_KEY;
 pub(crate) use record::{is_primary, read_record};
 use serde::{Deserialize, Serialize};
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-/// A node that starts accepts no login for this long, unless the other site has answered. That site
+/// A node that starts serves no partition and no login for this long, unless the other site has answered. That site
 /// may have been promoted meanwhile.
 const PEER_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -57,8 +58,26 @@ pub(crate) struct Site {
     pub dispatcher: Rc<Dispatcher>,
     pub days: Rc<Days>,
     pub feed_publisher: Option<Rc<FeedPublisher>>,
+    pub confirmation: Confirmation,
+    /// Its last result.
+    pub was_confirmed: Cell<bool>,
+}
+
+/// Decides whether the site may act, as far as the other site is concerned.
+#[derive(Clone)]
+pub(crate) struct Confirmation {
     pub group: Arc<ShardGroup>,
     pub start_time: Time,
+}
+
+impl Confirmation {
+    pub fn check_record(&self, record: &SiteRecord, now: Time) -> bool {
+        match self.group.peer_epoch.load(Ordering::Relaxed) {
+            _ if record.role == SiteRole::Superseded => false,
+            0 => now >= self.start_time + PEER_CHECK_TIMEOUT,
+            peer_epoch => peer_epoch <= record.epoch,
+        }
+    }
 }
 
 impl Site {
@@ -66,9 +85,14 @@ impl Site {
     pub fn follow_record(&self, now: Time) {
         let (control, own_id) = (&self.reference.control, self.reference.cluster_id);
         let Some(record) = read_record(control) else { return };
-        self.update_ports(&record, now);
+        let is_confirmed = self.confirmation.check_record(&record, now);
+        let has_changed = self.was_confirmed.replace(is_confirmed) != is_confirmed;
+        self.update_ports(&record, is_confirmed);
         let get_version = |key| control.get_record(key).map_or(0, |record| record.version);
         for partition in self.dispatcher.partitions.list_partitions() {
+            if has_changed {
+                partition.handle_site_confirmation(is_confirmed);
+            }
             let is_promotion = record.is_promoted && record.role == SiteRole::Primary;
             if record.role != SiteRole::Superseded {
                 let version = get_version(ACTIVATION_KEY);
@@ -88,11 +112,7 @@ impl Site {
         }
     }
 
-    fn update_ports(&self, record: &SiteRecord, now: Time) {
-        let is_confirmed = match self.group.peer_epoch.load(Ordering::Relaxed) {
-            0 => now >= self.start_time + PEER_CHECK_TIMEOUT,
-            peer_epoch => peer_epoch <= record.epoch,
-        };
+    fn update_ports(&self, record: &SiteRecord, is_confirmed: bool) {
         let is_primary = record.role == SiteRole::Primary;
         let nodes = || record.peer.nodes.iter().filter(|_| !is_primary);
         if let Some(gateway) = &self.dispatcher.gateway {

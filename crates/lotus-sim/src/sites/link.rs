@@ -105,7 +105,10 @@ impl Link {
                 for &key in &keys {
                     let mut exchange =
                         self.exchanges.remove(&(index, host, key)).unwrap_or_default();
-                    if own.now >= exchange.time {
+                    if own.nodes[host].get_control().is_none() {
+                        // The connections have ended with the process.
+                        exchange = Exchange::default();
+                    } else if own.now >= exchange.time {
                         self.advance_exchange(&mut exchange, (host, key), own, other);
                     }
                     self.exchanges.insert((index, host, key), exchange);

@@ -15,6 +15,10 @@ fn run_sites(adjust_plan: impl Fn(&mut Plan), script: impl Fn(&mut Sites) -> Ver
             simulation.set_trading(true);
             let mut sites = Sites::create(simulation, Random::new(seed))?;
             sites.wait_until_synchronized(1)?;
+            // Nodes that have just started wait for the new site's first answer.
+            sites.wait_until(|sites| {
+                (sites.read_site(0).2 == 1).then_some(()).ok_or("no trading".into())
+            })?;
             script(&mut sites)
         });
         assert_eq!(violations, [""; 0], "seed {seed}");
@@ -66,7 +70,7 @@ fn trades_on_neither_site_while_the_link_is_cut_after_the_seal() {
 }
 
 #[test]
-fn accepts_no_request_on_an_old_site_that_restarts_after_a_promotion() {
+fn serves_no_partition_and_no_login_on_an_old_site_that_restarts_after_a_promotion() {
     run_sites(
         |_| {},
         |sites| {
@@ -76,8 +80,11 @@ fn accepts_no_request_on_an_old_site_that_restarts_after_a_promotion() {
             sites.wait_for_partitions(1, |status| !status.site.is_following)?;
 
             sites.sites[0].end_fault(&kill);
-            for _ in 0..300 {
+            for step in 0..300 {
+                // A leader would run an overdue uncross while the other site's answer is late.
+                sites.set_link_cut(step < 120);
                 sites.run_for(10 * MILLISECOND)?;
+                assert_eq!(sites.read_site(0).2, 0, "step {step}");
                 assert!(!sites.sites[0].members.iter().any(|member| member.is_logged_in()));
             }
 

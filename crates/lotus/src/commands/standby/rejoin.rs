@@ -58,6 +58,10 @@ fn export_losses(directory: &Path, old: &ClusterConfig, primary: &SiteView) -> R
             write_lost_files(old, primary, directory)
         })
         .context("cannot read the old journals; if they are lost, use `lotus standby create`")?;
+    } else {
+        eprintln!(
+            "note: no lost requests are exported, because the primary was not promoted from this site"
+        );
     }
     Ok(())
 }
