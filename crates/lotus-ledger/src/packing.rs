@@ -193,7 +193,7 @@ fn write_body<const N: usize>(body: &mut [u8], ids: [u64; 3], amounts: [u32; 2])
 #[inline(always)]
 fn read_integer<const N: usize>(bytes: &[u8], offset: usize) -> Option<u64> {
     let mut word = [0; 8];
-    word[..N].copy_from_slice(bytes.get(offset..offset + N)?);
+    *word.first_chunk_mut::<N>()? = *bytes.get(offset..)?.first_chunk()?;
     Some(u64::from_le_bytes(word))
 }
 
