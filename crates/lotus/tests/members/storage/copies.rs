@@ -732,6 +732,29 @@ fn asks_about_the_logins_if_no_file_shows_the_revocations_after_the_backup() {
     assert!(output.contains("no file shows which firms were revoked"), "{output}");
 }
 
+#[test]
+#[should_panic(expected = "the restore has revived session 1")]
+fn known_issue_restore_trusts_outdated_files() {
+    let (venue, operator_directory) = (Venue::start(), tempfile::tempdir().unwrap());
+    for entry in fs::read_dir(venue.directory.path()).unwrap().map(Result::unwrap) {
+        if entry.file_type().unwrap().is_file() {
+            fs::copy(entry.path(), operator_directory.path().join(entry.file_name())).unwrap();
+        }
+    }
+    let backup = venue.write_backup("backup");
+    let revoked_hashes = SecretHashes::compute(&venue.get_credentials(1).secret);
+    run_lotus("admin revoke-login 1", operator_directory.path(), 0);
+    let restored = backup.with_file_name("restored");
+
+    // A fix may instead make this command fail.
+    restore_backup(&backup, &restored, 0);
+
+    let config = lotus_admin::load_cluster_config(&restored).unwrap();
+    let records = lotus_admin::load_initial_records(&config).unwrap().unwrap();
+    let hashes = find_hashes(&records, [1, 1])[0].flatten();
+    assert!(hashes != Some(revoked_hashes), "the restore has revived session 1");
+}
+
 fn find_hashes(
     records: &[ReferenceRecord],
     sessions: [u32; 2],
