@@ -4,7 +4,7 @@
 //! A field that is absent from it is obeyed, or only describes the request or its booking.
 
 use super::VENUE_COMP_ID;
-use crate::{Message, ParseValue, tag};
+use crate::{Message, ParseValue, message_type, tag};
 use lotus_types::{Price, RequestKind};
 
 /// Returns the first field of `message` that the venue must neither obey nor ignore.
@@ -28,6 +28,26 @@ pub(super) fn find_unsupported_tag(message: &Message, kind: RequestKind) -> Opti
                 RequestKind::Cancel | RequestKind::Status => true,
                 _ => is_filter_supported(tag, value, kind),
             }
+    };
+    message.iterate_fields().find(|&(tag, value)| !is_supported(tag, value)).map(|field| field.0)
+}
+
+/// Returns the first field of an i, Z or a that the venue must neither obey nor ignore.
+pub(super) fn find_unsupported_quote_tag(message: &Message) -> Option<u32> {
+    let is_mass_quote = message.get_type() == message_type::MASS_QUOTE;
+    let (mut symbol, mut security_id) = (None, None);
+    let mut is_supported = |tag, value| match tag {
+        // Each entry has its own Symbol and SecurityID, which precede its SecurityIDSource.
+        tag::SYMBOL | 48 if is_mass_quote => {
+            *(if tag == 48 { &mut security_id } else { &mut symbol }) = Some(value);
+            true
+        }
+        22 if is_mass_quote => security_id.take() == symbol || value != b"8",
+        // The underlying instrument only describes a quote set.
+        305..=318 | 462 | 463 | 542 | 763 if is_mass_quote => true,
+        // SettlType, SettlDate and the second leg of a swap.
+        63 | 64 | 192 | 193 => is_term_supported(tag, value),
+        _ => is_instrument_supported(message, tag, value) && is_session_supported(tag, value),
     };
     message.iterate_fields().find(|&(tag, value)| !is_supported(tag, value)).map(|field| field.0)
 }

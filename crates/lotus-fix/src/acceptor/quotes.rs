@@ -1,5 +1,6 @@
 //! Mass quotes, quote cancels and quote protection, with their responses.
 
+use super::field_rules::find_unsupported_quote_tag;
 use super::requests::DecodedRequest;
 use super::responses::Response;
 use crate::{FieldError, FieldProblem, Message, ParseValue, Writer, message_type, tag};
@@ -48,6 +49,9 @@ pub(super) fn decode_quote_request(
         }
         _ => return Ok(None),
     };
+    if let Some(tag) = find_unsupported_quote_tag(message) {
+        return Err(create_error(tag, FieldProblem::Unsupported));
+    }
     let label = RequestLabel {
         kind,
         message_number,

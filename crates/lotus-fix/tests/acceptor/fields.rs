@@ -56,6 +56,23 @@ fn rejects_an_order_for_another_instrument_or_on_other_terms() {
 }
 
 #[test]
+fn rejects_a_quote_request_for_another_instrument_or_session() {
+    let mass_quote = "35=i|34=2|117=q|296=1|302=s|311=AAPL|295=2|299=1|55=MSFT|48=MSFT|22=8|\
+        132=1|134=1|299=2|55=AAPL|132=1|134=1";
+    for request in [mass_quote, "35=Z|34=2|117=q|298=1|55=AAPL", "35=a|34=2|649=q|55=AAPL"] {
+        for fields in ["65=WI", "167=OPT", "202=150", "48=IBM|22=8", "336=PRE", "64=20270120"] {
+            let mut gateway = Gateway::start();
+            gateway.send(&format!("{request}|{fields}"));
+            gateway.expect_messages(&["35=3|45=2"]);
+            assert_eq!(gateway.take_requests(), [], "{request}|{fields}");
+        }
+        let mut gateway = Gateway::start();
+        gateway.send(&format!("{request}|48=AAPL|22=8|167=CS|336=1"));
+        assert_eq!(gateway.take_requests().len(), 1, "{request}");
+    }
+}
+
+#[test]
 fn rejects_a_mass_request_with_a_filter() {
     for changes in OTHER_INSTRUMENTS.split(' ').chain(["1=NOSUCH", "625=4", "59=1", "1462=T"]) {
         expect_rejection(MASS_CANCEL, changes, "35=r|11=a|530=1|531=0|532=0|533=0");
