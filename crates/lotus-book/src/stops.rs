@@ -90,16 +90,22 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         Some(self.store.get_order(slot))
     }
 
-    /// Returns the limit order as which a stop without a limit counts against limits and credit.
+    /// Returns the limit order as which a stop counts against limits and credit.
     #[inline]
     pub fn convert_stop(&self, action: &Action) -> Action {
         let mut action = *action;
-        if let Action::New { side, price: price @ None, options, .. } = &mut action
+        if let Action::New { side, price, options, .. } = &mut action
             && options.terms.is_stop()
         {
             let stop_price = options.terms.stop_price.min(Price::MAX);
-            let protection = self.find_protection_from(*side, stop_price);
-            *price = protection.max(Some(stop_price));
+            *price = match (*side, *price) {
+                (Side::Buy, Some(limit)) => Some(limit),
+                (Side::Buy, None) => {
+                    self.find_protection_from(*side, stop_price).max(Some(stop_price))
+                }
+                // A sale can trade at its stop price, however low its limit is.
+                (Side::Sell, limit) => limit.max(Some(stop_price)),
+            };
         }
         action
     }

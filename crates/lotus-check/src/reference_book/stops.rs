@@ -24,9 +24,11 @@ impl ReferenceBook {
         purchase.into_iter().chain(sale).min_by_key(|stop| stop.reference).copied()
     }
 
-    /// Returns the limit order as which a stop without a limit counts against limits.
+    /// Returns the limit order as which a stop counts against limits.
     pub(crate) fn convert_stop(&self, mut action: Action) -> Action {
-        if let Action::New { side, price: price @ None, options, .. } = &mut action
+        if let Action::New { side: Side::Sell, price: Some(limit), options, .. } = &mut action {
+            *limit = options.terms.stop_price.min(Price::MAX).max(*limit);
+        } else if let Action::New { side, price: price @ None, options, .. } = &mut action
             && options.terms.is_stop()
         {
             let stop_price = options.terms.stop_price.min(Price::MAX);

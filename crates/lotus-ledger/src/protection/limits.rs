@@ -59,7 +59,7 @@ impl RiskTable {
     ) -> Result<(), RejectReason> {
         let limit_order;
         let mut action = action;
-        if let Action::New { price: None, .. } = action {
+        if matches!(action, Action::New { options, .. } if options.terms.is_stop()) {
             limit_order = book.convert_stop(action);
             action = &limit_order;
         }

@@ -82,6 +82,34 @@ fn counts_earlier_orders_and_values_a_sale_at_the_best_bid() {
 }
 
 #[test]
+fn values_a_stop_limit_sale_at_its_stop_price() {
+    let mut replay = create_market();
+    set_credit_limit(&mut replay, RiskGroupId::NONE, 200);
+    let mut stop = create_order(1, Side::Sell, 1, 10);
+    if let Action::New { options, .. } = &mut stop {
+        options.terms.stop_price = Price(9 * Price::SCALE);
+    }
+
+    send_action(&mut replay, 10, stop);
+
+    assert_eq!(get_exposure(&replay, RiskGroupId::NONE), [0, 90]);
+    let (risk_group, kind) = (RiskGroupId::NONE, LimitKind::MaxOrderNotional);
+    send_action(
+        &mut replay,
+        10,
+        Action::Protection(ProtectionAction::SetLimit { risk_group, kind, value: 89 }),
+    );
+    let outcome = send_action(&mut replay, 11, stop);
+    assert!(
+        matches!(
+            outcome,
+            Some(ReportKind::Rejected { reason: lotus_types::RejectReason::NotionalLimit, .. })
+        ),
+        "{outcome:?}"
+    );
+}
+
+#[test]
 fn rejects_only_an_order_that_no_transfer_can_cover() {
     let mut replay = create_market();
     set_credit_limit(&mut replay, RiskGroupId::NONE, 100);
