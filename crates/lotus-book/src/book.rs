@@ -411,7 +411,12 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         if is_stop {
             self.validate_order(None, Some(stop_price), quantity)?;
         }
-        let is_invalid = short_sale.is_some() && side == Side::Buy
+        // Nothing would bound its value, so it would evade every limit.
+        let is_unbounded = is_stop
+            && (side, price) == (Side::Buy, None)
+            && self.find_protection_from(side, stop_price).is_none();
+        let is_invalid = is_unbounded
+            || short_sale.is_some() && side == Side::Buy
             || is_stop && (!is_lasting || options.is_post_only || options.display_quantity != 0)
             || min_quantity > 0 && (is_stop || is_lasting && price.is_some())
             || u64::from(min_quantity) > quantity.0;

@@ -386,7 +386,8 @@ pub enum RejectReason {
     #[error(
         "a short sale must be a sale; a minimum quantity needs an order that cannot rest, and must not \
          exceed its quantity; a stop must be a day or good-till-cancel order that is neither post-only \
-         nor an iceberg, has no minimum quantity, and cannot be replaced while it waits"
+         nor an iceberg, has no minimum quantity, and cannot be replaced while it waits; a stop buy \
+         needs a limit price if the venue has no market protection"
     )]
     InvalidTerms,
 }

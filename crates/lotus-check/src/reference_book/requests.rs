@@ -129,6 +129,9 @@ impl ReferenceBook {
                 None,
                 false,
             )?;
+            let is_bounded =
+                may_rest || order.side == Side::Sell || self.rules.market_protection_bps != 0;
+            require(is_bounded, RejectReason::InvalidTerms)?;
             let is_plain = !options.is_post_only && options.display_quantity == 0;
             require(
                 is_plain && order.time_in_force.can_rest() && terms.min_quantity == 0,

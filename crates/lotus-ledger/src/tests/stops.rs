@@ -62,3 +62,19 @@ fn cancels_waiting_stops_in_the_steps_of_a_large_mass_cancel() {
     assert!(!replay.books.pool.has_stops());
     assert_eq!(start_cascade(&mut replay), []);
 }
+
+#[test]
+fn rejects_a_stop_buy_without_a_limit_if_market_protection_is_off() {
+    let (mut replay, mut stop) = (create_chain(2000), create_stop(601, 1));
+    if let Command::Request(RequestCommand { action: Action::New { price, .. }, .. }) = &mut stop {
+        *price = None;
+    }
+
+    let outcome = apply_in_slices(&mut replay, &[stop]).reports[0].kind;
+
+    let expected = lotus_types::RejectReason::InvalidTerms;
+    assert!(
+        matches!(outcome, ReportKind::Rejected { reason, .. } if reason == expected),
+        "{outcome:?}"
+    );
+}
