@@ -173,7 +173,7 @@ impl ClusterJournals {
             is_lost.set(match activation.source_index {
                 Some(index) => ledger.applied_index >= index,
                 // That site had sealed the partition, and has copied nothing since.
-                None => ledger.site.activation.epoch == activation.previous_epoch,
+                None => ledger.site.activation.epoch >= activation.previous_epoch,
             });
             activation.is_promotion
         };

@@ -120,6 +120,12 @@ pub fn promote_site(
         }
         let change = SiteChange::Promote { epoch: record.epoch };
         retry_until(deadline, || SiteView::fetch(config)?.submit_change(config, &change))?;
+    } else if !record.is_promoted && site.fetch_other_site(config).is_err() {
+        bail!(
+            "this site is already a primary, and nothing was changed; if the other site, which does \
+             not answer, was promoted, its requests are missing here and it supersedes this site \
+             when it returns"
+        );
     }
     let complete_time = site.find_lag_ms().ok().filter(|_| record.role == SiteRole::Standby);
     let complete_time = complete_time.map(|lag_ms| start_time - Duration::from_millis(lag_ms));

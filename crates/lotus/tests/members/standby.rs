@@ -130,6 +130,12 @@ fn clients_follow_switchovers_and_agree_with_both_journals_and_the_lost_trades()
     assert_eq!(parse_sequences(&lost_trades), [lost_trade]);
     run(&format!("order --dir west --session 2 new buy AAPL 1 100 {RETRIES}"));
     sites.wait_until_synchronized("east");
+    // A repeated rejoin must not export the trade that both sites have.
+    run("down --dir east");
+    run("standby rejoin --dir east");
+    let actual = std::fs::read_to_string(sites.0.get_path("east/lost-trades.csv")).unwrap();
+    assert_eq!(actual, lost_trades);
+    sites.wait_until_synchronized("east");
     ["east", "west"].into_iter().for_each(|name| sites.kill_site(name));
     let actual = sites.list_trades("east");
     assert_eq!((&actual[..trades.len()], actual.len()), (&trades[..], trades.len() + 1));

@@ -53,7 +53,10 @@ fn export_losses(directory: &Path, old: &ClusterConfig, primary: &SiteView) -> R
         directory.display()
     );
     let record = primary.get_record()?;
-    if record.is_promoted && record.peer.id == old.cluster_id {
+    // A site that was created after the promotion has only followed the primary.
+    let first_record = lotus_admin::read_first_site_record(old)?;
+    let is_older = first_record.is_none_or(|first| first.epoch < record.epoch);
+    if record.is_promoted && record.peer.id == old.cluster_id && is_older {
         run_with_progress("Exporting the lost requests", || {
             write_lost_files(old, primary, directory)
         })
