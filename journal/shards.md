@@ -69,7 +69,7 @@ Above 2 million/s the limit was the synced write of the log, which waited behind
 while the partition shards were 14% busy, and 69% of the requests were refused. The split of two fifths comes from 48 busy sessions, whose sockets are cheap. Now each shard of such a node is also a gateway.
 Larger nodes keep separate roles. Whether they should too is not measured: it would suit many sessions, and triple the frames that shard 0 routes.
 
-**The release is slower than those single runs.** In three runs of `72d19428` on another host of that type, 2 million/s had a p99 of 8.5, 9.4 and miss, and `hot` refused 3 to 58% ([all figures](../docs/concepts/performance.md#several-threads-per-node)).
+**The release is slower than those single runs.** In three runs of `72d19428` on another host of that type, 2 million/s had a p99 of 8.5, 9.4 and miss, and `hot` refused 3 to 58%.
 Recorded history, cancel jobs and smaller archive pieces had been added in between, and the host was noisier. The two commits were not timed against each other, so the cause is open; recorded history, which adds 4,200 instructions per request and more writes to the same disk, is the first suspect.
 With gateways on every shard, the 60,000 sessions at 1 million/s lost 0.15%, 0.14% and 8% of their requests instead of 69%, at a p99 above 140 ms.
 
