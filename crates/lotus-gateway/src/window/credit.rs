@@ -71,6 +71,9 @@ pub(super) struct Credit {
     /// The moving average of the share of refused requests.
     refused_percent: Cell<u64>,
     expiry_time: Cell<Time>,
+    /// Whether a request has reached the limit since the last response. Only a response renews the
+    /// limit, because requests that the gateway holds could otherwise keep it closed for all firms.
+    is_reached: Cell<bool>,
     /// The end and the latency of the first of the consecutive slow rounds without a limit.
     first_slow_round: Cell<Option<(Time, u64)>>,
 }
@@ -86,6 +89,7 @@ impl Credit {
             is_for_cancels,
             refused_percent: Cell::new(0),
             expiry_time: Cell::default(),
+            is_reached: Cell::new(false),
             first_slow_round: Cell::new(None),
         }
     }
@@ -103,7 +107,7 @@ impl Credit {
             self.limit.set(UNLIMITED);
             return true;
         }
-        self.set_limit(limit, now);
+        self.is_reached.set(true);
         let excess_count = self.load.get() - limit;
         let has_share = match probe.dominant_firm.get() {
             Some(other) if other != firm => excess_count < limit.max(FLOOD_RESERVE),
@@ -154,6 +158,9 @@ impl Credit {
     #[inline]
     pub fn record_response(&self, [arrival_time, send_time, now]: [Time; 3], probe: &Probe) {
         let round = &self.round;
+        if self.is_reached.take() {
+            self.set_limit(self.limit.get(), now);
+        }
         if send_time < round.start_time.get() && self.limit.get() != UNLIMITED {
             return;
         }

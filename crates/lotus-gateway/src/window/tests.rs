@@ -306,6 +306,24 @@ fn refuses_nothing_after_a_stall_that_the_path_works_off() {
 }
 
 #[test]
+fn admits_other_firms_although_one_holds_permits_beyond_the_limit() {
+    let mut path = Path::new(1);
+    path.add_firm(REPLACE, 0);
+    path.add_firm(REPLACE, 50_000);
+    let held_permits = fill_window(&path.senders[0].windows, REPLACE, path.now);
+    (path.sync_ns, path.refused_count) = (10 * MILLISECOND, 0);
+    while path.refused_count == 0 {
+        path.run_for(1);
+    }
+    path.sync_ns = MILLISECOND / 2;
+    path.run_for(100);
+
+    let (offered_count, on_time_count) = path.measure_firms(100)[1];
+
+    assert_eq!((held_permits.len(), offered_count, on_time_count), (4096, 5000, 5000));
+}
+
+#[test]
 fn divides_a_firms_window_between_the_gateways_of_a_node() {
     let (path, gateway_count) = (Path::new(4), Arc::new(AtomicU32::new(4)));
 

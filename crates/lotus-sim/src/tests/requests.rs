@@ -11,7 +11,8 @@ use crate::simulation::{Simulation, Verdict};
 use lotus_options::VenueOptions;
 use lotus_protocol::{ClientMessage, ServerMessage};
 use lotus_types::{
-    Action, OrderId, Price, ProtectionAction, Quantity, RefuseReason, ReportKind, Side,
+    Action, OrderId, Price, ProtectionAction, Quantity, RefuseReason, RejectReason, ReportKind,
+    Side,
 };
 use std::time::Duration;
 
@@ -118,6 +119,48 @@ fn refuses_the_cancel_of_a_replace_that_has_failed_on_an_earlier_connection() {
         let messages = connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
         assert_eq!(list_refusals(&messages), [11, 13].map(|id| (id, RefuseReason::Overloaded)));
         assert_eq!(find_canceled_id(&messages), Some(6));
+        Ok(())
+    });
+}
+
+/// An alias ends with its connection (`journal/bugs/restart_ends_aliases.md`). One replace here is
+/// rejected, and the other races with the new login.
+#[test]
+fn shows_a_restarted_client_the_live_id_of_each_order_whose_alias_has_ended() {
+    run_connected(set_default_limits, |simulation, mut connection| {
+        let symbol = simulation.plan.probe_symbols[0];
+        let [first, second] = [1, 5].map(|id| create_order(id, SIDE, 10));
+        let actions = [first, second, create_replace(5, 6, 0)];
+        connection.send_requests(simulation, 1, actions.map(|action| (symbol, action)));
+        connection.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        let mut restarted = Connection::log_in(simulation, GATEWAYS[1], 2);
+        connection.send_requests(simulation, 4, [(symbol, create_replace(1, 2, 9))]);
+        simulation.run_for(2 * ROUND_TRIP)?;
+        let list = Action::Protection(ProtectionAction::MassStatus { side: None });
+
+        let actions = [create_cancel(6), create_cancel(7), list];
+        restarted.send_requests(simulation, 11, actions.map(|action| (symbol, action)));
+
+        let (mut live_ids, mut listed_ids, mut unknown_count) = (Vec::new(), Vec::new(), 0);
+        for message in restarted.receive_messages(simulation, 2 * ROUND_TRIP)? {
+            let ServerMessage::Report(report) = message else { continue };
+            match report.kind {
+                ReportKind::Accepted { order_id, .. } => live_ids.push(order_id.0),
+                ReportKind::Replaced { new_order_id, .. } => live_ids[0] = new_order_id.0,
+                ReportKind::OrderStatus { order_id, .. } => listed_ids.push(order_id.0),
+                ReportKind::Rejected { reason: RejectReason::UnknownOrder, .. } => {
+                    unknown_count += 1
+                }
+                _ => {}
+            }
+        }
+        listed_ids.sort_unstable();
+        assert_eq!((&listed_ids, listed_ids.len(), unknown_count), (&live_ids, 2, 2));
+        let cancels = live_ids.iter().map(|&id| (symbol, create_cancel(id)));
+        restarted.send_requests(simulation, 21, cancels);
+        let messages = restarted.receive_messages(simulation, 2 * ROUND_TRIP)?;
+        let canceled_ids = messages.chunks(1).filter_map(find_canceled_id);
+        assert_eq!(Vec::from_iter(canceled_ids), live_ids);
         Ok(())
     });
 }
