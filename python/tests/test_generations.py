@@ -35,7 +35,7 @@ async def test_continues_from_a_surviving_position_and_stops_at_a_lost_one(venue
     venue.run_command("backup", "--to", tmp_path / "backup")
     _, lost_position = await enter_order(venue, 10, surviving_position)
     restored = Venue(tmp_path / "restored")
-    restored.run_command("restore", "--from", tmp_path / "backup")
+    restored.run_command("restore", "--from", tmp_path / "backup", "--unconfirmed-logins", "keep")
 
     with restored.run_cluster():
         restored.run_command("admin", "phase", "continuous")

@@ -18,7 +18,7 @@ use lotus_types::FirmId;
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 /// The file of a backup with the limits of firms, and with everything that is revoked or delisted.
 pub const BACKUP_RECORDS_FILE: &str = "reference.json";
@@ -151,10 +151,6 @@ pub(crate) struct BackupReference {
     records: Vec<ReferenceRecord>,
     /// The firms that the original cluster's firms file marks as revoked.
     revoked_firms: Vec<FirmId>,
-    /// The original cluster's logins file, if this machine has it and it is readable.
-    original_logins_file: Option<PathBuf>,
-    /// The same for its firms file.
-    original_firms_file: Option<PathBuf>,
 }
 
 impl BackupReference {
@@ -174,14 +170,13 @@ impl BackupReference {
         files.update_rows(records.iter());
         records.extend(files.add_missing_firms());
         // A damaged file counts as an absent one, so that it does not prevent the restore.
-        let original_logins_file = original_logins_file.and_then(|path| {
+        if let Some(path) = original_logins_file {
             let _ = files.insert_secrets_from(path);
-            withdraw_roles(&mut files, path).ok()?;
-            records.extend(lock_disputed_logins(&files, path).ok()?);
-            Some(path.to_owned())
-        });
-        let (revoked_firms, original_firms_file) = Default::default();
-        Ok(Self { files, records, revoked_firms, original_logins_file, original_firms_file })
+            if withdraw_roles(&mut files, path).is_ok() {
+                records.extend(lock_disputed_logins(&files, path).unwrap_or_default());
+            }
+        }
+        Ok(Self { files, records, revoked_firms: Vec::new() })
     }
 
     /// Keeps each firm revoked that the original cluster's firms file marks so, if this machine has
@@ -189,55 +184,52 @@ impl BackupReference {
     pub fn adopt_firm_revocations(&mut self, original_firms_file: &Path) {
         let Ok(firms) = read_firms(original_firms_file) else { return };
         self.revoked_firms = firms.iter().filter(|it| it.is_revoked).map(|it| it.id).collect();
-        self.original_firms_file = Some(original_firms_file.to_owned());
     }
 
-    /// Applies `choice` to the backup's valid logins unless both a logins file and a firms file show
-    /// the later revocations, and returns notices. Fails if that needs a `choice` and there is none.
+    /// Applies `choice` to the backup's valid logins, and returns notices. Fails without a `choice`
+    /// unless the operator has given both a firms file and a logins file.
+    ///
+    /// The original cluster's files can withdraw access but never confirm it, because they lack the
+    /// revocations that were made with another `--dir`.
     pub fn resolve_unconfirmed_logins(
         &mut self,
         config: &ClusterConfig,
         choice: Option<UnconfirmedLogins>,
     ) -> Result<Vec<String>> {
         let operator_files = load_operator_files(config)?;
-        let (mut notices, mut missing_tables) = (Vec::new(), Vec::new());
-        for (table, is_given, original_file) in [
-            ("firms", operator_files.firms.is_some(), &self.original_firms_file),
-            ("logins", operator_files.logins.is_some(), &self.original_logins_file),
-        ] {
-            match original_file {
-                _ if is_given => {}
-                Some(path) => notices.push(format!(
-                    "{} shows which {table} were revoked after the backup; repeat any revocation \
-                     that was made with another --dir",
-                    path.display()
-                )),
-                None => missing_tables.push(table),
-            }
-        }
         let mut rows = self.files.logins.iter().flatten().peekable();
-        if missing_tables.is_empty() || rows.peek().is_none() {
-            return Ok(notices);
+        if rows.peek().is_none() {
+            return Ok(Vec::new());
         }
-        let tables = missing_tables.join(" and ");
-        match choice {
-            None => bail!(
-                "no file shows which {tables} were revoked after the backup, because the original \
-                 cluster's is absent or unreadable and this directory's has no rows of yours. Give \
+        let missing_tables = match (&operator_files.firms, &operator_files.logins) {
+            (None, None) => Some("firms and logins"),
+            (None, Some(_)) => Some("firms"),
+            (Some(_), None) => Some("logins"),
+            (Some(_), Some(_)) => None,
+        };
+        let source = match (choice, missing_tables) {
+            (Some(UnconfirmedLogins::Lock), _) => {
+                self.records.extend(
+                    rows.filter(|row| compute_hashes(row.credential) != SecretHashes::SUSPENDED)
+                        .map(|row| create_locked_login(row.session, row.firm, row.permissions)),
+                );
+                return Ok(Vec::new());
+            }
+            (None, Some(tables)) => bail!(
+                "no file shows which {tables} were revoked after the backup, because this \
+                 directory's has no rows of yours, and the original cluster's may be outdated. Give \
                  the current --firms and --logins to a new `lotus init`, or add \
-                 `--unconfirmed-logins keep` to accept every secret of the backup, or \
+                 `--unconfirmed-logins keep` to accept the secrets of the backup, or \
                  `--unconfirmed-logins lock` to refuse each login until `lotus admin replace-secret`"
             ),
-            Some(UnconfirmedLogins::Keep) => notices.push(format!(
-                "the {tables} are valid as in the backup; repeat each later revoke-login, \
-                 revoke-firm and replace-secret before members can reach the gateways"
-            )),
-            Some(UnconfirmedLogins::Lock) => self.records.extend(
-                rows.filter(|row| compute_hashes(row.credential) != SecretHashes::SUSPENDED)
-                    .map(|row| create_locked_login(row.session, row.firm, row.permissions)),
-            ),
-        }
-        Ok(notices)
+            (_, Some(_)) => "the backup",
+            (_, None) => "the files that you gave to `lotus init`",
+        };
+        Ok(vec![format!(
+            "the firms and logins are valid as in {source}, which the restore cannot verify; repeat \
+             each later revoke-login, revoke-firm and replace-secret, including those with another \
+             --dir, before members can reach the gateways"
+        )])
     }
 
     /// Gives a cluster that was never started each file in which the operator has put no rows.
@@ -247,7 +239,7 @@ impl BackupReference {
         config: &ClusterConfig,
         transaction: &mut Transaction,
     ) -> Result<Vec<String>> {
-        let Self { mut files, mut records, revoked_firms, .. } = self;
+        let Self { mut files, mut records, revoked_firms } = self;
         let operator_files = load_operator_files(config)?;
         let mut backup = files.create_directory();
         backup.extend(records.iter().cloned());

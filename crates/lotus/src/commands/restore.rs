@@ -16,14 +16,14 @@ pub struct Arguments {
     /// A new directory for a local cluster, or one from `lotus init` that was never started
     #[arg(long = "dir", value_name = "DIR")]
     directory: PathBuf,
-    /// Required if no current firms and logins files show what was revoked after the backup
+    /// Required unless you gave the current firms and logins files to `lotus init`
     #[arg(long, value_name = "CHOICE")]
     unconfirmed_logins: Option<LoginChoice>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LoginChoice {
-    /// Accept every secret of the backup, including those that were revoked or replaced since
+    /// Accept the secrets of the backup, including those that were revoked or replaced since
     Keep,
     /// Keep the orders, and refuse each login until `lotus admin replace-secret`
     Lock,

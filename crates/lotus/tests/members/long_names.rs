@@ -47,7 +47,11 @@ fn keeps_the_name_in_exports_archives_and_a_restored_backup() {
     venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
     venue.cluster.stop().unwrap();
 
-    run_lotus(&format!("restore --from {}", backup.display()), &restored, 0);
+    run_lotus(
+        &format!("restore --from {} --unconfirmed-logins keep", backup.display()),
+        &restored,
+        0,
+    );
 
     let read_file = |path| std::fs::read_to_string(path).unwrap();
     for text in [

@@ -236,7 +236,11 @@ fn changes_and_restores_a_retention_whose_archive_the_operators_file_lacks() {
     }
 
     venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
-    crate::common::run_lotus(&format!("restore --from {}", backup.display()), restored.path(), 0);
+    crate::common::run_lotus(
+        &format!("restore --from {} --unconfirmed-logins keep", backup.display()),
+        restored.path(),
+        0,
+    );
     let config = lotus_admin::load_cluster_config(restored.path()).unwrap();
     assert_eq!(config.settings.retained_days, Some(1));
     let output = crate::common::run_lotus("up --set retained_days=1", &backup.join("new"), 2);

@@ -368,7 +368,11 @@ fn refuses_a_long_replaced_secret_from_an_outdated_file_also_after_a_restore() {
     }
     venue.run_operator_command(&format!("backup --to {directory}/backup"), 0);
     let restored = tempfile::tempdir().unwrap();
-    crate::common::run_lotus(&format!("restore --from {directory}/backup"), restored.path(), 0);
+    crate::common::run_lotus(
+        &format!("restore --from {directory}/backup --unconfirmed-logins keep"),
+        restored.path(),
+        0,
+    );
 
     for venue in [&venue, &Venue::open(restored)] {
         edit_file(venue, "logins.csv", |_| outdated_file.clone());

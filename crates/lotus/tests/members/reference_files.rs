@@ -112,7 +112,11 @@ fn refuses_a_row_of_totals_but_not_a_listed_instrument_of_that_name() {
     venue.run_command("admin list-instrument TOTAL --tick-size 0.01 --lot-size 1", 0);
 
     venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
-    run_lotus(&format!("restore --from {}", backup.display()), &restored, 0);
+    run_lotus(
+        &format!("restore --from {} --unconfirmed-logins keep", backup.display()),
+        &restored,
+        0,
+    );
     venue.assert_output("admin apply-files", 0, "The files agree");
 }
 

@@ -83,7 +83,11 @@ fn keeps_the_credit_limit_across_partitions_and_a_restore() {
     venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
     venue.run_operator_command("admin set-roles 8 trade,risk", 0);
     venue.cluster.stop().unwrap();
-    run_lotus(&format!("restore --from {}", backup.display()), &restored, 0);
+    run_lotus(
+        &format!("restore --from {} --unconfirmed-logins keep", backup.display()),
+        &restored,
+        0,
+    );
     let cluster = LocalCluster::open(&restored).unwrap().with_executable(crate::common::LOTUS);
     cluster.start().unwrap();
     cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();

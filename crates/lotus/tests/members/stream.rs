@@ -36,7 +36,11 @@ fn trade_quantity(directory: &Path, quantity: u64) {
 /// Stops `venue`, and starts continuous trading in the directory `restored` from `backup`.
 fn restore_venue(venue: &Venue, backup: &Path, restored: &Path) -> LocalCluster {
     venue.cluster.stop().unwrap();
-    run_lotus(&format!("restore --from {}", backup.display()), restored, 0);
+    run_lotus(
+        &format!("restore --from {} --unconfirmed-logins keep", backup.display()),
+        restored,
+        0,
+    );
     let cluster = LocalCluster::open(restored).unwrap().with_executable(LOTUS);
     cluster.start().unwrap();
     cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();

@@ -28,7 +28,7 @@ fn restores_a_backup_of_a_running_cluster_and_continues_trading() {
         assert!(!String::from_utf8_lossy(&fs::read(&path).unwrap()).contains(&secret), "{path:?}");
     }
 
-    let restore = format!("restore --from {}", backup.display());
+    let restore = format!("restore --from {} --unconfirmed-logins keep", backup.display());
     assert!(venue.run_operator_command(&restore, 1).contains("already contains a store"));
     assert_eq!(list_trade_quantities(venue.directory.path()), [3, 50]);
     run_lotus(&restore, &restored, 0);
@@ -86,7 +86,7 @@ fn leaves_nothing_after_a_failed_backup_restore_or_init() {
     let (path, bytes) = read_tree(&backup).into_iter().rfind(is_entries_file).unwrap();
     // Only the copy of the last partition finds that this history lacks its first snapshot.
     let marker = path.with_file_name("start-000000000002");
-    let restore = format!("restore --from {}", backup.display());
+    let restore = format!("restore --from {} --unconfirmed-logins keep", backup.display());
     for (damaged_path, contents) in [(&path, &bytes[..100]), (&marker, &[])] {
         fs::write(damaged_path, contents).unwrap();
         for directory in [&created, &initialized] {
@@ -140,7 +140,11 @@ fn refuses_a_backup_of_another_format_version() {
     fs::write(backup.path().join("backup.json"), "\u{feff}{\"format_version\": 99}").unwrap();
     let restored = backup.path().join("restored");
 
-    let text = run_lotus(&format!("restore --from {}", backup.path().display()), &restored, 1);
+    let text = run_lotus(
+        &format!("restore --from {} --unconfirmed-logins keep", backup.path().display()),
+        &restored,
+        1,
+    );
 
     assert!(text.contains("has format version 99") && !restored.exists(), "{text}");
 }
@@ -200,7 +204,12 @@ fn continues_a_backup_that_another_leader_wrote_and_states_its_time() {
     assert_eq!(list_trade_quantities(&second), [3, 50]);
     let time = text.split_once("before ").unwrap().1.split_once(". ").unwrap().0;
     assert!(
-        run_lotus(&format!("restore --from {}", second.display()), &restored, 0).contains(time)
+        run_lotus(
+            &format!("restore --from {} --unconfirmed-logins keep", second.display()),
+            &restored,
+            0
+        )
+        .contains(time)
     );
     let command = format!("backup --to {} --since {}", first.display(), second.display());
     assert!(run_lotus(&command, &restored, 1).contains("it is of another cluster"));

@@ -42,8 +42,16 @@ fn start_archiving_venue() -> Venue {
 }
 
 #[track_caller]
-fn restore_backup(backup: &Path, directory: &Path, expected_status: i32) -> String {
+fn restore_without_choice(backup: &Path, directory: &Path, expected_status: i32) -> String {
     run_lotus(&format!("restore --from {}", backup.display()), directory, expected_status)
+}
+
+fn restore_backup(backup: &Path, directory: &Path, expected_status: i32) -> String {
+    run_lotus(
+        &format!("restore --from {} --unconfirmed-logins keep", backup.display()),
+        directory,
+        expected_status,
+    )
 }
 
 #[track_caller]
@@ -716,8 +724,8 @@ fn asks_about_the_logins_if_no_file_shows_the_revocations_after_the_backup() {
     for (directory, choice, expected) in
         [(&created, "keep", backup_hashes), (&initialized, "lock", SecretHashes::LOCKED)]
     {
-        let output = restore_backup(&backup, directory, 1);
-        assert!(output.contains("no file shows which logins were revoked"), "{output}");
+        let output = restore_without_choice(&backup, directory, 1);
+        assert!(output.contains("logins were revoked"), "{output}");
 
         let command = format!("restore --from {} --unconfirmed-logins {choice}", backup.display());
         run_lotus(&command, directory, 0);
@@ -726,15 +734,10 @@ fn asks_about_the_logins_if_no_file_shows_the_revocations_after_the_backup() {
         // The directory's empty file is replaced, so that no login loses its orders.
         assert_eq!(find_hashes(&records, [1, 1])[0], Some(Some(expected)));
     }
-    fs::copy(backup.join("logins.csv"), &config.logins_file).unwrap();
-    fs::write(&config.firms_file, "damaged").unwrap();
-    let output = restore_backup(&backup, &backup.with_file_name("third"), 1);
-    assert!(output.contains("no file shows which firms were revoked"), "{output}");
 }
 
 #[test]
-#[should_panic(expected = "the restore has revived session 1")]
-fn known_issue_restore_trusts_outdated_files() {
+fn does_not_trust_original_files_that_lack_a_revocation_with_another_directory() {
     let (venue, operator_directory) = (Venue::start(), tempfile::tempdir().unwrap());
     for entry in fs::read_dir(venue.directory.path()).unwrap().map(Result::unwrap) {
         if entry.file_type().unwrap().is_file() {
@@ -742,17 +745,26 @@ fn known_issue_restore_trusts_outdated_files() {
         }
     }
     let backup = venue.write_backup("backup");
-    let revoked_hashes = SecretHashes::compute(&venue.get_credentials(1).secret);
     run_lotus("admin revoke-login 1", operator_directory.path(), 0);
-    let restored = backup.with_file_name("restored");
+    let [created, initialized, trusted] =
+        ["created", "initialized", "trusted"].map(|name| backup.with_file_name(name));
+    let directory = venue.directory.path().display();
+    let init = format!("{INIT} --firms {directory}/firms.csv --logins {directory}/logins.csv");
+    run_lotus(&init, &initialized, 0);
+    run_lotus(&init, &trusted, 0);
 
-    // A fix may instead make this command fail.
-    restore_backup(&backup, &restored, 0);
+    let output = restore_without_choice(&backup, &created, 1);
+    assert!(output.contains("no file shows which firms and logins were revoked"), "{output}");
+    let output = restore_without_choice(&backup, &trusted, 0);
+    assert!(output.contains("which the restore cannot verify"), "{output}");
 
-    let config = lotus_admin::load_cluster_config(&restored).unwrap();
-    let records = lotus_admin::load_initial_records(&config).unwrap().unwrap();
-    let hashes = find_hashes(&records, [1, 1])[0].flatten();
-    assert!(hashes != Some(revoked_hashes), "the restore has revived session 1");
+    for restored in [created, initialized] {
+        let command = format!("restore --from {} --unconfirmed-logins lock", backup.display());
+        run_lotus(&command, &restored, 0);
+        let config = lotus_admin::load_cluster_config(&restored).unwrap();
+        let records = lotus_admin::load_initial_records(&config).unwrap().unwrap();
+        assert_eq!(find_hashes(&records, [0, 1]), [Some(Some(SecretHashes::LOCKED)); 2]);
+    }
 }
 
 fn find_hashes(

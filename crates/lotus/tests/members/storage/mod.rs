@@ -114,7 +114,11 @@ fn check_archived_part_after_restore(archive_directory: &Path) {
     venue.wait_for_replicas(|replica| replica["replica"]["history"]["first_index"] != 1);
     let backup = venue.directory.path().join("backup");
     venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
-    run_lotus(&format!("restore --from {}", backup.display()), restored.path(), 0);
+    run_lotus(
+        &format!("restore --from {} --unconfirmed-logins keep", backup.display()),
+        restored.path(),
+        0,
+    );
 
     for venue in [&venue, &Venue::open(restored)] {
         let trace = venue.run_operator_command("admin trace AAPL-2", 0);
@@ -167,7 +171,11 @@ fn exports_a_trade_whose_break_a_restore_has_discarded() {
     venue.wait_for_replicas(|replica| replica["retention"]["finished_day_count"] == 2);
     venue.cluster.stop().unwrap();
 
-    run_lotus(&format!("restore --from {}", backup.display()), restored.path(), 0);
+    run_lotus(
+        &format!("restore --from {} --unconfirmed-logins keep", backup.display()),
+        restored.path(),
+        0,
+    );
 
     let quantities = [venue.directory.path(), restored.path()].map(|directory| {
         let cluster = lotus_admin::LocalCluster::open(directory).unwrap();
@@ -202,7 +210,7 @@ fn repeats_a_restore_that_was_killed_while_it_linked_the_archive() {
     let pipe = archive.path().join("other/day-000001/partition-0-of-3-node-0/log/manifest");
     std::fs::create_dir_all(pipe.parent().unwrap()).unwrap();
     rustix::fs::mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
-    let command = format!("restore --from {}", backup.display());
+    let command = format!("restore --from {} --unconfirmed-logins keep", backup.display());
     let mut child =
         crate::common::create_command(&command).arg("--dir").arg(&directory).spawn().unwrap();
     // This succeeds once the restore opens the pipe, whose read then blocks.
@@ -234,7 +242,7 @@ fn links_the_parts_of_the_backups_own_cluster_and_reports_missing_ones() {
     venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
     venue.cluster.stop().unwrap();
     let (command, old_id) = (
-        format!("restore --from {}", backup.display()),
+        format!("restore --from {} --unconfirmed-logins keep", backup.display()),
         hex::encode(venue.cluster.get_config().cluster_id),
     );
     for other_id in ["0", "1", "2", "3", "4", "5", "g"] {

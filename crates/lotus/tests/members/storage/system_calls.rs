@@ -52,7 +52,9 @@ fn commands_sync_every_file_and_directory_that_they_create() {
         format!("admin add-login 9 --firm 0 --secret-file {output}/secrets/9 --dir {cluster}"),
         format!("admin trade-file {output}/trades.csv --dir {cluster}"),
         format!("backup --to {output}/backups/first --dir {cluster}"),
-        format!("restore --from {output}/backups/first --dir {output}/restored"),
+        format!(
+            "restore --from {output}/backups/first --unconfirmed-logins keep --dir {output}/restored"
+        ),
     ] {
         let mut command = Command::new("strace");
         command.args(["-f", "-y", "-z", "-s0", "-e", "trace=/write|sync|mkdir|rename|^link", "-o"]);
