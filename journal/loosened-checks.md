@@ -72,7 +72,7 @@ Four tests had never been seen to fail. Each fails with its fix reverted: `follo
 
 ## Third review
 
-Its reviewer wrote none of these tests. Each was seen to fail with the fault in the last column, which was planted by hand.
+The review was independent of these tests. Each was seen to fail with the fault in the last column, which was planted for that purpose.
 
 | Check | Now | Fault |
 |---|---|---|

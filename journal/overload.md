@@ -19,7 +19,7 @@ everybody on that node, and any disturbance then expired other firms' orders.
 The offered rate does not depend on the venue's answers, so no firm can be locked in, and an idle leader answers within 1.75 ms, so a fast
 firm still gets spare capacity. The flooder is served about 130,000 requests/s instead of 330,000.
 
-A reviewer noticed that a single slow burst left a window at its minimum, from which only responses raised it, so the firm's next burst was
+A review found that a single slow burst left a window at its minimum, from which only responses raised it, so the firm's next burst was
 refused. A window now opens fully after four deadlines without an offer.
 
 ## What remains

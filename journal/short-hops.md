@@ -1,7 +1,7 @@
 # Short hops on sharded nodes
 
 **Problem.** An acknowledgement passes a shard 0 nine times and another shard six times. Each hop waits for that thread's current iteration, and then for its own.
-On six nodes with three threads each, iterations lasted 0.2 to 0.4 ms weighted by time, and up to 2 ms. The brief's opening second had a p99 of 4.6 ms against a goal of 2.5.
+On six nodes with three threads each, iterations lasted 0.2 to 0.4 ms weighted by time, and up to 2 ms. The opening second had a p99 of 4.6 ms against a goal of 2.5.
 
 ## Where the time goes
 

@@ -6,4 +6,4 @@
   that the periods which a restore has linked precede its history.
 - **Fix:** while entries await a backfill, those two errors are reported only once their number has not changed for 30 s.
 - **Cost:** the warning for a backfill that has stalled comes 30 s later.
-- **Test:** `reports_a_day_that_awaits_a_backfill_only_once_that_has_stalled` in `crates/lotus-sim/src/tests/retention.rs`. It has no linked copy; that case is unverified, because the tester's script did not show it again before the fix.
+- **Test:** `reports_a_day_that_awaits_a_backfill_only_once_that_has_stalled` in `crates/lotus-sim/src/tests/retention.rs`. It has no linked copy; that case is unverified, because the reproducing script did not show it again before the fix.

@@ -5,4 +5,4 @@
 - **Cause:** the copy fixed its first index at its start, and retention then removed entries that it had not read yet.
 - **Fix:** the node deletes that partition's unfinished copy, captures its log again, and copies what is then retained. It makes up to 16 attempts.
   Delaying the removal instead would let a backup with a hung target fill the node's disk.
-- **Test:** `permits_a_new_capture_if_retention_removes_the_start_of_a_backup` in `crates/lotus-partition/src/journal_copy.rs`. The node's loop was checked with the tester's script.
+- **Test:** `permits_a_new_capture_if_retention_removes_the_start_of_a_backup` in `crates/lotus-partition/src/journal_copy.rs`. The node's loop was checked with the reproducing script.

@@ -1,11 +1,9 @@
 # The restore of a newer backup revives fills that an earlier restore had voided
 
-Status: open
-
 - **Found by** the independent test of the connectors area.
 - **Symptom.** An older backup was restored, and a FIX member reversed a fill on `History changed`. A newer backup with that fill was restored next. The fill stands, and the member is not told.
 - **Cause.** The second cluster knows only its backup, in which the member has confirmed the fill.
 - **Fix.** None exists under the released rules for members. The second cluster gets the same backup and the same logon whether or not the first restore happened. Sending the fill again does nothing, because a member drops a repeated ExecID. Only voiding every retained report and sending it under a new number would serve both cases, and would change every confirmed trade id at every restore.
-  - A member can be right without a change of the venue, and the manual now has that rule: a `News` whose upper number lies in the range of a later, standing one is void itself. A member with that rule agreed with the drop copy after restores of the older and the newer backup, of the newer, older and newer one, and of the older, the newer and a backup of the first restored cluster. A program that follows the released manual stays wrong, so the bug stays open.
+  - A member can be right without a change of the venue, and the manual now has that rule: a `News` whose upper number lies in the range of a later, standing one is void itself. A member with that rule agreed with the drop copy after restores of the older and the newer backup, of the newer, older and newer one, and of the older, the newer and a backup of the first restored cluster. A program that follows the manual of 0.2.0 stays wrong, so the changelog of 0.4.0 asks members to add the rule.
   - Recording each restore beside the backup or the secrets misses copies and other machines, and could only refuse the backup that loses less.
-- **Test.** `tests/known-issues/connectors/newer_backup_revives_void_fills.py` is expected to fail.
+- **Test.** None remains: the expected failure modeled a program of 0.2.0, and was removed with that step of the changelog.

@@ -15,4 +15,4 @@ Status: open
 - **If C never received the command.** A leader could know that, but not that it stays so. C can return while the skip record is in flight, fetch the command from either replica, and apply it before the record arrives, because a commit index reaches it in steps. Preventing that needs a barrier in replication: no replica may reveal a commit index between the command and its skip record. It was not built, and would not cover a replica that fails after the command was sent.
 - **With a spare node** the stop ends when healing has replaced the missing replica: `skips_a_command_that_panics_once_healing_has_replaced_the_missing_replica` in `lotus-sim`.
 - **Test.** The known-issue script `panic_waits_for_missing_replica.py`.
-- **Meanwhile** a tester saw `backup`, `journal verify` and `journal export` fail with an error. No replay can pass that command until its skip is decided.
+- **Meanwhile** `backup`, `journal verify` and `journal export` fail with an error. No replay can pass that command until its skip is decided.

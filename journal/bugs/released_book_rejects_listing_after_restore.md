@@ -1,7 +1,5 @@
 # The released libraries reject an instrument that is listed after a restore
 
-Status: open
-
 - **Found by** a review of the fix that keeps a lost listing's trade ids from being used again.
 - **Symptom.** In a partition with a generation, a new instrument's first `sequence` is the generation plus 1. `OrderBook::new` of 0.2.0 rejects it. Its Python `FeedSubscriber` for all symbols raises `ProtocolError`, unless it has passed through that generation. A snapshot, and so a restart of the program, works.
 - **Cause.** Those books accept only 1 as the first sequence, and then only consecutive ones.
@@ -9,4 +7,4 @@ Status: open
   - Translating the numbers for old libraries: they send the same protocol version as new ones, and their feed would no longer match their reports.
   - A `GenerationStarted` after sequence 1: programs apply it to every book, and it ends every stream of version 1.
   - An unrequested snapshot would satisfy only the Python subscriber, and breaks the released specification.
-- **Test.** `known_issue_released_book_rejects_listing_after_restore` in `lotus-ledger`.
+- **End.** Release 0.4.0 accepts only member protocol 3, so those libraries cannot log in, and the current ones accept the sequence.

@@ -76,13 +76,31 @@ fn detects_a_missing_file_and_a_missing_heading() {
     assert_eq!(find_broken_links(file.path()), ["#other", "missing.png"]);
 }
 
+/// Returns the pages under `directory` to which the page at `index_path` has no link.
+fn list_unlinked_pages(index_path: &Path, directory: &Path) -> Vec<PathBuf> {
+    let links = read_page(index_path).links;
+    let mut pages = list_files(directory, "md");
+    pages.retain(|path| !links.iter().any(|link| index_path.with_file_name(link) == *path));
+    pages
+}
+
 #[test]
 fn readme_links_to_every_page() {
-    let links = read_page(&get_repository_path("README.md")).links;
-    let mut pages = list_files(&get_repository_path("docs"), "md");
-    pages.retain(|path| !links.iter().any(|link| get_repository_path(link) == *path));
+    let [readme, directory] = ["README.md", "docs"].map(get_repository_path);
+
+    let pages = list_unlinked_pages(&readme, &directory);
 
     assert!(pages.is_empty(), "README.md has no link to {pages:?}");
+}
+
+#[test]
+fn journal_index_links_to_every_design_entry() {
+    let [index, directory] = ["journal/README.md", "journal"].map(get_repository_path);
+
+    let mut pages = list_unlinked_pages(&index, &directory);
+
+    pages.retain(|path| *path != index && !path.starts_with(directory.join("bugs")));
+    assert!(pages.is_empty(), "journal/README.md has no link to {pages:?}");
 }
 
 #[test]
