@@ -347,7 +347,7 @@ pub enum RejectReason {
     )]
     InvalidOptions,
     /// A post-only order, or any order in a probe instrument, crosses.
-    #[error("the probe order or post-only order crosses the opposite side")]
+    #[error("the price of the post-only order crosses the opposite side")]
     WouldTrade,
     /// The price band check failed.
     #[error("the price is outside the price band")]
