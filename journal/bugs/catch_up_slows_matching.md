@@ -3,7 +3,7 @@
 Status: open
 
 - **Found by** the benchmarks and the independent test of the timing promises.
-- **Symptom.** A rejoining node gives 1 to 3 seconds with a p99 over 5 ms.
+- **Symptom.** A rejoining node gives 1 to 3 seconds with a p99 over 5 ms, and can double the p99 on a shared disk.
 - **Cause.** No defect was found. In the simulator a zone returns, with or without its data, and no order misses 5 ms
   (`misses_nothing_while_a_zone_returns_with_or_without_its_data`). So no protocol step makes matching wait for the transfer.
   The measured nodes share one disk and their CPUs, which the simulated ones do not. That is the likely cause, but it was not isolated.

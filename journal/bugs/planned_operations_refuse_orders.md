@@ -3,7 +3,7 @@
 Status: open
 
 - **Found by** the benchmarks and the independent test of the timing promises.
-- **Symptom.** A rolling restart missed 5 ms in 44 of 138 seconds, and a drain missed 1.3% or more of a second.
+- **Symptom.** A rolling restart missed 5 ms in 44 of 138 seconds, and for 40% of the requests in its worst one, and a drain missed 1.3% or more of a second.
 - **Cause.** One step refuses by design: a session that has not moved after 250 ms gets `Unavailable` for its orders until it has every outcome. A FIX or
   version 1 session cannot be asked to pause, so this affects one that always has a request in flight. In the simulator, a FIX session with 10,000 orders/s lost 11 of them, which is one commit
   (`refuses_a_busy_fix_session_for_only_one_commit_before_a_planned_logout`). No other step was found that refuses.
