@@ -1,6 +1,7 @@
 //! Reads and changes the trading day of a whole cluster through the admin API.
 
 use crate::broadcast::{call_all_nodes, list_responsive_nodes};
+use crate::standby::{PrimaryCheck, check_primary, retry_on_primary};
 use crate::{AdminClient, ClusterStatus, fetch_command_ids};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
@@ -58,7 +59,7 @@ pub fn wait_for_any_market_status(
     config: &ClusterConfig,
     timeout: Duration,
 ) -> Result<Vec<MarketStatus>> {
-    crate::broadcast::retry_until(timeout, || {
+    retry_on_primary(config, timeout, || {
         let statuses = fetch_market_status(config)?;
         ensure!(!statuses.is_empty(), "no partition has a leader after {timeout:?}");
         Ok(statuses)
@@ -72,6 +73,7 @@ pub fn wait_for_market_status(
     timeout: Duration,
 ) -> Result<Vec<MarketStatus>> {
     let (start, mut statuses) = (Instant::now(), fetch_market_status(config)?);
+    let mut primary_check = PrimaryCheck::new();
     while statuses.len() < config.partition_count.into()
         || statuses.iter().any(|status| status.has_pending_request)
     {
@@ -80,6 +82,7 @@ pub fn wait_for_market_status(
             ensure!(count == 0, "{count} partitions have no leader after {timeout:?}");
             bail!("an earlier request is still uncommitted after {timeout:?}");
         }
+        primary_check.poll_role(config)?;
         std::thread::sleep(POLL_INTERVAL);
         statuses = fetch_market_status(config).unwrap_or_default();
     }
@@ -127,7 +130,7 @@ pub fn execute_market_request(
     request: MarketRequest,
     timeout: Duration,
 ) -> Result<Vec<MarketStatus>> {
-    crate::standby::check_primary(config)?;
+    check_primary(config)?;
     let mut pending: Vec<_> = match request.get_symbol() {
         Some(symbol) => vec![symbol.get_partition(config.partition_count).0],
         None => (0..config.partition_count).collect(),
@@ -150,7 +153,7 @@ pub fn execute_market_request(
     let submit = |submission: &MarketSubmission| {
         call_nodes(config, |client| client.post_json("/market-commands", submission))
     };
-    let mut responses = submit(&submission)?;
+    let (mut responses, mut primary_check) = (submit(&submission)?, PrimaryCheck::new());
     loop {
         let statuses = merge_responses(responses)?;
         let waits = describe_waits(&statuses, config.partition_count);
@@ -182,6 +185,7 @@ pub fn execute_market_request(
                  it may still take effect, and `lotus admin market` shows whether it has"
             );
         }
+        primary_check.poll_role(config).context("the request may have taken effect in part")?;
         std::thread::sleep(POLL_INTERVAL);
         // The request may be partly applied, so a restart of all nodes must not abort it.
         responses = submit(&submission).unwrap_or_default();

@@ -1,7 +1,8 @@
 //! The operator's kill switch and mass cancel, across a whole cluster.
 
 use crate::AdminClient;
-use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
+use crate::broadcast::{NODE_TIMEOUT, call_all_nodes};
+use crate::standby::retry_on_primary;
 use anyhow::{Context, Result, ensure};
 use lotus_config::ClusterConfig;
 use lotus_ledger::FirmRisk;
@@ -47,7 +48,7 @@ pub(crate) fn collect_partitions<T: Send>(
     call: impl Fn(&AdminClient, &[u16]) -> Result<Option<BTreeMap<PartitionId, T>>> + Sync,
 ) -> Result<BTreeMap<PartitionId, T>> {
     let (mut answers, mut missing) = (BTreeMap::new(), Vec::from_iter(partitions));
-    retry_until(timeout, || {
+    retry_on_primary(config, timeout, || {
         let responses = call_all_nodes(config, NODE_TIMEOUT, |client| call(client, &missing))?;
         let is_superseded = responses.values().any(Option::is_none);
         answers.extend(responses.into_values().flatten().flatten());

@@ -1,7 +1,8 @@
 //! Reads and breaks a trading day's trades on a running cluster.
 
-use crate::broadcast::{NODE_TIMEOUT, retry_until};
+use crate::broadcast::NODE_TIMEOUT;
 use crate::replicas::Replicas;
+use crate::standby::retry_on_primary;
 use crate::{AdminClient, ClusterStatus, fetch_connections};
 use anyhow::{Context, Result, bail};
 use lotus_config::ClusterConfig;
@@ -103,7 +104,7 @@ pub fn break_trade(
 ) -> Result<BreakSummary> {
     let BreakRequest { symbol, trade_sequence } = request;
     let partition = symbol.get_partition(config.partition_count);
-    let response = retry_until(timeout, || {
+    let response = retry_on_primary(config, timeout, || {
         let status = ClusterStatus::fetch(config, NODE_TIMEOUT);
         let leader = status.partitions.get(usize::from(partition.0)).and_then(|found| found.leader);
         let leader = leader.with_context(|| format!("partition {partition} has no leader"))?;

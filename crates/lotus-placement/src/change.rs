@@ -25,6 +25,18 @@ pub struct WriteLock {
     pub cause: String,
 }
 
+impl WriteLock {
+    /// Decodes the record of [`WRITE_LOCK_KEY`].
+    pub fn decode_record(record: &Record) -> Option<Self> {
+        decode_value(&record.value)
+    }
+
+    /// Returns whether it refuses changes of `key`.
+    pub fn covers_key(&self, key: &str) -> bool {
+        self.prefixes.iter().any(|prefix| key.starts_with(prefix))
+    }
+}
+
 /// The new value of one key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordWrite {
@@ -97,12 +109,11 @@ pub(super) fn evaluate_request(
 }
 
 fn check_writes(records: &Records, writes: &[RecordWrite]) -> Result<(), ChangeError> {
-    let lock = records.get_record(WRITE_LOCK_KEY).and_then(|record| decode_value(&record.value));
-    if let Some(WriteLock { prefixes, cause }) = lock
+    if let Some(lock) = records.get_record(WRITE_LOCK_KEY).and_then(WriteLock::decode_record)
         && writes.iter().all(|write| write.key != WRITE_LOCK_KEY)
-        && writes.iter().any(|write| prefixes.iter().any(|prefix| write.key.starts_with(prefix)))
+        && writes.iter().any(|write| lock.covers_key(&write.key))
     {
-        return Err(ChangeError::Invalid(cause));
+        return Err(ChangeError::Invalid(lock.cause));
     }
     for RecordWrite { key, value, expected_version } in writes {
         if key.starts_with(RESERVED_PREFIX) {

@@ -3,10 +3,13 @@
 //! A node records every change that it sees in a command or a ledger, as soon as the control group has
 //! a quorum. Until then the change is a pending value of [`Control`](lotus_placement::Control). Leaders
 //! copy both kinds, so each change reaches every partition.
+//!
+//! A pending change expires when its site stops being the primary. If a ledger has it by then, the next
+//! primary site records it from there.
 
-use super::{BATCH_LENGTH, Reference};
+use super::{ACTIVATION_KEY, BATCH_LENGTH, Reference};
 use lotus_ledger::encoding::append_encoded;
-use lotus_placement::{Change, RecordWrite, Submission};
+use lotus_placement::{Change, RecordWrite, Submission, WRITE_LOCK_KEY, WriteLock};
 use lotus_types::{
     CommandIds, RestrictionChange, RestrictionOperation, RestrictionScope, Restrictions,
 };
@@ -38,11 +41,29 @@ fn create_write(change: &RestrictionChange) -> RecordWrite {
 }
 
 impl Reference {
+    /// Returns the version at which the site last took over from another site, or 0.
+    pub fn get_activation_version(&self) -> u64 {
+        self.control.get_record(ACTIVATION_KEY).map_or(0, |record| record.version)
+    }
+
+    /// Returns the lowest activation version with which a pending change has not expired.
+    fn get_min_pending_version(&self) -> u64 {
+        let lock = self.control.get_record(WRITE_LOCK_KEY);
+        let lock = lock.as_ref().and_then(WriteLock::decode_record);
+        let is_locked = lock.is_some_and(|lock| lock.covers_key(RESTRICTION_KEY_PREFIX));
+        self.get_activation_version() + u64::from(is_locked)
+    }
+
     /// Queues those of `changes` that have no record.
     pub fn record_restrictions(&self, changes: impl IntoIterator<Item = RestrictionChange>) {
         let recorded = &self.restrictions.borrow().recorded;
         for change in changes.into_iter().filter(|&change| !recorded.includes_change(change)) {
-            self.control.add_pending_value(encode_change(&change));
+            let mut value = encode_change(&change);
+            // Without this suffix the version is 0, as in the values of release 0.3.0.
+            if let version @ 1.. = self.get_activation_version() {
+                append_encoded(&mut value, &version);
+            }
+            self.control.add_pending_value(value);
         }
     }
 
@@ -50,10 +71,11 @@ impl Reference {
     pub fn list_unrecorded_restrictions(&self) -> Vec<RestrictionChange> {
         let (recorded, mut changes) = (&self.restrictions.borrow().recorded, Vec::new());
         self.control.retain_pending_values(|value| {
-            let change =
-                postcard::from_bytes(value).ok().filter(|&it| !recorded.includes_change(it));
-            changes.extend(change);
-            change.is_some()
+            let Ok((change, suffix)) = postcard::take_from_bytes(value) else { return false };
+            let is_pending = !recorded.includes_change(change)
+                && postcard::from_bytes(suffix).unwrap_or(0_u64) >= self.get_min_pending_version();
+            changes.extend(is_pending.then_some(change));
+            is_pending
         });
         changes.sort();
         changes
@@ -65,7 +87,13 @@ impl Reference {
         let submission = &mut self.restrictions.borrow_mut().submission;
         submission.take_if(|submission| submission.take_result().is_some());
         if submission.is_none() && !unrecorded.is_empty() {
-            let writes = unrecorded.iter().take(BATCH_LENGTH).map(create_write).collect();
+            let mut writes = Vec::from_iter(unrecorded.iter().take(BATCH_LENGTH).map(create_write));
+            // Every change of the site's role writes the lock, so a node that has missed one fails.
+            writes.extend(self.control.get_record(WRITE_LOCK_KEY).map(|lock| RecordWrite {
+                key: WRITE_LOCK_KEY.to_owned(),
+                value: lock.value,
+                expected_version: Some(lock.version),
+            }));
             *submission = Some(self.control.submit(Change::WriteRecords(writes)));
         }
     }

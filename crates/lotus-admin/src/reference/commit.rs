@@ -113,7 +113,7 @@ pub fn commit_changes_since(
             let response = untried_nodes[0].1.post_json("/reference/changes", &request);
             response.inspect_err(|_| drop(untried_nodes.remove(0)))
         };
-        let response = retry_until(timeout, submit);
+        let response = crate::standby::retry_on_primary(config, timeout, submit);
         match response.context("the change is not confirmed; repeating it is safe")? {
             ChangeResponse::Committed { version, records } => {
                 last_version = version;

@@ -4,10 +4,12 @@
 //! commands only wait for that.
 
 mod files;
+mod primary;
 mod view;
 
 pub use files::{find_other_directory, list_peer_nodes, read_first_site_record};
 pub(crate) use files::{is_standby_directory, write_site_files};
+pub(crate) use primary::{PrimaryCheck, check_primary, retry_on_primary};
 pub use view::SiteView;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -30,17 +32,6 @@ pub(crate) fn retry_until<T>(
             result => return result,
         }
     }
-}
-
-/// Fails if the site of `config` is known not to be the primary. It asks no node of a venue with one site.
-pub(crate) fn check_primary(config: &ClusterConfig) -> Result<()> {
-    let site = find_other_directory(config).and_then(|_| SiteView::fetch(config));
-    let role = site.ok().and_then(|site| site.record).map(|record| record.role);
-    ensure!(
-        role.is_none_or(|role| role == SiteRole::Primary),
-        "this site is not the primary, and nothing was changed; give --dir the other site"
-    );
-    Ok(())
 }
 
 /// Fails unless every node of the venue's other site, if it has one, supports cluster version `version`.

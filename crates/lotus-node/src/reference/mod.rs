@@ -11,7 +11,7 @@ pub(crate) use outages::OutageTracker;
 use crate::Node;
 use crate::dispatch::Dispatcher;
 use crate::options::RecordLoader;
-use crate::site::Site;
+use crate::site::{Site, SiteRole, read_record};
 use lotus_access::{AffectedLogins, ChangeRequest, Importer, PreparedChange, Reference};
 use lotus_runtime::{
     Address, Class, Context, ExitReason, JobQueue, Outcome, Process, ProcessOptions, Restart,
@@ -97,9 +97,7 @@ impl Follower {
             return Ok(Duration::ZERO);
         }
         let delay = self.partitions.propose_commands(reference, partitions, now);
-        if crate::site::is_primary(&reference.control) {
-            reference.submit_restrictions();
-        }
+        reference.submit_restrictions();
         let has_work = delay.is_zero()
             || self.sessions.update_sessions(
                 &reference.logins,
@@ -201,9 +199,17 @@ impl Node {
     }
 
     /// Returns the versions of the reference data that are in effect in the partitions which it leads.
+    /// A switchover seals a partition only once that has every change.
     pub fn list_reference_versions(&self) -> Vec<(PartitionId, u64)> {
         let cluster_id = self.reference.cluster_id;
+        let record = read_record(&self.control).filter(|record| record.role == SiteRole::Standby);
         let versions = self.list_partitions().into_iter().filter_map(|partition| {
+            if let (Some(record), Some(status)) = (&record, partition.get_mirror_status())
+                && status.site.is_following
+                && status.site.epoch >= record.epoch
+            {
+                return Some((partition.id, self.reference.get_version()));
+            }
             partition.read_serving_ledger(|ledger| {
                 (partition.has_applied_settings(ledger))
                     .then(|| (partition.id, ledger.protection.get_reference_version(cluster_id)))

@@ -85,8 +85,9 @@ impl Progress {
 pub(super) struct PartitionUpdater {
     partition_count: u16,
     progress: BTreeMap<PartitionId, Progress>,
-    /// The revision of each ledger's restrictions when they were last queued for the control group.
-    restriction_revisions: BTreeMap<PartitionId, usize>,
+    /// The site's activation version and the revision of each ledger's restrictions, when those were
+    /// last queued for the control group.
+    restriction_revisions: BTreeMap<PartitionId, (u64, usize)>,
     /// The term in which unrecorded restrictions were last proposed, and when that is repeated.
     restriction_proposals: BTreeMap<PartitionId, (u64, Time)>,
 }
@@ -114,7 +115,8 @@ impl PartitionUpdater {
                 self.copy_restrictions(&unrecorded, (partition.id, term, ledger), now)
             });
             partition.propose_commands(|term, ledger| {
-                let revision = ledger.get_restrictions().get_revision();
+                let revision =
+                    (reference.get_activation_version(), ledger.get_restrictions().get_revision());
                 if self.restriction_revisions.insert(partition.id, revision) != Some(revision) {
                     reference.record_restrictions(ledger.get_restrictions().iterate_changes());
                 }

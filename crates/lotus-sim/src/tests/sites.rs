@@ -1,13 +1,14 @@
 //! A venue with a standby site. The random seeds cover switchovers and promotions under faults.
 
 use super::scenarios::{PARTITION, REPLICAS, create_kill, run_script};
+use crate::fault::{Fault, list_two_way_links};
 use crate::plan::Plan;
 use crate::random::{MILLISECOND, Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use crate::sites::Sites;
-use lotus_node::{Node, SiteChange, SiteRole};
+use lotus_node::{Node, OperatorCommand, SiteChange, SiteRole};
 use lotus_partition::{MarketRequest, MirrorBatch, MirrorCursor};
-use lotus_types::TradingPhase;
+use lotus_types::{CommandIds, CommandSubject, OperatorAction, RestrictionScope, TradingPhase};
 
 fn run_sites(adjust_plan: impl Fn(&mut Plan), script: impl Fn(&mut Sites) -> Verdict) {
     for seed in 0..2 {
@@ -51,10 +52,7 @@ fn trades_on_neither_site_while_the_link_is_cut_after_the_seal() {
     run_sites(
         |_| {},
         |sites| {
-            sites.set_link_cut(true);
-            let successor = sites.sites[1].plan.cluster_id.0;
-            sites.submit_change(0, SiteChange::Switchover { epoch: 1, successor })?;
-            sites.wait_for_partitions(0, |status| status.site.is_following)?;
+            seal_first_site(sites)?;
             let kill = create_kill(&REPLICAS);
             sites.sites[0].start_fault(&kill);
             sites.sites[0].end_fault(&kill);
@@ -90,6 +88,77 @@ fn serves_no_partition_and_no_login_on_an_old_site_that_restarts_after_a_promoti
 
             assert_eq!(get_role(sites, 0), Some(SiteRole::Superseded));
             sites.promote_site(1, 1)
+        },
+    );
+}
+
+/// Starts a switchover from site 0, which cannot complete until the link is repaired.
+fn seal_first_site(sites: &mut Sites) -> Verdict {
+    sites.set_link_cut(true);
+    let successor = sites.sites[1].plan.cluster_id.0;
+    sites.submit_change(0, SiteChange::Switchover { epoch: 1, successor })?;
+    sites.wait_for_partitions(0, |status| status.site.is_following)
+}
+
+#[test]
+fn discards_a_kill_switch_that_missed_the_seal_before_the_site_trades_again() {
+    for is_node_down in [false, true] {
+        run_sites(
+            |_| {},
+            |sites| {
+                let firm = sites.sites[0].plan.get_firm(0);
+                let action = OperatorAction::KillSwitch { firm, is_engaged: true };
+                let command = OperatorCommand { command_id: 1, action };
+                let follower = (sites.sites[0].find_leader(PARTITION).unwrap() + 1) % 3;
+                let others =
+                    Vec::from_iter((0..sites.sites[0].nodes.len()).filter(|&it| it != follower));
+                let cut = Fault::Cut { links: list_two_way_links(&[follower], &others) };
+                let kill = create_kill(&[follower]);
+                if is_node_down {
+                    // It stores the command while it is cut off, and misses both switchovers.
+                    sites.sites[0].start_fault(&cut);
+                    sites.run_for(SECOND)?;
+                }
+                seal_first_site(sites)?;
+                sites.run_for(SECOND)?;
+                assert!(sites.sites[0].poll_operator_command(command).is_empty());
+                sites.run_for(SECOND)?;
+                if is_node_down {
+                    sites.sites[0].start_fault(&kill);
+                    sites.sites[0].end_fault(&cut);
+                }
+
+                sites.set_link_cut(false);
+                sites.switch_over(1, 1)?;
+                sites.switch_over(0, 2)?;
+                if is_node_down {
+                    sites.sites[0].end_fault(&kill);
+                }
+                sites.run_for(4 * SECOND)?;
+
+                let subject = CommandSubject::Restriction(RestrictionScope::Firm(firm));
+                assert_eq!(sites.sites[0].read_command_ids(Some(subject)), CommandIds::new());
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn confirms_the_reference_data_of_a_sealed_partition() {
+    run_sites(
+        |_| {},
+        |sites| {
+            let expected = sites.sites[0].nodes[0].get_control().unwrap().get_version();
+            seal_first_site(sites)?;
+
+            let Simulation { nodes, now, .. } = &mut sites.sites[0];
+            let versions = nodes
+                .iter_mut()
+                .flat_map(|it| it.access_shards(*now, Node::list_reference_versions));
+            let actual = Vec::from_iter(versions.flatten());
+            assert!(actual.iter().any(|it| it.0 == PARTITION && it.1 >= expected), "{actual:?}");
+            Ok(())
         },
     );
 }

@@ -61,6 +61,7 @@ fn clients_follow_switchovers_and_agree_with_both_journals_and_the_lost_trades()
     run("standby create --dir west --from east");
     run("up --dir west --detach");
     sites.0.assert_failure("admin halt --all --dir west", 1, "not the primary");
+    sites.0.assert_failure("admin trade-file trades.csv --dir west", 1, "not the primary");
     sites.0.assert_failure("standby promote --dir west --primary-is-stopped", 1, "still runs");
 
     let config = load_cluster_config(&sites.0.get_path("east")).unwrap();
