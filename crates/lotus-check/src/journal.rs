@@ -100,6 +100,9 @@ impl JournalModel {
     pub(crate) fn set_rules_version(&mut self, version: u16) {
         self.rules_version = version;
         self.books.values_mut().for_each(|book| book.rules_version = version);
+        if version >= 4 {
+            self.adopt_reserved_ids();
+        }
         self.track_limited_firms();
     }
 

@@ -116,7 +116,20 @@ impl QuoteModel {
     }
 }
 
+fn has_quote_terms(order: &ReferenceOrder) -> bool {
+    order.order_id.has_quote_terms(order.side, order.time_in_force, &order.options)
+}
+
 impl JournalModel {
+    /// Treats the orders that have a reserved id as quotes.
+    pub(crate) fn adopt_reserved_ids(&mut self) {
+        let orders = self.books.values().flat_map(|book| book.iterate_orders());
+        for order in orders.filter(|order| order.order_id.is_quote()) {
+            let firm = self.protection.get_firm(order.session).unwrap_or(order.firm);
+            self.quotes.sessions.insert((firm, order.session));
+        }
+    }
+
     pub(crate) fn start_mass_quote(&mut self, applied: &AppliedRequest) {
         self.quotes.sessions.insert((applied.firm, applied.session));
         self.quotes.current = Some(MassQuote {
@@ -220,6 +233,10 @@ impl JournalModel {
             return Err(RejectReason::WouldTrade);
         }
         let action = match self.find_quote(applied.session, symbol, side) {
+            Some(old) if !has_quote_terms(&old) => {
+                self.remove_quote(applied, symbol, side);
+                Action::create_quote(side, price, quantity)
+            }
             Some(old) if old.price == price && old.open_quantity == quantity => return Ok(()),
             Some(old)
                 if old.executed_quantity.0 == 0
@@ -252,7 +269,7 @@ impl JournalModel {
         let Some(old) = self.find_quote(applied.session, symbol, side) else { return };
         let book = self.books.get_mut(&symbol).expect("the instrument is listed");
         let event = book.cancel_order(old.session, old.order_id, CancelReason::QuoteUpdate);
-        let action = Action::Cancel { order_id: old.order_id, side };
+        let action = Action::Cancel { order_id: old.order_id, side: old.side };
         let request = Request { symbol, action, ..applied.request };
         let event = event.expect("the quote rests");
         self.add_quote_event(AppliedRequest { request, ..*applied }, event, Some(old));
@@ -264,8 +281,9 @@ impl JournalModel {
         event: crate::reference_book::ReferenceEvent,
         old: Option<ReferenceOrder>,
     ) {
-        let has_traded = old.is_some_and(|old| old.executed_quantity.0 > 0);
-        let event = if has_traded { event } else { event.remove_reports() };
+        let has_reports =
+            old.is_some_and(|old| old.executed_quantity.0 > 0 || !has_quote_terms(&old));
+        let event = if has_reports { event } else { event.remove_reports() };
         self.output.add_event(action.timestamp, action.request.symbol, &event);
         self.quotes.actions.push_back(AppliedRequest { outcome: Ok(event.sequence), ..action });
     }

@@ -78,8 +78,8 @@ use event_allowance::{EventAccounts, FREE_EVENT_COUNT};
 use lotus_book::{BookCommand, BookRef, BookReply, Event, Preparation};
 use lotus_types::{
     Action, AppliedRequest, BookControl, FeedMessage, FirmId, Instrument, OrderId, Origin,
-    RejectReason, ReportKind, Request, RequestId, RequestKind, Symbol, Timestamp, TradingPhase,
-    charge_reductions,
+    RejectReason, ReportKind, Request, RequestId, RequestKind, SessionId, Symbol, Timestamp,
+    TradingPhase, charge_reductions,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -163,6 +163,9 @@ pub struct Ledger {
     /// The firms whose quotes the current command has yet to withdraw, each with its last fill's instrument.
     #[serde(skip)]
     quote_triggers: Vec<(FirmId, Symbol)>,
+    /// Before rules version 4: the books in which a session may have an order with the id of a quote.
+    #[serde(skip)]
+    reserved_id_users: std::collections::BTreeSet<(SessionId, InstrumentIndex)>,
     #[serde(skip)]
     stop_cascade: Option<stops::StopCascade>,
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
@@ -488,7 +491,7 @@ impl Ledger {
         let mut result = Ok(());
         if is_skipped {
             result = Err(RejectReason::InternalError);
-        } else if action.names_quote_id() && self.rules_version >= 4 {
+        } else if action.names_quote_id() && !self.try_use_reserved_id(session, instrument) {
             result = Err(RejectReason::ReservedOrderId);
         } else if !command.previous_order_ids.is_empty()
             && command.chain_state.is_none()

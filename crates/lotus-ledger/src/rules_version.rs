@@ -35,6 +35,9 @@ impl Ledger {
         if self.rules_version < 4 {
             self.sessions.id_history = Default::default();
         }
+        if version >= 4 {
+            self.adopt_reserved_ids(step)?;
+        }
         self.rules_version = version;
         self.sessions.labels.rules_version = version;
         step.books.get_pool().rules_version = version;

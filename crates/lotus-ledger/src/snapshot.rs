@@ -135,6 +135,12 @@ impl Replay {
         ledger.has_moved_sessions = books.iterate_books().any(|book| {
             book.iterate_live_orders().any(|order| ledger.has_other_firm(order.session, order.firm))
         });
+        if ledger.rules_version < 4 {
+            for (book, index) in books.iterate_books().zip(0..) {
+                let orders = book.iterate_live_orders().filter(|order| order.order_id.is_quote());
+                ledger.reserved_id_users.extend(orders.map(|order| (order.session, index)));
+            }
+        }
         Ok(Self { ledger, books })
     }
 }

@@ -1,5 +1,6 @@
 //! Long commands on a deep book, the last check of a listing, and limits under each format.
 
+mod adopted_quotes;
 mod bounded_work;
 mod cancel_jobs;
 mod captures;

@@ -29,6 +29,21 @@ impl OrderId {
     pub fn is_quote(self) -> bool {
         self.0.wrapping_sub(Self::BID_QUOTE.0) < 2
     }
+
+    /// Returns whether an order with this id has the terms of a quote. One that was entered before
+    /// the id was reserved can have any.
+    #[inline(always)]
+    pub fn has_quote_terms(
+        self,
+        side: Side,
+        time_in_force: TimeInForce,
+        options: &OrderOptions,
+    ) -> bool {
+        self == Self::from_quote_side(side)
+            && time_in_force == TimeInForce::Day
+            && options.is_post_only
+            && options.display_quantity == 0
+    }
 }
 
 /// A session's new quotes in one instrument. A quantity is the open one, and 0 removes that side.

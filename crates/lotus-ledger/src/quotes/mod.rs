@@ -3,6 +3,7 @@
 //! Each side of an entry becomes an ordinary order, replace or cancel of the session's quote. Those
 //! have feed messages, but no reports unless the quote has traded. No quote trades on entry.
 
+mod adoption;
 mod protection;
 mod withdrawal;
 
@@ -53,6 +54,16 @@ struct Quote {
     price: Price,
     open_quantity: Quantity,
     executed_quantity: Quantity,
+    side: Side,
+    /// False for an [adopted](adoption) order with other terms, which no entry may amend.
+    has_quote_terms: bool,
+}
+
+impl Quote {
+    #[inline(always)]
+    fn has_reports(&self) -> bool {
+        self.executed_quantity.0 > 0 || !self.has_quote_terms
+    }
 }
 
 /// The instrument that an entry changes.
@@ -218,6 +229,12 @@ impl Ledger {
                     price: order.price,
                     open_quantity: order.open_quantity,
                     executed_quantity: order.executed_quantity,
+                    side: order.side,
+                    has_quote_terms: order_id.has_quote_terms(
+                        order.side,
+                        order.time_in_force,
+                        &order.options,
+                    ),
                 })
             })
         })?;
@@ -254,10 +271,11 @@ impl Ledger {
         (side, price, quantity): (Side, Price, Quantity),
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<Result<(), RejectReason>, ApplyError> {
-        let keeps_priority = |old: &Quote| old.price == price && quantity <= old.open_quantity;
+        let keeps_priority = |old: &Quote| {
+            old.has_quote_terms && old.price == price && quantity <= old.open_quantity
+        };
         // Otherwise its executed quantity would grow without a limit.
-        if let Some(traded) = old.take_if(|old| old.executed_quantity.0 > 0 && !keeps_priority(old))
-        {
+        if let Some(traded) = old.take_if(|old| old.has_reports() && !keeps_priority(old)) {
             self.remove_quote(target, side, traded, step)?;
         }
         let Target { origin, instrument, .. } = target;
@@ -318,10 +336,15 @@ impl Ledger {
             BookCommand::Cancel(&order, CancelReason::QuoteUpdate),
             step,
         )?;
-        if old.executed_quantity.0 == 0 {
+        if !old.has_reports() {
             self.sessions.count_unreported_order(origin.session, false);
         }
-        self.publish_quote_action(target, Action::Cancel { order_id, side }, Some(old), step);
+        self.publish_quote_action(
+            target,
+            Action::Cancel { order_id, side: old.side },
+            Some(old),
+            step,
+        );
         Ok(())
     }
 
@@ -343,7 +366,7 @@ impl Ledger {
             restated_terms: None,
             outcome: Ok(self.events[0].sequence),
         });
-        match old.is_some_and(|old| old.executed_quantity.0 > 0) {
+        match old.is_some_and(|old| old.has_reports()) {
             true => self.publish_events(symbol, RequestId(0), step),
             false => {
                 if self.risk_controls.is_active {
