@@ -25,6 +25,9 @@ is canceled instead of replaced, which also keeps its executed quantity from gro
 
 Quotes are always post-only. A crossing quote would trade before its outcome, so its maker could not tell which of two quotes a fill belongs to, and a mass quote would contain matches of unbounded length.
 
+A FIX mass quote without the `trade` role was suspected of getting a retryable refusal. It does not: each side is rejected with `NotPermitted`, as natively, and
+`rejects_each_side_of_a_fix_mass_quote_without_the_trade_role` shows it. Only the code in 368 was the generic 99, and is now 9.
+
 ## Partitions
 
 Every request has one partition and one outcome, and fences, resends and both libraries rely on that. A message for several partitions therefore takes consecutive request ids.

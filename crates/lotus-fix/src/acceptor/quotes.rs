@@ -209,7 +209,7 @@ impl Response<'_> {
             QuantityLimit | NotionalLimit | OpenOrderLimit | TradedNotionalLimit => 3,
             WouldTrade => 7,
             InvalidPrice | PriceOutOfBand => 8,
-            KillSwitch | QuoteProtection => 9,
+            KillSwitch | QuoteProtection | NotPermitted => 9,
             _ => 99,
         };
         self.write_quote_status(writer, request, REJECTED);

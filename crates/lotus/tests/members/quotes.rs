@@ -114,6 +114,18 @@ fn quotes_protects_and_cancels_over_fix() {
 }
 
 #[test]
+fn rejects_each_side_of_a_fix_mass_quote_without_the_trade_role() {
+    let (venue, _) = start_venue();
+    venue.run_operator_command("admin set-roles 0 risk", 0);
+    let mut maker = RawSession::log_on(&venue, 0, [0, 0], 1);
+
+    maker.send("i", "117=q|296=1|302=s|295=1|299=e|55=S2|132=99|133=101|134=10|135=10");
+
+    maker.expect_messages(&["35=A", "35=b|297=5|134=0|368=9", "35=b|297=5|135=0|368=9"]);
+    maker.expect_messages(&["35=b|117=q|297=0"]);
+}
+
+#[test]
 fn quotes_and_resets_the_protection_from_the_command_line() {
     let venue = Venue::start();
     venue.run_steps(&[
