@@ -443,6 +443,12 @@ impl SimulatedNode {
         self.disk.files.fail_after(operation_count.unwrap_or(u64::MAX));
     }
 
+    /// Makes each disk failure affect a single operation.
+    #[cfg(test)]
+    pub fn make_disk_failures_transient(&self) {
+        self.disk.files.make_failures_transient();
+    }
+
     fn has_disk_fault(&self) -> bool {
         self.is_disk_full || self.is_disk_failing
     }

@@ -129,16 +129,14 @@ fn fail_disk_at_end_of_day(seed: u64) {
             seed,
             |_| {},
             |simulation, Roles { third, .. }| {
+                // Otherwise a later operation would stop a node that has ignored this failure.
+                simulation.nodes[third].make_disk_failures_transient();
                 let fault = Fault::FailDisk { node: third, operation_count };
                 simulation.start_fault(&fault);
                 execute_request(simulation, MarketRequest::EndDay { day_number: 1 })?;
                 is_running.set(true);
                 for _ in 0..1000 {
                     simulation.run_for(MILLISECOND)?;
-                    // Otherwise a later operation would stop a node that has ignored this failure.
-                    if simulation.nodes[third].has_failed_disk() {
-                        simulation.end_fault(&fault);
-                    }
                     is_running.update(|was_running| {
                         was_running && simulation.nodes[third].get_status().is_some()
                     });

@@ -72,6 +72,7 @@ struct Disk {
     capacity: Option<u64>,
     operations_until_failure: Option<u64>,
     failing_directory: PathBuf,
+    is_failure_transient: bool,
     has_failed: bool,
     write_back_error: Option<ErrorKind>,
     read_bytes: u64,
@@ -86,6 +87,7 @@ impl Disk {
         match &mut self.operations_until_failure {
             Some(0) => {
                 self.has_failed = true;
+                self.operations_until_failure.take_if(|_| self.is_failure_transient);
                 return Err(io::Error::other("injected disk failure"));
             }
             Some(count) => *count -= 1,
@@ -249,6 +251,11 @@ impl MemoryFileSystem {
     /// following crash takes effect in the middle of a blocking call.
     pub fn fail_after(&self, operation_count: u64) {
         self.lock_disk().operations_until_failure = Some(operation_count);
+    }
+
+    /// Makes [`fail_after`](Self::fail_after) fail a single operation.
+    pub fn make_failures_transient(&self) {
+        self.lock_disk().is_failure_transient = true;
     }
 
     /// Makes [`fail_after`](Self::fail_after) ignore the operations outside `directory`.
