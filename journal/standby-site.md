@@ -25,7 +25,8 @@ The old site then restarted and filled the same order again.
 - **The control group got a write lock** for key prefixes. Checking the role in each writer would miss a change that is prepared before the switchover and committed after it.
 - **Events and trading days are not copied.** The ledgers have the events' effects, and an activation starts a new plan from the ledgers, as a restore does.
 - **A promotion's generation does not raise the fork count.** Otherwise the next restore, which adds one to the term's, would start no generation.
-- **Logins carry no site epoch.** A client that has seen the new generation is already refused by the old site, whose numbers are lower. Any other client would not know the epoch either.
+- **Logins carry the site epoch, with a proof** ([why](bugs/cut_off_site_keeps_trading.md)).
+- **A promotion's epoch is the wall time,** and ledgers keep every promotion ([why](bugs/standby_commands_misstate_losses.md)).
 - **The lag needs no synchronized clocks.** It is the age of the last request whose answer was complete and has committed.
 - **`rejoin` creates a new site** and keeps the old directory. Truncating logs, snapshots, archives and control records in place would be a second forced recovery.
 - **Retention does not wait for the standby.** With one retained day it would have to be a day behind.

@@ -16,6 +16,7 @@ class MockGateway:
         self.is_silent = self.is_refusing = False
         self.writers, self.lost_ids = {}, []
         self.first_request_ids = itertools.count(2**62, -(2**40))
+        self.site_token, self.received_token = (3, 77), None
 
     async def serve_connection(self, reader, writer):
         buffer = bytearray()
@@ -29,6 +30,7 @@ class MockGateway:
         match message:
             case messages.Login():
                 self.writers[message.session] = writer
+                self.received_token = (message.site_epoch, message.site_proof)
                 yield messages.LoginAccepted(
                     gateway_time=0,
                     order_deadline_ns=5_000_000,
@@ -36,6 +38,8 @@ class MockGateway:
                     firm=1,
                     partition_count=1,
                     first_request_id=next(self.first_request_ids),
+                    site_epoch=self.site_token[0],
+                    site_proof=self.site_token[1],
                 )
                 yield messages.ReplayComplete(last_report_number=0, generation_id=0, partition=0)
             case messages.Probe() | messages.HeartbeatRequest():
@@ -101,6 +105,18 @@ async def test_loses_no_request_in_a_planned_move():
 
         assert await submit_request(sessions[1]) is messages.Invalid
         assert list(gateways[1].writers) == [0]
+
+
+async def test_repeats_the_last_site_token_that_was_not_zero():
+    async with start_sessions() as (gateways, [session, *_]):
+        gateways[1].site_token = (0, 0)
+        gateways[0].writers[0].write(encode_message(messages.MoveRequest()))
+        while 0 not in gateways[1].writers:
+            await submit_request(session)
+        await submit_request(session)
+
+        position = session.get_position()
+        assert gateways[1].received_token == (position.site_epoch, position.site_proof) == (3, 77)
 
 
 async def test_tells_only_the_next_gateway_that_a_cancel_names_a_failed_replace():

@@ -78,8 +78,8 @@ pub use reference::{
 pub use restart_lease::{LeaseRequest, RestartLease, run_with_restart_lease};
 pub use secrets::{NodeSecrets, SecretReport};
 pub use standby::{
-    SiteView, check_other_site_version, find_other_directory, list_peer_nodes, promote_site,
-    read_first_site_record, switch_over,
+    PromotionOptions, SiteView, check_other_site_version, find_other_directory, list_peer_nodes,
+    promote_site, read_first_site_record, switch_over,
 };
 pub use status::{
     ClusterStatus, FileReport, MissingRestriction, NodeReport, PartitionSummary, ReplicaSummary,

@@ -170,6 +170,7 @@ pub fn check_member_ports(input: &[u8]) -> bool {
             cancel_on_disconnect: true,
             is_auxiliary: false,
             skips_replay: false,
+            site_token: Default::default(),
             disconnect_grace_period_ms: 0,
             next_request_id: Some(request.request_id),
             partitions: Vec::new(),

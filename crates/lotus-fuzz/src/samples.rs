@@ -96,6 +96,7 @@ pub fn create_login(login_epoch: u64) -> ClientMessage {
         cancel_on_disconnect: true,
         is_auxiliary: false,
         skips_replay: false,
+        site_token: Default::default(),
         disconnect_grace_period_ms: 0,
         next_request_id: Some(RequestId(lotus_protocol::FIRST_REQUEST_ID_RANGE.start)),
         partitions,
@@ -141,6 +142,7 @@ pub fn list_order_responses() -> Vec<ServerMessage> {
             order_deadline_ns: 5_000_000,
             heartbeat_interval_ms: 10_000,
             first_request_id: RequestId(lotus_protocol::FIRST_REQUEST_ID_RANGE.start),
+            site_token: Default::default(),
         },
         ServerMessage::ReplayComplete {
             partition: PARTITION,

@@ -95,6 +95,7 @@ pub struct Gateway {
     peers: Peers,
     options: VenueOptions,
     reference: Rc<Reference>,
+    exchange_site_token: SiteTokenExchange,
     metrics: metrics::GatewayMetrics,
     /// The position at which each route last opened.
     fence_positions: Box<[Cell<lotus_frames::StreamPosition>]>,
@@ -139,7 +140,12 @@ pub struct GatewayOptions {
     pub venue: VenueOptions,
     /// This scheduler's view of the firms and logins.
     pub reference: Rc<Reference>,
+    /// Checks the token of each native login.
+    pub exchange_site_token: SiteTokenExchange,
 }
+
+/// Returns this site's token, or `None` if the client's token proves that another site is newer.
+pub type SiteTokenExchange = Rc<dyn Fn(lotus_types::SiteToken) -> Option<lotus_types::SiteToken>>;
 
 impl Gateway {
     /// Starts the gateway's processes under `parent`.
@@ -153,6 +159,7 @@ impl Gateway {
             peers,
             venue: options,
             reference,
+            exchange_site_token,
         } = options;
         let system = parent.get_system();
         let rest_for_one = SupervisorOptions::with_strategy(Strategy::RestForOne);
@@ -194,6 +201,7 @@ impl Gateway {
             peers,
             options,
             reference,
+            exchange_site_token,
         });
         gateway.peers.declare_gateway();
         gateway.peers.subscribe_leaders(gateway.router.get_waker());

@@ -100,12 +100,15 @@ impl Session {
             disconnect_grace_period_ms,
             next_request_id,
             skips_replay,
+            site_token,
             ref partitions,
         } = message
         else {
             unreachable!("the caller has matched a Login");
         };
         let gateway = &self.gateway;
+        // A superseded site may lack the login, and `BadCredentials` would stop the client for good.
+        let site_token = (gateway.exchange_site_token)(site_token).ok_or(LogoutReason::Move)?;
         let firm = authenticate(&gateway.reference.logins, protocol_version, session, &secret)?;
         self.check_epoch(login_epoch)?;
         let partition_count = gateway.get_partition_count();
@@ -159,6 +162,7 @@ impl Session {
             order_deadline_ns: gateway.options.order_deadline.as_nanos() as u64,
             heartbeat_interval_ms: heartbeat_interval.as_millis() as u32,
             first_request_id,
+            site_token,
         });
         member.listing_revision = Some(0);
         member.update_gateway_list();

@@ -67,7 +67,7 @@ pub use renames::ChainState;
 pub use risk::{CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate};
 pub use rules_version::RULES_VERSION;
 pub use sessions::SessionRecord;
-pub use site::{Activation, SiteCommand, SiteId, SiteState, SourcePosition};
+pub use site::{Activation, Promotion, SiteCommand, SiteId, SiteState, SourcePosition};
 pub use snapshot::Replay;
 pub use trading_day::{InstrumentStep, TradingDay};
 

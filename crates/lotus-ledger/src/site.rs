@@ -47,8 +47,9 @@ pub enum SiteCommand {
     Activate {
         /// The site epoch.
         epoch: u64,
-        /// After a promotion, the time in microseconds and the id of the generation that it starts.
-        generation: Option<(u64, GenerationId)>,
+        /// After a promotion, the site that it supersedes, and the time in microseconds and the id of
+        /// the generation that it starts.
+        promotion: Option<(SiteId, u64, GenerationId)>,
     },
 }
 
@@ -75,17 +76,28 @@ impl SiteCommand {
     }
 }
 
-/// The last [`SiteCommand::Activate`], and the state that it continued.
+/// A [`SiteCommand::Activate`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activation {
     /// Its site epoch.
     pub epoch: u64,
-    /// The [`SiteState::epoch`] before it.
-    pub previous_epoch: u64,
     /// The index of its entry in this log.
     pub index: u64,
-    /// Whether it followed a promotion.
-    pub is_promotion: bool,
+}
+
+/// The state that a promotion continued.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promotion {
+    /// The site that it superseded.
+    pub other_site: SiteId,
+    /// Its site epoch.
+    pub epoch: u64,
+    /// The [`SiteState::epoch`] before it.
+    pub previous_epoch: u64,
+    /// The log time before which it has everything, unless the other site had left this history before.
+    pub synchronized_time: Option<Timestamp>,
+    /// [`SiteState::has_diverged`] before it.
+    pub has_diverged: bool,
     /// The last entry of the other site that had been copied since the previous seal, or since the creation.
     pub source_index: Option<u64>,
     /// The last feed number before it.
@@ -107,10 +119,24 @@ pub struct SiteState {
     pub seal_index: u64,
     /// The last activation.
     pub activation: Activation,
+    /// Every promotion in this history, in order.
+    pub promotions: Vec<Promotion>,
     /// The log time at the end of the last entry that was copied or sealed.
     pub synchronized_time: Timestamp,
     /// Whether a copied entry has given other output than on the other site.
     pub has_diverged: bool,
+}
+
+impl SiteState {
+    /// Returns the promotion at which this history left that of `other_site`.
+    pub fn find_promotion(&self, other_site: SiteId) -> Option<&Promotion> {
+        self.promotions.iter().find(|promotion| promotion.other_site == other_site)
+    }
+
+    /// Returns the last activation, if it was a promotion.
+    pub fn get_current_promotion(&self) -> Option<&Promotion> {
+        self.promotions.last().filter(|promotion| promotion.epoch == self.activation.epoch)
+    }
 }
 
 impl Ledger {
@@ -135,21 +161,25 @@ impl Ledger {
                 }
                 (site.epoch, site.successor) = (epoch, successor);
             }
-            SiteCommand::Activate { generation: Some(_), .. } if !step.sink.may_block() => {
+            SiteCommand::Activate { promotion: Some(_), .. } if !step.sink.may_block() => {
                 return Err(ApplyError::WouldBlock(index));
             }
-            SiteCommand::Activate { epoch, generation } => {
-                site.activation = Activation {
+            SiteCommand::Activate { epoch, promotion } => {
+                let source_index = site.source.take().map(|source| source.index);
+                let was_synchronized = source_index.is_some() || site.successor.is_some();
+                site.promotions.extend(promotion.map(|(other_site, ..)| Promotion {
+                    other_site,
                     epoch,
                     previous_epoch: site.epoch,
-                    index,
-                    is_promotion: generation.is_some(),
-                    source_index: site.source.take().map(|source| source.index),
+                    synchronized_time: was_synchronized.then_some(site.synchronized_time),
+                    has_diverged: site.has_diverged,
+                    source_index,
                     feed_number: self.feed_number,
-                };
+                }));
+                site.activation = Activation { epoch, index };
                 (site.epoch, site.successor) = (epoch, None);
                 (site.is_following, site.has_diverged) = (false, false);
-                if let Some((wall_time_us, id)) = generation {
+                if let Some((_, wall_time_us, id)) = promotion {
                     // This log has not forked: it has lost only entries that it never had.
                     let fork_count = self.generations.fork_count;
                     let start = GenerationStart { fork_count, wall_time_us, first_index: None, id };

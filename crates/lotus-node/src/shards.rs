@@ -31,6 +31,8 @@ pub(crate) struct ShardGroup {
     lost_nodes: Mutex<NodeSet>,
     /// The highest epoch that the venue's other site has reported since the start, or 0.
     pub peer_epoch: AtomicU64,
+    /// The highest site epoch that a login has proved since the start, or 0.
+    pub proved_epoch: AtomicU64,
 }
 
 impl ShardGroup {
@@ -43,6 +45,7 @@ impl ShardGroup {
             is_stopping: false.into(),
             lost_nodes: Mutex::default(),
             peer_epoch: 0.into(),
+            proved_epoch: 0.into(),
         }
     }
 

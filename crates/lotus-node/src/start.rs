@@ -7,7 +7,7 @@ use crate::options::{NodeOptions, RecordLoader};
 use crate::presence::{Presence, PresenceOptions};
 use crate::reference::{Follower, OutageTracker, load_reference};
 use crate::shards::ShardGroup;
-use crate::site::{Confirmation, Site, read_record};
+use crate::site::{Confirmation, Site, create_token_exchange, read_record};
 use lotus_access::Reference;
 use lotus_feed::{FeedFlags, FeedLink, FeedOptions, FeedPublisher};
 use lotus_gateway::{Gateway, GatewayHub, GatewayOptions};
@@ -230,6 +230,7 @@ fn start_roles(
             peers: peers.clone(),
             venue,
             reference: reference.clone(),
+            exchange_site_token: create_token_exchange(control.clone(), group.clone()),
         };
         Gateway::start(root, options)
     });
@@ -256,6 +257,7 @@ fn start_roles(
         feed_publisher: feed_publisher.clone(),
         confirmation,
         was_confirmed: true.into(),
+        fence: Default::default(),
     };
     site.follow_record(site.confirmation.start_time);
     let follower = Follower::start(root, Rc::new(site), outages, importer);

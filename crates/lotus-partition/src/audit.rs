@@ -156,11 +156,11 @@ impl ClusterJournals {
     }
 
     /// Like [`replay_partition`](Self::replay_partition), for the entries that the venue's other site
-    /// lacked at its `activation`.
+    /// lacked at its `promotion`.
     pub fn replay_lost_entries(
         &self,
         partition: PartitionId,
-        activation: &lotus_ledger::Activation,
+        promotion: &lotus_ledger::Promotion,
         mut visit: impl FnMut(JournalRecord),
     ) -> Result<(), AuditError> {
         let (replicas, is_lost) = (self.get_replicas(partition)?, std::cell::Cell::new(false));
@@ -170,12 +170,12 @@ impl ClusterJournals {
             }
         });
         let check_next_entry = |Replay { ledger, .. }: &Replay| {
-            is_lost.set(match activation.source_index {
+            is_lost.set(match promotion.source_index {
                 Some(index) => ledger.applied_index >= index,
                 // That site had sealed the partition, and has copied nothing since.
-                None => ledger.site.activation.epoch >= activation.previous_epoch,
+                None => ledger.site.activation.epoch >= promotion.previous_epoch,
             });
-            activation.is_promotion
+            true
         };
         replay_replica(partition, &replicas[0], replicas, sink, check_next_entry).map(drop)
     }

@@ -203,12 +203,16 @@ impl Partition {
         (epoch, successor): (u64, Option<SiteId>),
         is_ready: impl FnOnce(&Ledger) -> bool,
     ) {
-        let is_due = self.read_settled_ledger(|ledger| {
+        let seal_epoch = self.read_settled_ledger(|ledger| {
             let is_open = !ledger.site.is_following && ledger.site.epoch < epoch;
             // A due generation must renumber its entries before another site continues them.
-            (is_open && !self.is_generation_due(ledger) && is_ready(ledger)).then_some(())
+            (is_open && !self.is_generation_due(ledger) && is_ready(ledger))
+                // Without a successor, every later activation of the other site is outside this history.
+                .then(|| if successor.is_some() { epoch } else { ledger.site.epoch + 1 })
         });
-        if is_due.is_some() && self.applier.call(|applier, _| applier.stop_serving()).is_ok() {
+        if let Some(epoch) = seal_epoch
+            && self.applier.call(|applier, _| applier.stop_serving()).is_ok()
+        {
             tracing::info!(partition = %self.id, epoch, "sealing the partition");
             self.propose_site_change(&SiteCommand::Seal { epoch, successor }.create_entry());
         }
@@ -218,7 +222,7 @@ impl Partition {
     /// ledger reflects the control group's records up to `reference_version`.
     pub fn activate_site(
         &self,
-        own_id: SiteId,
+        (own_id, other_id): (SiteId, SiteId),
         (epoch, is_promotion): (u64, bool),
         reference_version: u64,
     ) {
@@ -228,12 +232,12 @@ impl Partition {
                 let time_us = ledger.select_generation_time(timestamp.0 / 1000, 0);
                 let id = GenerationId(self.system.generate_random().max(1));
                 append_encoded(&mut entry, &EntryHeader::Commands { timestamp });
-                (SiteCommand::Activate { epoch, generation: Some((time_us, id)) }, 0)
+                (SiteCommand::Activate { epoch, promotion: Some((other_id, time_us, id)) }, 0)
             } else {
                 let is_due = site.successor == Some(own_id) && site.epoch <= epoch;
                 (is_due && self.find_own_error(ledger).is_none()).then_some(())?;
                 append_encoded(&mut entry, &EntryHeader::Untimed);
-                (SiteCommand::Activate { epoch: site.epoch, generation: None }, reference_version)
+                (SiteCommand::Activate { epoch: site.epoch, promotion: None }, reference_version)
             };
             let set_version = ProtectionCommand::SetReferenceVersion(own_id, version);
             append_encoded(&mut entry, &Command::Site(Box::new(command)));

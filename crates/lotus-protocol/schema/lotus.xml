@@ -175,7 +175,7 @@
     </enum>
   </types>
 
-  <sbe:message name="Login" id="1" blockLength="61" description="First message on the order port">
+  <sbe:message name="Login" id="1" blockLength="77" description="First message on the order port">
     <field name="protocol_version" id="1" type="uint16" offset="0"/>
     <field name="session" id="2" type="uint32" offset="2"/>
     <field name="secret" id="3" type="Secret" offset="6"/>
@@ -185,6 +185,8 @@
     <field name="disconnect_grace_period_ms" id="241" type="uint32" offset="48" sinceVersion="2"/>
     <field name="next_request_id" id="301" type="OptionalRequestId" offset="52" sinceVersion="3"/>
     <field name="skips_replay" id="340" type="Boolean" offset="60" sinceVersion="3"/>
+    <field name="site_epoch" id="600" type="uint64" offset="61" sinceVersion="3"/>
+    <field name="site_proof" id="601" type="uint64" offset="69" sinceVersion="3"/>
     <group name="partitions" id="5" dimensionType="groupSizeEncoding" blockLength="19">
       <field name="partition" id="6" type="uint16" offset="0"/>
       <field name="last_report_number" id="7" type="uint64" offset="2"/>
@@ -376,13 +378,15 @@
     <field name="short_sale" id="540" type="ShortSale" offset="76"/>
     <field name="capacity" id="541" type="Capacity" offset="77"/>
   </sbe:message>
-  <sbe:message name="LoginAccepted" id="101" blockLength="34" description="Requests may follow">
+  <sbe:message name="LoginAccepted" id="101" blockLength="50" description="Requests may follow">
     <field name="gateway_time" id="23" type="uint64" offset="0"/>
     <field name="order_deadline_ns" id="24" type="uint64" offset="8"/>
     <field name="heartbeat_interval_ms" id="25" type="uint32" offset="16"/>
     <field name="firm" id="26" type="uint32" offset="20"/>
     <field name="partition_count" id="27" type="uint16" offset="24"/>
     <field name="first_request_id" id="300" type="uint64" offset="26" sinceVersion="3"/>
+    <field name="site_epoch" id="600" type="uint64" offset="34" sinceVersion="3"/>
+    <field name="site_proof" id="601" type="uint64" offset="42" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="ReplayComplete" id="102" blockLength="18" description="Unanswered requests of earlier connections to the partition had no effect">

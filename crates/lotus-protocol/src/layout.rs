@@ -18,7 +18,7 @@ use lotus_types::{
     Liquidity, OrderId, OrderNames, OrderOptions, OrderTerms, PartitionId, Price, ProtectionAction,
     Quantity, QuoteEntry, QuoteLimits, RefuseReason, RejectReason, Report, ReportKind, Request,
     RequestId, RiskGroupId, RiskLimits, RiskState, Secret, SelfTradePrevention, Sequence,
-    SessionId, ShortSale, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
+    SessionId, ShortSale, Side, SiteToken, Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -171,10 +171,12 @@ define_codec! { ClientMessage
         protocol_version: u16, session: SessionId, secret: Secret, login_epoch: u64,
         cancel_on_disconnect: bool, is_auxiliary: bool = false, disconnect_grace_period_ms: u32 = 0,
         next_request_id: Option<RequestId> = None, skips_replay: bool = false,
+        site_epoch: u64 = 0, site_proof: u64 = 0,
     } + { partitions: Vec<PartitionPosition> }
     = [Self::Login {
         protocol_version, session, secret, login_epoch, cancel_on_disconnect, is_auxiliary,
         disconnect_grace_period_ms, next_request_id, skips_replay, partitions,
+        site_token: SiteToken { epoch: site_epoch, proof: site_proof },
     }]
 
     2 NewOrder {
@@ -315,10 +317,10 @@ define_codec! { ClientMessage
 define_codec! { ServerMessage:
     101 LoginAccepted {
         gateway_time: u64, order_deadline_ns: u64, heartbeat_interval_ms: u32, firm: FirmId,
-        partition_count: u16, first_request_id: RequestId,
+        partition_count: u16, first_request_id: RequestId, site_epoch: u64, site_proof: u64,
     } = [Self::LoginAccepted {
         firm, partition_count, gateway_time, order_deadline_ns, heartbeat_interval_ms,
-        first_request_id,
+        first_request_id, site_token: SiteToken { epoch: site_epoch, proof: site_proof },
     }]
 
     102 ReplayComplete {

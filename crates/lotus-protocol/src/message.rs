@@ -3,7 +3,7 @@
 use lotus_types::{
     FeedMessage, FirmId, Fork, GenerationId, Instrument, PartitionId, Price, Quantity,
     RefuseReason, RejectReason, Report, Request, RequestId, Secret, Sequence, SessionId, Side,
-    Symbol, TradingPhase,
+    SiteToken, Symbol, TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -35,6 +35,8 @@ pub enum ClientMessage {
         /// Whether the partitions that `partitions` omits send only the reports after this login.
         /// Otherwise they send all.
         skips_replay: bool,
+        /// That of the session's last `LoginAccepted` that had one.
+        site_token: SiteToken,
         /// Where replay starts. An omitted partition is not urgent.
         partitions: Vec<PartitionPosition>,
     },
@@ -153,6 +155,8 @@ pub enum ServerMessage {
         /// The lowest request id that this connection may use: the login's `next_request_id`, or
         /// else a random one.
         first_request_id: RequestId,
+        /// For the session's later logins. It is the default if the venue has one site.
+        site_token: SiteToken,
     },
     /// A committed report, live or replayed, in `number` order within its partition.
     Report(Report),

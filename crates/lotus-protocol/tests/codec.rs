@@ -95,6 +95,7 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
                 cancel_on_disconnect: is_set,
                 is_auxiliary: !is_set,
                 skips_replay: is_set,
+                site_token: SiteToken { epoch: numbers[3], proof: numbers[5] },
                 disconnect_grace_period_ms: session.0,
                 next_request_id: Some(RequestId(numbers[2])).filter(|id| id.0 > 0),
                 partitions,
@@ -344,6 +345,7 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
                 order_deadline_ns: numbers[1],
                 heartbeat_interval_ms,
                 first_request_id: request_id,
+                site_token: SiteToken { epoch: numbers[3], proof: numbers[5] },
             },
             ReplayComplete {
                 partition,
@@ -533,6 +535,7 @@ fn create_login(partition_count: u16) -> ClientMessage {
         cancel_on_disconnect: true,
         is_auxiliary: false,
         skips_replay: false,
+        site_token: Default::default(),
         disconnect_grace_period_ms: 0,
         next_request_id: None,
         login_epoch: 1,
@@ -558,9 +561,9 @@ fn names_the_field_and_value_in_errors() {
         (&order, 6, 1, "schema_id 1 is not 19544"),
         (&order, 58, 0x0103, "NewOrder: side has the undefined value 3"),
         (&order, 58, 0x0001, "NewOrder: time_in_force has the undefined value 0"),
-        (&login, 0, 71, "Login: the frame ends before partitions"),
-        (&login, 71, 10, "Login: group block_length 10 is outside 11..=38"),
-        (&login, 73, 65_535, "Login: num_in_group 65535 is outside 0..=3"),
+        (&login, 0, 87, "Login: the frame ends before partitions"),
+        (&login, 87, 10, "Login: group block_length 10 is outside 11..=38"),
+        (&login, 89, 65_535, "Login: num_in_group 65535 is outside 0..=3"),
     ] {
         let mut bytes = message.encode_frame();
         write_u16(&mut bytes, offset, value);
@@ -572,16 +575,16 @@ fn names_the_field_and_value_in_errors() {
 fn skips_group_fields_of_later_versions() {
     let mut bytes = create_login(2).encode_frame();
     bytes.push(0xff);
-    bytes.insert(75 + 19, 0xff);
-    write_u16(&mut bytes, 0, 115);
-    write_u16(&mut bytes, 71, 20);
-    assert_eq!(ClientMessage::decode(&bytes), Ok(Some((create_login(2), 115))));
+    bytes.insert(91 + 19, 0xff);
+    write_u16(&mut bytes, 0, 131);
+    write_u16(&mut bytes, 87, 20);
+    assert_eq!(ClientMessage::decode(&bytes), Ok(Some((create_login(2), 131))));
 }
 
 #[test]
 fn decodes_a_login_without_the_fields_of_later_versions() {
     let mut bytes = create_login(2).encode_frame();
-    for range in [105..113, 86..94, 57..71] {
+    for range in [121..129, 102..110, 57..87] {
         bytes.drain(range);
     }
     write_u16(&mut bytes, 0, 83);

@@ -33,6 +33,7 @@ fn encodes_the_worked_example() {
         cancel_on_disconnect: true,
         is_auxiliary: false,
         skips_replay: false,
+        site_token: Default::default(),
         disconnect_grace_period_ms: 0,
         next_request_id: None,
         partitions: vec![PartitionPosition {
@@ -50,6 +51,7 @@ fn encodes_the_worked_example() {
         order_deadline_ns: 5_000_000,
         heartbeat_interval_ms: 10_000,
         first_request_id: request_id,
+        site_token: Default::default(),
     }
     .encode(&mut frames[1]);
     let request = Request { request_id, symbol, action };

@@ -159,7 +159,9 @@ impl Simulation {
         {
             receivers.run(&mut self.network, self.now);
         } else if let Some(index) = host.checked_sub(self.plan.get_subscriber_host(0)) {
-            self.access_subscriber(index, Subscriber::run);
+            if !self.subscribers.is_empty() {
+                self.access_subscriber(index, Subscriber::run);
+            }
         } else if let Some(index) = host.checked_sub(self.plan.get_member_host(0)) {
             self.access_member(index, Member::run);
         } else {

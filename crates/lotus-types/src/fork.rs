@@ -131,3 +131,12 @@ mod tests {
         }
     }
 }
+
+/// Shows that a site of the venue has accepted a login in `epoch`. The default shows nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteToken {
+    /// Each switchover and promotion raises it.
+    pub epoch: u64,
+    /// A keyed hash of `epoch`, which only the venue can compute.
+    pub proof: u64,
+}

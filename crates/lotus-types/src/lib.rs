@@ -37,7 +37,7 @@ pub use credit::{CreditEvent, CreditLimit, CreditTransfers, RiskState, TOTAL_CRE
 pub use disconnect::{DisconnectPolicy, DisconnectTimeouts, GRACE_PERIOD_RANGE};
 pub use encoding::append_encoded;
 pub use feed::{FeedEvent, FeedMessage};
-pub use fork::{Fork, GenerationId, GenerationList};
+pub use fork::{Fork, GenerationId, GenerationList, SiteToken};
 pub use gateway::GatewayId;
 pub use label::{
     Account, ClientOrderId, FinalStatus, FinishedOrder, LabeledReport, MAX_CLIENT_ORDER_ID_LENGTH,

@@ -41,6 +41,10 @@ class SessionPosition:
     """Indexed by partition."""
     generation_ids: Sequence[int] = ()
     """The generations of those reports, likewise. Omitted ones are not checked."""
+    site_epoch: int = 0
+    """From the last site that accepted a login. A site that it has superseded accepts none."""
+    site_proof: int = 0
+    """Proves `site_epoch` to the venue."""
 
 
 Outcome = Report | Refused | Invalid | Voided

@@ -63,7 +63,9 @@ class FailoverSession(Client[SessionEvent]):
                 f"disconnect_grace_period is {disconnect_grace_period}, expected 1 to 3600 seconds"
             )
         super().__init__(options)
-        self._ledger = Ledger(position or SessionPosition(), skips_replay and position is None)
+        start = position or SessionPosition()
+        self._ledger = Ledger(start, skips_replay and position is None)
+        self._site_epoch, self._site_proof = start.site_epoch, start.site_proof
         self._delivered_numbers = dict(enumerate(self._ledger.last_report_numbers))
         self._delivered_generation_ids = dict(self._ledger.generation_ids)
         self._cancel_on_disconnect = cancel_on_disconnect
@@ -90,7 +92,12 @@ class FailoverSession(Client[SessionEvent]):
         ids = self._delivered_generation_ids
         generation_ids = [ids.get(partition, 0) for partition in partitions] if ids else ()
         return SessionPosition(
-            self._ledger.login_epoch, self._ledger.last_request_id, numbers, generation_ids
+            self._ledger.login_epoch,
+            self._ledger.last_request_id,
+            numbers,
+            generation_ids,
+            self._site_epoch,
+            self._site_proof,
         )
 
     async def close(self) -> None:
@@ -321,11 +328,15 @@ class FailoverSession(Client[SessionEvent]):
             is_auxiliary=self._is_auxiliary,
             disconnect_grace_period_ms=self._grace_period_ms,
             skips_replay=self._ledger.skips_replay,
+            site_epoch=self._site_epoch,
+            site_proof=self._site_proof,
             partitions=partitions,
         )
         connection.send_message(login)
         accepted = await connection.expect_message(LoginAccepted)
         self._ledger.accept_login(accepted.partition_count, accepted.first_request_id)
+        if accepted.site_epoch:
+            self._site_epoch, self._site_proof = accepted.site_epoch, accepted.site_proof
         self._record_exchange(send_time_ns, is_login=True)
         self._clock = GatewayClock(send_time_ns, accepted.gateway_time, self._shortest_exchange_ns)
         self._order_deadline_ns = accepted.order_deadline_ns

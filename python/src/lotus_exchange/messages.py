@@ -211,6 +211,8 @@ class Login:
     disconnect_grace_period_ms: Uint32 = 0
     next_request_id: OptionalRequestId = None
     skips_replay: bool = False
+    site_epoch: Uint64 = 0
+    site_proof: Uint64 = 0
     partitions: tuple[LoginEntry, ...]
 
 
@@ -519,6 +521,8 @@ class LoginAccepted:
     firm: Uint32
     partition_count: Uint16
     first_request_id: Uint64 = 0
+    site_epoch: Uint64 = 0
+    site_proof: Uint64 = 0
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

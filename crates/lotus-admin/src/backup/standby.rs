@@ -46,6 +46,10 @@ pub fn create_standby_site(
     // A restored ledger keeps the epoch of the site that wrote the backup.
     let ledger_epoch = site.partitions.values().map(|status| status.site.epoch).max();
     let epoch = site.record.as_ref().map_or(ledger_epoch.unwrap_or(0) + 1, |record| record.epoch);
+    let mut token_key = [0; 32];
+    getrandom::fill(&mut token_key)?;
+    // A token of the new site must also stop a site that an earlier promotion has superseded.
+    let token_key = site.record.as_ref().map_or(token_key, |record| record.token_key);
 
     let directory = std::path::absolute(options.directory)?;
     let temporary_directory;
@@ -97,9 +101,10 @@ pub fn create_standby_site(
                 nodes: list_peer_nodes(&config.nodes),
             };
             let peer = describe_site(&crate::refresh_nodes(primary, PRIMARY_TIMEOUT));
-            let record = SiteRecord { epoch, role: SiteRole::Standby, is_promoted: false, peer };
+            let record =
+                SiteRecord { epoch, role: SiteRole::Standby, is_promoted: false, peer, token_key };
             write_site_files((config, primary), &record, transaction)?;
-            let change = SiteChange::Register { epoch, peer: describe_site(config) };
+            let change = SiteChange::Register { epoch, peer: describe_site(config), token_key };
             retry_until(Instant::now() + PRIMARY_TIMEOUT, || {
                 SiteView::fetch(primary)?.submit_change(primary, &change)
             })

@@ -15,7 +15,7 @@ pub use view::SiteView;
 use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
 use lotus_node::{SiteChange, SiteRole};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The primary site stops trading only while the standby site's lag is below this.
@@ -89,10 +89,20 @@ pub fn switch_over(config: &ClusterConfig, timeout: Duration) -> Result<bool> {
     Ok(is_due)
 }
 
+/// The operator's decisions for [`promote_site`].
+#[derive(Clone, Copy, Default)]
+pub struct PromotionOptions {
+    /// Promotes a site that is already a primary, in case the other one was promoted meanwhile.
+    pub supersedes: bool,
+    /// Promotes a site that has stopped following.
+    pub accepts_divergence: bool,
+}
+
 /// Makes the site of `config` the primary without the other one. Returns its state, and a time before
 /// which it has every acknowledged request, if it knows a later one than its logs show.
 pub fn promote_site(
     config: &ClusterConfig,
+    options: PromotionOptions,
     timeout: Duration,
 ) -> Result<(SiteView, Option<SystemTime>)> {
     let (deadline, start_time) = (Instant::now() + timeout, SystemTime::now());
@@ -100,22 +110,31 @@ pub fn promote_site(
     let record = site.get_record()?;
     let has_following = site.partitions.values().any(|status| status.site.is_following);
     let is_complete = record.is_promoted || !has_following && site.check_leaders().is_ok();
-    if record.role != SiteRole::Primary || !is_complete {
-        if let Ok(other) = site.fetch_other_site(config)
-            && other.record.is_some_and(|record| record.role == SiteRole::Primary)
-        {
-            bail!(
+    if record.role != SiteRole::Primary || !is_complete || options.supersedes {
+        if let Ok(other) = site.fetch_other_site(config) {
+            ensure!(
+                other.record.is_none_or(|record| record.role != SiteRole::Primary),
                 "the primary site still runs, and nothing was changed; use `lotus standby \
                  switchover`, or stop all its nodes first"
             );
+            ensure!(
+                !(record.role == SiteRole::Primary && is_complete),
+                "this site is already the primary and the other site answers, so nothing was changed"
+            );
         }
-        let change = SiteChange::Promote { epoch: record.epoch };
+        if !options.accepts_divergence {
+            site.check_errors().context(
+                "nothing was changed, because this site's history may differ from what members were \
+                 told; add --accept-divergence to promote it, or restore a backup",
+            )?;
+        }
+        let time_ms = start_time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?;
+        let change = SiteChange::Promote { epoch: record.epoch, time_ms };
         retry_until(deadline, || SiteView::fetch(config)?.submit_change(config, &change))?;
     } else if !record.is_promoted && site.fetch_other_site(config).is_err() {
         bail!(
             "this site is already a primary, and nothing was changed; if the other site, which does \
-             not answer, was promoted, its requests are missing here and it supersedes this site \
-             when it returns"
+             not answer, was promoted and is lost, add --supersede"
         );
     }
     let complete_time = site.find_lag_ms().ok().filter(|_| record.role == SiteRole::Standby);

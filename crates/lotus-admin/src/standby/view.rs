@@ -97,6 +97,10 @@ impl SiteView {
         self.check_errors()?;
         self.check_leaders()?;
         let waiting_count = usize::from(self.partition_count).saturating_sub(self.trading_count);
+        // A primary that is promoted trades on until its partitions have read the record.
+        let epoch = self.record.as_ref().filter(|it| it.is_promoted).map_or(0, |it| it.epoch);
+        let outdated = self.partitions.values().filter(|status| status.site.epoch < epoch);
+        let waiting_count = waiting_count.max(outdated.count());
         ensure!(waiting_count == 0, "{waiting_count} partitions do not accept requests yet");
         Ok(())
     }

@@ -36,6 +36,7 @@ impl SessionState {
                 .map_or(0, |period| period.as_millis().clamp(1, u32::MAX.into()) as u32),
             next_request_id: self.held.get_first_id().or(self.ledger.get_next_request_id()),
             skips_replay: self.ledger.skips_replay,
+            site_token: self.ledger.position.site_token,
             partitions: self.ledger.list_positions(),
         };
         self.commands.send(connection, &login);
@@ -63,6 +64,7 @@ impl SessionState {
             order_deadline_ns,
             heartbeat_interval_ms,
             first_request_id,
+            site_token,
         } = message
         else {
             return false;
@@ -70,6 +72,9 @@ impl SessionState {
         if heartbeat_interval_ms == 0 || !self.ledger.begin_login(partition_count, first_request_id)
         {
             return false;
+        }
+        if site_token.epoch != 0 {
+            self.ledger.position.site_token = site_token;
         }
         let order_deadline = Duration::from_nanos(order_deadline_ns);
         self.order_deadline_ns = convert_to_ns(order_deadline);

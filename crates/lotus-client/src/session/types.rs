@@ -96,6 +96,9 @@ pub struct SessionPosition {
     /// The generations of those reports, likewise. Omitted ones are not checked.
     #[serde(default)]
     pub generation_ids: Vec<lotus_types::GenerationId>,
+    /// From the last site that accepted a login. A site that it has superseded accepts none with it.
+    #[serde(default)]
+    pub site_token: lotus_types::SiteToken,
 }
 
 /// A request that was queued for sending. Exactly one outcome event follows.

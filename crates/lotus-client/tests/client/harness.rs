@@ -40,6 +40,7 @@ pub fn create_login_accepted_with_deadline(gateway_time: u64, deadline_ns: u64) 
         order_deadline_ns: deadline_ns,
         heartbeat_interval_ms: 10_000,
         first_request_id: RequestId(1),
+        site_token: Default::default(),
     }
 }
 

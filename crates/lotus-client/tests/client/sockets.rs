@@ -146,6 +146,7 @@ fn connects_after_a_slow_login_without_waiting_for_the_heartbeat_interval() {
             order_deadline_ns: 2 * TIMEOUT.as_nanos() as u64,
             heartbeat_interval_ms: 4 * TIMEOUT.as_millis() as u32,
             first_request_id: RequestId(1),
+            site_token: Default::default(),
         };
         accepted.encode(&mut output);
         stream.write_all(&output)?;
@@ -349,6 +350,7 @@ fn moves_the_idle_sessions_of_a_poller_after_one_session_has_found_their_gateway
             order_deadline_ns: 500 * MILLISECOND,
             heartbeat_interval_ms: u32::MAX,
             first_request_id: RequestId(1),
+            site_token: Default::default(),
         }
         .encode(&mut output);
         create_replay_complete(0, 0).encode(&mut output);
@@ -427,6 +429,7 @@ fn start_scripted_gateway(
         order_deadline_ns: 5 * MILLISECOND,
         heartbeat_interval_ms,
         first_request_id: RequestId(1),
+        site_token: Default::default(),
     };
     thread::spawn(move || {
         let (mut stream, _) = listener.accept().unwrap();

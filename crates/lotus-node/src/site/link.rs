@@ -151,7 +151,7 @@ impl Node {
         }
         let record = if epoch > own.epoch && !is_switchover {
             tracing::error!(epoch, "the other site has superseded this one");
-            SiteRecord { epoch, role: SiteRole::Superseded, is_promoted: false, ..own }
+            own.supersede(epoch)
         } else if !is_paired {
             return None;
         } else if response.site.layout_version > own.peer.layout_version {

@@ -7,6 +7,7 @@
 mod link;
 mod record;
 mod selector;
+mod token;
 
 pub use link::{EntryRequest, EntryResponse, RecordRequest, RecordResponse};
 pub use record::{PeerNode, PeerSite, SiteChange, SiteRecord, SiteRole};
@@ -20,16 +21,18 @@ use lotus_access::{ACTIVATION_KEY, Reference};
 use lotus_feed::FeedPublisher;
 use lotus_ledger::SiteId;
 use lotus_partition::MirrorStatus;
+use lotus_placement::Submission;
 use lotus_runtime::Time;
 use lotus_types::PartitionId;
 use record::SITE_KEY;
 pub(crate) use record::{is_primary, read_record};
 use serde::{Deserialize, Serialize};
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
+pub(crate) use token::create_token_exchange;
 
 /// A node that starts serves no partition and no login for this long, unless the other site has answered. That site
 /// may have been promoted meanwhile.
@@ -61,6 +64,8 @@ pub(crate) struct Site {
     pub confirmation: Confirmation,
     /// Its last result.
     pub was_confirmed: Cell<bool>,
+    /// The write of the record that a login's token has caused, while it is in flight.
+    pub fence: RefCell<Option<Submission>>,
 }
 
 /// Decides whether the site may act, as far as the other site is concerned.
@@ -74,6 +79,7 @@ impl Confirmation {
     pub fn check_record(&self, record: &SiteRecord, now: Time) -> bool {
         match self.group.peer_epoch.load(Ordering::Relaxed) {
             _ if record.role == SiteRole::Superseded => false,
+            _ if self.group.proved_epoch.load(Ordering::Relaxed) > record.epoch => false,
             0 => now >= self.start_time + PEER_CHECK_TIMEOUT,
             peer_epoch => peer_epoch <= record.epoch,
         }
@@ -88,6 +94,7 @@ impl Site {
         let is_confirmed = self.confirmation.check_record(&record, now);
         let has_changed = self.was_confirmed.replace(is_confirmed) != is_confirmed;
         self.update_ports(&record, is_confirmed);
+        self.submit_fence(&record);
         let get_version = |key| control.get_record(key).map_or(0, |record| record.version);
         for partition in self.dispatcher.partitions.list_partitions() {
             if has_changed {
@@ -96,11 +103,18 @@ impl Site {
             let is_promotion = record.is_promoted && record.role == SiteRole::Primary;
             if record.role != SiteRole::Superseded {
                 let version = get_version(ACTIVATION_KEY);
-                partition.activate_site(own_id, (record.epoch, is_promotion), version);
+                partition.activate_site(
+                    (own_id, record.peer.id),
+                    (record.epoch, is_promotion),
+                    version,
+                );
             }
             match record.role {
-                SiteRole::Primary => {}
-                SiteRole::Superseded => partition.seal_site((record.epoch, None), |_| true),
+                SiteRole::Primary if !is_promotion => {}
+                // A promotion's activation needs a seal, also where this site has traded until now.
+                SiteRole::Primary | SiteRole::Superseded => {
+                    partition.seal_site((record.epoch, None), |_| true)
+                }
                 // The successor takes the records for applied, and starts its days from the ledgers.
                 SiteRole::Standby => {
                     partition.seal_site((record.epoch, Some(record.peer.id)), |ledger| {
@@ -109,6 +123,19 @@ impl Site {
                     })
                 }
             }
+        }
+    }
+
+    /// Stops the whole site for good if a login has proved a later epoch. The write fails if `record`
+    /// is outdated, as it can be during a switchover.
+    fn submit_fence(&self, record: &SiteRecord) {
+        let (control, mut fence) = (&self.reference.control, self.fence.borrow_mut());
+        fence.take_if(|submission| submission.take_result().is_some());
+        let epoch = self.confirmation.group.proved_epoch.load(Ordering::Relaxed);
+        if epoch > record.epoch && fence.is_none() {
+            tracing::warn!(epoch, "a client has logged in at a site with a later epoch");
+            let change = record::create_record_change(control, &record.clone().supersede(epoch));
+            *fence = Some(control.submit(change));
         }
     }
 

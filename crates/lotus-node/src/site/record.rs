@@ -55,7 +55,7 @@ pub struct PeerSite {
 /// A site's role. It is part of the stored format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SiteRecord {
-    /// From 1. A switchover adds 1. A promotion adds 2, so it exceeds a switchover that it has missed.
+    /// From 1. A switchover adds 1. See [`SiteChange::Promote`] for a promotion.
     pub epoch: u64,
     /// The role in that epoch.
     pub role: SiteRole,
@@ -63,6 +63,15 @@ pub struct SiteRecord {
     pub is_promoted: bool,
     /// The other site.
     pub peer: PeerSite,
+    /// The secret from which every site of the venue computes the proof of an epoch.
+    pub token_key: [u8; 32],
+}
+
+impl SiteRecord {
+    /// Returns the record after the other site's promotion to `epoch`.
+    pub(super) fn supersede(self, epoch: u64) -> Self {
+        Self { epoch, role: SiteRole::Superseded, is_promoted: false, ..self }
+    }
 }
 
 /// An operator's change of a site's record. A repetition changes nothing.
@@ -77,6 +86,8 @@ pub enum SiteChange {
         epoch: u64,
         /// The standby site.
         peer: PeerSite,
+        /// The standby site's [`SiteRecord::token_key`].
+        token_key: [u8; 32],
     },
     /// Makes the primary site of `epoch` hand over to its standby site.
     Switchover {
@@ -89,6 +100,9 @@ pub enum SiteChange {
     Promote {
         /// The epoch that ends.
         epoch: u64,
+        /// The operator's Unix time. It becomes the epoch, so that the later of two sites' promotions
+        /// wins. The epoch rises by at least 2, which exceeds a switchover that the site has missed.
+        time_ms: u64,
     },
 }
 
@@ -168,14 +182,14 @@ impl Node {
         let current = read_record(&self.control);
         let record = match (change, current.clone()) {
             (SiteChange::Initialize(record), current) => current.unwrap_or(record),
-            (SiteChange::Register { epoch, peer }, None) => {
-                SiteRecord { epoch, role: Primary, is_promoted: false, peer }
+            (SiteChange::Register { epoch, peer, token_key }, None) => {
+                SiteRecord { epoch, role: Primary, is_promoted: false, peer, token_key }
             }
             (_, None) => return Err("this site has no other; see `lotus standby create`".into()),
-            (SiteChange::Register { epoch, peer }, Some(record))
+            (SiteChange::Register { epoch, peer, token_key }, Some(record))
                 if (record.role, record.epoch) == (Primary, epoch) =>
             {
-                SiteRecord { peer, ..record }
+                SiteRecord { peer, token_key, ..record }
             }
             (SiteChange::Switchover { successor, .. }, Some(record))
                 if record.peer.id != successor =>
@@ -191,10 +205,16 @@ impl Node {
             (SiteChange::Promote { .. }, _) if !read_progress(&self.control).has_completed => {
                 return Err("this site has not copied the reference data yet".into());
             }
-            (SiteChange::Promote { epoch }, Some(record))
-                if record.epoch == epoch || (record.role, record.epoch) == (Primary, epoch + 2) =>
+            (SiteChange::Promote { epoch, time_ms }, Some(record))
+                if record.epoch == epoch
+                    || (record.role, record.epoch) == (Primary, time_ms.max(epoch + 2)) =>
             {
-                SiteRecord { epoch: epoch + 2, role: Primary, is_promoted: true, ..record }
+                SiteRecord {
+                    epoch: time_ms.max(epoch + 2),
+                    role: Primary,
+                    is_promoted: true,
+                    ..record
+                }
             }
             (_, Some(SiteRecord { role, epoch, .. })) => {
                 return Err(format!("the site has become {role:?} in epoch {epoch} meanwhile"));

@@ -133,10 +133,11 @@ impl Sites {
     }
 
     fn pair_sites(&mut self, primary: usize, epoch: u64) -> Verdict {
-        let peer = describe_site(&self.sites[1 - primary]);
-        self.submit_change(primary, SiteChange::Register { epoch, peer })?;
+        let (peer, token_key) = (describe_site(&self.sites[1 - primary]), [7; 32]);
+        self.submit_change(primary, SiteChange::Register { epoch, peer, token_key })?;
         let peer = describe_site(&self.sites[primary]);
-        let record = SiteRecord { epoch, role: SiteRole::Standby, is_promoted: false, peer };
+        let record =
+            SiteRecord { epoch, role: SiteRole::Standby, is_promoted: false, peer, token_key };
         self.submit_change(1 - primary, SiteChange::Initialize(record))?;
         // A disk that is lost before the first election needs a forced recovery.
         self.wait_until(|sites| {
@@ -365,7 +366,7 @@ impl Sites {
     /// Promotes site `index` while the other one is cut off and has traded on, and checks that the
     /// other one then stops, and exports exactly what is lost.
     pub fn promote_site(&mut self, index: usize, epoch: u64) -> Verdict {
-        self.submit_change(index, SiteChange::Promote { epoch })?;
+        self.submit_change(index, SiteChange::Promote { epoch, time_ms: 0 })?;
         self.wait_for_partitions(index, |it| it.site.epoch == epoch + 2 && !it.site.is_following)?;
         self.set_link_cut(false);
         self.wait_for_partitions(1 - index, |status| status.site.is_following)?;
@@ -389,9 +390,10 @@ impl Sites {
             if actual.len() == history.len() {
                 return Err(create_violation(format!("partition {id} has started no generation")));
             }
-            (journals
-                .replay_lost_entries(id, &status.site.activation, |record| actual.push(record)))
-            .map_err(|error| create_violation(error.to_string()))?;
+            let promotion = status.site.find_promotion(old_site.plan.cluster_id.0);
+            let promotion = promotion.expect("a promotion has started the generation");
+            (journals.replay_lost_entries(id, promotion, |record| actual.push(record)))
+                .map_err(|error| create_violation(error.to_string()))?;
             actual.iter_mut().for_each(remove_index);
             compare_records(
                 &format!("the surviving and lost parts of partition {id}"),

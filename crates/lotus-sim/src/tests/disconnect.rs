@@ -262,6 +262,7 @@ fn encode_refused_login(kind: u64, now: u64) -> (Service, Vec<u8>) {
         cancel_on_disconnect: true,
         is_auxiliary: false,
         skips_replay: false,
+        site_token: Default::default(),
         disconnect_grace_period_ms: 0,
         next_request_id: None,
         partitions: vec![position],

@@ -23,7 +23,7 @@ pub(super) const PARTITION_COUNT: u16 = 9;
 pub(super) const GATEWAYS: [HostIndex; 2] = [9, 10];
 const SESSION: SessionId = SessionId(0);
 pub(super) const TARGET: u16 = 7;
-const BASE_EPOCH: u64 = (crate::clock::WALL_TIME_ORIGIN + 3600 * SECOND) / 1000;
+pub(super) const BASE_EPOCH: u64 = (crate::clock::WALL_TIME_ORIGIN + 3600 * SECOND) / 1000;
 
 /// A script counts request ids from this one, and each of its logins continues them.
 pub(super) const BASE_REQUEST_ID: u64 = lotus_protocol::FIRST_REQUEST_ID_RANGE.start;
@@ -94,6 +94,13 @@ impl Connection {
         Self::send_login(simulation, session, gateway, login_epoch, next_request_id, partitions)
     }
 
+    pub fn open(simulation: &mut Simulation, gateway: HostIndex) -> Self {
+        let (host, address) =
+            (simulation.plan.get_member_host(0), get_address(gateway, Service::Order));
+        let endpoint = simulation.network.connect(host, address, simulation.now);
+        Self { endpoint, input: Vec::new() }
+    }
+
     pub fn send_login(
         simulation: &mut Simulation,
         session: SessionId,
@@ -102,10 +109,7 @@ impl Connection {
         next_request_id: Option<RequestId>,
         partitions: Vec<PartitionPosition>,
     ) -> Self {
-        let (host, address) =
-            (simulation.plan.get_member_host(0), get_address(gateway, Service::Order));
-        let endpoint = simulation.network.connect(host, address, simulation.now);
-        let connection = Self { endpoint, input: Vec::new() };
+        let connection = Self::open(simulation, gateway);
         let login = ClientMessage::Login {
             protocol_version: PROTOCOL_VERSION,
             session,
@@ -114,6 +118,7 @@ impl Connection {
             cancel_on_disconnect: false,
             is_auxiliary: false,
             skips_replay: false,
+            site_token: Default::default(),
             disconnect_grace_period_ms: 0,
             next_request_id,
             partitions,

@@ -155,6 +155,7 @@ fn logs_out_a_superseded_connection_whose_notice_was_lost_in_a_failover() {
                 cancel_on_disconnect: true,
                 is_auxiliary: false,
                 skips_replay: false,
+                site_token: Default::default(),
                 disconnect_grace_period_ms: 0,
                 next_request_id: None,
                 partitions: vec![position],

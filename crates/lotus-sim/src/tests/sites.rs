@@ -1,14 +1,19 @@
 //! A venue with a standby site. The random seeds cover switchovers and promotions under faults.
 
+use super::logins::{BASE_EPOCH, Connection};
 use super::scenarios::{PARTITION, REPLICAS, create_kill, run_script};
 use crate::fault::{Fault, list_two_way_links};
-use crate::plan::Plan;
+use crate::plan::{Plan, SECRET};
 use crate::random::{MILLISECOND, Random, SECOND};
 use crate::simulation::{Simulation, Verdict};
 use crate::sites::Sites;
 use lotus_node::{Node, OperatorCommand, SiteChange, SiteRole};
 use lotus_partition::{MarketRequest, MirrorBatch, MirrorCursor};
-use lotus_types::{CommandIds, CommandSubject, OperatorAction, RestrictionScope, TradingPhase};
+use lotus_protocol::{ClientMessage, PROTOCOL_VERSION, ServerMessage};
+use lotus_types::{
+    CommandIds, CommandSubject, JournalRecord, OperatorAction, RestrictionScope, SessionId,
+    SiteToken, TradingPhase,
+};
 
 fn run_sites(adjust_plan: impl Fn(&mut Plan), script: impl Fn(&mut Sites) -> Verdict) {
     for seed in 0..2 {
@@ -74,7 +79,7 @@ fn serves_no_partition_and_no_login_on_an_old_site_that_restarts_after_a_promoti
         |sites| {
             let kill = create_kill(&Vec::from_iter(0..sites.sites[0].nodes.len()));
             sites.sites[0].start_fault(&kill);
-            sites.submit_change(1, SiteChange::Promote { epoch: 1 })?;
+            sites.submit_change(1, SiteChange::Promote { epoch: 1, time_ms: 0 })?;
             sites.wait_for_partitions(1, |status| !status.site.is_following)?;
 
             sites.sites[0].end_fault(&kill);
@@ -164,13 +169,114 @@ fn confirms_the_reference_data_of_a_sealed_partition() {
 }
 
 #[test]
+fn stops_a_cut_off_old_site_at_the_login_of_a_client_of_the_promoted_one() {
+    run_sites(
+        |_| {},
+        |sites| {
+            sites.check_clients()?;
+            sites.wait_until_synchronized(1)?;
+            sites.set_link_cut(true);
+            sites.submit_change(1, SiteChange::Promote { epoch: 1, time_ms: 0 })?;
+            // They would stop with `HistoryLost` when they return.
+            sites.sites[0].subscribers.clear();
+            sites.move_clients(1);
+            sites.run_for(100 * MILLISECOND)?;
+            sites.wait_until(|sites| {
+                let members = &sites.sites[1].members;
+                members.iter().all(|it| it.is_logged_in()).then_some(()).ok_or("no login".into())
+            })?;
+            assert_eq!(sites.read_site(0).2, 1);
+
+            sites.move_clients(0);
+            sites.run_for(5 * MILLISECOND)?;
+            for step in 0..200 {
+                sites.run_for(10 * MILLISECOND)?;
+                assert!(!sites.sites[0].members.iter().any(|it| it.is_logged_in()), "step {step}");
+            }
+
+            assert_eq!(get_role(sites, 0), Some(SiteRole::Superseded));
+            assert_eq!(sites.read_site(0).2, 0);
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn ignores_a_later_site_epoch_with_a_wrong_proof() {
+    run_sites(
+        |_| {},
+        |sites| {
+            let site = &mut sites.sites[0];
+            // Its login would supersede theirs.
+            site.members.clear();
+            let gateway = site.plan.nodes.iter().position(|node| node.is_gateway).unwrap();
+            let mut connection = Connection::open(site, gateway);
+            let login = ClientMessage::Login {
+                protocol_version: PROTOCOL_VERSION,
+                session: SessionId(1),
+                secret: SECRET,
+                login_epoch: BASE_EPOCH,
+                cancel_on_disconnect: false,
+                is_auxiliary: false,
+                skips_replay: false,
+                site_token: SiteToken { epoch: 3, proof: 1 },
+                disconnect_grace_period_ms: 0,
+                next_request_id: None,
+                partitions: Vec::new(),
+            };
+            connection.send_message(site, &login);
+
+            let messages = connection.receive_messages(site, SECOND)?;
+            let ServerMessage::LoginAccepted { site_token, .. } = messages[0] else {
+                panic!("{messages:?}")
+            };
+            assert_eq!((site_token.epoch, get_role(sites, 0)), (1, Some(SiteRole::Primary)));
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn exports_the_other_sites_promotion_as_lost_after_an_interrupted_switchover() {
+    run_sites(
+        |_| {},
+        |sites| {
+            sites.check_clients()?;
+            sites.wait_until_synchronized(1)?;
+            seal_first_site(sites)?;
+            sites.submit_change(1, SiteChange::Promote { epoch: 1, time_ms: 0 })?;
+            sites.wait_for_partitions(1, |status| !status.site.is_following)?;
+            sites.move_clients(1);
+            let phase = TradingPhase::Continuous;
+            sites.sites[1].submit_market_request(MarketRequest::SetPhase { phase });
+            sites.sites[1].set_trading(true);
+            sites.run_for(SECOND)?;
+            sites.submit_change(0, SiteChange::Promote { epoch: 2, time_ms: 0 })?;
+            sites.wait_for_partitions(0, |status| !status.site.is_following)?;
+
+            let state = &sites.read_site(0).1[&PARTITION].site;
+            let (journals, mut lost) = (sites.sites[1].open_journals().unwrap(), Vec::new());
+            let promotion = state.find_promotion(sites.sites[1].plan.cluster_id.0).unwrap();
+            journals.replay_lost_entries(PARTITION, promotion, |it| lost.push(it)).unwrap();
+            let count_requests = |records: &[JournalRecord]| {
+                records.iter().filter(|it| matches!(it, JournalRecord::Request(_))).count()
+            };
+            let [kept, all] = sites.sites.each_ref().map(|it| it.read_journals().unwrap());
+            assert!(count_requests(&lost) > 0);
+            assert_eq!(count_requests(&lost), count_requests(&all[0]) - count_requests(&kept[0]));
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn stops_both_sites_if_both_were_promoted_to_the_same_epoch() {
     run_sites(
         |_| {},
         |sites| {
             sites.set_link_cut(true);
             (0..2).try_for_each(|index| {
-                sites.submit_change(index, SiteChange::Promote { epoch: 1 })
+                sites.submit_change(index, SiteChange::Promote { epoch: 1, time_ms: 0 })
             })?;
             sites.set_link_cut(false);
             sites.run_for(4 * SECOND)?;

@@ -258,6 +258,7 @@ fn prints_the_outcome_of_an_order_although_the_replay_of_earlier_reports_would_n
                 order_deadline_ns: TIMEOUT.as_nanos() as u64,
                 heartbeat_interval_ms: 10_000,
                 first_request_id: RequestId(1),
+                site_token: Default::default(),
             });
         }
         ClientMessage::Request { request: Request { request_id, .. }, .. } => {

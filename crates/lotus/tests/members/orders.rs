@@ -180,6 +180,7 @@ fn explains_malformed_and_oversized_messages_and_affects_no_other_session() {
             cancel_on_disconnect: true,
             is_auxiliary: false,
             skips_replay: false,
+            site_token: Default::default(),
             disconnect_grace_period_ms: 0,
             next_request_id: None,
             partitions,

@@ -188,6 +188,7 @@ fn gives_each_partition_of_one_native_message_the_next_request_id() {
         disconnect_grace_period_ms: 0,
         next_request_id: None,
         skips_replay: true,
+        site_token: Default::default(),
         partitions: Vec::new(),
     };
     let mut next_id = exchange(login, 1).into_keys().next().unwrap();

@@ -101,6 +101,7 @@ fn decides_no_login_on_a_wiped_node_until_it_has_the_changed_secrets() {
         cancel_on_disconnect: false,
         is_auxiliary: false,
         skips_replay: false,
+        site_token: Default::default(),
         disconnect_grace_period_ms: 0,
         next_request_id: None,
         partitions: Vec::new(),

@@ -11,9 +11,23 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 const SETTINGS: &str = "--set force_tls=true --set order_deadline=5s --set cancel_deadline=10s \
     --set failure_timeout=1s --set election_timeout=2s --set journal_segment_size=1MiB --set threads=2";
 
-struct Sites(Workspace);
+/// The directories, and the login of the buyer.
+struct Sites(Workspace, Credentials);
 
 impl Sites {
+    /// Starts the primary site `east` with a resting sell order, and its standby site `west`.
+    fn start(partition_count: u16) -> Self {
+        let workspace = Workspace::new();
+        let run = |arguments: &str| workspace.run_command(arguments);
+        run(&format!("up --dir east --detach --partitions {partition_count} {SETTINGS}"));
+        run(&format!("order --dir east --session 1 new sell AAPL 20000 100 {RETRIES}"));
+        let config = load_cluster_config(&workspace.get_path("east")).unwrap();
+        let login = config.load_reference_data().unwrap().logins.remove(2);
+        run("standby create --dir west --from east");
+        run("up --dir west --detach");
+        Self(workspace, Credentials { session: login.session, secret: login.secret })
+    }
+
     fn kill_site(&self, name: &str) {
         let site = LocalCluster::open(&self.0.get_path(name)).unwrap();
         site.kill_nodes(&Vec::from_iter(site.get_node_ids())).unwrap();
@@ -29,6 +43,36 @@ impl Sites {
             let is_current = lag_ms.as_ref().is_ok_and(|&lag_ms| lag_ms + 1 < max_lag_ms);
             is_current.then_some(()).ok_or(format!("the lag is {lag_ms:?}"))
         });
+    }
+
+    /// Returns the options of a session that knows only the site `name`.
+    fn create_options(&self, name: &str) -> SessionOptions {
+        let config = load_cluster_config(&self.0.get_path(name)).unwrap();
+        SessionOptions {
+            tls: config.get_tls_options(),
+            login_timeout: TIMEOUT / 10,
+            cancel_on_disconnect: false,
+            ..SessionOptions::new(config.list_order_addresses(), self.1)
+        }
+    }
+
+    fn wait_for_status(&self, name: &str, expected: &str) {
+        retry_until_ok(|| {
+            let status = self.0.run_command(&format!("standby status --dir {name}"));
+            status.contains(expected).then_some(()).ok_or(status)
+        });
+    }
+
+    /// Buys one share at the site `name` in a new session, and returns the trade and the position.
+    fn buy_share(&self, name: &str, order_id: u64) -> (u64, SessionPosition) {
+        let options = SessionOptions { skips_replay: true, ..self.create_options(name) };
+        let mut client = Client::connect(options, None, TIMEOUT).unwrap();
+        (buy_share(&mut client, order_id), client.get_state().get_position().clone())
+    }
+
+    fn read_lost_trades(&self, name: &str) -> Vec<u64> {
+        let path = self.0.get_path(name).join("lost-trades.csv");
+        parse_sequences(&std::fs::read_to_string(path).unwrap())
     }
 
     /// Returns the sequence number of each trade of the stopped site `name`.
@@ -54,25 +98,15 @@ fn buy_share(client: &mut Client, order_id: u64) -> u64 {
 
 #[test]
 fn clients_follow_switchovers_and_agree_with_both_journals_and_the_lost_trades() {
-    let sites = Sites(Workspace::new());
+    let sites = Sites::start(3);
     let run = |arguments: &str| sites.0.run_command(arguments);
-    run(&format!("up --dir east --detach --partitions 3 {SETTINGS}"));
-    run(&format!("order --dir east --session 1 new sell AAPL 20000 100 {RETRIES}"));
-    run("standby create --dir west --from east");
-    run("up --dir west --detach");
     sites.0.assert_failure("admin halt --all --dir west", 1, "not the primary");
     sites.0.assert_failure("admin trade-file trades.csv --dir west", 1, "not the primary");
     sites.0.assert_failure("standby promote --dir west --primary-is-stopped", 1, "still runs");
 
     let config = load_cluster_config(&sites.0.get_path("east")).unwrap();
-    let login = config.load_reference_data().unwrap().logins.remove(2);
-    let credentials = Credentials { session: login.session, secret: login.secret };
-    let options = SessionOptions {
-        tls: config.get_tls_options(),
-        login_timeout: TIMEOUT / 10,
-        cancel_on_disconnect: false,
-        ..SessionOptions::new(config.list_order_addresses(), credentials)
-    };
+    let options = sites.create_options("east");
+    let credentials = options.credentials;
     let mut client = Client::connect(options, None, TIMEOUT).unwrap();
     let options = SubscriberOptions::new(config.list_feed_addresses(), credentials);
     let options = SubscriberOptions { tls: config.get_tls_options(), ..options };
@@ -122,23 +156,59 @@ fn clients_follow_switchovers_and_agree_with_both_journals_and_the_lost_trades()
     run("admin phase continuous --dir west");
     run(&format!("order --dir west --session 1 new sell NEW 1 100 {RETRIES}"));
     run("up --dir east --detach");
-    retry_until_ok(|| {
-        let status = run("standby status --dir east");
-        status.contains("superseded").then_some(()).ok_or(status)
-    });
-    run("standby rejoin --dir east");
-    let lost_trades = std::fs::read_to_string(sites.0.get_path("east/lost-trades.csv")).unwrap();
-    assert_eq!(parse_sequences(&lost_trades), [lost_trade]);
+    sites.wait_for_status("east", "superseded");
+    assert!(run("standby rejoin --dir east").contains("you can delete"));
+    assert_eq!(sites.read_lost_trades("east"), [lost_trade]);
     run(&format!("order --dir west --session 2 new buy AAPL 1 100 {RETRIES}"));
     sites.wait_until_synchronized("east");
     // A repeated rejoin must not export the trade that both sites have.
     run("down --dir east");
-    run("standby rejoin --dir east");
-    let actual = std::fs::read_to_string(sites.0.get_path("east/lost-trades.csv")).unwrap();
-    assert_eq!(actual, lost_trades);
+    let output = run("standby rejoin --dir east");
+    assert!(output.contains("Nothing was exported") && !output.contains("delete"), "{output}");
+    assert_eq!(sites.read_lost_trades("east"), [lost_trade]);
     sites.wait_until_synchronized("east");
     ["east", "west"].into_iter().for_each(|name| sites.kill_site(name));
     let actual = sites.list_trades("east");
     assert_eq!((&actual[..trades.len()], actual.len()), (&trades[..], trades.len() + 1));
     assert_eq!(sites.list_trades("west"), actual);
+}
+
+#[test]
+fn keeps_the_last_of_several_promotions_and_exports_everything_that_the_other_site_had() {
+    let sites = Sites::start(1);
+    let run = |arguments: &str| sites.0.run_command(arguments);
+    let promote = |name: &str| format!("standby promote --dir {name} --primary-is-stopped");
+    sites.wait_until_synchronized("west");
+    sites.kill_site("west");
+    let (first_lost_trade, _) = sites.buy_share("east", 1);
+    sites.kill_site("east");
+    run("up --dir west --detach");
+    assert!(run(&promote("west")).contains("It has every request"));
+    sites.kill_site("west");
+
+    run("up --dir east --detach");
+    sites.0.assert_failure(&promote("east"), 1, "add --supersede");
+    assert!(run(&format!("{} --supersede", promote("east"))).contains("It lacks everything"));
+    run("admin phase continuous --dir east");
+    let (second_lost_trade, position) = sites.buy_share("east", 2);
+    sites.kill_site("east");
+
+    // Only the client can tell this site of the other's promotion.
+    run("up --dir west --detach");
+    let options = sites.create_options("west");
+    retry_until_ok(|| {
+        let (position, timeout) = (Some(position.clone()), std::time::Duration::from_millis(200));
+        assert!(Client::connect(options.clone(), position, timeout).is_err());
+        let status = run("standby status --dir west");
+        status.contains("superseded").then_some(()).ok_or(status)
+    });
+    run(&promote("west"));
+    run("standby rejoin --dir east");
+    assert_eq!(sites.read_lost_trades("east"), [first_lost_trade, second_lost_trade]);
+
+    run("standby create --dir north --from west --replace");
+    sites.wait_for_status("east", "has stopped following");
+    sites.kill_site("west");
+    sites.0.assert_failure(&promote("east"), 1, "--accept-divergence");
+    run(&format!("{} --accept-divergence", promote("east")));
 }

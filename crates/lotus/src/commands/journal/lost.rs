@@ -22,9 +22,10 @@ pub fn write_lost_files(
     let headers = [Kind::Requests.get_header(), Kind::Trades.get_header(), "symbol,sequence"];
     let mut files = headers.map(|header| format!("{header}\n").into_bytes());
     for (&partition, status) in &primary.partitions {
+        let Some(promotion) = status.site.find_promotion(config.cluster_id) else { continue };
         let ([requests, trades, breaks], no_trades) = (&mut files, HashSet::new());
         let (mut written, mut maker) = (Ok(()), None);
-        opened.journals.replay_lost_entries(partition, &status.site.activation, |record| {
+        opened.journals.replay_lost_entries(partition, promotion, |record| {
             let result = match record {
                 JournalRecord::Request(applied) if !applied.request.symbol.is_reserved() => {
                     write_request(requests, &applied)

@@ -9,7 +9,8 @@ pub(super) use status::describe_role;
 use super::UsageError;
 use crate::output::{open_text_output, print_json, run_with_progress};
 use anyhow::{Result, ensure};
-use lotus_admin::{load_cluster_config, promote_site, switch_over};
+use lotus_admin::{PromotionOptions, load_cluster_config, promote_site, switch_over};
+use lotus_types::Timestamp;
 use serde_json::json;
 use std::io::Write;
 use std::path::PathBuf;
@@ -37,6 +38,13 @@ enum Command {
         /// Confirm that no node of the other site runs. If one is merely cut off, both sites trade
         #[arg(long)]
         primary_is_stopped: bool,
+        /// Promote a site that is already a primary, because the other was promoted and is lost.
+        /// Each use starts a generation and closes the market
+        #[arg(long)]
+        supersede: bool,
+        /// Promote a site that has stopped following, whose history may differ from the primary's
+        #[arg(long)]
+        accept_divergence: bool,
     },
     /// Export what the site in --dir has lost, discard its data, and make it a standby site again
     Rejoin(rejoin::Arguments),
@@ -57,11 +65,14 @@ pub fn run(Arguments { command }: Arguments) -> Result<()> {
         Command::Create(arguments) => create::run(arguments),
         Command::Status(arguments) => status::run(arguments),
         Command::Switchover(arguments) => run_switchover(arguments),
-        Command::Promote { change, primary_is_stopped } => {
+        Command::Promote { change, primary_is_stopped, supersede, accept_divergence } => {
             let cause = "a promotion loses the last acknowledged requests, and cannot stop a site \
                          that is cut off. Stop the primary site's nodes, and add --primary-is-stopped";
             ensure!(primary_is_stopped, UsageError(cause.to_owned()));
-            run_promotion(change)
+            run_promotion(
+                change,
+                PromotionOptions { supersedes: supersede, accepts_divergence: accept_divergence },
+            )
         }
         Command::Rejoin(arguments) => rejoin::run(arguments),
     }
@@ -79,37 +90,54 @@ fn run_switchover(ChangeArguments { directory, timeout }: ChangeArguments) -> Re
     )?)
 }
 
-fn run_promotion(ChangeArguments { directory, timeout }: ChangeArguments) -> Result<()> {
+fn run_promotion(
+    ChangeArguments { directory, timeout }: ChangeArguments,
+    options: PromotionOptions,
+) -> Result<()> {
     let config = load_cluster_config(&directory)?;
-    let (site, complete_time) = run_with_progress("Promoting", || promote_site(&config, timeout))?;
+    let (site, lag_time) =
+        run_with_progress("Promoting", || promote_site(&config, options, timeout))?;
     let (mut output, directory) = (open_text_output(), directory.display());
-    let promoted = site.partitions.iter().filter(|(_, status)| status.site.activation.is_promotion);
-    let rows = Vec::from_iter(promoted.map(|(id, status)| {
-        let time = UNIX_EPOCH + Duration::from_nanos(status.site.synchronized_time.0);
-        (id.0, time, status.site.activation.feed_number)
-    }));
+    let convert_time = |time: Timestamp| UNIX_EPOCH + Duration::from_nanos(time.0);
     let format_time = |time| humantime::format_rfc3339_micros(time).to_string();
-    let complete_time =
-        rows.iter().map(|row| row.1).min().map(|time| complete_time.max(Some(time)));
-    let complete_time = complete_time.flatten().map(format_time);
-    let partitions = rows.iter().map(|&(id, time, number)| {
-        json!({ "partition": id, "last_time": format_time(time), "last_feed_number": number })
-    });
-    print_json(
-        json!({ "complete_until": complete_time, "partitions": Vec::from_iter(partitions) }),
-    )?;
-    let Some(complete_time) = complete_time else {
+    let rows = Vec::from_iter(site.partitions.iter().filter_map(|(id, status)| {
+        let last_time = format_time(convert_time(status.site.synchronized_time));
+        Some((id.0, last_time, status.site.get_current_promotion()?))
+    }));
+    let has_diverged = rows.iter().any(|(.., promotion)| promotion.has_diverged);
+    // `None` is the minimum.
+    let complete_time = rows.iter().map(|(.., promotion)| promotion.synchronized_time).min();
+    let complete_time = complete_time.flatten().filter(|_| !has_diverged).map(convert_time);
+    let complete_time = complete_time.map(|time| format_time(lag_time.unwrap_or(time).max(time)));
+    let partitions = Vec::from_iter(rows.iter().map(|(id, time, promotion)| {
+        json!({
+            "partition": id,
+            "last_time": time,
+            "last_feed_number": promotion.feed_number,
+            "has_diverged": promotion.has_diverged,
+        })
+    }));
+    print_json(json!({ "complete_until": complete_time, "partitions": partitions }))?;
+    if rows.is_empty() {
         return Ok(writeln!(
             output,
             "The site in {directory} is the primary, and has lost nothing."
         )?);
-    };
+    }
     writeln!(output, "partition  last surviving entry         last feed number")?;
-    for (id, time, feed_number) in rows {
-        writeln!(output, "{id:>9}  {}  {feed_number:>16}", format_time(time))?;
+    for (id, time, promotion) in rows {
+        let remark = if promotion.has_diverged { "  diverged" } else { "" };
+        writeln!(output, "{id:>9}  {time}  {:>16}{remark}", promotion.feed_number)?;
     }
     writeln!(output, "The site in {directory} is the primary.")?;
-    writeln!(output, "It has every request that was acknowledged before {complete_time}.")?;
+    let losses = match complete_time {
+        Some(time) => &format!("It has every request that was acknowledged before {time}."),
+        None if has_diverged => {
+            "The diverged partitions have other reports than members got. Reconcile their orders and trades."
+        }
+        None => "It lacks everything that the other site acknowledged after that site's promotion.",
+    };
+    writeln!(output, "{losses}")?;
     writeln!(output, "The market stays closed until `lotus admin phase` opens it.")?;
     Ok(())
 }

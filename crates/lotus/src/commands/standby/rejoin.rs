@@ -13,6 +13,7 @@ use lotus_admin::{
 };
 use lotus_config::{ClusterConfig, NodeAddresses, NodeConfig, Transaction};
 use lotus_journal::ClusterId;
+use lotus_ledger::Promotion;
 use lotus_node::SiteRole;
 use serde_json::json;
 use std::fs;
@@ -42,6 +43,24 @@ fn list_addresses(node: &NodeConfig) -> Result<NodeAddresses> {
     })
 }
 
+/// Returns the promotions at which the partitions of `primary` left the history of `old`.
+fn list_promotions<'a>(old: &ClusterConfig, primary: &'a SiteView) -> Vec<&'a Promotion> {
+    let states = primary.partitions.values().map(|status| &status.site);
+    states.filter_map(|state| state.find_promotion(old.cluster_id)).collect()
+}
+
+/// Says how complete the export is.
+fn describe_old_data(promotions: &[&Promotion]) -> &'static str {
+    if promotions.is_empty() {
+        "Nothing was exported from it, because the primary was not promoted over this site. Keep it \
+         if this site may have requests that the primary lacks; `lotus journal export` reads it."
+    } else if promotions.iter().any(|promotion| promotion.has_diverged) {
+        "Keep it: the sites had diverged before the promotion, so the files lack the earlier differences."
+    } else {
+        "The files have all its lost requests and trades, so you can delete it."
+    }
+}
+
 /// Stops the old site if it is local, and writes what it has lost into its directory.
 fn export_losses(directory: &Path, old: &ClusterConfig, primary: &SiteView) -> Result<()> {
     if old.is_local() {
@@ -52,19 +71,11 @@ fn export_losses(directory: &Path, old: &ClusterConfig, primary: &SiteView) -> R
         "the site in {} runs; stop its nodes",
         directory.display()
     );
-    let record = primary.get_record()?;
-    // A site that was created after the promotion has only followed the primary.
-    let first_record = lotus_admin::read_first_site_record(old)?;
-    let is_older = first_record.is_none_or(|first| first.epoch < record.epoch);
-    if record.is_promoted && record.peer.id == old.cluster_id && is_older {
+    if !list_promotions(old, primary).is_empty() {
         run_with_progress("Exporting the lost requests", || {
             write_lost_files(old, primary, directory)
         })
         .context("cannot read the old journals; if they are lost, use `lotus standby create`")?;
-    } else {
-        eprintln!(
-            "note: no lost requests are exported, because the primary was not promoted from this site"
-        );
     }
     Ok(())
 }
@@ -126,8 +137,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let kept_directory =
         directory.with_added_extension(format!("superseded-{}", ClusterId(old.cluster_id)));
     fs::rename(&old_directory, &kept_directory)?;
-    writeln!(output, "The old data is in {}, which you can delete.", kept_directory.display())?;
-    print_json(json!({ "has_changed": true, "files": files, "old_directory": kept_directory }))?;
+    let promotions = list_promotions(&old, &site);
+    let advice = describe_old_data(&promotions);
+    writeln!(output, "The old data is in {}. {advice}", kept_directory.display())?;
+    print_json(
+        json!({ "has_changed": true, "has_exported": !promotions.is_empty(), "files": files, "old_directory": kept_directory }),
+    )?;
     let cluster = LocalCluster::open(&directory)?;
     if !cluster.get_config().is_local() {
         return print_start_commands(cluster.get_config(), &directory);

@@ -38,6 +38,7 @@ fn open_streams(venue: &Venue) -> [TcpStream; 3] {
         cancel_on_disconnect: false,
         is_auxiliary: false,
         skips_replay: false,
+        site_token: Default::default(),
         disconnect_grace_period_ms: 0,
         next_request_id: None,
         partitions: Vec::new(),
