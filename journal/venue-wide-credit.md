@@ -28,7 +28,7 @@ The donor's log is the only record of a gift. Totals for each pair make a repeat
 - **Two partitions that both lack credit** would take it from each other for ever. The one with the lower number keeps its reservation.
 - **A rejection must be certain.** Another partition's live orders can be canceled at any time, so only its trades, which grow all day, turn a refusal into a rejection.
 - **A sale has no price bound.** Counted at its limit price, a thousand sales at 0.01 in an auction would use no credit. Each order therefore keeps the value of its entry, in a table that exists only for
-  firms with a credit limit. The books and their events are unchanged. An auction price above that value remains the one way past the limit.
+  firms with a credit limit. The books and their events are unchanged. An order that can trade above that value is [checked again first](bugs/trades_exceed_credit_limit.md).
 - **Toggling a limit** would forget trades and repeat the scan of the books, so a firm stays tracked.
 - **A reservation must outlast the retry.** At first `retry_after_us` followed `order_deadline`. With a deadline of 1 s the reservation had expired by the retry, a partition that was only low on credit had taken
   the gift back, and the order was refused for ever. The hint is now 20 ms, and a reservation is kept from such partitions for a minute.

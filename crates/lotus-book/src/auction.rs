@@ -207,6 +207,9 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             BookControl::ActivateStop(session, order_id, now) => {
                 self.activate_stop((session, order_id), now, events)
             }
+            BookControl::CancelUncovered(session, order_id) => {
+                self.cancel_order(session, order_id, CancelReason::CreditLimit, events);
+            }
             BookControl::ExtendAuction(phase) => self.enter_phase(phase, events),
             BookControl::CancelOffer(session, order_id) => {
                 self.cancel_order(session, order_id, CancelReason::PriceProtection, events);

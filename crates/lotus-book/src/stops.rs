@@ -90,6 +90,17 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         Some(self.store.get_order(slot))
     }
 
+    /// Returns a price above which `stop` cannot trade on arrival, if it is activated now.
+    pub fn find_activation_price(&self, stop: &RestingOrder) -> Price {
+        match (stop.side, stop.price) {
+            (Side::Sell, _) => self.get_best_price(Side::Buy).unwrap_or_default(),
+            (Side::Buy, Price(0)) => self
+                .get_protection_around(Side::Buy, Some(stop.options.terms.stop_price))
+                .unwrap_or(Price::MAX),
+            (Side::Buy, limit) => limit,
+        }
+    }
+
     /// Returns the limit order as which a stop counts against limits and credit.
     #[inline]
     pub fn convert_stop(&self, action: &Action) -> Action {

@@ -210,6 +210,9 @@ impl JournalModel {
         violations: &mut Violations,
     ) {
         self.check_output_complete(violations);
+        if self.is_needless_cancel(symbol, control) {
+            add_violation!(violations, "{control:?} of {symbol}: the credit covers the order");
+        }
         let Some(book) = self.books.get_mut(&symbol) else {
             return add_violation!(violations, "{symbol} is not listed: {control:?}");
         };
@@ -286,6 +289,7 @@ impl JournalModel {
 
     /// Checks that the journal has shown all output of the previous request.
     pub(crate) fn check_output_complete(&mut self, violations: &mut Violations) {
+        self.check_raised_exposures(violations);
         for report in self.output.reports.drain(..) {
             add_violation!(violations, "the journal lacks report {report:?}");
         }

@@ -6,13 +6,13 @@ use crate::journal::JournalModel;
 use crate::reference_book::{ReferenceBook, ReferenceOrder};
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
-    Action, AppliedRequest, CreditEvent, CreditLimit, CreditTransfers, FirmId, JournalRecord,
-    LoginRoles, OrderId, PartitionId, Permissions, Price, ProtectionAction, ProtectionEvent,
-    Quantity, RejectReason, Report, ReportKind, RiskGroupId, RiskLimits, RiskScope, RiskState,
-    SessionId, Side, Symbol, TOTAL_CREDIT_SHARE, TradingPhase,
+    Action, AppliedRequest, BookControl, CreditEvent, CreditLimit, CreditTransfers, FirmId,
+    JournalRecord, LoginRoles, OrderId, PartitionId, Permissions, Price, ProtectionAction,
+    ProtectionEvent, Quantity, RejectReason, Report, ReportKind, RiskGroupId, RiskLimits,
+    RiskScope, RiskState, SessionId, Side, Symbol, TOTAL_CREDIT_SHARE, TradingPhase,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(crate) struct ScopeModel {
@@ -30,10 +30,14 @@ pub(crate) struct RiskModel {
     /// The firms whose exposure counts, unless all do.
     tracked_firms: FxHashSet<FirmId>,
     tracks_all_firms: bool,
-    /// The price at which each order counts, unless it was entered before its firm was tracked.
+    /// The price at which each order of a tracked firm counts.
     order_prices: FxHashMap<(Symbol, SessionId, OrderId), Price>,
     /// That of the order in the last request.
     pending_price: Price,
+    /// The scopes of the orders that the current command has traded above that price.
+    raised_scopes: BTreeSet<RiskScope>,
+    /// How many offers the current uncross has canceled.
+    uncovered_offer_count: u32,
     initial_share: u64,
     needs_synchronization: bool,
 }
@@ -89,10 +93,13 @@ impl RiskModel {
     }
 
     pub fn count_report(&mut self, session: SessionId, firm: FirmId, report: &Report) {
-        if let ReportKind::Executed { price, quantity, .. } = report.kind
+        if let ReportKind::Executed { order_id, price, quantity, .. } = report.kind
             && self.is_tracked(firm)
         {
+            let counted_price = self.order_prices.get(&(report.symbol, session, order_id));
+            let is_raised = counted_price.is_none_or(|&counted_price| price > counted_price);
             for scope in self.get_scope(session, firm).iterate_enclosing() {
+                self.raised_scopes.extend(is_raised.then_some(scope));
                 self.scopes.entry(scope).or_default().traded_value +=
                     compute_value(price, quantity);
             }
@@ -149,6 +156,16 @@ impl JournalModel {
                 risk.scopes.iter().filter(|(_, model)| model.limits.max_traded_notional > 0);
             risk.tracked_firms.extend(scopes.map(|(scope, _)| scope.firm).chain(firms));
             risk.tracks_all_firms |= has_default;
+            for (&symbol, book) in &self.books {
+                for order in book.iterate_live_orders() {
+                    if risk
+                        .is_tracked(self.protection.get_firm(order.session).unwrap_or(order.firm))
+                    {
+                        let price = risk.get_price(symbol, order);
+                        risk.order_prices.insert((symbol, order.session, order.order_id), price);
+                    }
+                }
+            }
             for (firm, value) in self
                 .protection
                 .take_traded_values(risk.tracks_all_firms || !risk.tracked_firms.is_empty())
@@ -178,19 +195,66 @@ impl JournalModel {
         let mut open_value = 0;
         for (&symbol, book) in self.books.iter().filter(|_| self.risk.is_tracked(scope.firm)) {
             for order in book.iterate_live_orders() {
-                let firm = self.protection.get_firm(order.session).unwrap_or(order.firm);
-                if self
-                    .risk
-                    .get_scope(order.session, firm)
-                    .iterate_enclosing()
-                    .any(|it| it == scope)
-                {
+                if self.iterate_scopes(order).any(|it| it == scope) {
                     open_value +=
                         compute_value(self.risk.get_price(symbol, order), order.open_quantity);
                 }
             }
         }
         [self.risk.scopes.get(&scope).map_or(0, |model| model.traded_value), open_value]
+    }
+
+    fn iterate_scopes(&self, order: &ReferenceOrder) -> impl Iterator<Item = RiskScope> + use<> {
+        let firm = self.protection.get_firm(order.session).unwrap_or(order.firm);
+        self.risk.get_scope(order.session, firm).iterate_enclosing()
+    }
+
+    fn exceeds_grant(&self, scope: RiskScope, added_value: u128) -> bool {
+        let get_exposure = || self.sum_exposure(scope).iter().sum::<u128>() + added_value;
+        self.get_grant(scope).is_some_and(|grant| get_exposure() > grant)
+    }
+
+    /// Checks that no trade of the last command has raised an exposure above its grant.
+    pub(crate) fn check_raised_exposures(&mut self, violations: &mut Violations) {
+        while let Some(scope) = self.risk.raised_scopes.pop_first() {
+            if self.exceeds_grant(scope, 0) {
+                let state = self.get_risk_state(scope);
+                add_violation!(violations, "trades exceed the credit of {scope:?}: {state:?}");
+            }
+        }
+    }
+
+    /// Returns whether `control` cancels an order for a lack of credit that it does not have.
+    pub(crate) fn is_needless_cancel(&mut self, symbol: Symbol, control: BookControl) -> bool {
+        let BookControl::CancelUncovered(session, order_id) = control else {
+            self.risk.uncovered_offer_count = 0;
+            return false;
+        };
+        let Some(book) = self.books.get(&symbol) else { return true };
+        let Some(order) = book.get_order(session, order_id) else { return true };
+        let (price, orders) = if order.options.terms.is_stop() {
+            let is_next = book.find_triggered_stop() == Some(order);
+            (is_next.then(|| book.find_activation_price(&order)), vec![&order])
+        } else {
+            self.risk.uncovered_offer_count += 1;
+            let offers = book.iterate_live_orders();
+            let offers = offers.filter(|it| it.side == Side::Sell && !it.options.terms.is_stop());
+            (book.find_uncross_price(self.day.market_phase), offers.collect())
+        };
+        let Some(price) = price.filter(|&it| it > self.risk.get_price(symbol, &order)) else {
+            return true;
+        };
+        let is_uncovered = |scope| {
+            let orders = orders.iter().filter(|it| self.iterate_scopes(it).any(|it| it == scope));
+            let added_values = orders.map(|order| {
+                let increase = price.0.saturating_sub(self.risk.get_price(symbol, order).0);
+                compute_value(Price(increase), order.open_quantity)
+            });
+            // After four rises of the price, an uncross cancels without summing.
+            self.risk.uncovered_offer_count > 4 && self.get_grant(scope).is_some()
+                || self.exceeds_grant(scope, added_values.sum())
+        };
+        !self.iterate_scopes(&order).any(is_uncovered)
     }
 
     pub(crate) fn get_risk_state(&self, scope: RiskScope) -> RiskState {
@@ -274,10 +338,7 @@ impl JournalModel {
             false => 0,
         };
         let notional = compute_value(price, quantity).div_ceil(Price::SCALE.into());
-        let exceeds_grant = |scope| {
-            let get_exposure = || self.sum_exposure(scope).iter().sum::<u128>() + added_value;
-            added_value > 0 && self.get_grant(scope).is_some_and(|grant| get_exposure() > grant)
-        };
+        let exceeds_grant = |scope| added_value > 0 && self.exceeds_grant(scope, added_value);
         let lacks_credit = self.rules_version >= 4
             && !request.symbol.is_reserved()
             && scope.iterate_enclosing().any(exceeds_grant);

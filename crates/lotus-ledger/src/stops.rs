@@ -65,7 +65,10 @@ impl Ledger {
             self.set_instrument_phase(instrument, TradingPhase::VolatilityAuction, step)?;
         } else {
             self.stop_cascade = Some(cascade);
-            let control = BookControl::ActivateStop(stop.session, stop.order_id, step.timestamp);
+            let control = match self.is_stop_covered(instrument, &stop, step)? {
+                true => BookControl::ActivateStop(stop.session, stop.order_id, step.timestamp),
+                false => BookControl::CancelUncovered(stop.session, stop.order_id),
+            };
             self.apply_control(instrument, control, step)?;
             self.charge_match(0);
             self.detect_volatility_halt(instrument, step.timestamp);

@@ -2,6 +2,7 @@
 
 use crate::legacy::offer_check::OfferCheck;
 use crate::market::add_milliseconds;
+use crate::risk::OfferRevaluation;
 use crate::trading_day::AuctionExtension;
 use crate::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_book::{BookCommand, BookReply, PhaseChange, Preparation};
@@ -18,6 +19,7 @@ pub(super) struct Uncross {
     instrument: InstrumentIndex,
     phase: TradingPhase,
     offer_check: OfferCheck,
+    revaluation: OfferRevaluation,
     /// `None` until the price is final.
     change: Option<PhaseChange>,
 }
@@ -30,8 +32,8 @@ impl Ledger {
         phase: TradingPhase,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
-        let mut uncross =
-            Uncross { instrument, phase, offer_check: OfferCheck::default(), change: None };
+        let (offer_check, revaluation) = Default::default();
+        let mut uncross = Uncross { instrument, phase, offer_check, revaluation, change: None };
         if !self.apply_uncross_step(&mut uncross, step)? {
             self.set_continuation(Continuation::Uncross(uncross));
         }
@@ -77,6 +79,7 @@ impl Ledger {
                 return Ok(true);
             } else if self.rules_version < 4
                 && !self.check_offers(instrument, &mut uncross.offer_check, price, step)?
+                || !self.revalue_offers(instrument, &mut uncross.revaluation, price, step)?
             {
                 return Ok(false);
             }

@@ -177,6 +177,10 @@ impl Turn<'_> {
                 < credit.create_entry(entry.scope, peer).transfers.given_share
         };
         let is_behind = update.entries.iter().any(has_lost_gift);
+        let has_forgotten_gift = update.entries.iter().any(|entry| {
+            entry.transfers.received_share
+                > credit.create_entry(entry.scope, peer).transfers.given_share
+        });
         let is_changed = self.ledger.is_changed_by(&update);
         if is_changed {
             self.commands.push(CreditCommand::Merge(Box::new(update)));
@@ -197,6 +201,8 @@ impl Turn<'_> {
                 let generation = credit.get_peer_generation(peer);
                 self.send_message(peer, &scopes, CreditBody::Page { after_scope, generation });
             }
+            // The sequencer can drop the merge, so the page is requested again until that is applied.
+            CreditBody::Page { .. } if has_forgotten_gift => {}
             CreditBody::Page { after_scope, generation } => {
                 if let Some(cursors) = &mut self.state.synchronization_cursors
                     && generation == self.ledger.generations.get_current_number()
@@ -301,7 +307,6 @@ impl Turn<'_> {
         let cursors =
             cursors.get_or_insert_with(|| peers.map(|peer| (peer, None)).collect()).clone();
         if cursors.is_empty() {
-            // It follows the merges of this term in the log.
             self.commands.push(CreditCommand::CompleteSynchronization);
         }
         for (peer, after_scope) in cursors {

@@ -118,6 +118,7 @@
       <validValue name="QuoteUpdate" sinceVersion="3">36</validValue>
       <validValue name="QuoteProtection" sinceVersion="3">37</validValue>
       <validValue name="Halt" sinceVersion="3">38</validValue>
+      <validValue name="CreditLimit" sinceVersion="3">39</validValue>
     </enum>
     <enum name="RejectReason" encodingType="uint8">
       <validValue name="InvalidPrice">1</validValue>

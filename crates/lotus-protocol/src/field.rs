@@ -202,6 +202,7 @@ define_enumerations! {
         36 => [Self::QuoteUpdate],
         37 => [Self::QuoteProtection],
         38 => [Self::Halt],
+        39 => [Self::CreditLimit],
     }
     RejectReason as "RejectReason" {
         1 => [Self::InvalidPrice],

@@ -140,6 +140,8 @@ pub enum BookControl {
     },
     /// Makes a waiting stop an incoming order at this log time.
     ActivateStop(crate::SessionId, crate::OrderId, Timestamp),
+    /// Cancels a triggered stop or an offer in an uncross, whose trades could exceed a credit limit.
+    CancelUncovered(SessionId, OrderId),
 }
 
 /// What breaking a trade does to its book. It is part of the journal format.

@@ -302,6 +302,8 @@ pub enum CancelReason {
     QuoteProtection,
     /// It is a quote, and its instrument was halted.
     Halt,
+    /// It is a triggered stop or an offer in an uncross, and the credit does not cover its price now.
+    CreditLimit,
 }
 
 /// Why a request is invalid. Sending it again gives the same result.

@@ -129,6 +129,7 @@ class CancelReason(Enum):
     QUOTE_UPDATE = 36
     QUOTE_PROTECTION = 37
     HALT = 38
+    CREDIT_LIMIT = 39
 
 
 class RejectReason(Enum):

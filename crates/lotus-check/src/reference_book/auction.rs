@@ -59,6 +59,9 @@ impl ReferenceBook {
             BookControl::ActivateStop(session, order_id, now) => {
                 self.activate_stop(session, order_id, now)
             }
+            BookControl::CancelUncovered(session, order_id) => {
+                self.cancel_order(session, order_id, CancelReason::CreditLimit);
+            }
             BookControl::ExtendAuction(phase) => self.enter_phase(phase),
             BookControl::CancelOffer(session, order_id) => {
                 self.cancel_order(session, order_id, CancelReason::PriceProtection);

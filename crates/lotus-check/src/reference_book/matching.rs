@@ -25,7 +25,7 @@ impl ReferenceBook {
     }
 
     /// Returns the limits of a market order on `side`, which a stop measures from its `stop_price`.
-    fn iterate_market_limits(
+    pub(super) fn iterate_market_limits(
         &self,
         side: Side,
         stop_price: Option<Price>,

@@ -24,6 +24,16 @@ impl ReferenceBook {
         purchase.into_iter().chain(sale).min_by_key(|stop| stop.reference).copied()
     }
 
+    /// Returns the price at which the credit must cover a triggered stop.
+    pub(crate) fn find_activation_price(&self, stop: &ReferenceOrder) -> Price {
+        let limits = self.iterate_market_limits(stop.side, Some(stop.options.terms.stop_price));
+        match stop.side {
+            Side::Buy if stop.price.0 > 0 => stop.price,
+            Side::Buy => limits.min().unwrap_or(Price::MAX),
+            Side::Sell => self.get_best_price(Side::Buy).unwrap_or_default(),
+        }
+    }
+
     /// Returns the limit order as which a stop counts against limits.
     pub(crate) fn convert_stop(&self, mut action: Action) -> Action {
         if let Action::New { side: Side::Sell, price: Some(limit), options, .. } = &mut action {

@@ -153,3 +153,29 @@ fn detects_any_cancel_of_an_offer_by_an_uncross_of_rules_version_4() {
     open_market(None).assert_correct();
     open_market(Some(BookControl::CancelOffer(TAKER, OrderId(1)))).assert_violation("at entry");
 }
+
+#[test]
+fn detects_an_auction_sale_above_the_credit_limit_and_a_needless_cancel() {
+    let open_market = |max_traded_notional, is_canceled| {
+        let mut history = create_auction(10_000, 0);
+        let limits = RiskLimits { max_traded_notional, ..RiskLimits::default() };
+        let (firm, policy) = (FirmId(TAKER.0), DisconnectPolicy::default());
+        let events = [
+            ProtectionEvent::Attached { session: TAKER, firm, policy, node: NodeId(0) },
+            ProtectionEvent::Credit(CreditEvent::InitialShare(TOTAL_CREDIT_SHARE as u64)),
+            ProtectionEvent::FirmLimits(firm, Some(limits)),
+        ];
+        history.journal.push(JournalRecord::RulesVersion(4));
+        history.journal.extend(events.map(|event| JournalRecord::Protection(LOG_TIME, event)));
+        history.journal.push(JournalRecord::MarketPhase(LOG_TIME, Continuous));
+        if is_canceled {
+            history.apply_control(BookControl::CancelUncovered(TAKER, OrderId(1)));
+        }
+        history.apply_control(BookControl::SetPhase(Continuous));
+        history
+    };
+    open_market(50, false).assert_correct();
+    open_market(49, true).assert_correct();
+    open_market(49, false).assert_violation("trades exceed the credit");
+    open_market(50, true).assert_violation("the credit covers the order");
+}

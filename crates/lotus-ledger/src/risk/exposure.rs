@@ -17,9 +17,9 @@ pub(super) type OrderKey = (SessionId, OrderId, Symbol);
 /// A live order of a tracked firm.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct TrackedOrder {
-    scope: RiskScope,
+    pub scope: RiskScope,
     /// See [`ValuedOrder::price`].
-    price: Price,
+    pub price: Price,
     open_quantity: Quantity,
 }
 

@@ -5,8 +5,10 @@
 
 mod credit;
 mod exposure;
+mod revaluation;
 
 pub use credit::{CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate};
+pub(crate) use revaluation::OfferRevaluation;
 
 use crate::copy_on_write::{Shared, SharedMap};
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RequestCommand, Step};

@@ -176,3 +176,95 @@ fn answers_a_large_kill_switch_of_a_group_once_with_the_whole_count() {
     );
     assert_eq!(replay.books.pool.get_order_count(), 12);
 }
+
+fn create_stop(side: Side, stop_price: u64, quantity: u64) -> Action {
+    let mut stop = create_order(1, side, 0, quantity);
+    if let Action::New { price, options, .. } = &mut stop {
+        (*price, options.terms.stop_price) = (None, Price(stop_price * Price::SCALE));
+    }
+    stop
+}
+
+fn count_uncovered_orders(output: &Output) -> usize {
+    let is_uncovered = |kind| {
+        matches!(kind, ReportKind::Canceled { reason: lotus_types::CancelReason::CreditLimit, .. })
+    };
+    output.reports.iter().filter(|report| is_uncovered(report.kind)).count()
+}
+
+#[test]
+fn cancels_a_triggered_stop_sale_only_if_the_credit_does_not_cover_the_best_bid() {
+    for (bid, expected) in [(10, ([100, 0], 0)), (11, ([0, 0], 1))] {
+        let mut replay = create_market();
+        set_credit_limit(&mut replay, RiskGroupId::NONE, 200);
+        send_action(&mut replay, 10, create_stop(Side::Sell, 5, 10));
+        send_action(&mut replay, 20, create_order(1, Side::Sell, 5, 1));
+
+        let order = create_request(21, 0, create_order(1, Side::Buy, bid, 11));
+        let output = apply_in_slices(&mut replay, &[order]);
+
+        let exposure = get_exposure(&replay, RiskGroupId::NONE);
+        assert_eq!((exposure, count_uncovered_orders(&output)), expected);
+    }
+}
+
+#[test]
+fn cancels_a_triggered_stop_buy_whose_protection_has_widened_beyond_the_credit() {
+    for (market_protection_bps, expected) in [(1000, [44, 0]), (2000, [0, 0]), (0, [0, 0])] {
+        let mut replay = create_market();
+        let set_protection = |replay: &mut Replay, market_protection_bps| {
+            let rules = lotus_types::TradingRules { market_protection_bps, ..Default::default() };
+            apply_commands(replay, [Command::Market(MarketCommand::SetRules(rules))]);
+        };
+        set_protection(&mut replay, 1000);
+        set_credit_limit(&mut replay, GROUP, 200);
+        send_action(&mut replay, 11, create_stop(Side::Buy, 10, 9));
+        set_protection(&mut replay, market_protection_bps);
+        for (order_id, price, quantity) in [(1, 10, 1), (2, 11, 4), (3, 12, 9)] {
+            send_action(&mut replay, 20, create_order(order_id, Side::Sell, price, quantity));
+        }
+
+        send_action(&mut replay, 21, create_order(1, Side::Buy, 10, 1));
+
+        assert_eq!(get_exposure(&replay, GROUP), expected);
+    }
+}
+
+/// Opens with 300 offers of firm 1 that each count 1, and with `bids` of price and quantity.
+fn open_market(limit: u64, bids: impl Iterator<Item = (u64, u64)>) -> (Replay, Output) {
+    let mut replay = create_market();
+    set_credit_limit(&mut replay, RiskGroupId::NONE, 2 * limit);
+    let rules = Command::Market(MarketCommand::SetRules(Default::default()));
+    let offers = (0..300).map(|id| create_request(10, 0, create_order(id, Side::Sell, 1, 1)));
+    let bids = (0..).zip(bids).map(|(id, (price, quantity))| {
+        let terms = (Side::Buy, price, quantity);
+        create_request(20, 0, create_new(id, terms, TimeInForce::Day, OrderOptions::NONE))
+    });
+    let phase_change = create_phase_change(TradingPhase::OpeningAuction);
+    apply_commands(&mut replay, [rules].into_iter().chain(phase_change).chain(offers).chain(bids));
+    let output = apply_in_slices(&mut replay, &create_phase_change(TradingPhase::Continuous));
+    (replay, output)
+}
+
+#[test]
+fn cancels_the_offers_that_the_credit_does_not_cover_at_the_auction_price() {
+    for (limit, expected) in [(600, ([600, 0], 0)), (500, ([500, 0], 50))] {
+        let (replay, output) = open_market(limit, [(2 * Price::SCALE, 1000)].into_iter());
+
+        let exposure = get_exposure(&replay, RiskGroupId::NONE);
+        assert_eq!((exposure, count_uncovered_orders(&output)), expected);
+    }
+}
+
+#[test]
+fn stays_within_the_credit_if_each_cancel_raises_the_auction_price() {
+    for limit in [400, 550, 590] {
+        let bids = (0..400).map(|index| (Price::SCALE + 100 * index, 1));
+
+        let (replay, output) = open_market(limit, bids);
+
+        assert!(get_exposure(&replay, RiskGroupId::NONE).iter().sum::<u64>() <= limit);
+        assert!(count_uncovered_orders(&output) > 0);
+        assert_eq!(replay.books.get_book(0).get_phase(), TradingPhase::Continuous);
+    }
+}

@@ -229,7 +229,8 @@ impl Applier {
         }
     }
 
-    pub(super) fn stop_serving(&mut self) {
+    /// Drops the commands that are not proposed yet. The replica may serve again in the same term.
+    pub fn stop_serving(&mut self) {
         if let Some(leader) = self.leader.take() {
             self.stream_requests = leader.stop();
         }

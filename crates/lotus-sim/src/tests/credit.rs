@@ -8,6 +8,9 @@ use crate::fault::{Fault, list_two_way_links};
 use crate::plan::Plan;
 use crate::random::{MILLISECOND, Random};
 use crate::simulation::{Simulation, Verdict};
+use lotus_frames::{CreditBody, CreditMessage};
+use lotus_ledger::{CreditUpdate, Ledger};
+use lotus_partition::Partition;
 use lotus_types::{
     Action, Instrument, OrderId, PartitionId, Price, Quantity, RejectReason, ReportKind, Side,
     Symbol, TradingPhase,
@@ -122,6 +125,56 @@ fn does_not_use_credit_that_a_lost_history_has_given_away() {
         send_request(simulation, 1, Action::Cancel { order_id, side })?;
 
         assert_eq!(send_bids(simulation, 0, 10)?, LIMIT);
+        Ok(())
+    });
+    assert_eq!(violations, Vec::<String>::new());
+}
+
+/// Returns the totals of partition 1 for partition 0.
+fn create_update(ledger: &Ledger) -> CreditUpdate {
+    let (credit, day_number) = (ledger.get_credit(), ledger.trading_day.get_day_number());
+    let scopes = credit.iterate_accounts(None).map(|(scope, _)| scope);
+    let entries = scopes.map(|scope| credit.create_entry(scope, PartitionId(0))).collect();
+    CreditUpdate { sender: PartitionId(1), generation: 0, day_number, entries }
+}
+
+fn access_leader<R>(simulation: &mut Simulation, id: u16, call: impl FnOnce(&Partition) -> R) -> R {
+    let leader = simulation.find_leader(PartitionId(id)).expect("the partition has a leader");
+    simulation.nodes[leader]
+        .access_partition(simulation.now, PartitionId(id), |node| {
+            call(&node.find_partition(PartitionId(id)).unwrap())
+        })
+        .unwrap()
+}
+
+#[test]
+fn does_not_complete_a_synchronization_whose_merge_an_interruption_has_dropped() {
+    let violations = run_script(0, adjust_plan, |simulation, roles| {
+        // The pause withholds the real answer of partition 1.
+        let (pause, mut update) = (Fault::Pause { nodes: vec![3, 4, 5] }, None);
+        lose_history(simulation, roles, |simulation| {
+            assert_eq!(send_bids(simulation, 1, 2 * LIMIT)?, LIMIT);
+            update = access_leader(simulation, 1, |it| it.access_ledger(create_update));
+            simulation.start_fault(&pause);
+            Ok(())
+        })?;
+        set_phase(simulation, TradingPhase::Continuous)?;
+
+        access_leader(simulation, 0, |partition| {
+            assert_eq!(
+                partition.access_ledger(|it| it.get_credit().needs_synchronization()),
+                Some(true)
+            );
+            let generation = partition.access_ledger(|it| it.generations.get_current_number());
+            let body = CreditBody::Page { after_scope: None, generation: generation.unwrap() };
+            partition.handle_credit_message(CreditMessage { update: update.unwrap(), body });
+            partition.applier.call(|applier, _| applier.stop_serving()).unwrap();
+            partition.applier.wake();
+        });
+        simulation.run_for(200 * MILLISECOND)?;
+
+        assert_eq!(send_bids(simulation, 0, 10)?, LIMIT);
+        simulation.end_fault(&pause);
         Ok(())
     });
     assert_eq!(violations, Vec::<String>::new());

@@ -170,6 +170,7 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
                 CancelReason::QuoteUpdate => "quote-update",
                 CancelReason::QuoteProtection => "quote-protection",
                 CancelReason::Halt => "halt",
+                CancelReason::CreditLimit => "credit-limit",
             };
             (
                 sequence,

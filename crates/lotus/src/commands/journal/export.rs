@@ -251,13 +251,15 @@ fn write_protective_cancel(
     Report { timestamp, symbol, kind, .. }: &Report,
 ) -> io::Result<()> {
     use CancelReason::{
-        Disconnected, Expired, Halt, KillSwitch, MassCancel, Operator, QuoteProtection,
+        CreditLimit, Disconnected, Expired, Halt, KillSwitch, MassCancel, Operator, QuoteProtection,
     };
     let ReportKind::Canceled {
         sequence,
         order_id,
         side,
-        reason: MassCancel | Disconnected | KillSwitch | Operator | Expired | Halt | QuoteProtection,
+        reason:
+            MassCancel | Disconnected | KillSwitch | Operator | Expired | Halt | QuoteProtection
+            | CreditLimit,
         ..
     } = *kind
     else {

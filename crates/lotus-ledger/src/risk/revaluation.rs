@@ -1,0 +1,126 @@
+//! Checks the credit again for the orders that can trade above the price at which they count: a stop
+//! when it is triggered, and an offer in an uncross (`journal/bugs/trades_exceed_credit_limit.md`).
+//!
+//! No other command comes between a check and its trades, so the higher prices need not be stored.
+
+use super::CreditAccount;
+use super::exposure::compute_value;
+use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
+use lotus_book::RestingOrder;
+use lotus_types::{BookControl, Price, RiskScope, Symbol, charge_reductions};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The most offers that one step values. It is part of the journal format.
+const OFFERS_PER_STEP: usize = 64;
+/// After this many passes, a scope that has lost an offer loses all that the price exceeds. Otherwise
+/// one firm could cause a pass for each tick. It is part of the journal format.
+const MAX_EXACT_PASS_COUNT: u32 = 4;
+
+/// By how much the checked orders can raise each exposure.
+type AddedValues = BTreeMap<RiskScope, u128>;
+
+/// The progress of one uncross through its offers. A cancel can raise the auction price, so the pass
+/// repeats until one has had a single price.
+#[derive(Default)]
+pub(crate) struct OfferRevaluation {
+    /// The price at the start of the current pass, and the offer at which it continues.
+    position: Option<(Price, Option<RestingOrder>)>,
+    completed_pass_count: u32,
+    added_values: AddedValues,
+    uncovered_scopes: BTreeSet<RiskScope>,
+}
+
+impl Ledger {
+    /// Returns the scope of `order`, and by how much trading it at `price` raises the exposure, if it does.
+    fn find_added_value(
+        &self,
+        (symbol, order): (Symbol, &RestingOrder),
+        price: Price,
+    ) -> Option<(RiskScope, u128)> {
+        charge_reductions(2);
+        let tracked = self.get_credit().orders.get(&(order.session, order.order_id, symbol))?;
+        let increase = price.0.checked_sub(tracked.price.0).filter(|&increase| increase > 0)?;
+        Some((tracked.scope, compute_value(Price(increase), order.open_quantity)))
+    }
+
+    /// Returns the scope, or its firm, whose grant does not cover `value` beside `added_values`.
+    fn find_uncovered_scope(
+        &self,
+        (scope, value): (RiskScope, u128),
+        added_values: &AddedValues,
+    ) -> Option<RiskScope> {
+        let credit = self.get_credit();
+        scope.iterate_enclosing().find(|&scope| {
+            let exposure = credit.find_account(scope).map_or(0, CreditAccount::get_exposure);
+            let exposure = exposure + added_values.get(&scope).unwrap_or(&0) + value;
+            (self.find_credit_limit(scope))
+                .is_some_and(|limit| exposure > credit.get_grant(scope, limit))
+        })
+    }
+
+    /// Returns whether the credit covers the activation of `stop`.
+    pub(crate) fn is_stop_covered(
+        &self,
+        instrument: InstrumentIndex,
+        stop: &RestingOrder,
+        step: &Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        let symbol = self.get_symbol(instrument, step.position)?;
+        let price = step.read_book(instrument, |book| book.find_activation_price(stop))?;
+        let added_value = self.find_added_value((symbol, stop), price);
+        Ok(added_value.and_then(|it| self.find_uncovered_scope(it, &AddedValues::new())).is_none())
+    }
+
+    /// Values the next offers at the auction `price`, and cancels the first that its credit does not
+    /// cover. Returns true once it covers all.
+    pub(crate) fn revalue_offers(
+        &mut self,
+        instrument: InstrumentIndex,
+        state: &mut OfferRevaluation,
+        price: Price,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        if !self.get_credit().has_tracked_firms() {
+            return Ok(true);
+        }
+        let symbol = self.get_symbol(instrument, step.position)?;
+        let (pass_price, next_offer, uncovered_offer) = step.read_book(instrument, |book| {
+            let (pass_price, start) = state.position.unwrap_or((price, book.get_first_offer()));
+            let offers = start.into_iter().flat_map(|start| book.iterate_orders_from(Some(start)));
+            let mut offers = offers.take_while(|offer| offer.price < price).fuse();
+            let uncovered_offer = (offers.by_ref().take(OFFERS_PER_STEP))
+                .find(|offer| !self.try_cover_offer(state, (symbol, offer), price));
+            (pass_price, offers.next(), uncovered_offer)
+        })?;
+        state.position = Some((pass_price, next_offer));
+        if let Some(RestingOrder { session, order_id, .. }) = uncovered_offer {
+            self.apply_control(instrument, BookControl::CancelUncovered(session, order_id), step)?;
+        } else if next_offer.is_none() {
+            state.added_values.clear();
+            (state.position, state.completed_pass_count) = (None, state.completed_pass_count + 1);
+            return Ok(pass_price == price);
+        }
+        Ok(false)
+    }
+
+    fn try_cover_offer(
+        &self,
+        state: &mut OfferRevaluation,
+        offer: (Symbol, &RestingOrder),
+        price: Price,
+    ) -> bool {
+        let Some((scope, value)) = self.find_added_value(offer, price) else { return true };
+        if let Some(scope) = self.find_uncovered_scope((scope, value), &state.added_values) {
+            state.uncovered_scopes.insert(scope);
+            return false;
+        } else if state.completed_pass_count >= MAX_EXACT_PASS_COUNT
+            && scope.iterate_enclosing().any(|scope| state.uncovered_scopes.contains(&scope))
+        {
+            return false;
+        }
+        for scope in scope.iterate_enclosing() {
+            *state.added_values.entry(scope).or_default() += value;
+        }
+        true
+    }
+}
