@@ -1,6 +1,7 @@
 //! Passes the venue's reports and refusals to the member.
 
 use super::application::{Application, Delivery, PartitionProgress};
+use super::quotes::get_success_status;
 use super::request_bounds::{RequestBounds, get_max_sending_time, get_request_time};
 use super::resend::parse_stored_frame;
 use super::responses::{Response, ResponseId, write_business_reject};
@@ -122,7 +123,7 @@ impl Acceptor {
             RequestKind::CancelAll
             | RequestKind::ListAll
             | RequestKind::CancelAllQuotes
-            | RequestKind::MassQuote(_) => {
+            | RequestKind::MassQuote(2..) => {
                 application.collect_outcome(sender, label, Err(refusal), false);
             }
             _ => application.refuse_request(sender, label, refusal, false),
@@ -224,15 +225,18 @@ impl Application {
         let is_unlisted =
             matches!(report.kind, ReportKind::Rejected { reason: RejectReason::UnknownSymbol, .. });
         let is_summarized = |request: &RequestLabel| has_summary(request.kind) && !is_unlisted;
+        if let (Some(request), ReportKind::QuoteRejected { side, reason, .. }) =
+            (&labels.request, report.kind)
+        {
+            self.send_response(sender, (MASS_QUOTE_ACKNOWLEDGEMENT, delivery), |writer| {
+                response.write_entry_rejection(writer, request, (side, reason));
+            });
+        }
         match (&labels.request, report.kind) {
             (Some(request), kind) if is_summarized(request) => {
                 if let ReportKind::OrderStatus { .. } = kind {
                     self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {
                         response.write_execution_report(writer, &kind);
-                    });
-                } else if let ReportKind::QuoteRejected { side, reason, .. } = kind {
-                    self.send_response(sender, (MASS_QUOTE_ACKNOWLEDGEMENT, delivery), |writer| {
-                        response.write_entry_rejection(writer, request, (side, reason));
                     });
                 }
                 if is_rewound {
@@ -240,6 +244,12 @@ impl Application {
                 } else {
                     self.collect_report(sender, request, (report_id, report), is_resend);
                 }
+            }
+            (_, ReportKind::QuoteRejected { .. }) => {}
+            (Some(request), ReportKind::MassQuoteApplied { .. }) => {
+                self.send_response(sender, (MASS_QUOTE_ACKNOWLEDGEMENT, delivery), |writer| {
+                    response.write_quote_status(writer, request, get_success_status(request.kind));
+                });
             }
             (Some(request), ReportKind::MassCanceled { canceled_count, .. }) => {
                 self.send_response(sender, (ORDER_MASS_CANCEL_REPORT, delivery), |writer| {
@@ -276,7 +286,6 @@ impl Application {
                 | ReportKind::KillSwitchState { .. }
                 | ReportKind::RiskState { .. }
                 | ReportKind::MassQuoteApplied { .. }
-                | ReportKind::QuoteRejected { .. }
                 | ReportKind::Rejected { .. },
             ) => {}
             (_, kind) => self.send_response(sender, (EXECUTION_REPORT, delivery), |writer| {

@@ -1,5 +1,6 @@
-//! The last response to a mass status, a mass quote, a quote cancel, or a mass cancel in all instruments.
-//! The gateway writes it from the partitions' outcomes, and it must follow the reports that it ends.
+//! The last response to a mass status, a quote cancel, a mass quote in several partitions, or a mass
+//! cancel in all instruments. The gateway writes it from the partitions' outcomes, and it must follow
+//! the reports that it ends.
 
 use super::Sender;
 use super::application::{Application, Delivery};
@@ -60,7 +61,9 @@ impl Summaries {
 
 /// Returns whether the gateway writes the request's last response.
 pub(super) fn has_summary(kind: RequestKind) -> bool {
-    kind == RequestKind::CancelAll || kind.is_mass_status() || kind.changes_quotes()
+    // This outcome is a report, so that a rewind keeps it before the fills of its quotes.
+    kind != RequestKind::MassQuote(1)
+        && (kind == RequestKind::CancelAll || kind.is_mass_status() || kind.changes_quotes())
 }
 
 /// Returns the number of canceled orders or the refusal, if `kind` is a partition's last report.

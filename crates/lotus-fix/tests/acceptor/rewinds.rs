@@ -303,6 +303,33 @@ fn replaces_the_summary_of_an_earlier_connection_once_in_each_rewind() {
     }
 }
 
+#[test]
+fn repeats_the_outcome_of_a_mass_quote_before_the_fills_of_its_quotes() {
+    let mut gateway = Gateway::start();
+    let fields = "35=i|34=2|117=q|296=1|302=s|295=1|299=e|55=AAPL|132=1|134=100";
+    let request = submit_request(&mut gateway, fields);
+    let deliver_reports = |gateway: &mut Gateway| {
+        let kind = ReportKind::MassQuoteApplied {
+            request_id: request.min_request_id,
+            entry_count: 1,
+            rejected_count: 0,
+            first_feed_number: 1,
+            feed_message_count: 1,
+        };
+        gateway.deliver_report((request.symbol, Some(request.label)), 1, kind);
+        exceed_stored_reports(gateway);
+    };
+    deliver_reports(&mut gateway);
+    gateway.send("35=2|34=3|7=2|16=0");
+    gateway.take_messages();
+
+    deliver_reports(&mut gateway);
+
+    let messages = gateway.take_messages();
+    let outcomes = messages.iter().enumerate().filter(|(_, text)| text.contains("|117=q|297=0|"));
+    assert_eq!(Vec::from_iter(outcomes.map(|(index, _)| index)), [0]);
+}
+
 /// Delivers so many reports after number 1 that a `ResendRequest` for it needs a rewind.
 fn exceed_stored_reports(gateway: &mut Gateway) {
     (2..1100).for_each(|number| deliver_fill(gateway, number, number));
