@@ -130,7 +130,16 @@ class RedactingStoreFactory : public FIX::MessageStoreFactory {
     const FIX::SessionSettings& settings_;
 };
 
-FIX::Message parseRequest(const std::string& line) {
+// Only the dictionary tells which fields belong to the repeating groups of a mass quote.
+FIX::Message parseMassQuote(const std::string& line, FIX::Session& session) {
+    const FIX::BeginString& version = session.getSessionID().getBeginString();
+    std::string text = "8=" + version.getValue() + "|9=0|" + line + "|10=000|";
+    std::replace(text.begin(), text.end(), '|', '\x01');
+    return {text, session.getDataDictionaryProvider().getSessionDataDictionary(version), false};
+}
+
+FIX::Message parseRequest(const std::string& line, FIX::Session& session) {
+    if (line.rfind("35=i|", 0) == 0) return parseMassQuote(line, session);
     FIX::Message message;
     std::istringstream fields(line);
     for (std::string field; std::getline(fields, field, '|');) {
@@ -206,7 +215,7 @@ void runSession(const std::string& settingsPath, const std::string& secret) {
             } else if (line.rfind("expect ", 0) == 0) {
                 member.setExpectedNumber(session, std::stoi(line.substr(line.find(' '))));
             } else {
-                FIX::Message request = parseRequest(line);
+                FIX::Message request = parseRequest(line, session);
                 session.send(request);
             }
         } catch (const std::exception&) {

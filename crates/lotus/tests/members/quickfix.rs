@@ -2,6 +2,7 @@
 
 mod broken_trades;
 mod order_states;
+mod quotes;
 mod refusals;
 
 use crate::venue::*;
