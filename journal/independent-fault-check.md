@@ -162,3 +162,18 @@ Seed 103 lost no data and gave no wrong answer, but failed in three ways:
 - The rule for `highest_request_id` above, in 3 logins.
 - The busy partitions acknowledged no order for 1.0 to 2.1 s, once, during a zone's backfill. All five nodes logged repeated pauses of 40 to
   170 ms, above the order deadline. Compilers shared their cores, with a load average near 100; that is the probable cause, and is not proven.
+
+## Roles, risk groups, credit and FIX quotes
+
+A credit limit spans the venue, and the checkers are one per partition. The broker's three sessions therefore send all their records to the checker of partition 0, which
+merges them by the reports' timestamps. That is sound on one host: credit that a cancel frees reaches another partition only through two commits. Reports with one timestamp
+are judged together, because their order across sessions is unknown. With `--clock-tolerance-ms` the sum across partitions is not checked.
+
+- All their orders have the price 1, and only single shares trade. The exposure is then a sum of quantities, and trades do not use up the limit in a run of hours.
+- The busy instrument changes twice a second. About a third of the orders are refused for credit, so transfers are in flight at every fault.
+- A lost transfer would break no limit. So after the load, the partitions' `granted_value` must add up to the limit.
+- The firm's drop copy would give an exact order within a partition, but not the group that a switch was for.
+
+FIX cannot turn off self-trade prevention, and a login with a risk group cannot set quote protection. The FIX market maker therefore shares a product with a native one,
+whose orders fill both. That also checks that one trigger withdraws the quotes of two sessions. Writing it found [one bug](bugs/fix_quote_outcome_follows_its_fills.md).
+The simulator's FIX members still send no mass quotes, because the Rust library's FIX session has none.

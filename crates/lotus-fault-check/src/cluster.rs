@@ -19,7 +19,9 @@ use serde_json::Value;
 use crate::client::Credentials;
 use crate::client::stream::load_tls_config;
 use crate::options::Options;
-use crate::population::{FIRM_COUNT, MAKER_COUNT, Population, get_firm};
+use crate::population::{
+    BROKER_FIRM, BROKER_ROLES, MAKER_FIRM, Population, SessionKind, get_firm, list_broker_symbols,
+};
 use crate::upgrade::{UpgradeStep, install_binary};
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -99,18 +101,27 @@ impl Cluster {
             [] => format!("up --detach --enable-faults --nodes {}", options.nodes),
             hosts => format!("init --host {}", hosts.join(",")),
         });
-        let sessions = 1..=population.get_session_count() + MAKER_COUNT;
-        let products = sessions.clone().filter_map(|id| population.find_product(id)).flatten();
-        let symbols = population.symbols.iter().copied().chain(products);
-        let instruments = symbols.map(|symbol| format!("{symbol:?},0.01,1\n"));
-        // The market makers have a firm of their own.
-        let firms = (1..=FIRM_COUNT + 1).map(|firm| format!("{firm},Firm {firm}\n"));
-        let get_firm = |id| population.find_product(id).map_or(get_firm(id), |_| FIRM_COUNT + 1);
-        let logins = sessions.map(|id| format!("{id},{},\n", get_firm(id)));
+        let mut symbols = [&population.symbols[..], &list_broker_symbols()].concat();
+        let mut logins = String::new();
+        for session in population.iterate_sessions() {
+            logins += &match population.get_session_kind(session) {
+                SessionKind::Trader => format!("{session},{},,,\n", get_firm(session)),
+                SessionKind::Maker { product, uses_fix } => {
+                    symbols.extend(product.into_iter().filter(|_| !uses_fix));
+                    format!("{session},{MAKER_FIRM},,,\n")
+                }
+                SessionKind::Broker { group } => {
+                    let name = if group == 0 { String::new() } else { group.to_string() };
+                    format!("{session},{BROKER_FIRM},,\"{}\",{name}\n", BROKER_ROLES[group])
+                }
+            };
+        }
+        let instruments = symbols.iter().map(|symbol| format!("{symbol:?},0.01,1\n"));
+        let firms = (1..=BROKER_FIRM).map(|firm| format!("{firm},Firm {firm}\n"));
         for (name, header, rows) in [
             ("instruments", "symbol,tick_size,lot_size", instruments.collect::<String>()),
             ("firms", "firm,name", firms.collect()),
-            ("logins", "session,firm,secret", logins.collect()),
+            ("logins", "session,firm,secret,roles,risk_group", logins),
         ] {
             let path = run_directory.join(format!("{name}.csv"));
             fs::write(&path, format!("{header}\n{rows}"))?;

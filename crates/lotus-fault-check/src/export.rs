@@ -7,7 +7,7 @@ use csv::ByteRecord;
 
 use crate::cluster::Cluster;
 use crate::pipeline::Recorder;
-use crate::population::get_firm;
+use crate::population::{FIRM_COUNT, get_firm};
 use crate::record::{
     Action, JournalRow, NewOrder, OrderConditions, Record, Request, SelfTradePrevention, Side,
     Symbol, TimeInForce,
@@ -50,10 +50,12 @@ fn export_rows<const COUNT: usize>(
         while reader.read_byte_record(&mut row)? {
             let fields = std::array::from_fn(|index| &row[indexes[index]]);
             let symbol = Symbol::parse(fields[0]).context("a symbol exceeds 32 bytes")?;
-            // The market makers' rows have their own check. In the other kind, that field is a number.
-            let is_maker_request =
-                matches!(fields[4], b"mass_quote" | b"quote_cancel" | b"mass_status");
-            if is_maker_request || fields[0].contains(&b' ') {
+            // The market makers and the broker have their own checks.
+            let is_omitted = match kind {
+                "requests" => parse_number(fields[3]) > Some(FIRM_COUNT),
+                _ => symbol.is_in_product(),
+            };
+            if is_omitted {
                 continue;
             }
             let parsed =

@@ -11,7 +11,19 @@ pub const FIRM_COUNT: u32 = 41;
 pub const MONITORED_FIRM: u32 = get_firm(KILL_SWITCH_SESSION);
 pub const KILL_SWITCH_SESSION: u32 = 1;
 pub const ZONE_COUNT: usize = 3;
-pub const MAKER_COUNT: u32 = 3;
+/// The last one uses FIX, which cannot turn off self-trade prevention. It therefore shares the
+/// product of the first, whose orders fill the quotes of both.
+const MAKER_COUNT: u32 = 4;
+pub const MAKER_FIRM: u32 = FIRM_COUNT + 1;
+pub const BROKER_FIRM: u32 = FIRM_COUNT + 2;
+/// The roles of the broker's logins, by risk group. The first has no group, and supervises the others.
+pub const BROKER_ROLES: [&str; 3] = ["risk", "trade,risk,drop-copy", "trade"];
+/// The risk group whose drop copy is read.
+pub const COPIED_GROUP: usize = 1;
+/// In currency units. The groups together can reach the firm's limit.
+pub const GROUP_CREDIT_LIMIT: u64 = 200_000;
+pub const FIRM_CREDIT_LIMIT: u64 = 300_000;
+const BROKER_SYMBOL_COUNT: usize = 24;
 const PRODUCT_SIZE: usize = 20;
 const BUSY_SHARE: f64 = 0.8;
 const QUIET_SESSIONS_PER_BUSY_SESSION: u32 = 10;
@@ -31,6 +43,19 @@ pub fn has_cancel_on_disconnect(session: u32) -> bool {
 /// Whether the session keeps sending to a paused gateway.
 pub fn is_pinned_session(session: u32) -> bool {
     session % 7 == 5
+}
+
+/// What a session does.
+pub enum SessionKind {
+    Trader,
+    Maker { product: Vec<Symbol>, uses_fix: bool },
+    Broker { group: usize },
+}
+
+/// Returns the instruments that only the broker's sessions trade.
+pub fn list_broker_symbols() -> Vec<Symbol> {
+    let create_symbol = |index| Symbol::parse(format!("R{index:02} SPONSORED").as_bytes());
+    (0..BROKER_SYMBOL_COUNT).filter_map(create_symbol).collect()
 }
 
 pub struct Population {
@@ -57,17 +82,32 @@ impl Population {
         }
     }
 
-    /// Session ids start at 1, with the busy sessions.
-    pub fn get_session_count(&self) -> u32 {
+    /// Session ids start at 1, with the busy traders. The market makers and the broker follow.
+    fn get_trader_count(&self) -> u32 {
         self.busy_session_count * (1 + QUIET_SESSIONS_PER_BUSY_SESSION)
     }
 
-    /// Returns the product of `session`, if it is one of the market makers that follow the other sessions.
-    pub fn find_product(&self, session: u32) -> Option<Vec<Symbol>> {
-        let create_symbol =
-            |index| Symbol::parse(format!("Q{session} 270115C{index:03}").as_bytes());
-        (session > self.get_session_count())
-            .then(|| (0..PRODUCT_SIZE).filter_map(create_symbol).collect())
+    pub fn get_broker_session(&self, group: usize) -> u32 {
+        self.get_trader_count() + MAKER_COUNT + 1 + group as u32
+    }
+
+    pub fn iterate_sessions(&self) -> impl Iterator<Item = u32> + use<> {
+        1..self.get_broker_session(BROKER_ROLES.len())
+    }
+
+    pub fn get_session_kind(&self, session: u32) -> SessionKind {
+        let create_symbol = |index| {
+            let product = session % (MAKER_COUNT - 1);
+            Symbol::parse(format!("Q{product} 270115C{index:03}").as_bytes())
+        };
+        match session.saturating_sub(self.get_trader_count()) {
+            0 => SessionKind::Trader,
+            number @ ..=MAKER_COUNT => SessionKind::Maker {
+                product: (0..PRODUCT_SIZE).filter_map(create_symbol).collect(),
+                uses_fix: number == MAKER_COUNT,
+            },
+            _ => SessionKind::Broker { group: (session - self.get_broker_session(0)) as usize },
+        }
     }
 
     pub fn get_session_rate(&self, session: u32) -> f64 {

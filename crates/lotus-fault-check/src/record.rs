@@ -12,6 +12,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 pub const MILLISECOND: u64 = 1_000_000;
 pub const SECOND: u64 = 1_000_000_000;
+/// One currency unit as a price.
+pub const UNIT_PRICE: u64 = 10_000;
 
 pub(crate) fn read_clock() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).expect("the clock is after 1970").as_nanos() as u64
@@ -54,6 +56,10 @@ impl Symbol {
         Some(Self(bytes))
     }
 
+    pub(crate) fn get_key(self) -> u64 {
+        u64::from_le_bytes(self.0)
+    }
+
     /// ITCH omits such an instrument.
     pub(crate) fn has_long_name(self) -> bool {
         self.0[0] >= 0x80
@@ -63,9 +69,13 @@ impl Symbol {
         Self::parse(format!("*{partition}").as_bytes()).expect("partition has at most four digits")
     }
 
-    /// Only a market maker trades such an instrument.
+    /// Only a market maker or the broker trades such an instrument.
     pub fn is_in_product(self) -> bool {
         self.has_long_name() && format!("{self:?}").contains(' ')
+    }
+
+    pub fn is_quoted(self) -> bool {
+        self.is_in_product() && format!("{self:?}").starts_with('Q')
     }
 
     pub fn is_wildcard(self) -> bool {
@@ -121,7 +131,8 @@ define_enumeration!(CancelReason {
     Requested = 1, Unfilled = 2, SelfTrade = 4, FillLimit = 6, MassCancel = 32, Disconnected = 33, KillSwitch = 34
 });
 define_enumeration!(RejectReason {
-    UnknownOrder = 3, Halted = 6, AuctionInProgress = 14, KillSwitch = 32
+    UnknownOrder = 3, Halted = 6, AuctionInProgress = 14, KillSwitch = 32, TradedNotionalLimit = 36,
+    NotPermitted = 48
 });
 define_enumeration!(TradingPhase { Continuous = 4, Halted = 6, ReopeningAuction = 7 });
 
@@ -161,6 +172,19 @@ pub struct OrderConditions {
 }
 
 impl NewOrder {
+    /// Returns a plain limit order that also trades with its own firm's orders.
+    pub(crate) fn create_crossing(price: u64, quantity: u64, time_in_force: TimeInForce) -> Self {
+        Self {
+            price: Some(price),
+            quantity,
+            time_in_force,
+            display_quantity: 0,
+            is_post_only: false,
+            self_trade_prevention: SelfTradePrevention::Off,
+            conditions: OrderConditions::default(),
+        }
+    }
+
     pub(crate) fn can_rest(&self) -> bool {
         self.price.is_some()
             && matches!(self.time_in_force, TimeInForce::Day | TimeInForce::GoodTillCancel)
@@ -429,6 +453,86 @@ pub enum QuoteEvent {
     ReplayComplete,
 }
 
+/// A request of the broker's sessions. All their orders have the price 1, so a quantity is also a
+/// value in currency units.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BrokerAction {
+    Order {
+        quantity: u64,
+    },
+    Cancel,
+    /// With the scope `Firm`.
+    MassCancel,
+    KillSwitch {
+        is_engaged: bool,
+    },
+    GroupKillSwitch {
+        group: usize,
+        is_engaged: bool,
+    },
+    RemoveCreditLimit,
+    RiskStatus,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum BrokerReport {
+    Accepted {
+        quantity: u64,
+    },
+    Executed {
+        quantity: u64,
+    },
+    Canceled {
+        quantity: u64,
+        reason: CancelReason,
+    },
+    Rejected {
+        reason: RejectReason,
+    },
+    MassCanceled,
+    KillSwitchState,
+    /// Its values are prices.
+    RiskState {
+        traded_value: u64,
+        open_value: u64,
+        granted_value: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum BrokerEvent {
+    /// `has_common_clock` says that the timestamps of different partitions are comparable.
+    LoggedIn {
+        has_common_clock: bool,
+    },
+    Sent {
+        request_id: u64,
+        partition: usize,
+        action: BrokerAction,
+    },
+    Refused {
+        request_id: u64,
+        lacks_credit: bool,
+    },
+    /// `request_id` is 0 in a `RiskState` before or after the load.
+    Reported {
+        partition: usize,
+        number: u64,
+        timestamp: u64,
+        request_id: u64,
+        report: BrokerReport,
+    },
+    ReplayComplete {
+        partition: usize,
+    },
+    /// The group's drop copy has the report `number` of a session, which should be its own.
+    Copied {
+        partition: usize,
+        number: u64,
+        is_own: bool,
+    },
+}
+
 /// One observation about one partition. Each client's records are in order.
 #[derive(Clone, Debug)]
 pub enum Record {
@@ -455,6 +559,11 @@ pub enum Record {
     Quote {
         session: u32,
         event: QuoteEvent,
+    },
+    /// A credit limit spans the venue, so the checker of partition 0 gets those of all partitions.
+    Broker {
+        group: usize,
+        event: BrokerEvent,
     },
     /// An operator's command has succeeded.
     Phase(PhaseObservation),

@@ -13,12 +13,15 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 
 use crate::check::Rule;
+use crate::client::broker::BrokerSession;
 use crate::client::feed::{FeedSubscriber, Subscription};
 use crate::client::fix::FixSession;
+use crate::client::fix_maker::FixMaker;
+use crate::client::fix_trader::FixTrader;
 use crate::client::itch::ItchSubscriber;
-use crate::client::maker::MarketMaker;
+use crate::client::maker::{MarketMaker, QuoteWorkload};
 use crate::client::native::NativeSession;
-use crate::client::{Connection, Phase, Shared, run_event_loop};
+use crate::client::{Connection, Phase, Protocol, Shared, run_event_loop};
 use crate::cluster::Cluster;
 use crate::export::{export_requests, export_trades};
 use crate::faults::FaultKind;
@@ -26,7 +29,8 @@ use crate::halts::halt_and_reopen;
 use crate::options::Options;
 use crate::pipeline::{Condition, Recorder, start_checkers};
 use crate::population::{
-    KILL_SWITCH_SESSION, Population, ZONE_COUNT, is_fix_session, is_pinned_session,
+    BROKER_ROLES, COPIED_GROUP, FIRM_CREDIT_LIMIT, GROUP_CREDIT_LIMIT, KILL_SWITCH_SESSION,
+    Population, SessionKind, ZONE_COUNT, is_fix_session, is_pinned_session,
 };
 use crate::record::{FeedStream, MILLISECOND, Record, SECOND, compute_hash, read_clock};
 use crate::summary::Summary;
@@ -140,6 +144,8 @@ struct Run<'scope, 'env> {
 
 impl Run<'_, '_> {
     fn execute_steps(mut self) -> Result<()> {
+        self.wait_until("every node is ready", || self.cluster.is_ready())?;
+        self.set_credit_limits()?;
         self.start_event_loops(self.create_sessions());
         self.start_event_loops(self.create_live_subscribers());
         self.wait_until("every session has logged in and every node is ready", || {
@@ -271,51 +277,81 @@ impl Run<'_, '_> {
         exports.into_iter().try_for_each(|thread| thread.join().expect("an export panicked"))
     }
 
+    fn set_credit_limits(&self) -> Result<()> {
+        let session = self.shared.population.get_broker_session(0);
+        let groups = (1..BROKER_ROLES.len())
+            .map(|group| format!("{GROUP_CREDIT_LIMIT} --risk-group {group}"));
+        for value in groups.chain([FIRM_CREDIT_LIMIT.to_string()]) {
+            self.cluster.run_command(&format!(
+                "order set-limits --session {session} --max-traded-notional {value} \
+                 --timeout 60 --retries 100"
+            ))?;
+        }
+        Ok(())
+    }
+
     fn create_sessions(&self) -> Vec<Connection> {
-        let (cluster, population) = (self.cluster, &self.shared.population);
-        let mut random = Pcg64::seed_from_u64(self.seed);
+        let (cluster, population, seed) = (self.cluster, &self.shared.population, self.seed);
+        let partition_count = cluster.partition_count;
+        let mut random = Pcg64::seed_from_u64(seed);
         let sessions = cluster.logins.iter().map(|&credentials| {
             let session = credentials.session;
-            let workload = Workload::new(session, self.seed, population);
-            let (index, is_pinned) =
-                (random.random_range(0..cluster.nodes.len()), is_pinned_session(session));
-            if let Some(symbols) = population.find_product(session) {
-                let partition = symbols[0].get_partition(cluster.partition_count);
-                let maker = MarketMaker::new(credentials, self.seed, symbols, partition);
-                let addresses = cluster.list_addresses(|node| node.order_address);
-                return Connection::new(maker, addresses, index, is_pinned);
-            } else if is_fix_session(session) {
-                let addresses = cluster.list_addresses(|node| node.fix_address);
-                return Connection::new(
-                    FixSession::new(credentials, workload),
-                    addresses,
-                    index,
-                    is_pinned,
-                );
-            }
-            // A full replay runs the whole journal again, so only one busy session asks for it.
-            let protocol =
-                NativeSession::new(credentials, workload, cluster.partition_count, session == 1);
-            Connection::new(
-                protocol,
-                cluster.list_addresses(|node| node.order_address),
-                index,
-                is_pinned,
-            )
+            let (protocol, uses_fix): (Box<dyn Protocol>, _) = match population
+                .get_session_kind(session)
+            {
+                SessionKind::Trader if is_fix_session(session) => {
+                    let trader = FixTrader::new(session, Workload::new(session, seed, population));
+                    (Box::new(FixSession::new(credentials, trader)), true)
+                }
+                SessionKind::Trader => {
+                    let workload = Workload::new(session, seed, population);
+                    // A full replay runs the whole journal again, so only one busy session asks for it.
+                    (
+                        Box::new(NativeSession::new(
+                            credentials,
+                            workload,
+                            partition_count,
+                            session == 1,
+                        )),
+                        false,
+                    )
+                }
+                SessionKind::Maker { product, uses_fix } => {
+                    let workload = QuoteWorkload::new(session, seed, product, partition_count);
+                    match uses_fix {
+                        true => {
+                            (Box::new(FixSession::new(credentials, FixMaker::new(workload))), true)
+                        }
+                        false => (Box::new(MarketMaker::new(credentials, workload)), false),
+                    }
+                }
+                SessionKind::Broker { group } => {
+                    (Box::new(BrokerSession::new(credentials, group, seed, partition_count)), false)
+                }
+            };
+            let addresses = cluster.list_addresses(|node| {
+                if uses_fix { node.fix_address } else { node.order_address }
+            });
+            let index = random.random_range(0..addresses.len());
+            Connection::new(protocol, addresses, index, is_pinned_session(session))
         });
         sessions.collect()
+    }
+
+    fn has_all_roles(&self, session: u32) -> bool {
+        session < self.shared.population.get_broker_session(0)
     }
 
     fn create_live_subscribers(&self) -> Vec<Connection> {
         let mut connections = self.create_feed_subscribers(Subscription::Feed(FeedStream::Live));
         connections.extend(self.create_feed_subscribers(Subscription::Feed(FeedStream::Pinned)));
         connections.extend(self.create_feed_subscribers(Subscription::DropCopy));
-        for (partition, &credentials) in
-            (0..self.cluster.partition_count).zip(self.cluster.logins.iter().cycle())
-        {
+        connections.extend(self.create_feed_subscribers(Subscription::GroupDropCopy));
+        let logins = self.cluster.logins.iter().filter(|login| self.has_all_roles(login.session));
+        for (partition, &credentials) in (0..self.cluster.partition_count).zip(logins.cycle()) {
             let addresses = self.cluster.list_addresses(|node| node.itch_address);
             connections.push(Connection::new(
-                ItchSubscriber::new(credentials, partition),
+                Box::new(ItchSubscriber::new(credentials, partition)),
                 addresses,
                 partition,
                 false,
@@ -338,12 +374,16 @@ impl Run<'_, '_> {
             _ => true,
         });
         let addresses: Vec<_> = nodes.map(|node| node.feed_address).collect();
-        let logins = self.cluster.logins.iter().filter(|login| {
-            subscription != Subscription::DropCopy || login.session == KILL_SWITCH_SESSION
+        let logins = self.cluster.logins.iter().filter(|login| match subscription {
+            Subscription::DropCopy => login.session == KILL_SWITCH_SESSION,
+            Subscription::GroupDropCopy => {
+                login.session == self.shared.population.get_broker_session(COPIED_GROUP)
+            }
+            _ => self.has_all_roles(login.session),
         });
         let channels = (0..self.cluster.partition_count).zip(logins.cycle());
         let connections = channels.map(|(partition, &credentials)| {
-            let protocol = FeedSubscriber::new(credentials, partition, subscription);
+            let protocol = Box::new(FeedSubscriber::new(credentials, partition, subscription));
             let index = compute_hash((partition, subscription)) as usize % addresses.len();
             Connection::new(protocol, addresses.clone(), index, subscription.is_pinned())
         });

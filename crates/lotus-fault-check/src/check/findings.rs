@@ -38,6 +38,9 @@ define_rules! {
     ReportReplay: "Sessions", "reports are gap-free, in order, and identical when replayed";
     CancelCause: "Sessions", "each cancel by the venue has a cause";
     KillSwitch: "Protection", "a kill switch cancels every order, and admits none until released";
+    Roles: "Protection", "a login can do exactly what its roles and risk group allow";
+    RiskGroups: "Protection", "a group's switches, mass cancels and drop copy cover exactly that group";
+    Credit: "Protection", "no exposure exceeds its venue-wide limit, and no credit is lost";
     Quotes: "Quotes", "each market maker's quotes equal the venue's";
     DropCopy: "Protection", "the drop copy has exactly the firm's reports, without a gap";
     FixReports: "FIX", "each fill and acknowledgement arrives under exactly one ExecID";

@@ -1,11 +1,14 @@
 //! Checks one partition's records against the promises, without I/O or a clock.
 
 mod book;
+mod broker;
+mod exposure;
 mod findings;
 mod firm;
 mod journal;
 mod market_data;
 mod matching;
+mod outstanding;
 mod phases;
 mod quotes;
 mod session;
@@ -14,6 +17,7 @@ use std::hash::Hash;
 
 use foldhash::HashMap;
 
+use self::broker::BrokerChecker;
 pub use self::findings::{Findings, Rule, Tally};
 use self::firm::FirmChecker;
 use self::journal::JournalDigests;
@@ -52,7 +56,8 @@ pub struct PartitionChecker {
     firm: FirmChecker,
     phases: PhaseChecker,
     quotes: QuoteChecker,
-    /// The symbols that have occurred on the feed, and whether each is a market maker's.
+    broker: BrokerChecker,
+    /// The symbols that have occurred on the feed, and whether the naive book omits each.
     product_flags: HashMap<crate::record::Symbol, bool>,
     journal: JournalDigests,
     findings: Findings,
@@ -92,9 +97,9 @@ impl PartitionChecker {
             Record::Feed { stream, message } => {
                 self.market_data.add_message(stream, &message, findings);
                 let symbol = message.symbol;
-                let is_quoted =
+                let is_omitted =
                     *self.product_flags.entry(symbol).or_insert_with(|| symbol.is_in_product());
-                if stream == FeedStream::Live && !is_quoted {
+                if stream == FeedStream::Live && !is_omitted {
                     if let FeedBody::PhaseChanged { phase } = message.body {
                         self.phases.add_change(message.symbol, message.timestamp, phase);
                     }
@@ -111,6 +116,7 @@ impl PartitionChecker {
             }
             Record::DropCopy(copy) => self.firm.add_copy(copy, findings),
             Record::Quote { session, event } => self.quotes.check_event(session, event, findings),
+            Record::Broker { group, event } => self.broker.check_event(group, event, findings),
             Record::Phase(observation) => self.phases.add_observation(observation),
             Record::Journal(row) => {
                 findings.count_check(Rule::Journal);
@@ -146,7 +152,7 @@ impl PartitionChecker {
                 let phase = match reason {
                     RejectReason::Halted => TradingPhase::Halted,
                     RejectReason::AuctionInProgress => TradingPhase::ReopeningAuction,
-                    RejectReason::UnknownOrder | RejectReason::KillSwitch => return,
+                    _ => return,
                 };
                 let (symbol, start_time, end_time) = (report.symbol, timestamp, timestamp);
                 self.phases.add_observation(PhaseObservation {
@@ -175,6 +181,7 @@ impl PartitionChecker {
     pub(crate) fn has_all_outcomes(&self) -> bool {
         self.sessions.values().all(|session| session.find_missing().is_none())
             && self.quotes.find_missing_outcome().is_none()
+            && self.broker.find_missing_outcome().is_none()
     }
 
     /// Whether every stream has reached the end of the partition's history.
@@ -190,6 +197,9 @@ impl PartitionChecker {
             self.firm.find_missing(),
             self.quotes.find_missing_outcome(),
             self.quotes.find_difference(),
+            self.broker.find_missing_outcome(),
+            self.broker.find_missing_copy(),
+            self.broker.find_lost_credit(),
         ];
         missing.chain(others.into_iter().flatten()).collect()
     }
@@ -200,6 +210,7 @@ impl PartitionChecker {
             self.findings.add_violation(rule, description);
         }
         self.market_data.compare_copies(&mut self.findings);
+        self.broker.check_exposures(&mut self.findings);
         self.phases.check_observations(&mut self.findings);
         // Otherwise the expected rows are incomplete, for a cause that is already a violation.
         if !self.matching.has_diverged && self.matching.find_missing().is_none() {

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use super::outstanding::OutstandingRequests;
 use super::{Findings, Rule};
 use crate::record::{DisplayedOrder, Quote, QuoteEvent, QuoteReport, Side, Symbol};
 
@@ -16,8 +17,7 @@ fn collect_quotes(quotes: impl IntoIterator<Item = Quote>) -> Quotes {
 #[derive(Default)]
 struct Maker {
     quotes: Quotes,
-    /// The mass quotes without an outcome, and whether an earlier connection has sent each.
-    requests: BTreeMap<u64, (Vec<Quote>, bool)>,
+    requests: OutstandingRequests<Vec<Quote>>,
     rejected_sides: Vec<(Symbol, Side)>,
     listing: Vec<Quote>,
     last_report_number: u64,
@@ -29,7 +29,7 @@ impl Maker {
         match report {
             QuoteReport::Rejected { symbol, side } => self.rejected_sides.push((symbol, side)),
             QuoteReport::Applied { request_id } => {
-                let Some((quotes, _)) = self.requests.remove(&request_id) else {
+                let Some(quotes) = self.requests.remove_request(request_id) else {
                     return Some(Err(format!(
                         "mass quote {request_id} has already had an outcome"
                     )));
@@ -67,14 +67,12 @@ impl QuoteChecker {
     pub fn check_event(&mut self, session: u32, event: QuoteEvent, findings: &mut Findings) {
         let maker = self.makers.entry(session).or_default();
         match event {
-            QuoteEvent::LoggedIn => {
-                maker.requests.values_mut().for_each(|request| request.1 = true)
-            }
+            QuoteEvent::LoggedIn => maker.requests.start_connection(),
             QuoteEvent::Sent { request_id, quotes } => {
-                _ = maker.requests.insert(request_id, (quotes, false))
+                maker.requests.add_request(request_id, quotes)
             }
-            QuoteEvent::Refused { request_id } => _ = maker.requests.remove(&request_id),
-            QuoteEvent::ReplayComplete => maker.requests.retain(|_, request| !request.1),
+            QuoteEvent::Refused { request_id } => _ = maker.requests.remove_request(request_id),
+            QuoteEvent::ReplayComplete => maker.requests.void_earlier_requests(|_| true),
             QuoteEvent::Reported { number, report } => {
                 let previous = std::mem::replace(&mut maker.last_report_number, number);
                 let result = match maker.apply_report(report) {
@@ -93,12 +91,12 @@ impl QuoteChecker {
 
     pub fn set_snapshot(&mut self, orders: &[(u64, DisplayedOrder)]) {
         let orders = orders.iter().map(|order| order.1);
-        self.snapshot = Some(orders.filter(|order| order.symbol.is_in_product()).collect());
+        self.snapshot = Some(orders.filter(|order| order.symbol.is_quoted()).collect());
     }
 
     pub fn find_missing_outcome(&self) -> Option<(Rule, String)> {
         self.makers.iter().find_map(|(session, maker)| {
-            let (request_id, _) = maker.requests.first_key_value()?;
+            let (request_id, _) = maker.requests.iterate_requests().next()?;
             Some((
                 Rule::Quotes,
                 format!("mass quote {request_id} of session {session} has no outcome"),
@@ -108,12 +106,13 @@ impl QuoteChecker {
 
     /// A cancel on disconnect can precede the snapshot while its reports are still on their way.
     pub fn find_difference(&self) -> Option<(Rule, String)> {
-        let snapshot = self.snapshot.as_ref()?;
-        let expected =
-            Quotes::from_iter(self.makers.values().flat_map(|maker| maker.quotes.clone()));
-        (snapshot.len() != expected.len() || collect_quotes(snapshot.iter().copied()) != expected)
-            .then(|| {
-                (Rule::Quotes, format!("the snapshot has {snapshot:?}, expected {expected:?}"))
-            })
+        let snapshot = self.snapshot.as_ref()?.iter();
+        let mut actual = Vec::from_iter(snapshot.flat_map(|&quote| collect_quotes([quote])));
+        let mut expected =
+            Vec::from_iter(self.makers.values().flat_map(|maker| maker.quotes.clone()));
+        actual.sort();
+        expected.sort();
+        (actual != expected)
+            .then(|| (Rule::Quotes, format!("the snapshot has {actual:?}, expected {expected:?}")))
     }
 }

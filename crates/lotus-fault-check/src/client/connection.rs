@@ -41,13 +41,13 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(
-        protocol: impl Protocol + 'static,
+        protocol: Box<dyn Protocol>,
         addresses: Vec<SocketAddr>,
         address_index: usize,
         is_pinned: bool,
     ) -> Self {
         Self {
-            protocol: Box::new(protocol),
+            protocol,
             addresses,
             address_index,
             is_pinned,

@@ -4,19 +4,26 @@ use std::mem::take;
 
 use super::sbe::{self, Frame, template};
 use super::{Context, Credentials, Disconnect, PINNED_TIMEOUT, Protocol};
-use crate::record::{DisplayedOrder, DropCopy, FeedStream, Record, ReportHeader};
+use crate::population::COPIED_GROUP;
+use crate::record::{BrokerEvent, DisplayedOrder, DropCopy, FeedStream, Record, ReportHeader};
 
 #[derive(Clone, Copy, PartialEq, Hash)]
 pub enum Subscription {
     Feed(FeedStream),
     Snapshot,
     DropCopy,
+    /// The drop copy of [`COPIED_GROUP`].
+    GroupDropCopy,
 }
 
 impl Subscription {
     /// Whether the subscriber stays at a silent or stale node.
     pub fn is_pinned(self) -> bool {
-        !matches!(self, Self::Feed(FeedStream::Live) | Self::DropCopy)
+        !matches!(self, Self::Feed(FeedStream::Live) | Self::DropCopy | Self::GroupDropCopy)
+    }
+
+    fn is_drop_copy(self) -> bool {
+        matches!(self, Self::DropCopy | Self::GroupDropCopy)
     }
 }
 
@@ -50,16 +57,30 @@ impl FeedSubscriber {
     /// Returns whether to stay at this node, or `None` if `frame` is invalid.
     fn handle_frame(&mut self, frame: &Frame, context: &mut Context) -> Option<bool> {
         if let Some((number, session)) = self.copy_header.take() {
-            let header =
-                ReportHeader::Native { number: frame.get_u64(0)?, timestamp: frame.get_u64(8)? };
-            let copy = DropCopy { number, session, header, report: frame.decode_report()? };
+            let (report_number, timestamp) = (frame.get_u64(0)?, frame.get_u64(8)?);
             (self.next_number, self.current_time) = (number + 1, context.now);
+            if self.subscription == Subscription::GroupDropCopy {
+                let (partition, is_own) = (self.partition, session == self.credentials.session);
+                context.record_broker_event(
+                    COPIED_GROUP,
+                    BrokerEvent::Copied { partition, number: report_number, is_own },
+                );
+                return Some(true);
+            }
+            let header = ReportHeader::Native { number: report_number, timestamp };
+            let copy = DropCopy { number, session, header, report: frame.decode_report()? };
             context.recorder.push(self.partition, Record::DropCopy(copy));
             return Some(true);
         }
         match frame.template {
-            template::DROP_COPY if self.subscription == Subscription::DropCopy => {
+            template::DROP_COPY if self.subscription.is_drop_copy() => {
                 self.copy_header = Some((frame.get_u64(0)?, frame.get_u32(8)?));
+            }
+            template::DROP_COPY_SKIPPED
+                if self.subscription == Subscription::GroupDropCopy
+                    && frame.get_u64(0)? == self.next_number =>
+            {
+                self.next_number += frame.get_u64(8)?;
             }
             template::FEED_LOGIN_ACCEPTED => {
                 self.is_logged_in = true;
@@ -109,9 +130,9 @@ impl Protocol for FeedSubscriber {
         (self.is_logged_in, self.current_time) = (false, context.now);
         self.snapshot_orders.clear();
         self.copy_header = None;
-        let template = match self.subscription {
-            Subscription::DropCopy => template::DROP_COPY_LOGIN,
-            _ => template::FEED_LOGIN,
+        let template = match self.subscription.is_drop_copy() {
+            true => template::DROP_COPY_LOGIN,
+            false => template::FEED_LOGIN,
         };
         let block = sbe::encode_credentials(&self.credentials);
         sbe::write_frame(&mut context.output, template, &[], &block, &[]);

@@ -3,24 +3,46 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::fix_claims::ClaimChecker;
-use super::fix_codec::{self, Message, format_request, format_time};
-use super::{Context, Credentials, Disconnect, Phase, Protocol, REFUSE_REASONS};
-use crate::record::{Action, ReportHeader, Request, SessionEvent, compute_hash};
-use crate::workload::{Workload, get_request_partition};
+use super::fix_codec::{self, Message, format_time};
+use super::{Context, Credentials, Disconnect, Phase, Protocol};
 
 /// Far above the 4,096 messages after which the venue asks for a confirmation.
 const MAX_STORED_REQUEST_COUNT: usize = 65_536;
 
-struct StoredRequest {
+/// The requests of a [`FixSession`], and what it does with the venue's responses.
+pub trait FixApplication: Send {
+    type Request: Send;
+
+    /// Returns the message type and the fields after the header.
+    fn format_request(request: &Self::Request, time: u64) -> (&'static str, String);
+
+    /// Returns the next request that is due, with its id.
+    fn poll_request(&mut self, context: &mut Context) -> Option<(u64, Self::Request)>;
+
+    /// `last_input_time` is that of the previous connection, if there was one.
+    fn handle_logon(&mut self, last_input_time: Option<u64>, context: &mut Context);
+
+    /// Returns `None` if the application message `message` is invalid.
+    fn handle_response(&mut self, message: &Message, context: &mut Context) -> Option<()>;
+
+    fn handle_gap_fill(&mut self) {}
+
+    fn handle_resend(&self, _request: &Self::Request, _context: &mut Context) {}
+
+    /// The session no longer stores this request.
+    fn remove_request(&mut self, request_id: u64);
+}
+
+struct StoredRequest<Request> {
     number: u64,
     send_time: u64,
+    id: u64,
     request: Request,
 }
 
-pub struct FixSession {
+pub struct FixSession<Application: FixApplication> {
     credentials: Credentials,
-    workload: Workload,
+    application: Application,
     next_outbound_number: u64,
     next_inbound_number: u64,
     is_logged_in: bool,
@@ -28,17 +50,16 @@ pub struct FixSession {
     /// Whether to leave before confirming the first report, so that every run has a repeated one.
     needs_repetition: bool,
     last_input_time: Option<u64>,
-    stored_requests: VecDeque<StoredRequest>,
+    stored_requests: VecDeque<StoredRequest<Application::Request>>,
     /// Messages that arrived after a gap, by `MsgSeqNum`.
     queued_messages: BTreeMap<u64, String>,
-    claims: ClaimChecker,
 }
 
-impl FixSession {
-    pub fn new(credentials: Credentials, workload: Workload) -> Self {
+impl<Application: FixApplication> FixSession<Application> {
+    pub fn new(credentials: Credentials, application: Application) -> Self {
         Self {
             credentials,
-            workload,
+            application,
             next_outbound_number: 1,
             next_inbound_number: 1,
             is_logged_in: false,
@@ -47,7 +68,6 @@ impl FixSession {
             last_input_time: None,
             stored_requests: VecDeque::new(),
             queued_messages: BTreeMap::new(),
-            claims: ClaimChecker::default(),
         }
     }
 
@@ -84,21 +104,14 @@ impl FixSession {
             resend(
                 stored.number,
                 stored.send_time,
-                format_request(&stored.request, stored.send_time),
+                Application::format_request(&stored.request, stored.send_time),
             );
             next_number = stored.number + 1;
         }
         if next_number < range.end {
             resend(next_number, now, format_gap_fill(range.end));
         }
-        for StoredRequest { request, .. } in requests {
-            if let Action::Replace { order_id, .. } = request.action {
-                let partition =
-                    get_request_partition(request.id, context.recorder.get_partition_count());
-                let event = SessionEvent::ReplaceResent { request_id: request.id, order_id };
-                context.record_event(partition, self.credentials.session, event);
-            }
-        }
+        requests.for_each(|stored| self.application.handle_resend(&stored.request, context));
         Some(())
     }
 
@@ -113,9 +126,7 @@ impl FixSession {
             _ if number < self.next_inbound_number => return message.has_flag(43).then_some(true),
             "A" => {
                 self.is_logged_in = true;
-                self.workload.reset_schedule();
-                let positions = vec![0; context.recorder.get_partition_count()];
-                context.record_login(self.credentials.session, self.last_input_time, &positions);
+                self.application.handle_logon(self.last_input_time, context);
             }
             _ if !self.is_logged_in => return None,
             "2" => self.resend_messages(&message, context)?,
@@ -135,67 +146,36 @@ impl FixSession {
 
     fn handle_next_message(&mut self, message: &Message, context: &mut Context) -> Option<()> {
         self.next_inbound_number += 1;
-        let (session, partition_count) =
-            (self.credentials.session, context.recorder.get_partition_count());
         match message.get_text(35)? {
             "A" | "0" | "2" => {}
             "1" => self.write_message("0", &format!("112={}|", message.get_text(112)?), context),
             "4" => {
-                self.claims.handle_gap_fill();
+                self.application.handle_gap_fill();
                 self.next_inbound_number =
                     message.get_integer(36).filter(|&number| number >= self.next_inbound_number)?
             }
-            "j" if message.get_integer(380)? != 1 => {
-                let (request_id, name) = (self.find_named_request(message)?, message.get_reason()?);
-                match message.get_integer(380)? {
-                    0 if !self.claims.check_dropped_copy(message)? => return Some(()),
-                    // The checker fails if such a request has a report or is in the journal.
-                    0 | 4 => {}
-                    _ => return None,
-                }
-                let mut reasons = REFUSE_REASONS.into_iter().map(|reason| reason.1);
-                let reason = reasons.find(|&reason| reason == name).unwrap_or("voided by a login");
-                self.workload.handle_refusal(request_id);
-                let partition = get_request_partition(request_id, partition_count);
-                context.record_event(
-                    partition,
-                    session,
-                    SessionEvent::Refused { request_id, reason },
-                );
+            "j" if message.get_integer(380)? != 1 && !self.is_request_named(message)? => {
+                return None;
             }
-            "8" if message.is_restatement() => self.claims.check_restatement(message)?,
-            _ => {
-                let (report, exec_id) = message.decode_report()?;
-                self.claims.add_report(message, exec_id, report.request_id)?;
-                self.has_report = true;
-                self.workload.handle_report(&report);
-                let is_possible_duplicate = message.has_flag(43) || message.has_flag(97);
-                let header = ReportHeader::Fix {
-                    exec_id_hash: compute_hash(exec_id),
-                    is_possible_duplicate,
-                };
-                // One of the two ids may be 0, and both belong to the same partition.
-                let partition =
-                    get_request_partition(report.request_id.max(report.order_id), partition_count);
-                context.record_event(partition, session, SessionEvent::Reported { header, report });
+            message_type => {
+                self.has_report |= message_type == "8";
+                self.application.handle_response(message, context)?
             }
         }
         Some(())
     }
 
-    /// Returns the id of the request that message j answers, if its number, type and id agree.
-    fn find_named_request(&self, message: &Message) -> Option<u64> {
-        let (number, request_id) = (message.get_integer(45)?, message.get_integer(379)?);
-        let is_valid =
-            match self.stored_requests.binary_search_by_key(&number, |stored| stored.number) {
-                Ok(index) => {
-                    let request = &self.stored_requests[index].request;
-                    request.id == request_id
-                        && format_request(request, 0).0 == message.get_text(372)?
-                }
-                Err(index) => index == 0 && self.stored_requests.len() == MAX_STORED_REQUEST_COUNT,
-            };
-        is_valid.then_some(request_id)
+    /// Returns whether the number, type and id in message j are those of one request.
+    fn is_request_named(&self, message: &Message) -> Option<bool> {
+        let number = message.get_integer(45)?;
+        Some(match self.stored_requests.binary_search_by_key(&number, |stored| stored.number) {
+            Ok(index) => {
+                let StoredRequest { id, request, .. } = &self.stored_requests[index];
+                *id == message.get_integer(379)?
+                    && Application::format_request(request, 0).0 == message.get_text(372)?
+            }
+            Err(index) => index == 0 && self.stored_requests.len() == MAX_STORED_REQUEST_COUNT,
+        })
     }
 
     fn create_error(&self, text: &str) -> Disconnect {
@@ -206,11 +186,10 @@ impl FixSession {
     }
 }
 
-impl Protocol for FixSession {
+impl<Application: FixApplication> Protocol for FixSession<Application> {
     fn write_login(&mut self, context: &mut Context) {
         self.is_logged_in = false;
         self.queued_messages.clear();
-        self.claims.start_connection();
         let fields = format!("98=0|108=10|554={}|", hex::encode(self.credentials.secret));
         self.write_message("A", &fields, context);
     }
@@ -249,17 +228,16 @@ impl Protocol for FixSession {
         {
             return Err(Disconnect::Move);
         }
-        while let Some(request) = context.poll_request(&mut self.workload) {
+        while let Some((id, request)) = self.application.poll_request(context) {
             if self.stored_requests.len() == MAX_STORED_REQUEST_COUNT
                 && let Some(oldest) = self.stored_requests.pop_front()
             {
-                self.claims.remove_request(oldest.request.id);
+                self.application.remove_request(oldest.id);
             }
             let (number, send_time) = (self.next_outbound_number, context.now);
-            self.stored_requests.push_back(StoredRequest { number, send_time, request });
-            let (message_type, fields) = format_request(&request, send_time);
+            let (message_type, fields) = Application::format_request(&request, send_time);
+            self.stored_requests.push_back(StoredRequest { number, send_time, id, request });
             self.write_message(message_type, &fields, context);
-            context.requests.push((self.credentials.session, request, None));
         }
         Ok(())
     }

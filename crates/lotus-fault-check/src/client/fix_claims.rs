@@ -64,7 +64,7 @@ impl ClaimChecker {
         }
         match (message.get_text(35)?, message.get_text(37).filter(|&id| id != "NONE")) {
             ("9", Some(order)) if is_processed => _ = self.reverted_orders.insert(order.into()),
-            ("8", Some(order)) if message.has_flag(43) || message.has_flag(97) => {
+            ("8", Some(order)) if message.is_possible_duplicate() => {
                 self.repeated_states.insert(order.into(), hash_order_state(message));
                 self.is_restatement_due = is_processed && self.reverted_orders.contains(order);
             }

@@ -31,9 +31,13 @@ pub fn format_time(time: u64) -> impl fmt::Display {
     timestamp.strftime("%Y%m%d-%H:%M:%S%.3f")
 }
 
+pub fn format_price(price: u64) -> String {
+    format!("{}.{:04}", price / 10_000, price % 10_000)
+}
+
 /// Returns the message type and the fields after the header.
 pub fn format_request(request: &Request, time: u64) -> (&'static str, String) {
-    let format_limit = |price: u64| format!("40=2|44={}.{:04}|", price / 10_000, price % 10_000);
+    let format_limit = |price: u64| format!("40=2|44={}|", format_price(price));
     let (message_type, fields) = match request.action {
         Action::New(order) => {
             let code = TIME_IN_FORCE_CODES.iter().find(|code| code.0 == order.time_in_force);
@@ -96,6 +100,10 @@ impl<'a> Message<'a> {
         self.get_text(tag) == Some("Y")
     }
 
+    pub fn is_possible_duplicate(&self) -> bool {
+        self.has_flag(43) || self.has_flag(97)
+    }
+
     /// Returns whether this is the status that a replay adds after an order's repeated messages.
     pub fn is_restatement(&self) -> bool {
         self.get_text(150) == Some("I") && self.get_text(198).is_none() && self.has_flag(97)
@@ -116,7 +124,7 @@ impl<'a> Message<'a> {
     }
 
     /// Returns the value times 10 to the power of `scale`.
-    fn get_decimal(&self, tag: u32, scale: usize) -> Option<u64> {
+    pub fn get_decimal(&self, tag: u32, scale: usize) -> Option<u64> {
         let text = self.get_text(tag)?;
         let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
         format!("{whole}{fraction:0<scale$}").parse().ok().filter(|_| fraction.len() <= scale)

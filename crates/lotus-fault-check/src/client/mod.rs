@@ -1,10 +1,13 @@
 //! Member and subscriber clients: protocols without I/O, and the event loop that runs them.
 
+pub mod broker;
 mod connection;
 pub mod feed;
 pub mod fix;
 mod fix_claims;
 mod fix_codec;
+pub mod fix_maker;
+pub mod fix_trader;
 pub mod itch;
 pub mod maker;
 pub mod native;
@@ -23,7 +26,7 @@ use mio::{Events, Poll, Token};
 pub use self::connection::Connection;
 use crate::pipeline::Recorder;
 use crate::population::Population;
-use crate::record::{MILLISECOND, Record, Request, SessionEvent, read_clock};
+use crate::record::{BrokerEvent, MILLISECOND, Record, Request, SessionEvent, read_clock};
 use crate::workload::Workload;
 
 const FLUSH_INTERVAL: u64 = 20 * MILLISECOND;
@@ -85,6 +88,16 @@ pub struct Context<'a> {
 impl Context<'_> {
     fn record_event(&mut self, partition: usize, session: u32, event: SessionEvent) {
         self.recorder.push(partition, Record::Session { session, time: self.now, event });
+    }
+
+    fn record_broker_event(&mut self, group: usize, event: BrokerEvent) {
+        self.recorder.push(0, Record::Broker { group, event });
+    }
+
+    /// Counts a session's first login, which `has_logged_in` remembers.
+    fn count_first_login(&self, has_logged_in: &mut bool) {
+        let is_first = !std::mem::replace(has_logged_in, true);
+        self.shared.started_session_count.fetch_add(is_first.into(), SeqCst);
     }
 
     /// `last_input_time` is that of the session's previous login, if it had one.

@@ -131,17 +131,14 @@ impl Protocol for NativeSession {
         self.login_positions[rewound_partition] =
             self.positions[rewound_partition].saturating_sub(rewind_count);
 
-        let mut group = [11, self.positions.len() as u16].map(u16::to_le_bytes).concat();
-        for (partition, position) in self.login_positions.iter().enumerate() {
+        let positions = self.login_positions.iter().enumerate().map(|(partition, &position)| {
             let is_urgent = self
                 .in_doubt
                 .iter()
                 .any(|request| context.recorder.get_partition(request.symbol) == partition);
-            group.extend((partition as u16).to_le_bytes());
-            group.extend(position.to_le_bytes());
-            group.push(is_urgent.into());
-        }
-        sbe::write_login(&mut context.output, &self.credentials, context.now, &group);
+            (partition, position, is_urgent)
+        });
+        sbe::write_login(&mut context.output, &self.credentials, context.now, positions);
     }
 
     fn write_heartbeat(&mut self, context: &mut Context) {

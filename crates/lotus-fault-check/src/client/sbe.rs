@@ -27,6 +27,9 @@ pub mod template {
     pub const SUBSCRIBE: u16 = 22;
     pub const SNAPSHOT_REQUEST: u16 = 23;
     pub const DROP_COPY_LOGIN: u16 = 31;
+    pub const GROUP_KILL_SWITCH: u16 = 40;
+    pub const SET_LIMIT: u16 = 41;
+    pub const RISK_STATUS: u16 = 42;
     pub const NEW_ORDER_WITH_TERMS: u16 = 43;
     pub const LOGIN_ACCEPTED: u16 = 101;
     pub const REPLAY_COMPLETE: u16 = 102;
@@ -66,6 +69,8 @@ pub mod template {
     pub const MASS_QUOTE_APPLIED: u16 = 143;
     pub const QUOTE_REJECTED: u16 = 144;
     pub const QUOTE_PROTECTION_STATE: u16 = 145;
+    pub const RISK_STATE: u16 = 160;
+    pub const DROP_COPY_SKIPPED: u16 = 161;
     pub const ACCEPTED_WITH_TERMS: u16 = 162;
     pub const TRIGGERED: u16 = 163;
 }
@@ -85,8 +90,20 @@ pub fn encode_credentials(credentials: &Credentials) -> Vec<u8> {
     [&VERSION.to_le_bytes()[..], &credentials.session.to_le_bytes(), &credentials.secret].concat()
 }
 
-/// Writes a `Login` at the time `now`, whose partitions are in `group`.
-pub fn write_login(output: &mut Vec<u8>, credentials: &Credentials, now: u64, group: &[u8]) {
+/// Writes a `Login` at the time `now`. Each of `positions` has a partition, its last report number
+/// and whether it is urgent.
+pub fn write_login(
+    output: &mut Vec<u8>,
+    credentials: &Credentials,
+    now: u64,
+    positions: impl ExactSizeIterator<Item = (usize, u64, bool)>,
+) {
+    let mut group = [11, positions.len() as u16].map(u16::to_le_bytes).concat();
+    for (partition, last_report_number, is_urgent) in positions {
+        group.extend((partition as u16).to_le_bytes());
+        group.extend(last_report_number.to_le_bytes());
+        group.push(is_urgent.into());
+    }
     let mut block = encode_credentials(credentials);
     block.extend((now / 1000).to_le_bytes());
     block.push(crate::population::has_cancel_on_disconnect(credentials.session).into());
@@ -94,11 +111,11 @@ pub fn write_login(output: &mut Vec<u8>, credentials: &Credentials, now: u64, gr
     block.extend([0; 5]);
     // Every login asks for new request ids.
     block.extend([0; 8]);
-    write_frame(output, template::LOGIN, &[], &block, group);
+    write_frame(output, template::LOGIN, &[], &block, &group);
 }
 
 pub fn write_request(output: &mut Vec<u8>, request: &Request, expiry: u64) {
-    let (id, symbol, side) = (request.id, u64::from_le_bytes(request.symbol.0), request.side as u8);
+    let (id, symbol, side) = (request.id, request.symbol.get_key(), request.side as u8);
     match request.action {
         Action::New(order) => {
             let words = [id, symbol, expiry, id, order.price.unwrap_or(u64::MAX), order.quantity];

@@ -2,9 +2,9 @@
 
 use lotus_fault_check::check::{Findings, PartitionChecker, Rule};
 use lotus_fault_check::record::{
-    Action, BookChange, CancelReason, DropCopy, FeedBody, FeedMessage, FeedStream, JournalRow,
-    MILLISECOND, Record, RejectReason, Report, ReportBody, ReportHeader, Request, SECOND,
-    SessionEvent, TradingPhase,
+    Action, BookChange, BrokerAction, BrokerEvent, BrokerReport, CancelReason, DropCopy, FeedBody,
+    FeedMessage, FeedStream, JournalRow, MILLISECOND, QuoteEvent, QuoteReport, Record,
+    RejectReason, Report, ReportBody, ReportHeader, Request, SECOND, SessionEvent, TradingPhase,
 };
 
 use self::Edit::{InsertAfter, InsertBefore, Remove, Replace};
@@ -430,27 +430,149 @@ fn reports_a_protocol_error() {
 
 #[test]
 fn detects_a_quote_that_differs_from_the_venues() {
-    use lotus_fault_check::record::{QuoteEvent, QuoteReport};
-    assert_detected(Rule::Quotes, Replace, |record| match record {
-        Record::Quote {
-            event:
-                QuoteEvent::Reported { report: QuoteReport::Listed { quote: Some(quote), .. }, .. },
-            ..
-        } => {
-            quote.quantity += 1;
-            Some(())
-        }
+    let records = SUMMARY.recordings.iter().flatten();
+    let makers = records.filter_map(|record| match record {
+        Record::Quote { session, .. } => Some(*session),
         _ => None,
     });
-    assert_detected(Rule::Quotes, InsertBefore, |record| match record {
-        Record::Quote { event, .. } => {
-            let QuoteEvent::Reported { report: QuoteReport::Applied { request_id }, .. } = *event
-            else {
-                return None;
-            };
-            *event = QuoteEvent::Refused { request_id };
-            Some(())
-        }
-        _ => None,
+    // The last market maker uses FIX.
+    for maker in [makers.clone().min().unwrap(), makers.max().unwrap()] {
+        assert_detected(Rule::Quotes, Replace, |record| match record {
+            Record::Quote {
+                session,
+                event:
+                    QuoteEvent::Reported {
+                        report: QuoteReport::Listed { quote: Some(quote), .. }, ..
+                    },
+            } if *session == maker => {
+                quote.quantity += 1;
+                Some(())
+            }
+            _ => None,
+        });
+        assert_detected(Rule::Quotes, InsertBefore, |record| match record {
+            Record::Quote { session, event } if *session == maker => {
+                let QuoteEvent::Reported { report: QuoteReport::Applied { request_id }, .. } =
+                    *event
+                else {
+                    return None;
+                };
+                *event = QuoteEvent::Refused { request_id };
+                Some(())
+            }
+            _ => None,
+        });
+    }
+}
+
+macro_rules! match_broker_report {
+    ($group:pat, $report:pat) => {
+        Record::Broker { group: $group, event: BrokerEvent::Reported { report: $report, .. } }
+    };
+}
+
+/// Like [`assert_detected`], but changes every record of the broker that `change` matches.
+#[track_caller]
+fn assert_detected_in_broker(rule: Rule, change: impl Fn(&mut Record) -> Option<()>) {
+    let mut records = SUMMARY.recordings[0].clone();
+    assert!(
+        records.iter_mut().filter_map(change).count() > 0,
+        "the recording has no record to change"
+    );
+
+    let findings = check_records(records);
+
+    assert!(findings.get_tally(rule).violation_count > 0, "{findings:#?}");
+}
+
+#[test]
+fn detects_a_request_that_its_roles_do_not_explain() {
+    let change = change_record!(match_broker_report!(0, report @ BrokerReport::Rejected { .. })
+        => *report = BrokerReport::Accepted { quantity: 1 });
+    assert_detected(Rule::Roles, Replace, change);
+    let change = change_record!(match_broker_report!(1, report @ BrokerReport::KillSwitchState)
+        => *report = BrokerReport::Rejected { reason: RejectReason::NotPermitted });
+    assert_detected(Rule::Roles, Replace, change);
+}
+
+#[test]
+fn detects_a_switch_or_mass_cancel_that_reaches_another_risk_group() {
+    let change = change_record!(
+        Record::Broker { group: 0, event: BrokerEvent::Sent { action: BrokerAction::GroupKillSwitch { is_engaged, .. }, .. } }
+            => *is_engaged = true
+    );
+    assert_detected_in_broker(Rule::RiskGroups, change);
+    for reason in [CancelReason::KillSwitch, CancelReason::MassCancel] {
+        let change = change_record!(
+            Record::Broker { group: 2, event: BrokerEvent::Reported { request_id, report: report @ BrokerReport::Accepted { .. }, .. } }
+                => (*request_id, *report) = (0, BrokerReport::Canceled { quantity: 1, reason })
+        );
+        assert_detected_in_broker(Rule::RiskGroups, change);
+    }
+}
+
+#[test]
+fn detects_a_missing_or_foreign_report_in_the_drop_copy_of_a_risk_group() {
+    let change = change_record!(Record::Broker { event: BrokerEvent::Copied { is_own, .. }, .. } => *is_own = false);
+    assert_detected(Rule::RiskGroups, Replace, change);
+    let change = change_record!(Record::Broker { event: BrokerEvent::Copied { .. }, .. });
+    assert_detected(Rule::RiskGroups, Remove, change);
+}
+
+#[test]
+fn detects_a_wrong_exposure_a_needless_rejection_or_lost_credit() {
+    let change = change_record!(match_broker_report!(1, BrokerReport::RiskState { open_value, .. }) => *open_value += 1);
+    assert_detected(Rule::Credit, Replace, change);
+    let change = change_record!(match_broker_report!(1, report @ BrokerReport::Accepted { .. })
+        => *report = BrokerReport::Rejected { reason: RejectReason::TradedNotionalLimit });
+    let mut records = SUMMARY.recordings[0].clone();
+    records.iter_mut().find_map(change).unwrap();
+    records.retain(|record| {
+        !matches!(record, match_broker_report!(_, BrokerReport::RiskState { .. }))
     });
+    let findings = check_records(records);
+    assert!(
+        findings
+            .get_tally(Rule::Credit)
+            .examples
+            .iter()
+            .any(|text| text.contains("CreditRejection"))
+    );
+    let change = change_record!(match_broker_report!(1, BrokerReport::RiskState { granted_value, .. }) => *granted_value /= 2);
+    assert_detected_in_broker(Rule::Credit, change);
+}
+
+#[test]
+fn detects_partitions_that_together_exceed_a_credit_limit() {
+    // A group has 200,000, and the firm 300,000.
+    for (orders, expected) in [
+        ([(1, 100_000), (1, 100_000)], 0),
+        ([(1, 100_000), (1, 100_001)], 1),
+        ([(1, 150_000), (2, 150_000)], 0),
+        ([(1, 150_000), (2, 150_001)], 1),
+    ] {
+        let records = (0..).zip(orders).flat_map(|(partition, (group, quantity))| {
+            let (request_id, timestamp) = (1, partition as u64);
+            let report = BrokerReport::Accepted { quantity };
+            let events = [
+                BrokerEvent::LoggedIn { has_common_clock: true },
+                BrokerEvent::Sent {
+                    request_id,
+                    partition,
+                    action: BrokerAction::Order { quantity },
+                },
+                BrokerEvent::Reported { partition, number: 1, timestamp, request_id, report },
+            ];
+            events.map(|event| Record::Broker { group, event })
+        });
+
+        let findings = check_records(records);
+
+        let examples = findings.get_tally(Rule::Credit).examples.iter();
+        assert_eq!(
+            examples.filter(|text| text.contains("Acceptance")).count(),
+            expected,
+            "{orders:?}"
+        );
+    }
 }
