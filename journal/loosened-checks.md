@@ -91,3 +91,17 @@ With their fixes disabled, the tests of `join_ignores_seed`, `repeated_add_firm_
 That of `forced_recovery_omits_partition` covered only a helper function, so a second one runs the command.
 
 `detects_a_wrong_or_missing_native_fill` failed once in 12 runs, because a later login got the fill that it had removed again. It now removes every delivery.
+
+## Fourth review
+
+Its reviewer wrote none of these tests.
+
+| Change after a failure | Verdict |
+|---|---|
+| The FIX expiry test answers `TestRequest`s until one confirms a position after message 14 | As strict. Only the set-up changed, and it now establishes what the assertions assume. |
+| The manual's pages repeat a command that ends with status 4 and names `order_deadline` | Weaker, and kept. A step that is always refused still fails, as does any other error, but one that is refused only at first now passes. Real processes on a loaded host cannot tell that from a stall. |
+| The test of the 256-entry limit repeats a message of which a part was refused | As strict. The ids and outcomes of an unrefused attempt are compared exactly, and a permanent refusal times out. |
+| The model tests of the credit replace those of the adaptive window | Each old property has a counterpart, except that cancels needed room for only 4,096 requests instead of 16,384. The exact capacities are restored. |
+| A sharded election may take one more sync | The cost is real. But the odd seeds had also lost their run on one thread, and so its bound. They now have both. |
+| Two scenarios are pinned to one thread | As strict: both ran on one thread before. Neither property is tested on shards. |
+| The simulator's last fault reads the layout again | The check was wrong. After a change from five voters to three it could still see five, and failed two of the three. Cluster seeds 3,000,448 and 3,001,368 found that. The limit of 1 s is unchanged. |

@@ -36,6 +36,8 @@ pub(crate) fn run_schedule(simulation: &mut Simulation, mut random: Random) -> V
         simulation.run_for(end_time - simulation.now)?;
         simulation.wait_until_healthy()?;
     }
+    // The number of voters may have changed since the last fault.
+    simulation.refresh_layout();
     let fault = generate_tolerated_fault(simulation, &mut random);
     simulation.check_failover(&fault)?;
     simulation.end_fault(&fault);

@@ -264,13 +264,17 @@ fn does_not_limit_a_light_load_that_sees_slow_responses() {
 
 #[test]
 fn keeps_the_capacity_of_the_other_kinds_while_one_is_slow() {
-    for (slow_action, expected) in [(STATUS, [false, true, true]), (REPLACE, [true, false, true])] {
+    let (whole, cancels) = (Some(4096), Some(16_384));
+    for (slow_action, expected) in
+        [(STATUS, [None, whole, cancels]), (REPLACE, [whole, None, cancels])]
+    {
         let mut path = Path::new(1);
         path.add_firm(slow_action, 50_000);
         path.run_slow_commits();
 
         let actual = [STATUS, REPLACE, CANCEL]
-            .map(|action| fill_window(&path.senders[0].windows, action, path.now).len() >= 4096);
+            .map(|action| fill_window(&path.senders[0].windows, action, path.now).len())
+            .map(|count| Some(count).filter(|&count| count > 128));
 
         assert_eq!(actual, expected, "{slow_action:?}");
     }

@@ -188,9 +188,22 @@ fn check_orders_across_an_election(
     cut: fn(usize) -> Option<(usize, usize)>,
     max_sync_count: u64,
 ) {
+    check_election_with_threads((seed, delay, 1), cut, max_sync_count);
+    if seed % 2 == 1 {
+        // Shard 0 writes the control group's vote before another shard's vote reaches the log.
+        check_election_with_threads((seed, delay, 4), cut, max_sync_count + 1);
+    }
+}
+
+fn check_election_with_threads(
+    (seed, delay, thread_count): (u64, u64, usize),
+    cut: fn(usize) -> Option<(usize, usize)>,
+    max_sync_count: u64,
+) {
     let adjust_plan = |plan: &mut Plan| {
         plan.set_typical_timing(100 * MICROSECOND);
         plan.venue.order_deadline *= 100;
+        plan.thread_counts = vec![thread_count];
     };
     let violations = find_violations(seed, adjust_plan, |simulation, roles| {
         let send_order = |simulation: &mut Simulation, order_id| {
@@ -213,8 +226,6 @@ fn check_orders_across_an_election(
             create_kill(&[roles.leader]),
         ];
         faults.iter().for_each(|fault| simulation.start_fault(fault));
-        // Shard 0 writes the control group's vote before another shard's vote reaches the log.
-        let max_sync_count = max_sync_count + u64::from(simulation.plan.thread_counts != [1]);
         let end_time = simulation.now + SYNC_DELAY * max_sync_count + SYNC_DELAY / 2;
         simulation.run_for(delay)?;
         (2..=11).try_for_each(|order_id| send_order(simulation, order_id))?;
@@ -229,7 +240,7 @@ fn check_orders_across_an_election(
         faults.iter().chain([&cut]).for_each(|fault| simulation.end_fault(fault));
         Ok(())
     });
-    assert_eq!(violations, [""; 0], "seed {seed}, delay {delay}");
+    assert_eq!(violations, [""; 0], "seed {seed}, delay {delay}, {thread_count} threads");
 }
 
 #[test]
