@@ -169,7 +169,7 @@ fn reports_edited_files_and_obeys_them_only_on_command() {
         lotus_testing::wait_until(|| read_log().contains(expected));
     }
     submit_action(&mut venue.connect_client(2, 0), create_order(2, Side::Buy, 10, "97"));
-    venue.assert_output("admin kill-switch engage 1", 0, "Canceled 1 orders");
+    venue.assert_output("admin kill-switch engage 1", 0, "Canceled 1 order.");
     venue.assert_output("admin apply-files --confirm", 1, "refuse: session 1 has firm 3");
     assert_eq!(venue.count_orders(), 2);
 

@@ -79,7 +79,8 @@ pub fn run(command: Command) -> Result<()> {
     let observed_ids = fetch_command_ids(&config, action.get_subject())?;
     check_action(&config, action)?;
     let count = execute_started_action(&config, action, &observed_ids, target.timeout)?;
-    print_result(format!("{prefix}Canceled {count} orders."), json!({ "canceled_count": count }))
+    let noun = if count == 1 { "order" } else { "orders" };
+    print_result(format!("{prefix}Canceled {count} {noun}."), json!({ "canceled_count": count }))
 }
 
 fn set_reference_price(symbol: Symbol, price: Price, target: &Target) -> Result<()> {
