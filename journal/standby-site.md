@@ -13,7 +13,7 @@ The old site then restarted and filled the same order again.
 | Ship archive files, and start nodes from them as a restore does | Indexes stay equal, but each replica crosses the link, a takeover needs every node and a rebuild, and the way back copies everything |
 | **A running cluster whose leaders propose copies of the primary's entries** | Chosen. Failover, healing, retention, status and TLS work there unchanged, and a switchover is two small entries for each partition |
 | A new peer service for the link | Needs a second handshake and membership. The admin API already has TLS, a secret and a way to every shard |
-| **The standby pulls, one request in flight for each partition** | Chosen. The primary keeps no state and no queue, so a slow or cut link cannot cost it anything |
+| **The standby pulls, one request in flight for each partition** | Chosen. The primary keeps no queue, so a slow or cut link cannot cost it anything |
 
 ## Decisions
 
@@ -29,7 +29,10 @@ The old site then restarted and filled the same order again.
 - **A promotion's epoch is the wall time,** and ledgers keep every promotion ([why](bugs/standby_commands_misstate_losses.md)).
 - **The lag needs no synchronized clocks.** It is the age of the last request whose answer was complete and has committed.
 - **`rejoin` creates a new site** and keeps the old directory. Truncating logs, snapshots, archives and control records in place would be a second forced recovery.
-- **Retention does not wait for the standby.** With one retained day it would have to be a day behind.
+- **Retention waits for the standby for one more closed day,** and not on a disk that is low on space. At first it did not wait, but with hourly cuts or `retained_days = 0` a short outage then needed a new copy.
+  Each request states the standby's committed index, and the replica that answers passes it on in its retention report. Logging it would add entries to the primary, and a bound in hours would need a clock.
+- **The primary has the lag metric too,** from the same requests. A standby site that is down cannot raise its own alert.
+- **`remove` keeps the record,** without a peer. Deleting it would reset the epoch and the key, so a client could no longer stop a site that an earlier promotion superseded.
 
 ## Wrong guesses
 

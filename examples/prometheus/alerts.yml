@@ -77,7 +77,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "A replica on {{ $labels.instance }} computes other reports than its leader" }
       - alert: LotusStandbySiteBehind
-        expr: max(lotus_partition_standby_lag_milliseconds) > 1000
+        expr: max(min by (partition) (lotus_partition_standby_lag_milliseconds)) > 1000
         for: 30s
         labels: { severity: critical }
         annotations: { summary: "A promotion would lose the last {{ $value }} ms; see lotus standby status" }

@@ -79,7 +79,7 @@ pub use restart_lease::{LeaseRequest, RestartLease, run_with_restart_lease};
 pub use secrets::{NodeSecrets, SecretReport};
 pub use standby::{
     PromotionOptions, SiteView, check_other_site_version, find_other_directory, list_peer_nodes,
-    promote_site, read_first_site_record, switch_over,
+    promote_site, read_first_site_record, remove_standby_site, switch_over,
 };
 pub use status::{
     ClusterStatus, FileReport, MissingRestriction, NodeReport, PartitionSummary, ReplicaSummary,

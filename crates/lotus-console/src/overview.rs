@@ -39,6 +39,8 @@ pub(crate) fn create_overview(
         "nodes": members.map(describe_node).collect::<Value>(),
         "partitions": cluster.partitions,
         "control": cluster.control,
+        "tolerated_failure_count": cluster.tolerated_failure_count,
+        "site": cluster.find_site_role().map(|role| json!({ "role": role, "lag_ms": cluster.find_standby_lag_ms() })),
         "allows_faults": console.config.settings.fault_injection,
         "markets": history.markets,
         "symbol_count": symbols.by_partition.values().map(Vec::len).sum::<usize>(),

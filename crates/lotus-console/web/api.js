@@ -21,6 +21,7 @@
  * @property {number} id
  * @property {number | null} leader
  * @property {boolean} is_trading
+ * @property {boolean} is_mirroring
  * @property {boolean} is_unknown
  * @property {number} tolerated_failure_count
  * @property {number} term
@@ -42,6 +43,8 @@
  * @property {ClusterNode[]} nodes
  * @property {Partition[]} partitions
  * @property {Partition} control
+ * @property {number} tolerated_failure_count The least of any group.
+ * @property {{role: "primary" | "standby" | "superseded", lag_ms: number | null} | null} site
  * @property {Record<number, Market>} markets
  * @property {number} symbol_count
  * @property {boolean} allows_faults

@@ -6,6 +6,7 @@ import { formatBytes, formatCount, formatName } from "./format.js";
 
 const FAULT_STATES = { kill: "Killed", pause: "Paused", cut: "Cut off" };
 const MAX_LISTED_INTERRUPTIONS = 4;
+const MAX_NORMAL_LAG_MS = 1000;
 
 /** @param {Replica} replica */
 function isHealthy({ state }) {
@@ -16,11 +17,16 @@ function isHealthy({ state }) {
  * @param {Overview} overview
  * @returns {[string, string]} A tone and a label.
  */
-function describeCluster({ nodes, partitions, control }) {
+function describeCluster({ nodes, partitions, control, site }) {
+  if (site?.role === "superseded") return ["bad", "Superseded by the other site"];
   const unknownCount = partitions.filter((partition) => partition.is_unknown).length;
-  const stoppedCount = partitions.filter(({ is_trading }) => !is_trading).length - unknownCount;
+  const [key, activity] =
+    site?.role === "standby"
+      ? /** @type {const} */ (["is_mirroring", "following"])
+      : /** @type {const} */ (["is_trading", "trading"]);
+  const stoppedCount = partitions.filter((partition) => !partition[key]).length - unknownCount;
   if (stoppedCount > 0)
-    return ["bad", `${stoppedCount} of ${partitions.length} partitions not trading`];
+    return ["bad", `${stoppedCount} of ${partitions.length} partitions not ${activity}`];
   if (unknownCount > 0)
     return ["bad", `${unknownCount} of ${partitions.length} partitions unknown from here`];
   const isReplicated = [...partitions, control].every(({ replicas }) => replicas.every(isHealthy));
@@ -29,6 +35,20 @@ function describeCluster({ nodes, partitions, control }) {
   return nodes.every((node) => node.disk?.level === "normal")
     ? ["good", "Healthy"]
     : ["warning", "Low disk space"];
+}
+
+/** @param {Overview} overview */
+function createRedundancyLabels({ tolerated_failure_count: count, site }) {
+  const labels = [
+    count === 0
+      ? createElement("span.warning", "One more failure can stop a group")
+      : createElement("span.muted", `Survives ${count} more failure${count === 1 ? "" : "s"}`),
+  ];
+  if (!site || site.role === "superseded") return labels;
+  const subject = site.role === "primary" ? "Standby site" : "This is the standby site";
+  const lag = site.lag_ms === null ? "lag unknown" : `${formatCount(site.lag_ms)} ms behind`;
+  const tone = site.lag_ms !== null && site.lag_ms <= MAX_NORMAL_LAG_MS ? "muted" : "badge.bad";
+  return [...labels, createElement(`span.${tone}`, `${subject}: ${lag}`)];
 }
 
 /** Replaces the summary, which is no longer known to be true. */
@@ -74,6 +94,7 @@ function renderSummary(overview) {
     ...[name, `${formatCount(instrumentCount)} instruments`, ...phases].map((text) =>
       createElement("span.muted", text),
     ),
+    ...createRedundancyLabels(overview),
     ...[...waitCauses].map((cause) => createElement("span.warning", WAIT_CAUSES[cause])),
     ...(haltedCount
       ? [createElement("span.badge.bad", `Market halted: ${formatCount(haltedCount)} instruments`)]

@@ -137,6 +137,8 @@ pub struct RetentionReport {
     pub verified_index: u64,
     /// Whether it copies closed days.
     pub has_archive_directory: bool,
+    /// The index before which it knows that no standby site needs an entry.
+    pub standby_index: u64,
 }
 
 impl Item for RetentionReport {}

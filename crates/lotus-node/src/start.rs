@@ -197,7 +197,9 @@ fn start_roles(
             read_record(&records)
                 .is_none_or(|record| confirmation.check_record(&record, clock.get_time()))
         });
+        let records = control.clone();
         let options = PartitionOptions {
+            find_other_site: Rc::new(move || Some(read_record(&records)?.find_peer()?.id)),
             is_site_confirmed: is_site_confirmed.clone(),
             is_reference_current: Rc::new(move |partition, term, ledger| {
                 // The site's record can arrive with the others, after the leader has started.

@@ -87,7 +87,9 @@ impl Node {
             membership: self.peers.get_status(),
             control: own_report.control.clone(),
             has_reference_data: true,
-            site_role: crate::site::read_record(&self.control).map(|record| record.role),
+            site_role: crate::site::read_record(&self.control)
+                .filter(|record| !record.is_only_site())
+                .map(|record| record.role),
             disk: self.journal.as_ref().expect("this is shard 0").get_disk_status(),
             partitions: Vec::new(),
             diverged_tombstones: Vec::new(),

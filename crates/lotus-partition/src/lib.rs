@@ -55,7 +55,8 @@ pub use inspection::Depth;
 pub use leader::intake::LoginCheck;
 pub use market_control::{Interruption, MarketError, MarketRequest, MarketStatus};
 pub use mirror::{
-    MirrorBatch, MirrorCursor, MirrorRefusal, MirrorStatus, UnreadBatch, create_first_mirror_entry,
+    MirrorBatch, MirrorCursor, MirrorRefusal, MirrorStatus, StandbyProgress, UnreadBatch,
+    create_first_mirror_entry,
 };
 pub use publication::{
     CopySearch, FeedItem, FeedQueue, FeedSignal, Interests, Numbering, SearchResult,
@@ -107,6 +108,8 @@ pub struct PartitionOptions {
     pub has_newer_days: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
     /// Returns false while the venue's other site may have superseded this one. No leader starts then.
     pub is_site_confirmed: Rc<dyn Fn() -> bool>,
+    /// Returns the venue's other site, if it has one.
+    pub find_other_site: Rc<dyn Fn() -> Option<lotus_ledger::SiteId>>,
     /// Each replica copies each closed day into a subdirectory of this one. No other cluster may use it.
     pub archive_directory: Option<std::path::PathBuf>,
     /// Where market data and drop copies leave the scheduler thread.
@@ -135,6 +138,8 @@ pub struct Partition {
     is_reference_current: ReferenceCheck,
     has_newer_days: Rc<dyn Fn(&lotus_ledger::Ledger) -> bool>,
     is_site_confirmed: Rc<dyn Fn() -> bool>,
+    find_other_site: Rc<dyn Fn() -> Option<lotus_ledger::SiteId>>,
+    standby_report: Cell<Option<mirror::StandbyReport>>,
     retention: Address<Retention>,
     retention_coordinator: Address<RetentionCoordinator>,
     credit_allocator: Address<credit::CreditAllocator>,
@@ -186,6 +191,8 @@ impl Partition {
             is_reference_current: options.is_reference_current,
             has_newer_days: options.has_newer_days,
             is_site_confirmed: options.is_site_confirmed,
+            find_other_site: options.find_other_site,
+            standby_report: Cell::default(),
             retention: system.create_address(
                 format!("retention-{id}"),
                 ProcessOptions::with_class(Class::Background),
@@ -241,7 +248,7 @@ impl Partition {
             feed_number,
             rules_version: self.access_ledger(Ledger::get_rules_version).unwrap_or(0),
             is_generation_current: self.is_generation_current(),
-            mirror_lag_ms: self.get_mirror_status().and_then(|status| status.lag_ms),
+            mirror_lag_ms: self.find_mirror_lag_ms(),
             replica,
             retention: self.get_retention_status(),
         }

@@ -4,8 +4,11 @@
 //! Any replica of the primary site reads a [`MirrorBatch`]. The standby site's leader proposes each
 //! of its entries with the original's position, so the next leader continues from its ledger.
 
+mod progress;
 mod source;
 
+pub use progress::StandbyProgress;
+pub(crate) use progress::StandbyReport;
 pub use source::{MirrorBatch, MirrorCursor, MirrorRefusal, UnreadBatch};
 
 use crate::Partition;

@@ -23,7 +23,8 @@ pub struct PartitionStatus {
     /// Whether its ledger has started the generation of the latest restore or forced recovery.
     #[serde(default)]
     pub is_generation_current: bool,
-    /// See [`MirrorStatus::lag_ms`](crate::MirrorStatus::lag_ms).
+    /// The standby site's [lag](crate::MirrorStatus::lag_ms). A replica of the primary site adds the age of
+    /// the last request that it has got, and has `u64::MAX` without one. So the replicas' minimum counts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mirror_lag_ms: Option<u64>,
     /// The state of its log.

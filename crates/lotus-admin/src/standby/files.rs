@@ -39,6 +39,14 @@ pub fn find_other_directory(config: &ClusterConfig) -> Result<PathBuf> {
         .context("the other site's directory is unknown; give it with --from")
 }
 
+pub(super) fn forget_other_directory(config: &ClusterConfig) -> Result<()> {
+    let path = config.path.with_file_name(OTHER_DIRECTORY_FILE);
+    if path.exists() {
+        std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    Ok(())
+}
+
 pub(crate) fn write_site_files(
     (standby, primary): (&ClusterConfig, &ClusterConfig),
     record: &SiteRecord,

@@ -14,7 +14,7 @@ pub use view::SiteView;
 
 use anyhow::{Context, Result, bail, ensure};
 use lotus_config::ClusterConfig;
-use lotus_node::{SiteChange, SiteRole};
+use lotus_node::{PeerSite, SiteChange, SiteRecord, SiteRole};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -37,7 +37,7 @@ pub(crate) fn retry_until<T>(
 /// Fails unless every node of the venue's other site, if it has one, supports cluster version `version`.
 pub fn check_other_site_version(config: &ClusterConfig, version: u16) -> Result<()> {
     let site = SiteView::fetch(config)?;
-    if site.record.is_some() {
+    if site.get_record().is_ok() {
         let other = site.fetch_other_site(config).ok().and_then(|other| other.max_version);
         ensure!(
             other >= Some(version),
@@ -87,6 +87,21 @@ pub fn switch_over(config: &ClusterConfig, timeout: Duration) -> Result<bool> {
          run the command again to wait, or `lotus standby promote` if the other site is lost",
     )?;
     Ok(is_due)
+}
+
+/// Ends the copying of the primary site of `config`. Returns false if it had no standby site.
+pub fn remove_standby_site(config: &ClusterConfig, timeout: Duration) -> Result<bool> {
+    let site = SiteView::fetch(config)?;
+    let record = site.get_record().ok();
+    if let Some(&SiteRecord { epoch, token_key, .. }) = record {
+        // Until then a switchover may still need the other site's entries.
+        site.check_trading().context("--dir must be the trading site, and nothing was changed")?;
+        let change = SiteChange::Register { epoch, peer: PeerSite::NONE, token_key };
+        let submit = || SiteView::fetch(config)?.submit_change(config, &change);
+        retry_until(Instant::now() + timeout, submit)?;
+    }
+    files::forget_other_directory(config)?;
+    Ok(record.is_some())
 }
 
 /// The operator's decisions for [`promote_site`].

@@ -79,7 +79,8 @@ impl SiteView {
 
     /// Fails if the venue has one site.
     pub fn get_record(&self) -> Result<&SiteRecord> {
-        self.record.as_ref().context("this site has no other; `lotus standby create` adds one")
+        let record = self.record.as_ref().filter(|record| !record.is_only_site());
+        record.context("this site has no other; `lotus standby create` adds one")
     }
 
     /// Fails unless every partition has a leader.

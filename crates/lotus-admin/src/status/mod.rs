@@ -192,6 +192,16 @@ impl ClusterStatus {
         }
     }
 
+    /// Returns the standby site's lag as this site knows it, unless it knows none for some partition.
+    pub fn find_standby_lag_ms(&self) -> Option<u64> {
+        let mut lags_ms = vec![u64::MAX; self.partitions.len()];
+        for replica in self.iterate_answers().flat_map(|(_, status)| &status.partitions) {
+            let lag_ms = lags_ms.get_mut(usize::from(replica.partition.0))?;
+            *lag_ms = replica.mirror_lag_ms.unwrap_or(u64::MAX).min(*lag_ms);
+        }
+        lags_ms.into_iter().max().filter(|&lag_ms| lag_ms < u64::MAX)
+    }
+
     /// Returns the site's role, if the venue has two sites.
     pub fn find_site_role(&self) -> Option<lotus_node::SiteRole> {
         self.iterate_answers().max_by_key(|(_, status)| status.control.version)?.1.site_role

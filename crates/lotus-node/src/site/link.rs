@@ -10,7 +10,7 @@ use super::{PeerNode, PeerSite, SiteRecord, SiteRole, read_record};
 use crate::Node;
 use lotus_access::{ACTIVATION_KEY, is_mirrored_key};
 use lotus_ledger::SiteId;
-use lotus_partition::{MirrorBatch, MirrorCursor, MirrorRefusal, UnreadBatch};
+use lotus_partition::{MirrorBatch, MirrorCursor, MirrorRefusal, StandbyProgress, UnreadBatch};
 use lotus_placement::{Change, MAX_CHANGE_LENGTH, Record, RecordWrite};
 use lotus_transport::{CONTROL_GROUP, GroupId};
 use lotus_types::{NodeId, PartitionId, charge_reductions};
@@ -59,6 +59,8 @@ pub struct EntryRequest {
     pub cursor: MirrorCursor,
     /// The version of the source's records up to which the requester has copied them.
     pub record_version: Option<u64>,
+    /// How far the requester's partition is.
+    pub progress: Option<StandbyProgress>,
 }
 
 /// The answer to an [`EntryRequest`].
@@ -212,9 +214,21 @@ impl Node {
     /// Returns the next request of `partition`, if one is due. It replaces any that is in flight.
     pub fn create_entry_request(&self, partition: PartitionId) -> Option<(EntryRequest, PeerSite)> {
         let (peer, requester) = (self.read_copying_record()?.peer, self.reference.cluster_id);
-        let cursor = self.find_partition(partition)?.start_mirror_request(requester)?;
+        let replica = self.find_partition(partition)?;
+        let (cursor, progress) =
+            (replica.start_mirror_request(requester)?, replica.get_standby_progress());
         let record_version = read_progress(&self.control).version;
-        Some((EntryRequest { source: peer.id, requester, partition, cursor, record_version }, peer))
+        Some((
+            EntryRequest {
+                source: peer.id,
+                requester,
+                partition,
+                cursor,
+                record_version,
+                progress,
+            },
+            peer,
+        ))
     }
 
     /// Starts one step of the answer to `request`, on the shard of its partition.
@@ -226,12 +240,19 @@ impl Node {
         let peer_id = read_record(&self.control).map(|record| record.peer.id);
         let batch = match self.find_partition(request.partition) {
             _ if request.source != own_id || peer_id.is_some_and(|id| id != request.requester) => {
-                Err(MirrorRefusal::Diverged("the other site has another standby site".to_owned()))
+                Err(MirrorRefusal::Diverged(
+                    "the other site has replaced or removed this one".to_owned(),
+                ))
             }
             _ if self.is_discarded(request.record_version) => Err(MirrorRefusal::Diverged(
                 "the primary site's control group has had a forced recovery".to_owned(),
             )),
-            Some(partition) => partition.capture_mirror_batch(own_id, request.cursor),
+            Some(partition) => {
+                if let Some(progress) = request.progress {
+                    partition.record_standby_progress(request.requester, progress);
+                }
+                partition.capture_mirror_batch(own_id, request.cursor)
+            }
             None => Err(MirrorRefusal::Unavailable),
         };
         EntryResponse { hosts: voters.iter().rev().copied().collect(), batch }

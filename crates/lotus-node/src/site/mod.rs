@@ -80,6 +80,7 @@ impl Confirmation {
         match self.group.peer_epoch.load(Ordering::Relaxed) {
             _ if record.role == SiteRole::Superseded => false,
             _ if self.group.proved_epoch.load(Ordering::Relaxed) > record.epoch => false,
+            0 if record.is_only_site() => true,
             0 => now >= self.start_time + PEER_CHECK_TIMEOUT,
             peer_epoch => peer_epoch <= record.epoch,
         }

@@ -52,6 +52,11 @@ pub struct PeerSite {
     pub nodes: Vec<PeerNode>,
 }
 
+impl PeerSite {
+    /// Stands for a standby site that was removed. The record stays, so that its epoch and key do.
+    pub const NONE: Self = Self { id: [0; 16], layout_version: 0, nodes: Vec::new() };
+}
+
 /// A site's role. It is part of the stored format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SiteRecord {
@@ -68,6 +73,16 @@ pub struct SiteRecord {
 }
 
 impl SiteRecord {
+    /// Returns the other site, unless it was removed.
+    pub fn find_peer(&self) -> Option<&PeerSite> {
+        (self.peer != PeerSite::NONE).then_some(&self.peer)
+    }
+
+    /// Returns whether this is the primary site, and its standby site was removed.
+    pub fn is_only_site(&self) -> bool {
+        self.role == SiteRole::Primary && self.find_peer().is_none()
+    }
+
     /// Returns the record after the other site's promotion to `epoch`.
     pub(super) fn supersede(self, epoch: u64) -> Self {
         Self { epoch, role: SiteRole::Superseded, is_promoted: false, ..self }
@@ -84,7 +99,7 @@ pub enum SiteChange {
     Register {
         /// At least the epoch of every ledger.
         epoch: u64,
-        /// The standby site.
+        /// The standby site, or [`PeerSite::NONE`].
         peer: PeerSite,
         /// The standby site's [`SiteRecord::token_key`].
         token_key: [u8; 32],
@@ -194,7 +209,7 @@ impl Node {
             (SiteChange::Switchover { successor, .. }, Some(record))
                 if record.peer.id != successor =>
             {
-                return Err("the primary site has another standby site".into());
+                return Err("the primary site has replaced or removed this one".into());
             }
             (SiteChange::Switchover { epoch, .. }, Some(record))
                 if [(Primary, epoch), (Standby, epoch + 1)]

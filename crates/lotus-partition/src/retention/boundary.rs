@@ -30,6 +30,11 @@ impl ReplicaReports {
         self.is_complete && self.count_archiving_replicas() < self.count_required_replicas()
     }
 
+    /// Returns whether a standby site may lack entries before `index`.
+    pub fn awaits_standby(&self, index: u64) -> bool {
+        self.reports.iter().all(|report| report.standby_index < index)
+    }
+
     /// Returns the next boundary, if that is above the logged one.
     pub fn find_next_boundary(
         &self,
@@ -105,6 +110,7 @@ mod tests {
                         first_held_index: 1,
                         verified_index,
                         has_archive_directory,
+                        standby_index: u64::MAX,
                     }
                 }));
 

@@ -17,6 +17,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How many closed days beyond `retained_days` are kept for a standby site that lacks them.
+const STANDBY_DAY_COUNT: u32 = 1;
 
 pub(crate) struct RetentionCoordinator {
     partition: Rc<Partition>,
@@ -26,12 +28,14 @@ pub(crate) struct RetentionCoordinator {
     pub error: Option<String>,
     policy: RetentionPolicy,
     goal: RetentionGoal,
+    /// The boundary that is due even if a standby site lacks the entries before it.
+    overdue_boundary: u64,
 }
 
 impl RetentionCoordinator {
     pub fn new(partition: Rc<Partition>) -> Self {
-        let (reports, error, policy, goal) = Default::default();
-        Self { partition, reports, error, policy, goal }
+        let (reports, error, policy, goal, overdue_boundary) = Default::default();
+        Self { partition, reports, error, policy, goal, overdue_boundary }
     }
 
     /// Takes the policy and the goal from `ledger`, and returns its generation.
@@ -44,8 +48,10 @@ impl RetentionCoordinator {
         let period_count = day.boundaries.len() + day.journal_cuts.len();
         if (policy, period_count) != (self.policy, self.goal.period_count) {
             (self.policy, self.goal.period_count) = (policy, period_count);
-            self.goal.due_boundary = (policy.retained_day_count)
-                .map_or(0, |count| find_due_boundary(&list_period_ends(ledger), count));
+            [self.goal.due_boundary, self.overdue_boundary] = [0, STANDBY_DAY_COUNT].map(|extra| {
+                let count = policy.retained_day_count.map(|count| count.saturating_add(extra));
+                count.map_or(0, |count| find_due_boundary(&list_period_ends(ledger), count))
+            });
         }
         self.goal.boundary = ledger.retention_boundary.max(1);
         ledger.generations.get_current_number()
@@ -96,9 +102,12 @@ impl RetentionCoordinator {
             first_held_index: *held_range.start(),
             verified_index,
             has_archive_directory: partition.archive_directory.is_some(),
+            standby_index: partition.get_standby_index(),
         });
+        let awaits_standby = due_boundary > boundary && reports.awaits_standby(due_boundary);
+        let max_boundary = if awaits_standby { self.overdue_boundary } else { due_boundary };
         let may_discard = self.policy.discards_unarchived_days;
-        if let Some(index) = reports.find_next_boundary(due_boundary, may_discard) {
+        if let Some(index) = reports.find_next_boundary(max_boundary, may_discard) {
             // Every replica gets here, so that full disks can elect a leader and store the entry.
             partition.group.lease_disk_reserve(4 * POLL_INTERVAL);
             return partition.propose_expiry(index);
@@ -109,6 +118,13 @@ impl RetentionCoordinator {
         self.goal.peer_first_index = reports.find_earlier_start(first_index);
         if due_boundary > boundary && !may_discard && reports.lacks_archive_directories() {
             self.error = Some("no day expires until most replicas have an archive_directory, or discard_unarchived_days is set".to_owned());
+        } else if awaits_standby && reports.find_next_boundary(due_boundary, may_discard).is_some()
+        {
+            self.error = Some(
+                "a day does not expire, because the standby site lacks it; after the next closed day \
+                 that site needs `lotus standby rejoin`"
+                    .to_owned(),
+            );
         } else if first_index > boundary
             && let Some(node) = silent_nodes.iter().find(|&node| partition.peers.is_suspected(node))
         {

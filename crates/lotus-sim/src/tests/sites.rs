@@ -270,6 +270,19 @@ fn exports_the_other_sites_promotion_as_lost_after_an_interrupted_switchover() {
 }
 
 #[test]
+fn exports_exactly_what_a_cut_off_site_has_acknowledged_alone() {
+    run_sites(
+        |_| {},
+        |sites| {
+            sites.set_link_cut(true);
+            sites.run_for(500 * MILLISECOND)?;
+            sites.check_clients()?;
+            sites.promote_site(1, 1)
+        },
+    );
+}
+
+#[test]
 fn stops_both_sites_if_both_were_promoted_to_the_same_epoch() {
     run_sites(
         |_| {},
@@ -288,20 +301,56 @@ fn stops_both_sites_if_both_were_promoted_to_the_same_epoch() {
     );
 }
 
+fn retain_one_day(plan: &mut Plan) {
+    (plan.has_archive_directory, plan.retention.retained_day_count) = (true, Some(1));
+}
+
+fn end_days(sites: &mut Sites, day_numbers: std::ops::RangeInclusive<u32>) -> Verdict {
+    for day_number in day_numbers {
+        let phase = TradingPhase::Continuous;
+        for request in [MarketRequest::EndDay { day_number }, MarketRequest::SetPhase { phase }] {
+            sites.sites[0].submit_market_request(request);
+            sites.run_for(SECOND)?;
+        }
+    }
+    Ok(())
+}
+
+fn check_expiry(sites: &mut Sites) -> Result<(), String> {
+    let start_index = sites.sites[0].open_journals().unwrap().get_start_index(PARTITION);
+    (start_index > 1).then_some(()).ok_or("no day has expired".into())
+}
+
+#[test]
+fn retains_a_day_that_the_standby_site_lacks_until_it_has_caught_up() {
+    run_sites(retain_one_day, |sites| {
+        sites.set_link_cut(true);
+        end_days(sites, 1..=2)?;
+        sites.run_for(3 * SECOND)?;
+        assert!(check_expiry(sites).is_err());
+
+        sites.set_link_cut(false);
+        sites.wait_until_synchronized(1)?;
+        sites.wait_until(check_expiry)
+    });
+}
+
+#[test]
+fn retains_only_one_more_day_for_the_standby_site() {
+    run_sites(retain_one_day, |sites| {
+        sites.set_link_cut(true);
+        end_days(sites, 1..=3)?;
+        sites.wait_until(check_expiry)?;
+
+        sites.set_link_cut(false);
+        sites.wait_for_partitions(1, |status| status.error.is_some())
+    });
+}
+
 #[test]
 fn expires_closed_days_at_each_sites_own_indexes() {
-    let adjust_plan = |plan: &mut Plan| {
-        (plan.has_archive_directory, plan.retention.retained_day_count) = (true, Some(1));
-    };
-    run_sites(adjust_plan, |sites| {
-        for day_number in 1..=2 {
-            let phase = TradingPhase::Continuous;
-            for request in [MarketRequest::EndDay { day_number }, MarketRequest::SetPhase { phase }]
-            {
-                sites.sites[0].submit_market_request(request);
-                sites.run_for(SECOND)?;
-            }
-        }
+    run_sites(retain_one_day, |sites| {
+        end_days(sites, 1..=2)?;
         sites.wait_until(|Sites { sites, .. }| {
             let starts =
                 sites.each_ref().map(|it| it.open_journals().unwrap().get_start_index(PARTITION));

@@ -8,7 +8,7 @@ use lotus_types::{Action, Side, Symbol, TimeInForce};
 use std::process::Command;
 use std::time::Instant;
 
-fn create_browser_command(script: &str) -> Command {
+pub fn create_browser_command(script: &str) -> Command {
     let mut command = Command::new("node");
     command.arg(get_repository_path("crates/lotus-console/browser-tests").join(script));
     command

@@ -1,10 +1,10 @@
 //! Two sites over TLS, with clients that know only the first.
 
-use crate::common::Workspace;
+use crate::common::{LOTUS, Workspace};
 use crate::venue::*;
 use lotus_admin::{LocalCluster, SiteView, load_cluster_config};
 use lotus_client::*;
-use lotus_testing::retry_until_ok;
+use lotus_testing::{retry_until_ok, run_tool};
 use lotus_types::*;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
@@ -211,4 +211,27 @@ fn keeps_the_last_of_several_promotions_and_exports_everything_that_the_other_si
     sites.kill_site("west");
     sites.0.assert_failure(&promote("east"), 1, "--accept-divergence");
     run(&format!("{} --accept-divergence", promote("east")));
+}
+
+#[test]
+fn browser_shows_the_lag_on_both_sites_and_a_removed_site_cannot_take_over() {
+    let sites = Sites::start(1);
+    let run = |arguments: &str| sites.0.run_command(arguments);
+    let configs =
+        ["east", "west"].map(|name| load_cluster_config(&sites.0.get_path(name)).unwrap());
+    let mut command = crate::console::create_browser_command("sites.js");
+    command.args(configs.iter().map(|it| format!("https://{}", it.nodes[0].admin_address)));
+    command.env("LOTUS_ADMIN_SECRET", configs[0].admin_secret.current.expose_hex());
+    run_tool(command.arg(sites.0.get_path("west")).env("LOTUS_EXECUTABLE", LOTUS));
+
+    assert!(run("standby remove --dir east").contains("no longer follows"));
+    assert!(run("standby remove --dir east").contains("has no standby site"));
+    run("up --dir west --detach");
+    sites.wait_for_status("west", "removed this one");
+    sites.0.assert_failure("standby remove --dir west", 1, "must be the trading site");
+    sites.0.assert_failure("standby switchover --dir west --timeout 100ms", 1, "has no other");
+    sites.buy_share("east", 1);
+    run("standby rejoin --dir west");
+    run("standby switchover --dir west");
+    sites.buy_share("west", 2);
 }

@@ -43,7 +43,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         directory.display()
     );
     ensure!(!LocalCluster::exists(directory), UsageError(cause));
-    let has_standby = SiteView::fetch(&primary).is_ok_and(|site| site.record.is_some());
+    let has_standby = SiteView::fetch(&primary).is_ok_and(|site| site.get_record().is_ok());
     let cause = "the venue already has a second site, which would stop following; add --replace";
     ensure!(!has_standby || arguments.replace, UsageError(cause.to_owned()));
     let mut settings = primary.settings.clone();

@@ -9,7 +9,9 @@ pub(super) use status::describe_role;
 use super::UsageError;
 use crate::output::{open_text_output, print_json, run_with_progress};
 use anyhow::{Result, ensure};
-use lotus_admin::{PromotionOptions, load_cluster_config, promote_site, switch_over};
+use lotus_admin::{
+    PromotionOptions, load_cluster_config, promote_site, remove_standby_site, switch_over,
+};
 use lotus_types::Timestamp;
 use serde_json::json;
 use std::io::Write;
@@ -48,11 +50,13 @@ enum Command {
     },
     /// Export what the site in --dir has lost, discard its data, and make it a standby site again
     Rejoin(rejoin::Arguments),
+    /// Make the primary site in --dir the venue's only site. The other site need not run
+    Remove(ChangeArguments),
 }
 
 #[derive(clap::Args)]
 struct ChangeArguments {
-    /// Directory of the standby site
+    /// Directory of the site that trades afterwards
     #[arg(long = "dir", value_name = "DIR")]
     directory: PathBuf,
     /// How long to wait for both sites
@@ -74,6 +78,7 @@ pub fn run(Arguments { command }: Arguments) -> Result<()> {
                 PromotionOptions { supersedes: supersede, accepts_divergence: accept_divergence },
             )
         }
+        Command::Remove(arguments) => run_removal(arguments),
         Command::Rejoin(arguments) => rejoin::run(arguments),
     }
 }
@@ -88,6 +93,16 @@ fn run_switchover(ChangeArguments { directory, timeout }: ChangeArguments) -> Re
         "The site in {} is {adverb} the primary.",
         directory.display()
     )?)
+}
+
+fn run_removal(ChangeArguments { directory, timeout }: ChangeArguments) -> Result<()> {
+    let has_changed = remove_standby_site(&load_cluster_config(&directory)?, timeout)?;
+    print_json(json!({ "has_changed": has_changed }))?;
+    let text = match has_changed {
+        true => "The other site no longer follows. Stop its nodes, and never promote it.",
+        false => "The venue has no standby site.",
+    };
+    Ok(writeln!(open_text_output(), "{text}")?)
 }
 
 fn run_promotion(

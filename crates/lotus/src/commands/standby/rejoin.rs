@@ -157,7 +157,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// Returns whether the site of `config` runs and follows `primary`. Fails if it has superseded that.
 fn check_following(config: &ClusterConfig, primary: &SiteView) -> Result<bool> {
-    let (Ok(site), other) = (SiteView::fetch(config), primary.get_record()?) else {
+    let (Ok(site), Some(other)) = (SiteView::fetch(config), &primary.record) else {
         return Ok(false);
     };
     let Some(own) = &site.record else { return Ok(false) };
