@@ -32,6 +32,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Partitions per node, and other trade-offs at the open](partition-count.md)
 - [Per-node cost from 16 to 64 nodes](cluster-size.md)
 - [Healing and throughput on separate machines](separate-machines.md)
+- [Timings of earlier releases and builds](earlier-timings.md)
 
 ## Overload and long commands
 
