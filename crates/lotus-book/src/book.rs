@@ -350,7 +350,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                 if options.is_post_only || options.display_quantity != 0 {
                     self.check_options(options, quantity, can_rest)?;
                 }
-                if options.terms != OrderTerms::NONE {
+                if !options.terms.is_none() {
                     self.check_terms(action)?;
                 }
                 if let Some(price) = limit.filter(|_| !options.terms.is_stop()) {
@@ -574,12 +574,10 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             if !keeps_id {
                 self.store.rename_order(slot, key);
             }
-            return Ok(());
-        }
-        self.store.remove_order(slot);
-        if effect == ReplaceEffect::Requeues {
-            self.store.insert_order(key, RestingOrder { reference, ..order });
+        } else if effect == ReplaceEffect::Requeues {
+            self.store.requeue_order(slot, key, RestingOrder { reference, ..order });
         } else {
+            self.store.remove_order(slot);
             self.match_order(key, RestingOrder { ..order }, Some(price), origin.timestamp, events);
         }
         Ok(())

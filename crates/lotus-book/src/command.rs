@@ -54,7 +54,7 @@ impl Preparation {
             action,
             Action::New { time_in_force: TimeInForce::FillOrKill, .. }
                 | Action::New { price: None, side: Side::Buy, .. }
-        ) || matches!(action, Action::New { options, .. } if options.terms != lotus_types::OrderTerms::NONE)
+        ) || matches!(action, Action::New { options, .. } if !options.terms.is_none())
     }
 }
 

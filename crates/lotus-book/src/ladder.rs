@@ -3,7 +3,8 @@
 //! A level's key is its price, inverted for bids, so the lowest key is the best on both sides.
 //! The depth is at most 13 (one branch per hexadecimal digit of a price), however many levels
 //! exist and however far apart they are. Removing a level changes at most two branches. A hash
-//! index finds an existing level without the trie.
+//! index finds an existing level without the trie. It omits a level that was created in an empty
+//! ladder, so a lone quote moves without touching it.
 //!
 //! Invariants:
 //! - Every branch has at least two children, so there are fewer branches than levels.
@@ -26,7 +27,9 @@ pub struct Level {
     pub quantity: u128,
     key: u64,
     ladder_id: u64,
+    /// 0 unless `is_indexed`.
     hash: u32,
+    is_indexed: bool,
     /// Oldest order.
     pub head: u32,
     /// Newest order.
@@ -124,6 +127,12 @@ impl Ladder {
         Price(key ^ get_key_mask(self.id))
     }
 
+    /// Returns whether it has several levels.
+    #[inline(always)]
+    pub fn has_branch(&self) -> bool {
+        self.root < LEVEL_TAG
+    }
+
     #[inline(always)]
     fn get_limit_key(&self, limit: Option<Price>) -> u64 {
         limit.map_or(u64::MAX, |price| self.get_key(price))
@@ -202,17 +211,19 @@ impl LevelPool {
     #[inline(always)]
     pub fn prefetch_level(&self, ladder: &Ladder, hash: u32) -> u32 {
         let level = self.index.guess_slot(hash);
-        if level == NIL {
-            self.branches.prefetch_slot(ladder.root);
-            return ladder.root;
-        }
-        self.levels.prefetch_slot(level);
-        level | LEVEL_TAG
+        let link = std::hint::select_unpredictable(level == NIL, ladder.root, level | LEVEL_TAG);
+        self.prefetch_link(link);
+        link
+    }
+
+    #[inline(always)]
+    pub fn prefetch_root(&self, ladder: &Ladder) {
+        self.prefetch_link(ladder.root);
     }
 
     /// Returns the target of `link` if that is a level.
     #[inline(always)]
-    pub fn follow_link(&self, link: u32) -> Option<&Level> {
+    fn follow_link(&self, link: u32) -> Option<&Level> {
         (LEVEL_TAG..NIL).contains(&link).then(|| &self.levels[link ^ LEVEL_TAG])
     }
 
@@ -222,11 +233,11 @@ impl LevelPool {
         self.levels.prefetch_slot(link ^ LEVEL_TAG);
     }
 
-    /// Prefetches the child of `branch` on the way to `price`, and returns the link to it.
+    /// Prefetches the child of `branch` on the way to `key`, and returns the link to it.
     #[inline(always)]
-    pub fn prefetch_child(&self, branch: u32, side: Side, price: Price) -> u32 {
+    pub fn prefetch_child(&self, branch: u32, key: u64) -> u32 {
         let branch = &self.branches[branch];
-        let link = branch.children[branch.get_digit(price.0 ^ get_key_mask(side as u64))];
+        let link = branch.children[branch.get_digit(key)];
         self.prefetch_link(link);
         link
     }
@@ -253,7 +264,8 @@ impl LevelPool {
     }
 
     #[inline(always)]
-    fn find_slot(&self, ladder: &Ladder, price: Price) -> Option<u32> {
+    fn find_indexed_level(&self, ladder: &Ladder, price: Price) -> Option<u32> {
+        ladder.has_branch().then_some(())?;
         self.index.find_slot(self.index.compute_hash(price.0, ladder.id), |level| {
             let level = &self.levels[level];
             level.key == ladder.get_key(price) && level.ladder_id == ladder.id
@@ -261,19 +273,21 @@ impl LevelPool {
     }
 
     pub fn find_level(&self, ladder: &Ladder, price: Price) -> Option<&Level> {
-        self.find_slot(ladder, price).map(|level| &self.levels[level])
+        let key = ladder.get_key(price);
+        let level = &self.levels[self.find_level_from(ladder.root, key)?];
+        (level.key == key).then_some(level)
     }
 
     /// Returns the level at `price`, which is created empty if it does not exist.
     #[inline(always)]
     pub fn find_or_insert_level(&mut self, ladder: &mut Ladder, price: Price) -> u32 {
-        match self.find_slot(ladder, price) {
+        match self.find_indexed_level(ladder, price) {
             Some(level) => level,
-            None => self.create_level(ladder, ladder.get_key(price)),
+            None => self.find_or_insert_leaf(ladder, ladder.get_key(price)),
         }
     }
 
-    fn create_level(&mut self, ladder: &mut Ladder, key: u64) -> u32 {
+    fn find_or_insert_leaf(&mut self, ladder: &mut Ladder, key: u64) -> u32 {
         let (mut parent, mut link) = (NIL, ladder.root);
         while link < LEVEL_TAG {
             let branch = &self.branches[link];
@@ -282,16 +296,20 @@ impl LevelPool {
             }
             (parent, link) = (link, branch.children[branch.get_digit(key)]);
         }
-        let occupant = self.follow_link(link).map(|level| (link, level.key));
-        self.insert_level(ladder, key, parent, occupant)
+        match self.follow_link(link).map(|level| (link, level.key)) {
+            Some((_, occupant_key)) if occupant_key == key => link ^ LEVEL_TAG,
+            occupant => self.insert_level(ladder, key, parent, occupant),
+        }
     }
 
     /// Removes `level`, whose quantity must be zero.
     pub fn remove_level(&mut self, ladder: &mut Ladder, level: u32) {
-        let Level { quantity, key, parent, hash, .. } = self.levels[level];
+        let Level { quantity, key, parent, hash, is_indexed, .. } = self.levels[level];
         assert_eq!(quantity, 0, "level with key {key:#x} is not empty");
         self.levels.remove(level);
-        self.index.remove_slot(hash, level);
+        if is_indexed {
+            self.index.remove_slot(hash, level);
+        }
         if parent == NIL {
             (ladder.root, ladder.best_level) = (NIL, NIL);
             return;
@@ -420,12 +438,17 @@ impl LevelPool {
             self.attach_child(ladder, branch, occupant_link, occupant_key);
             parent = branch;
         }
-        let hash = self.index.compute_hash(ladder.get_price(key).0, ladder.id);
+        let is_indexed = parent != NIL;
+        let hash = match is_indexed {
+            true => self.index.compute_hash(ladder.get_price(key).0, ladder.id),
+            false => 0,
+        };
         let level = Level {
             quantity: 0,
             key,
             ladder_id: ladder.id,
             hash,
+            is_indexed,
             head: NIL,
             tail: NIL,
             order_count: 0,
@@ -433,7 +456,9 @@ impl LevelPool {
             is_summed: false,
         };
         let level = self.levels.insert(level);
-        self.index.insert_slot(hash, level);
+        if is_indexed {
+            self.index.insert_slot(hash, level);
+        }
         self.attach_child(ladder, parent, level | LEVEL_TAG, key);
         if key < ladder.best_key || ladder.best_level == NIL {
             (ladder.best_level, ladder.best_key) = (level, key);

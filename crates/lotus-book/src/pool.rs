@@ -104,17 +104,14 @@ impl Extension {
     pub fn from_order(order: &RestingOrder) -> Option<Self> {
         let RestingOrder { traded_value, executed_quantity, hidden_quantity, .. } = *order;
         let (display_quantity, terms) = (order.options.display_quantity, order.options.terms);
-        (executed_quantity.0 != 0
-            || display_quantity != 0
-            || terms != lotus_types::OrderTerms::NONE)
-            .then_some(Self {
-                terms,
-                traded_value,
-                executed_quantity,
-                hidden_quantity,
-                first_reference: order.first_reference,
-                display_quantity,
-            })
+        (executed_quantity.0 != 0 || display_quantity != 0 || !terms.is_none()).then_some(Self {
+            terms,
+            traded_value,
+            executed_quantity,
+            hidden_quantity,
+            first_reference: order.first_reference,
+            display_quantity,
+        })
     }
 }
 

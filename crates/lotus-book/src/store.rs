@@ -184,6 +184,25 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
         key: OrderKey,
         order: RestingOrder,
     ) -> u32 {
+        let slot = self.link_order::<IS_STOP>(key, order);
+        self.pool.index.insert_slot(key.hash, slot);
+        slot
+    }
+
+    /// Replaces the order in `slot` with `order`, which has `key` and a new queue position.
+    #[inline(always)]
+    pub fn requeue_order(&mut self, slot: u32, key: OrderKey, order: RestingOrder) {
+        if self.pool.orders[slot].order_id != key.order_id {
+            self.rename_order(slot, key);
+        }
+        self.unlink_order::<false>(slot);
+        let new_slot = self.link_order::<false>(key, order);
+        assert_eq!(new_slot, slot, "the most recently vacated slot is reused");
+    }
+
+    /// Inserts `order` everywhere but in the index, and returns its slot.
+    #[inline(always)]
+    fn link_order<const IS_STOP: bool>(&mut self, key: OrderKey, order: RestingOrder) -> u32 {
         let pool = &mut *self.pool;
         let RestingOrder { reference, side, price, open_quantity, firm, time_in_force, .. } = order;
         let extension =
@@ -218,7 +237,6 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
         queue.order_count += 1;
         *(if previous == NIL { &mut queue.head } else { &mut pool.orders[previous].next }) = slot;
         list.append_slot(&mut pool.orders, slot);
-        pool.index.insert_slot(key.hash, slot);
         if !IS_STOP && roots.firm_depth_count != 0 {
             pool.update_firm_depth(slot, open_quantity.0.into());
         }
@@ -232,13 +250,21 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
 
     #[inline(always)]
     pub fn remove_order_from<const IS_STOP: bool>(&mut self, slot: u32) {
+        let QueuedOrder { session, order_id, .. } = self.pool.orders[slot];
+        let hash = self.pool.hash_order(self.book, session, order_id);
+        self.pool.index.remove_slot(hash, slot);
+        self.unlink_order::<IS_STOP>(slot);
+    }
+
+    /// Removes the order in `slot` from everything but the index.
+    #[inline(always)]
+    fn unlink_order<const IS_STOP: bool>(&mut self, slot: u32) {
         let pool = &mut *self.pool;
         pool.prepare_order_change(slot);
         if !IS_STOP && pool.roots[self.book].firm_depth_count != 0 {
             pool.update_firm_depth(slot, -i128::from(pool.orders[slot].open_quantity.0));
         }
         let order @ QueuedOrder { extension, level, previous, next, .. } = pool.orders[slot];
-        pool.index.remove_slot(pool.hash_order(self.book, order.session, order.order_id), slot);
         pool.owners.join_links(&mut pool.orders, order.owner_previous, order.owner_next);
         pool.orders[slot].open_quantity.0 = 0;
         pool.orders.remove(slot);

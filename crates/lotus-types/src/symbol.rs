@@ -42,6 +42,8 @@ pub const PROBE_ORDER: Action = Action::New {
 /// Such a key displays as its name once the process has parsed or received that, and until then as `#`
 /// and 16 hexadecimal digits, which parses too.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+// Without the alignment it is copied in pieces, and a load that spans several stores stalls.
+#[repr(align(8))]
 pub struct Symbol(pub [u8; 8]);
 
 /// The hash of a product's name. The default stands for all instruments that have no product.

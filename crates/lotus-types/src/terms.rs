@@ -66,6 +66,22 @@ impl OrderTerms {
         capacity: None,
     };
 
+    /// Returns whether they equal [`NONE`](Self::NONE). Unlike `==`, it needs no call and no branch.
+    #[inline(always)]
+    pub fn is_none(&self) -> bool {
+        let Self {
+            stop_price,
+            min_quantity,
+            self_trade_group,
+            account_number,
+            short_sale,
+            capacity,
+        } = *self;
+        (stop_price.0 | (min_quantity | self_trade_group | account_number) as u64 == 0)
+            & short_sale.is_none()
+            & capacity.is_none()
+    }
+
     /// Returns whether they make a stop or stop-limit order.
     #[inline(always)]
     pub fn is_stop(&self) -> bool {

@@ -4,6 +4,7 @@
 //! have feed messages, but no reports unless the quote has traded. No quote trades on entry.
 
 mod adoption;
+mod packing;
 mod protection;
 mod withdrawal;
 
@@ -30,6 +31,7 @@ pub struct QuoteCommand {
     /// Has [`Action::MassQuote`] and a wildcard index.
     pub request: RequestCommand,
     /// They are applied in this order.
+    #[serde(with = "packing")]
     pub entries: Box<[QuoteEntry]>,
 }
 
@@ -89,19 +91,8 @@ impl QuoteSteps {
                 let Some(index) = instrument else { continue };
                 books.prefetch_address(index);
                 for side in [Side::Buy, Side::Sell] {
-                    let (price, quantity) = entry.get_side(side);
-                    let action = Action::create_replace(
-                        OrderId::from_quote_side(side),
-                        side,
-                        price,
-                        quantity,
-                    );
-                    self.prefetcher.add_action(
-                        books.get_pool(),
-                        index,
-                        self.origin.session,
-                        &action,
-                    );
+                    let (owner, price) = ((index, self.origin.session), entry.get_side(side).0);
+                    self.prefetcher.add_quote(books.get_pool(), owner, side, price);
                 }
             }
             self.prefetch_index += ROUND_ENTRY_COUNT;
@@ -288,15 +279,16 @@ impl Ledger {
             None => Action::create_quote(side, price, quantity),
         };
         let mut result = Ok(());
-        let order_count = self.sessions.get(origin.session).map_or(0, |it| it.open_order_count);
+        let count_orders = || self.sessions.get(origin.session).map_or(0, |it| it.open_order_count);
         let mut grouped_action = None;
         if self.risk_controls.is_active {
+            let order_count = count_orders();
             grouped_action = self.add_self_trade_group(origin.session, action);
             result =
                 self.check_controlled_order((origin, order_count), (instrument, &action), step)?;
         } else if self.protection.risk.has_rules() {
             result = step.read_book(instrument, |book| {
-                self.protection.risk.check_order(origin, order_count, &action, book)
+                self.protection.risk.check_order(origin, count_orders(), &action, book)
             })?;
         }
         if result.is_ok() {

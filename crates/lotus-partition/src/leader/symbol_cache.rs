@@ -10,7 +10,8 @@ const BUCKET_CAPACITY: usize = 6;
 #[derive(Clone, Copy)]
 #[repr(align(64))]
 struct Bucket {
-    entries: [(Symbol, u16); BUCKET_CAPACITY],
+    symbols: [Symbol; BUCKET_CAPACITY],
+    indexes: [u16; BUCKET_CAPACITY],
     length: u8,
 }
 
@@ -25,7 +26,7 @@ fn compute_bucket_index(symbol: Symbol) -> usize {
 
 impl SymbolCache {
     pub fn new() -> Self {
-        Self(Box::new([Bucket { entries: [(Symbol([0; 8]), 0); _], length: 0 }; _]))
+        Self(Box::new([Bucket { symbols: [Symbol([0; 8]); _], indexes: [0; _], length: 0 }; _]))
     }
 
     #[inline(always)]
@@ -45,14 +46,17 @@ impl SymbolCache {
         symbol: Symbol,
         find: impl FnOnce() -> Option<u16>,
     ) -> Option<u16> {
-        let Bucket { entries, length } = &mut self.0[compute_bucket_index(symbol)];
-        let (used, unused) = entries.split_at_mut((*length).into());
-        if let Some(&(_, index)) = used.iter().find(|entry| entry.0 == symbol) {
-            return Some(index);
+        let Bucket { symbols, indexes, length } = &mut self.0[compute_bucket_index(symbol)];
+        // A search that stops at the match would be mispredicted.
+        let matches =
+            (symbols.iter().rev()).fold(0_u32, |bits, &it| bits << 1 | u32::from(it == symbol));
+        let (position, used_count) = (matches.trailing_zeros() as usize, usize::from(*length));
+        if position < used_count {
+            return Some(indexes[position]);
         }
         let index = find()?;
-        if let Some(entry) = unused.first_mut() {
-            (*entry, *length) = ((symbol, index), *length + 1);
+        if used_count < BUCKET_CAPACITY {
+            (symbols[used_count], indexes[used_count], *length) = (symbol, index, *length + 1);
         }
         Some(index)
     }
