@@ -24,6 +24,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [The order path against its budget](order-path-budget.md)
 - [The cost of a request on the scheduler thread](request-path.md)
 - [The gateway's share of a request](gateway-path.md)
+- [The cost of a FIX request](fix-path.md)
 - [From a committed entry to its published events](apply-path.md)
 - [Cache misses on the order path](cache-misses.md)
 - [Short hops on sharded nodes](short-hops.md)

@@ -3,7 +3,9 @@
 use crate::{ParseValue, tag};
 use ironfix_tagvalue::checksum::parse_checksum;
 use ironfix_tagvalue::{Decoder, SOH};
+use lotus_types::Timestamp;
 use smallvec::SmallVec;
+use std::cell::OnceCell;
 
 /// The highest accepted `BodyLength`.
 pub const MAX_BODY_LENGTH: usize = 8192;
@@ -177,6 +179,7 @@ pub struct Message<'a> {
     positions: [u8; INDEXED_TAG_COUNT],
     message_type: &'a str,
     syntax_error: Option<FieldError>,
+    sending_time: OnceCell<Result<Timestamp, FieldError>>,
 }
 
 /// Returns the tag and value of `field`, which has no delimiter.
@@ -203,7 +206,14 @@ impl<'a> Message<'a> {
     /// `content` is `bytes` without the checksum.
     fn decode(bytes: &'a [u8], mut content: &'a [u8]) -> Self {
         let (fields, positions) = (SmallVec::new(), [0; _]);
-        let mut message = Self { bytes, fields, positions, message_type: "", syntax_error: None };
+        let mut message = Self {
+            bytes,
+            fields,
+            positions,
+            message_type: "",
+            syntax_error: None,
+            sending_time: OnceCell::new(),
+        };
         while let Some((tag, value, rest)) = split_short_field(content) {
             message.push_field((tag, value));
             content = rest;
@@ -299,14 +309,27 @@ impl<'a> Message<'a> {
     }
 
     /// Reads an optional field.
+    #[inline]
     pub fn find_field<T: ParseValue<'a>>(&self, tag: u32) -> Result<Option<T>, FieldError> {
         let value = self.find_bytes(tag).and_then(|bytes| bytes.map(T::parse_value).transpose());
         value.map_err(|problem| FieldError { tag, problem })
     }
 
     /// Reads a required field.
+    #[inline]
     pub fn get_field<T: ParseValue<'a>>(&self, tag: u32) -> Result<T, FieldError> {
         self.find_field(tag)?.ok_or(FieldError { tag, problem: FieldProblem::Missing })
+    }
+
+    /// Reads `SendingTime`, which both the link and the application need.
+    pub(crate) fn get_sending_time(&self) -> Result<Timestamp, FieldError> {
+        *self.sending_time.get_or_init(|| self.get_field(tag::SENDING_TIME))
+    }
+
+    /// Returns whether the field is `expected`, which is cheaper than reading it as text.
+    #[inline]
+    pub(crate) fn has_value(&self, tag: u32, expected: &str) -> bool {
+        self.find_bytes(tag) == Ok(Some(expected.as_bytes()))
     }
 
     /// Reads a Boolean field that is `N` by default.

@@ -1,15 +1,15 @@
 //! The text form of field values. Nothing here allocates or rounds a price.
 
 use crate::{FieldProblem, MILLISECOND, SECOND};
-use arrayvec::{ArrayString, ArrayVec};
+use arrayvec::ArrayString;
 use chrono::{DateTime, Datelike, NaiveDate, Timelike};
 use lotus_types::{
     AveragePrice, Capacity, PartitionId, Price, Quantity, ShortSale, Side, Symbol, TimeInForce,
     Timestamp,
 };
 
-/// Holds one formatted value.
-pub type ValueBuffer = ArrayVec<u8, 64>;
+/// What a value is appended to, usually the message itself.
+pub type ValueBuffer = Vec<u8>;
 
 /// A type that can be read from a field.
 pub trait ParseValue<'a>: Sized {
@@ -17,15 +17,10 @@ pub trait ParseValue<'a>: Sized {
     fn parse_value(bytes: &'a [u8]) -> Result<Self, FieldProblem>;
 }
 
-/// A type whose text fits a [`ValueBuffer`].
+/// A type that can be written to a field.
 pub trait FormatValue {
     /// Appends the text to `buffer`.
     fn format_value(&self, buffer: &mut ValueBuffer);
-}
-
-#[inline(always)]
-fn append_bytes(buffer: &mut ValueBuffer, bytes: &[u8]) {
-    buffer.try_extend_from_slice(bytes).expect("every formatted value fits the buffer");
 }
 
 /// Appends the last `width` digits of `number`, with leading zeros.
@@ -35,7 +30,7 @@ fn append_digits(buffer: &mut ValueBuffer, mut number: u64, width: usize) {
     for digit in digits[..width].iter_mut().rev() {
         (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
     }
-    append_bytes(buffer, &digits[..width]);
+    buffer.extend_from_slice(&digits[..width]);
 }
 
 impl ParseValue<'_> for u64 {
@@ -49,8 +44,12 @@ impl ParseValue<'_> for u64 {
 }
 
 impl FormatValue for u64 {
+    #[inline]
     fn format_value(&self, buffer: &mut ValueBuffer) {
-        append_bytes(buffer, itoa::Buffer::new().format(*self).as_bytes());
+        match *self {
+            digit @ ..10 => buffer.push(b'0' + digit as u8),
+            number => buffer.extend_from_slice(itoa::Buffer::new().format(number).as_bytes()),
+        }
     }
 }
 
@@ -63,6 +62,7 @@ impl ParseValue<'_> for u32 {
 }
 
 impl FormatValue for u32 {
+    #[inline]
     fn format_value(&self, buffer: &mut ValueBuffer) {
         u64::from(*self).format_value(buffer);
     }
@@ -92,7 +92,10 @@ impl FormatValue for Symbol {
     fn format_value(&self, buffer: &mut ValueBuffer) {
         match self.has_long_name() {
             true => buffer.extend(self.get_text().bytes()),
-            false => buffer.extend(self.0.into_iter().take_while(|&byte| byte != 0)),
+            false => {
+                let length = self.0.iter().position(|&byte| byte == 0).unwrap_or(self.0.len());
+                buffer.extend_from_slice(&self.0[..length]);
+            }
         }
     }
 }
@@ -197,6 +200,7 @@ macro_rules! define_codes {
         }
 
         impl FormatValue for $name {
+            #[inline]
             fn format_value(&self, buffer: &mut ValueBuffer) {
                 buffer.push(match self { $($($variant)* => $code,)* });
             }

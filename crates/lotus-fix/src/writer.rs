@@ -13,14 +13,23 @@ const FRAME_START: &[u8] = b"8=FIX.4.4\x019=";
 const PREFIX_CAPACITY: usize = 24;
 const CHECKSUM_TAG: u32 = 10;
 
-fn append_field(bytes: &mut Vec<u8>, tag: u32, value: &[u8]) {
-    match u8::try_from(tag) {
-        Ok(tag @ 10..100) => bytes.extend_from_slice(&[b'0' + tag / 10, b'0' + tag % 10, b'=']),
+/// Inlined, so that a constant tag is one store.
+#[inline(always)]
+fn append_tag(bytes: &mut Vec<u8>, tag: u32) {
+    let get_digit = |divisor: u32| b'0' + (tag / divisor % 10) as u8;
+    match tag {
+        10..100 => bytes.extend_from_slice(&[get_digit(10), get_digit(1), b'=']),
+        100..1000 => bytes.extend_from_slice(&[get_digit(100), get_digit(10), get_digit(1), b'=']),
         _ => {
-            bytes.extend_from_slice(itoa::Buffer::new().format(tag).as_bytes());
+            tag.format_value(bytes);
             bytes.push(b'=');
         }
     }
+}
+
+#[inline(always)]
+fn append_field(bytes: &mut Vec<u8>, tag: u32, value: &[u8]) {
+    append_tag(bytes, tag);
     bytes.extend_from_slice(value);
     bytes.push(SOH);
 }
@@ -66,15 +75,16 @@ impl Writer {
     }
 
     /// Appends a field.
-    #[inline]
+    #[inline(always)]
     pub fn put_value(&mut self, tag: u32, value: impl FormatValue) -> &mut Self {
-        let mut buffer = ValueBuffer::new();
-        value.format_value(&mut buffer);
-        append_field(&mut self.bytes, tag, &buffer);
+        append_tag(&mut self.bytes, tag);
+        value.format_value(&mut self.bytes);
+        self.bytes.push(SOH);
         self
     }
 
     /// Appends a field, unless `value` is `None`.
+    #[inline(always)]
     pub fn put_optional(&mut self, tag: u32, value: Option<impl FormatValue>) -> &mut Self {
         if let Some(value) = value {
             self.put_value(tag, value);
@@ -83,6 +93,7 @@ impl Writer {
     }
 
     /// Appends a field. `text` must not be empty or contain the delimiter.
+    #[inline(always)]
     pub fn put_text(&mut self, tag: u32, text: impl AsRef<[u8]>) -> &mut Self {
         let text = text.as_ref();
         let is_valid = !text.is_empty() && text.iter().all(|&byte| byte != SOH);

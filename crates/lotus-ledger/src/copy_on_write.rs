@@ -167,7 +167,9 @@ fn get_shard_index(key: &impl ShardKey) -> usize {
 impl<K: ShardKey, V: Clone> SharedMap<K, V> {
     /// Returns the shard that has `key`, if any does.
     pub fn get_shard_mut(&mut self, key: &K) -> &mut BTreeMap<K, V> {
-        self.shards.resize_with(1 << SHARD_BIT_COUNT, Default::default);
+        if self.shards.is_empty() {
+            self.shards.resize_with(1 << SHARD_BIT_COUNT, Default::default);
+        }
         let shard = &mut self.shards[get_shard_index(key)];
         if !shard.0.is_unique() {
             charge_reductions(shard.len() / 4);

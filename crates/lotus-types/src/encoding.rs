@@ -21,9 +21,12 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
 
     #[inline(always)]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        // Most integers encode to one byte, where a call to `memcpy` would dominate.
-        match bytes {
-            [byte] => self.0.push(*byte),
+        // Most integers and unused names are this short, and a call to `memcpy` would dominate.
+        match *bytes {
+            [] => {}
+            [byte] => self.0.push(byte),
+            [first, second] => self.0.extend_from_slice(&[first, second]),
+            [first, second, third] => self.0.extend_from_slice(&[first, second, third]),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())

@@ -213,7 +213,7 @@ impl Application {
         received: Received,
     ) -> Result<(), FieldError> {
         let message = received.message;
-        let (sending_time, now) = (message.get_field(tag::SENDING_TIME)?, sender.output.now);
+        let (sending_time, now) = (message.get_sending_time()?, sender.output.now);
         self.clock.add_sample(sending_time, now);
         match message.get_type() {
             HEARTBEAT => {

@@ -1,12 +1,19 @@
 //! Detects a copy, under a new number, of a request of the same connection. A copy keeps the
 //! original's type and ids, and has its `SendingTime` as `OrigSendingTime`.
 
-use super::in_doubt::{RequestIdentity, get_request_identity};
-use lotus_types::{RequestLabel, Timestamp, charge_reductions};
+use super::requests::get_message_type;
+use lotus_types::{ClientOrderId, RequestLabel, Timestamp, charge_reductions};
 
 /// With this many requests of one `SendingTime`, every copy with that time may be of one of them.
 const MAX_IDENTITY_COUNT: usize = 1024;
-const IDENTITIES_PER_REDUCTION: usize = 64;
+const IDENTITIES_PER_REDUCTION: usize = 16;
+
+/// The ids and the type of a request. Every request adds one, so the ids are not hashed.
+type RequestIdentity = ([ClientOrderId; 2], &'static str);
+
+fn get_request_identity(label: &RequestLabel) -> RequestIdentity {
+    ([label.client_order_id, label.original_client_order_id], get_message_type(label.kind))
+}
 
 /// A superset of the requests that a connection has submitted.
 #[derive(Debug, Default)]

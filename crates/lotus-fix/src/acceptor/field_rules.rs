@@ -29,7 +29,22 @@ pub(super) fn find_unsupported_tag(message: &Message, kind: RequestKind) -> Opti
                 _ => is_filter_supported(tag, value, kind),
             }
     };
-    message.iterate_fields().find(|&(tag, value)| !is_supported(tag, value)).map(|field| field.0)
+    let names_one_order = matches!(
+        kind,
+        RequestKind::New(_) | RequestKind::Replace(_) | RequestKind::Cancel | RequestKind::Status
+    );
+    let mut fields =
+        message.iterate_fields().filter(|field| !(names_one_order && is_basic(field.0)));
+    fields.find(|&(tag, value)| !is_supported(tag, value)).map(|field| field.0)
+}
+
+/// Returns whether `tag` is in the standard header or in a plain order, so that it needs no table.
+#[inline(always)]
+fn is_basic(tag: u32) -> bool {
+    matches!(
+        tag,
+        1 | 8 | 9 | 11 | 21 | 34 | 35 | 37 | 38 | 40 | 41 | 44 | 49 | 52 | 54..=56 | 59 | 60
+    )
 }
 
 /// Returns the first field of an i, Z or a that the venue must neither obey nor ignore.

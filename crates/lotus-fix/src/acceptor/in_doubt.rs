@@ -32,7 +32,7 @@ pub(super) fn get_request_key(label: &RequestLabel) -> RequestKey {
     (label.message_number, get_request_identity(label))
 }
 
-pub(super) fn get_request_identity(label: &RequestLabel) -> RequestIdentity {
+fn get_request_identity(label: &RequestLabel) -> RequestIdentity {
     let ids = [&label.client_order_id, &label.original_client_order_id];
     (ids.map(|id| OrderId::from_client_order_id(id)), get_message_type(label.kind))
 }

@@ -37,7 +37,7 @@ impl FormatValue for ResponseId {
             Self::Report(id, session, generation_id) => {
                 (id, session.0).format_value(buffer);
                 if generation_id != GenerationId::NONE {
-                    write!(buffer, "-{generation_id}").expect("an ExecID has at most 54 bytes");
+                    write!(buffer, "-{generation_id}").expect("a vector accepts every write");
                 }
             }
             Self::Format1Report(id) => id.format_value(buffer),

@@ -104,11 +104,13 @@ impl Link {
         for (tag, expected) in
             [(tag::SENDER_COMP_ID, &self.remote_id), (tag::TARGET_COMP_ID, &self.local_id)]
         {
-            let is_equal = message.get_field::<&str>(tag)? == expected.as_str();
-            require(is_equal, tag, FieldProblem::WrongCompId)?;
+            if !message.has_value(tag, expected) {
+                message.get_field::<&str>(tag)?;
+                return Err(FieldError { tag, problem: FieldProblem::WrongCompId });
+            }
         }
         let is_duplicate = message.get_flag(tag::POSS_DUP_FLAG)?;
-        let sending_time: Timestamp = message.get_field(tag::SENDING_TIME)?;
+        let sending_time = message.get_sending_time()?;
         let is_plausible = sending_time.0.abs_diff(now.0) <= MAX_CLOCK_DIFFERENCE
             && (!is_duplicate || sending_time >= message.get_field(tag::ORIG_SENDING_TIME)?);
         require(is_plausible, tag::SENDING_TIME, FieldProblem::WrongTime)?;
@@ -302,9 +304,9 @@ impl Link {
 impl Message<'_> {
     /// Returns `MsgSeqNum`, if the message is of FIX 4.4.
     pub fn get_number(&self) -> Result<u32, Disconnect> {
-        match self.get_field(tag::BEGIN_STRING) {
-            Ok("FIX.4.4") => Ok(self.get_field(tag::MSG_SEQ_NUM)?),
-            _ => Err(Disconnect::Violation("BeginString must be FIX.4.4".to_owned())),
+        match self.has_value(tag::BEGIN_STRING, "FIX.4.4") {
+            true => Ok(self.get_field(tag::MSG_SEQ_NUM)?),
+            false => Err(Disconnect::Violation("BeginString must be FIX.4.4".to_owned())),
         }
     }
 }

@@ -1,6 +1,5 @@
 //! The labels of FIX orders in format 1.
 
-use super::convert_values;
 use crate::labels;
 use lotus_types::{
     Account, ClientOrderId, OrderId, OrderOptions, Price, Sequence, SessionId, Symbol, TimeInForce,
@@ -17,7 +16,9 @@ pub(super) struct LabelTable {
 impl From<LabelTable> for labels::LabelTable {
     fn from(old: LabelTable) -> Self {
         Self {
-            orders: convert_values(old.orders),
+            orders: (old.orders.into_iter())
+                .map(|(key, label)| (key, lotus_types::OrderLabel::from(label).into()))
+                .collect(),
             session_filter: old.session_filter,
             ..Self::default()
         }

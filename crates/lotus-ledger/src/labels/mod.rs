@@ -2,7 +2,7 @@
 
 mod recent_orders;
 
-use crate::copy_on_write::SharedMap;
+use crate::copy_on_write::{Shared, SharedMap};
 use crate::session_filter::SessionFilter;
 use crate::versioned::RemovedIn;
 use crate::{RequestCommand, RoutedReport};
@@ -18,7 +18,8 @@ const MAX_LOOKUP_COUNT: usize = 8;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct LabelTable {
-    pub(crate) orders: SharedMap<(SessionId, OrderId, Symbol), OrderLabel>,
+    /// The labels are outside the trees, whose changes would otherwise move kilobytes.
+    pub(crate) orders: SharedMap<(SessionId, OrderId, Symbol), Shared<OrderLabel>>,
     /// The sessions that have sent a label, so that the reports of the others skip the tree.
     pub(crate) session_filter: SessionFilter,
     /// The labeled request that is being applied, until its outcome is reported.
@@ -47,7 +48,7 @@ impl crate::Ledger {
         order_id: OrderId,
         symbol: Symbol,
     ) -> Option<OrderLabel> {
-        self.sessions.labels.orders.get(&(session, order_id, symbol)).copied()
+        self.sessions.labels.orders.get(&(session, order_id, symbol)).map(|label| **label)
     }
 }
 
@@ -217,7 +218,8 @@ impl LabelTable {
         mut order_ids: impl Iterator<Item = OrderId>,
     ) -> (Option<OrderLabel>, TargetState) {
         let recent_orders = self.recent_orders.find_session(session).expect("the caller found it");
-        let find_label = |order_id| self.orders.get(&(session, order_id, symbol)).copied();
+        let find_label =
+            |order_id| self.orders.get(&(session, order_id, symbol)).map(|label| **label);
         let target = order_ids.by_ref().take(MAX_LOOKUP_COUNT).find_map(|order_id| {
             let live_id = find_label(order_id).map(|_| Resolution::Renamed(order_id));
             Some(match live_id.or_else(|| recent_orders.resolve_id(order_id, symbol))? {
@@ -259,7 +261,7 @@ impl LabelTable {
                 executed_quantity,
                 ..
             } => {
-                let previous = self.orders.remove(&get_key(order_id));
+                let previous = self.orders.remove(&get_key(order_id)).map(|label| *label);
                 if let Some(previous) = previous {
                     (terms, account) = (previous.terms, previous.account);
                     if self.rules_version >= 3 && name.is_none() {
@@ -275,10 +277,10 @@ impl LabelTable {
             ReportKind::Executed { order_id, open_quantity, .. } if open_quantity.0 > 0 => {
                 let order = self.orders.get_mut(&get_key(order_id))?;
                 order.has_executed = true;
-                return Some(*order);
+                return Some(**order);
             }
             ReportKind::Executed { order_id, .. } | ReportKind::Canceled { order_id, .. } => {
-                return self.orders.remove(&get_key(order_id));
+                return self.orders.remove(&get_key(order_id)).map(|label| *label);
             }
             ReportKind::MassCanceled { .. }
             | ReportKind::KillSwitchState { .. }
@@ -298,7 +300,7 @@ impl LabelTable {
             ReportKind::Rejected { order_id, .. }
             | ReportKind::Triggered { order_id, .. }
             | ReportKind::OrderStatus { order_id, .. } => {
-                return self.orders.get(&get_key(order_id)).copied();
+                return self.orders.get(&get_key(order_id)).map(|label| **label);
             }
         };
         let client_order_id = name?;
@@ -308,7 +310,7 @@ impl LabelTable {
             .unwrap_or(account);
         let order =
             OrderLabel { client_order_id, entry_sequence, price, has_executed, account, terms };
-        self.orders.insert(get_key(order_id), order);
+        self.orders.insert(get_key(order_id), order.into());
         Some(order)
     }
 }

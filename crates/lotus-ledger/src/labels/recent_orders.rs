@@ -41,9 +41,9 @@ pub(crate) struct RecentOrderTable {
 impl RecentOrderTable {
     /// Starts following `session` unless it is followed already. `is_complete` says that it has had no report.
     pub(super) fn insert_session(&mut self, session: SessionId, is_complete: bool) {
-        self.sessions
-            .entry(session)
-            .or_insert(RecentOrders { entries: VecDeque::new(), is_complete });
+        if !self.sessions.contains_key(&session) {
+            self.sessions.insert(session, RecentOrders { entries: VecDeque::new(), is_complete });
+        }
     }
 
     pub(super) fn find_session(&self, session: SessionId) -> Option<&RecentOrders> {
