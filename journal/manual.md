@@ -30,3 +30,20 @@ The first pass had looked for text that two pages repeat. Most of the excess rep
 The internals pages lost half of their words, and keep the designs, their reasons and their limits. The wire specifications and the
 rule book lost under a tenth, because a member has no other source for them. They are now a third of the manual. We kept the
 message tables although the SBE schema repeats them: a test compares the two, and the fault check's client was written from the tables.
+
+## The third pass: the main path first
+
+Fixes had appended their exceptions wherever a topic was first mentioned. The known issues filled a third of the README, ahead of its index. The changelog of 0.4.0 had
+3,000 words in the order of their commits, and the native protocol explained restores before it explained an order.
+
+| Was | Is now |
+|---|---|
+| The changelog's checks for members and operators | two migration pages, by interface and by procedure, each row with its action |
+| The conditions and figures of each known issue | its file in `bugs/`; the README has one line |
+| Generations, changed ids and failover timing among the order messages | the last section of the protocol |
+| The figures of three releases, and of single runs in the operators' pages | [earlier timings](earlier-timings.md) and the features' entries |
+
+Following the pages with the binary found what the tests of their examples could not: the console's partition table no longer fitted 1,280 pixels, long names
+broke the columns of `lotus admin orders`, a restore for separate machines advised `lotus up`, and the manual still said that `lotus order` replays a session.
+Clusters, backups and archived days that the binaries of 0.1.0, 0.2.0 and 0.3.0 wrote with 5,500 random requests gave the same books, reports, feed, ITCH, drop copy and trades,
+apart from the text of one rejection, which was restored.

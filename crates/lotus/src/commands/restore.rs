@@ -38,11 +38,16 @@ pub fn run(Arguments { backup_directory, directory, unconfirmed_logins }: Argume
     for notice in run_with_progress("Restoring the journals", restore)? {
         eprintln!("note: {notice}");
     }
+    let is_local = lotus_admin::load_cluster_config(&directory)?.is_local();
     let (directory, records_file) =
         (directory.display(), backup_directory.join(BACKUP_RECORDS_FILE));
     print_json(json!({ "reference_file": records_file.display().to_string() }))?;
     let mut output = open_text_output();
     writeln!(output, "The market stays closed until `lotus admin phase` opens it.")?;
+    if !is_local {
+        let text = format!("Copy {directory} to each machine, and start its node.");
+        return Ok(writeln!(output, "The journals are restored. {text}")?);
+    }
     writeln!(output, "The journals are restored. Start the cluster:")?;
     Ok(writeln!(output, "  lotus up --dir {directory} --detach")?)
 }

@@ -151,15 +151,18 @@ fn print_connections(list: &ConnectionList) -> Result<()> {
 }
 
 fn print_orders(list: &OrderList) -> Result<()> {
-    let mut text =
-        "symbol     firm  session  side       price      open  executed  order\n".to_owned();
+    let width = list.orders.iter().map(|view| view.symbol.len()).fold(8, usize::max);
+    let mut text = format!(
+        "{:<width$}   firm  session  side       price      open  executed  order\n",
+        "symbol"
+    );
     for view in &list.orders {
         let OrderView {
             symbol, firm: FirmId(firm), session: SessionId(session), side, price, ..
         } = view;
         let name = view.client_order_id.as_ref().unwrap_or(&view.order_id).escape_debug();
         text += &format!(
-            "{symbol:<8}  {firm:>5}  {session:>7}  {side:<4}  {price:>10}  {:>8}  {:>8}  {name}",
+            "{symbol:<width$}  {firm:>5}  {session:>7}  {side:<4}  {price:>10}  {:>8}  {:>8}  {name}",
             view.open_quantity, view.executed_quantity
         );
         text.extend(view.venue_order_id.iter().map(|id| format!(", OrderID {id}")));
