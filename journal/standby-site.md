@@ -53,3 +53,8 @@ A proxy delayed the standby's requests by 35 ms each way. The load was `throughp
 The refusals follow the steal, also with the link cut, when the primary does nothing for the standby. So these runs do not show the cost to the primary, which needs separate machines,
 and the standby got less than the full rate in them. One run with `order_deadline=100ms` journaled 5.7 of 6 million requests across two switchovers, with a lag of at most 297 ms and no violation.
 The proxy has no congestion window, so a real link with losses will be slower.
+
+### On separate machines
+
+The question that one machine left: does the standby raise the primary's p99 by over 5% at 1 million requests/s, and does the lag hold over real TCP with a round trip of 70 ms?
+That needs three machines for each site and one for the load.

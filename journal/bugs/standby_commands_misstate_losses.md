@@ -14,6 +14,7 @@ Status: fixed. Found by a review that combined promotions on real processes.
 5. `promote` cleared a divergence, and claimed every request before some time. It now refuses without `--accept-divergence`, and claims no time.
 6. `rejoin` said "you can delete" when it had exported nothing, as after `create --replace`.
 7. After a site's second promotion, `rejoin` omitted what its first had lost, because a ledger kept only its last activation.
+8. After a forced recovery of the old site, `rejoin` omitted its new entries up to the index that the other site had copied. The export now also starts at that fork.
 
 A ledger now keeps every promotion with the site that it superseded, and `rejoin` exports from the first that names the old site. That also fixes the first case.
-The tests are in `crates/lotus/tests/members/standby.rs`, and that of the second case in `crates/lotus-sim/src/tests/sites.rs`.
+The tests are in `crates/lotus/tests/members/standby.rs`, and those of cases 2 and 8 in `crates/lotus-sim/src/tests/sites.rs`.

@@ -99,7 +99,7 @@ pub struct Promotion {
     /// [`SiteState::has_diverged`] before it.
     pub has_diverged: bool,
     /// The last entry of the other site that had been copied since the previous seal, or since the creation.
-    pub source_index: Option<u64>,
+    pub source: Option<SourcePosition>,
     /// The last feed number before it.
     pub feed_number: u64,
 }
@@ -165,15 +165,15 @@ impl Ledger {
                 return Err(ApplyError::WouldBlock(index));
             }
             SiteCommand::Activate { epoch, promotion } => {
-                let source_index = site.source.take().map(|source| source.index);
-                let was_synchronized = source_index.is_some() || site.successor.is_some();
+                let source = site.source.take();
+                let was_synchronized = source.is_some() || site.successor.is_some();
                 site.promotions.extend(promotion.map(|(other_site, ..)| Promotion {
                     other_site,
                     epoch,
                     previous_epoch: site.epoch,
                     synchronized_time: was_synchronized.then_some(site.synchronized_time),
                     has_diverged: site.has_diverged,
-                    source_index,
+                    source,
                     feed_number: self.feed_number,
                 }));
                 site.activation = Activation { epoch, index };

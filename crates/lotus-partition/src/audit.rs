@@ -170,8 +170,13 @@ impl ClusterJournals {
             }
         });
         let check_next_entry = |Replay { ledger, .. }: &Replay| {
-            is_lost.set(match promotion.source_index {
-                Some(index) => ledger.applied_index >= index,
+            is_lost.set(match promotion.source {
+                // A forced recovery since then may have replaced entries that the other site had copied.
+                Some(source) => {
+                    ledger.applied_index >= source.index
+                        || ledger.generations.fork_count
+                            > lotus_journal::get_fork_count(source.term)
+                }
                 // That site had sealed the partition, and has copied nothing since.
                 None => ledger.site.activation.epoch >= promotion.previous_epoch,
             });

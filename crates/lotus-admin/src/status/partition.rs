@@ -367,9 +367,11 @@ pub(super) fn summarize_group(
         wait_cause: views().filter(|(_, view)| view.replica.term == term).find_map(|(node, _)| {
             get_status(node)?.partitions.iter().find(|view| view.partition.0 == group.0)?.wait_cause
         }),
-        has_resumed: views().any(|(_, view)| {
-            view.is_generation_current && view.replica.is_serving && view.replica.term == term
-        }),
+        // A standby site starts no generation of its own.
+        has_resumed: is_mirroring
+            || views().any(|(_, view)| {
+                view.is_generation_current && view.replica.is_serving && view.replica.term == term
+            }),
         is_elected: views().any(|(_, ReplicaView { phase, replica, .. })| {
             phase == PartitionPhase::Standby && replica.is_serving && replica.term == term
         }),

@@ -57,7 +57,7 @@ fn start_recovery(simulation: &mut Simulation, nodes: [usize; 2], fault: &Fault)
 }
 
 /// Completes [`start_recovery`], and returns the clients' events.
-fn force_recovery(
+pub(super) fn force_recovery(
     simulation: &mut Simulation,
     nodes: [usize; 2],
     fault: &Fault,

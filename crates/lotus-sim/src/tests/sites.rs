@@ -1,5 +1,6 @@
 //! A venue with a standby site. The random seeds cover switchovers and promotions under faults.
 
+use super::generations::{force_recovery, set_phase};
 use super::logins::{BASE_EPOCH, Connection};
 use super::scenarios::{PARTITION, REPLICAS, create_kill, run_script};
 use crate::fault::{Fault, list_two_way_links};
@@ -11,8 +12,8 @@ use lotus_node::{Node, OperatorCommand, SiteChange, SiteRole};
 use lotus_partition::{MarketRequest, MirrorBatch, MirrorCursor};
 use lotus_protocol::{ClientMessage, PROTOCOL_VERSION, ServerMessage};
 use lotus_types::{
-    CommandIds, CommandSubject, JournalRecord, OperatorAction, RestrictionScope, SessionId,
-    SiteToken, TradingPhase,
+    BookControl, CommandIds, CommandSubject, JournalRecord, OperatorAction, RestrictionScope,
+    SessionId, SiteToken, TradingPhase,
 };
 
 fn run_sites(adjust_plan: impl Fn(&mut Plan), script: impl Fn(&mut Sites) -> Verdict) {
@@ -236,6 +237,15 @@ fn ignores_a_later_site_epoch_with_a_wrong_proof() {
     );
 }
 
+/// Returns what `rejoin` would export from site `index`.
+fn list_lost_records(sites: &mut Sites, index: usize) -> Vec<JournalRecord> {
+    let state = &sites.read_site(1 - index).1[&PARTITION].site;
+    let (journals, mut lost) = (sites.sites[index].open_journals().unwrap(), Vec::new());
+    let promotion = state.find_promotion(sites.sites[index].plan.cluster_id.0).unwrap();
+    journals.replay_lost_entries(PARTITION, promotion, |it| lost.push(it)).unwrap();
+    lost
+}
+
 #[test]
 fn exports_the_other_sites_promotion_as_lost_after_an_interrupted_switchover() {
     run_sites(
@@ -254,10 +264,7 @@ fn exports_the_other_sites_promotion_as_lost_after_an_interrupted_switchover() {
             sites.submit_change(0, SiteChange::Promote { epoch: 2, time_ms: 0 })?;
             sites.wait_for_partitions(0, |status| !status.site.is_following)?;
 
-            let state = &sites.read_site(0).1[&PARTITION].site;
-            let (journals, mut lost) = (sites.sites[1].open_journals().unwrap(), Vec::new());
-            let promotion = state.find_promotion(sites.sites[1].plan.cluster_id.0).unwrap();
-            journals.replay_lost_entries(PARTITION, promotion, |it| lost.push(it)).unwrap();
+            let lost = list_lost_records(sites, 1);
             let count_requests = |records: &[JournalRecord]| {
                 records.iter().filter(|it| matches!(it, JournalRecord::Request(_))).count()
             };
@@ -278,6 +285,32 @@ fn exports_exactly_what_a_cut_off_site_has_acknowledged_alone() {
             sites.run_for(500 * MILLISECOND)?;
             sites.check_clients()?;
             sites.promote_site(1, 1)
+        },
+    );
+}
+
+#[test]
+fn exports_the_entries_with_which_a_forced_recovery_has_replaced_copied_ones() {
+    run_sites(
+        |_| {},
+        |sites| {
+            let leader = sites.sites[0].find_leader(PARTITION).unwrap();
+            let kill = create_kill(&[(leader + 2) % 3]);
+            sites.sites[0].start_fault(&kill);
+            sites.run_for(2 * SECOND)?;
+            sites.wait_until_synchronized(1)?;
+            sites.set_link_cut(true);
+            sites.sites[0].members.clear();
+            force_recovery(&mut sites.sites[0], [leader, (leader + 1) % 3], &kill)?;
+            set_phase(&mut sites.sites[0], TradingPhase::Continuous)?;
+            sites.submit_change(1, SiteChange::Promote { epoch: 1, time_ms: 0 })?;
+            sites.wait_for_partitions(1, |status| !status.site.is_following)?;
+
+            let lost = list_lost_records(sites, 0);
+            let control = BookControl::SetPhase(TradingPhase::Continuous);
+            let is_opening = |record| matches!(record, JournalRecord::Control { control: it, .. } if it == control);
+            assert!(lost.into_iter().any(is_opening));
+            Ok(())
         },
     );
 }

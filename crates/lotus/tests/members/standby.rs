@@ -1,6 +1,6 @@
 //! Two sites over TLS, with clients that know only the first.
 
-use crate::common::{LOTUS, Workspace};
+use crate::common::{LOTUS, Workspace, format_output};
 use crate::venue::*;
 use lotus_admin::{LocalCluster, SiteView, load_cluster_config};
 use lotus_client::*;
@@ -234,4 +234,19 @@ fn browser_shows_the_lag_on_both_sites_and_a_removed_site_cannot_take_over() {
     run("standby rejoin --dir west");
     run("standby switchover --dir west");
     sites.buy_share("west", 2);
+}
+
+#[test]
+fn forces_the_recovery_of_a_standby_site_which_then_asks_for_a_rejoin() {
+    let sites = Sites::start(1);
+    sites.wait_until_synchronized("west");
+    LocalCluster::open(&sites.0.get_path("west")).unwrap().kill_nodes(&[1, 2]).unwrap();
+
+    let command = "admin force-recovery --dir west --majority-lost --accept-data-loss";
+    retry_until_ok(|| {
+        let output = sites.0.create_command(command).output().unwrap();
+        output.status.success().then_some(()).ok_or(format_output(&output))
+    });
+
+    sites.wait_for_status("west", "has had a forced recovery");
 }
