@@ -104,4 +104,4 @@ Its reviewer wrote none of these tests.
 | The model tests of the credit replace those of the adaptive window | Each old property has a counterpart, except that cancels needed room for only 4,096 requests instead of 16,384. The exact capacities are restored. |
 | A sharded election may take one more sync | The cost is real. But the odd seeds had also lost their run on one thread, and so its bound. They now have both. |
 | Two scenarios are pinned to one thread | As strict: both ran on one thread before. Neither property is tested on shards. |
-| The simulator's last fault reads the layout again | The check was wrong. After a change from five voters to three it could still see five, and failed two of the three. Cluster seeds 3,000,448 and 3,001,368 found that. The limit of 1 s is unchanged. |
+| The simulator's last fault reads the layout again | The check was wrong. After a change from five voters to three it could still see five, and failed two of the three. Cluster seeds 3,000,448 and 3,001,368 found that, and it explains seed 20,784 at `38962530`, which passes there with this change. The limit of 1 s is unchanged. |

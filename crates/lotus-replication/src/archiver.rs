@@ -20,6 +20,7 @@ use super::consensus::{Consensus, Priority};
 use super::maintenance::{Maintenance, StepResult};
 use super::message::Message;
 use super::replicas::Services;
+use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
 /// The delay before repeating a job that found the disk full.
@@ -55,6 +56,20 @@ impl TransferPacer {
             Priority::Backfill => reserve(&self.next_backfill_time),
         }
     }
+}
+
+/// Returns the index of the first message whose receiver has capacity. Another shard can free
+/// capacity at any time, so each receiver is tested once: no message may pass an earlier one to it.
+fn find_next_message(
+    mut receivers: impl Iterator<Item = NodeId>,
+    mut has_capacity: impl FnMut(NodeId) -> bool,
+) -> Option<usize> {
+    let mut tested_nodes = NodeSet::default();
+    receivers.position(|node| {
+        let is_first = !tested_nodes.contains(node);
+        tested_nodes = tested_nodes | node.into();
+        is_first && has_capacity(node)
+    })
 }
 
 enum BatchOutcome {
@@ -178,7 +193,8 @@ impl Archiver {
         }
         self.next_piece_time = now + PIECE_INTERVAL;
         let has_capacity = |node| self.services.peers.get_bulk_output_length(node) < PIECE_BYTES;
-        self.outbox.remove(self.outbox.iter().position(|(node, _)| has_capacity(*node))?)
+        let receivers = self.outbox.iter().map(|(node, _)| *node);
+        self.outbox.remove(find_next_message(receivers, has_capacity)?)
     }
 
     /// Starts the jobs whose time has come, and returns when to call this and
@@ -260,5 +276,20 @@ impl Archiver {
         };
         self.services.system.stop_node(ExitReason::Error(reason));
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sends_no_piece_before_an_earlier_one_when_the_link_drains_meanwhile() {
+        let mut answers = [false, true].into_iter();
+
+        let index =
+            find_next_message([1, 1, 2].map(NodeId).into_iter(), |_| answers.next().unwrap());
+
+        assert_eq!(index, Some(2));
     }
 }

@@ -104,7 +104,7 @@ pub fn create_replica_frames() -> Vec<Vec<u8>> {
             nonce: 5,
             query: ArchiveQuery::Entries { first_index: 8, last_index: 9, may_skip: true },
         },
-        Message::ArchivePiece { nonce: 5, payload: payload.into() },
+        Message::ArchivePiece { nonce: 5, index: 0, payload: payload.into() },
         Message::ArchiveChunk(ChunkHeader {
             commit: LogPosition::default(),
             nonce: 5,

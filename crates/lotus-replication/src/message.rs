@@ -50,9 +50,11 @@ pub(super) enum Message {
         nonce: u64,
         query: ArchiveQuery,
     },
-    /// The next piece of the answer to the request with `nonce`.
+    /// A piece of the answer to the request with `nonce`.
     ArchivePiece {
         nonce: u64,
+        /// Counts the answer's pieces from 0. Nothing in `payload` shows its position.
+        index: usize,
         #[serde(skip)]
         payload: Bytes,
     },

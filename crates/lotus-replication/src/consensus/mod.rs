@@ -222,8 +222,8 @@ impl Consensus {
             Message::ArchiveRequest { nonce, query } => {
                 self.transfers.serve_archive(&mut self.core, from, nonce, query)
             }
-            Message::ArchivePiece { nonce, payload } => {
-                self.transfers.handle_archive_piece(nonce, payload)
+            Message::ArchivePiece { nonce, index, payload } => {
+                self.transfers.handle_archive_piece(nonce, index, payload)
             }
             Message::ArchiveChunk(header) => {
                 self.transfers.handle_archive_chunk(&mut self.core, &mut self.recovery.loss, header)

@@ -423,15 +423,28 @@ fn waits_for_operator_when_majority_has_lost_data() {
 }
 
 #[test]
-fn rejects_deposed_leader_after_catching_up_from_archive() {
-    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
-    fixture.receive(SECOND, Message::Behind { base_index: 4, is_urgent: false });
-    let mut payload = Vec::new();
-    encode_entries(&create_entries(1, &[1, 1, 1, 1]), &mut payload);
-    let (nonce, _) = fixture.find_archive_request();
-    fixture.receive(SECOND, Message::ArchivePiece { nonce, payload: payload.into() });
-    let content = ChunkContent::Entries { first_index: 1, last_index: 4 };
-    let header = ChunkHeader {
+fn stores_a_chunk_only_if_its_pieces_arrive_in_order() {
+    for (indexes, expected) in [([0, 1], true), ([1, 0], false), ([0, 0], false)] {
+        let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+        fixture.receive(SECOND, Message::Behind { base_index: 4, is_urgent: false });
+        let (nonce, _) = fixture.find_archive_request();
+        for index in indexes {
+            let mut payload = Vec::new();
+            encode_entries(&create_entries(1 + 2 * index as u64, &[1, 1]), &mut payload);
+            fixture
+                .receive(SECOND, Message::ArchivePiece { nonce, index, payload: payload.into() });
+        }
+
+        let header = ChunkHeader { piece_count: 2, ..create_chunk_header(nonce) };
+        fixture.receive(SECOND, Message::ArchiveChunk(header));
+
+        assert_eq!(fixture.consensus.transfers.has_pending_update(), expected, "{indexes:?}");
+    }
+}
+
+/// Returns the header of one piece with the entries 1 to 4, from a source in term 3.
+fn create_chunk_header(nonce: u64) -> ChunkHeader {
+    ChunkHeader {
         commit: LogPosition::default(),
         nonce,
         term: 3,
@@ -441,8 +454,19 @@ fn rejects_deposed_leader_after_catching_up_from_archive() {
         retention_boundary: None,
         lacking_nodes: NodeSet::default(),
         piece_count: 1,
-        content,
-    };
+        content: ChunkContent::Entries { first_index: 1, last_index: 4 },
+    }
+}
+
+#[test]
+fn rejects_deposed_leader_after_catching_up_from_archive() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+    fixture.receive(SECOND, Message::Behind { base_index: 4, is_urgent: false });
+    let mut payload = Vec::new();
+    encode_entries(&create_entries(1, &[1, 1, 1, 1]), &mut payload);
+    let (nonce, _) = fixture.find_archive_request();
+    fixture.receive(SECOND, Message::ArchivePiece { nonce, index: 0, payload: payload.into() });
+    let header = create_chunk_header(nonce);
     fixture.receive(SECOND, Message::ArchiveChunk(header));
     fixture.consensus.handle_archive_updated(
         fixture.now,

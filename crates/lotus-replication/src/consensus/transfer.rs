@@ -344,9 +344,9 @@ impl Transfers {
             piece_count: pieces.len(),
             content,
         };
-        pieces
-            .into_iter()
-            .for_each(|payload| core.env.send(to, Message::ArchivePiece { nonce, payload }));
+        for (index, payload) in pieces.into_iter().enumerate() {
+            core.env.send(to, Message::ArchivePiece { nonce, index, payload });
+        }
         core.env.send(to, Message::ArchiveChunk(header));
     }
 
@@ -364,10 +364,12 @@ impl Transfers {
         }
     }
 
-    pub fn handle_archive_piece(&mut self, nonce: u64, payload: Bytes) {
+    /// Drops any but the next piece, so that the chunk is incomplete and is requested again.
+    pub fn handle_archive_piece(&mut self, nonce: u64, index: usize, payload: Bytes) {
         if let Some(Transfer { request: Some(request), .. }) = &mut self.transfer
             && request.nonce == nonce
-            && request.pieces.len() < MAX_PIECE_COUNT
+            && request.pieces.len() == index
+            && index < MAX_PIECE_COUNT
         {
             request.pieces.push(payload);
             request.silent_ticks = 0;

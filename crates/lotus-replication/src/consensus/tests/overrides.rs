@@ -61,7 +61,7 @@ fn catches_up_from_a_forced_source_only_once_the_disk_shows_the_override() {
     let mut payload = Vec::new();
     encode_entries(&create_entries(1, &[1, 1, 1, 1]), &mut payload);
     let (nonce, _) = fixture.find_archive_request();
-    fixture.receive(SECOND, Message::ArchivePiece { nonce, payload: payload.into() });
+    fixture.receive(SECOND, Message::ArchivePiece { nonce, index: 0, payload: payload.into() });
     let header = ChunkHeader {
         commit: LogPosition::default(),
         nonce,
