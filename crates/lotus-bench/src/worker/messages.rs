@@ -91,9 +91,6 @@ impl GeneratorPlan {
             WorkloadPlan::Synthetic(plan) if plan.is_preloaded => {
                 plan.symbols.iter().map(|symbol| u64::from(symbol.depth)).sum()
             }
-            WorkloadPlan::Quotes(plan) => {
-                plan.products.iter().map(|product| 2 * product.instruments.len() as u64).sum()
-            }
             _ => 0,
         }
     }

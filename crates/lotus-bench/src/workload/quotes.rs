@@ -5,9 +5,7 @@ use super::{
     arrivals::{Arrivals, RatePlan},
     synthetic::{MIDDLE_TICKS, ROUND_LOT},
 };
-use lotus_types::{
-    Instrument, OrderId, Price, Quantity, QuoteEntry, Report, ReportKind, SessionId,
-};
+use lotus_types::{Instrument, Price, Quantity, QuoteEntry, SessionId};
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, weighted::WeightedAliasIndex};
 use rand_pcg::Pcg64Mcg;
@@ -43,9 +41,6 @@ pub(crate) struct QuoteWorkload {
     distribution: WeightedAliasIndex<f64>,
     arrivals: Arrivals,
     next_time_ns: Option<u64>,
-    /// The products before this index have their first quotes, which precede the load.
-    preload_index: usize,
-    is_preload_in_flight: bool,
 }
 
 impl QuoteWorkload {
@@ -61,16 +56,7 @@ impl QuoteWorkload {
             distribution: WeightedAliasIndex::new(weights).expect("weights are positive"),
             next_time_ns: arrivals.next(),
             arrivals,
-            preload_index: 0,
-            is_preload_in_flight: false,
         }
-    }
-
-    fn create_step(&self, time_ns: u64, index: usize) -> Step {
-        let product = &self.products[index].0;
-        let (symbol_index, product_index) = (product.instruments[0].0, index as u32);
-        let operation = Operation::Quote { symbol_index, product_index };
-        Step { time_ns, session: product.session, operation }
     }
 }
 
@@ -82,22 +68,13 @@ impl Workload for QuoteWorkload {
     fn take_step(&mut self) -> Step {
         let time_ns = std::mem::replace(&mut self.next_time_ns, self.arrivals.next());
         let index = self.distribution.sample(&mut self.random);
-        self.create_step(time_ns.expect("get_next_time announced a step"), index)
-    }
-
-    fn take_preload_step(&mut self) -> Option<Step> {
-        let is_due = self.preload_index < self.products.len() && !self.is_preload_in_flight;
-        self.is_preload_in_flight |= is_due;
-        is_due.then(|| self.create_step(0, self.preload_index))
-    }
-
-    fn handle_report(&mut self, _: SessionId, report: &Report) {
-        let is_applied = matches!(report.kind, ReportKind::MassQuoteApplied { .. });
-        self.preload_index += usize::from(is_applied && self.is_preload_in_flight);
-    }
-
-    fn handle_completion(&mut self, _: OrderId) {
-        self.is_preload_in_flight = false;
+        let product = &self.products[index].0;
+        let (symbol_index, product_index) = (product.instruments[0].0, index as u32);
+        Step {
+            time_ns: time_ns.expect("get_next_time announced a step"),
+            session: product.session,
+            operation: Operation::Quote { symbol_index, product_index },
+        }
     }
 
     fn create_entries(&mut self, product_index: u32) -> Vec<QuoteEntry> {
