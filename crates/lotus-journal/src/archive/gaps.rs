@@ -115,7 +115,7 @@ impl Archive {
             contents.files.retain(|other| Some(*other) != file);
             contents.damaged_files.remove(&index);
         });
-        lock(&self.0.cursors).clear();
+        *lock(&self.0.cursors) = Default::default();
         let Some((handle, label)) = damaged else { return Ok(()) };
         visit_frames(ReadWindow::new(&handle, u64::MAX)?, label, 0, |frame| {
             self.write_gap_entries(gap_file, &decode_entries(frame).unwrap_or_default())?;

@@ -20,7 +20,6 @@ mod scrub;
 mod set;
 mod snapshots;
 
-use std::collections::VecDeque;
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -36,7 +35,7 @@ use file::EntriesFile;
 pub use loss_records::LossRecord;
 pub(crate) use open::{ArchiveScan, scan_archive};
 pub use origin::{SnapshotOrigin, TermTable};
-use read::ReadCursor;
+use read::ReadCursors;
 pub use set::Archives;
 pub use snapshots::SnapshotPart;
 
@@ -66,7 +65,7 @@ struct Shared {
     /// Never held during I/O.
     contents: Mutex<Contents>,
     /// Where recent reads ended, most recent first. Never held during I/O.
-    cursors: Mutex<VecDeque<ReadCursor>>,
+    cursors: Mutex<ReadCursors>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -227,7 +226,8 @@ impl Archive {
         // A fresh block, so that a torn write cannot damage entries that were synced earlier.
         let offsets =
             old_length.next_multiple_of(options.block_size as u64)..options.archive_file_size;
-        let rest = match file.write_frames(&handle, self.get_label(file), offsets, entries) {
+        let rest = match file.write_frames(&handle, self.get_label(file), offsets.clone(), entries)
+        {
             Err(error) if error.is_disk_full() => {
                 if file.first_index == first_index {
                     directory.remove_file(&file.get_name())?;
@@ -239,6 +239,7 @@ impl Archive {
             result => result?,
         };
         handle.sync()?;
+        lock(&self.0.cursors).add_append(file, first_index, offsets.start);
 
         let has_gap = first_index > self.get_last_position().index + 1;
         let publish = |contents: &mut Contents| {

@@ -1,6 +1,7 @@
-//! Reading entries. Files have no index: a read starts where a recent one ended, or else at the
-//! start of the file.
+//! Reading entries. Files have no index: a read starts where a recent one ended or a recent append
+//! started, or else at the start of the file.
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
 
 use super::file::{EntriesFile, decode_entries_from, new_unreadable_entry, visit_frames};
@@ -15,10 +16,34 @@ const ENTRY_OVERHEAD: usize = 16;
 
 /// The frame at `offset` of the file that starts at `first_index` starts with the entry `index`.
 #[derive(Clone, Copy)]
-pub(super) struct ReadCursor {
+struct ReadCursor {
     first_index: u64,
     index: u64,
     offset: u64,
+}
+
+/// Newest first. The lists are separate, so that appends evict no reader's cursor.
+#[derive(Default)]
+pub(super) struct ReadCursors {
+    reads: VecDeque<ReadCursor>,
+    appends: VecDeque<ReadCursor>,
+}
+
+impl ReadCursors {
+    /// Records that the frame at `offset` of `file` starts with the entry `index`.
+    pub fn add_append(
+        &mut self,
+        EntriesFile { first_index, .. }: EntriesFile,
+        index: u64,
+        offset: u64,
+    ) {
+        add_cursor(&mut self.appends, ReadCursor { first_index, index, offset });
+    }
+}
+
+fn add_cursor(cursors: &mut VecDeque<ReadCursor>, cursor: ReadCursor) {
+    cursors.truncate(CURSOR_COUNT - 1);
+    cursors.push_front(cursor);
 }
 
 impl Archive {
@@ -108,16 +133,15 @@ impl Archive {
         if flow.is_continue() && *next_index <= file.last_index {
             return Err(new_unreadable_entry(&handle.path, *next_index));
         }
-        let mut cursors = lock(&self.0.cursors);
-        cursors.truncate(CURSOR_COUNT - 1);
-        cursors.push_front(cursor);
+        add_cursor(&mut lock(&self.0.cursors).reads, cursor);
         Ok(flow)
     }
 
     /// Returns the last known frame of `file` that starts at or before the entry `index`.
     fn find_cursor(&self, EntriesFile { first_index, .. }: EntriesFile, index: u64) -> ReadCursor {
         let start = ReadCursor { first_index, index: first_index, offset: FILE_HEADER_SIZE as u64 };
-        (lock(&self.0.cursors).iter().copied())
+        let ReadCursors { reads, appends } = &*lock(&self.0.cursors);
+        (reads.iter().chain(appends).copied())
             .filter(|cursor| cursor.first_index == first_index && cursor.index <= index)
             .max_by_key(|cursor| cursor.index)
             .unwrap_or(start)

@@ -88,6 +88,7 @@ impl Archive {
             let file = contents.files.remove(0);
             drop(contents);
             self.prepare_write()?;
+            *lock(&self.0.cursors) = Default::default();
             self.0.directory.remove_file(&file.get_name())?;
         } else {
             return Ok(false);
@@ -116,6 +117,7 @@ impl Archive {
                 contents.damaged_files.remove(&contents.files[0].first_index);
                 contents.files.remove(0)
             });
+            *lock(&self.0.cursors) = Default::default();
             self.0.directory.remove_file(&file.get_name())?;
         }
         Ok(snapshot.is_some() || file_count > 1)
