@@ -7,14 +7,15 @@ use lotus_ledger::ItchSessions;
 use lotus_partition::{FeedItem, Numbering};
 use lotus_protocol::ServerMessage;
 use lotus_runtime::{System, Time, Waker};
-use lotus_types::{FeedMessage, Fork, PartitionId};
-use std::cell::{Cell, Ref, RefCell};
-use std::collections::BTreeMap;
+use lotus_types::{FeedMessage, Fork, PartitionId, prefetch};
+use std::cell::{Cell, Ref, RefCell, RefMut};
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 /// A replica counts as current for this long after the scheduler last said so.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(50);
+const PREFETCH_DISTANCE: usize = 8;
 
 /// The part of a stream that is in memory, up to its live position.
 pub(crate) struct LiveMessages {
@@ -30,6 +31,10 @@ pub(crate) struct LiveMessages {
 pub(crate) struct Stream {
     /// `None` while the scheduler does not publish it.
     live: RefCell<Option<LiveMessages>>,
+    /// The native messages after those of `live`, and their number. Most replicas have no reader, so
+    /// only a read encodes them.
+    batches: RefCell<VecDeque<Box<[FeedMessage]>>>,
+    batched_count: Cell<usize>,
     readers: RefCell<Vec<Weak<Waker>>>,
     has_changed: Cell<bool>,
     /// For a drop copy, the live position when old copies were last discarded.
@@ -38,7 +43,42 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub fn get_live(&self) -> Option<Ref<'_, LiveMessages>> {
+        self.encode_batches();
         Ref::filter_map(self.live.borrow(), Option::as_ref).ok()
+    }
+
+    fn discard_batches(&self) {
+        self.batches.take();
+        self.batched_count.take();
+    }
+
+    #[inline]
+    fn encode_batches(&self) {
+        if self.batched_count.take() == 0 {
+            return;
+        }
+        let (mut log, mut batches) = (self.borrow_log(), self.batches.borrow_mut());
+        while let Some(messages) = batches.pop_front() {
+            batches.front().and_then(|next| next.first()).map(prefetch);
+            for (index, message) in messages.iter().enumerate() {
+                // Another core has written them.
+                messages.get(index + PREFETCH_DISTANCE).map(prefetch);
+                log.append_message(|output| ServerMessage::Feed(*message).encode(output));
+            }
+        }
+    }
+
+    /// Keeps at least the last `capacity` messages.
+    fn append_batch(&self, messages: Box<[FeedMessage]>, capacity: usize) {
+        let (mut batches, mut count) = (self.batches.borrow_mut(), self.batched_count.get());
+        count += messages.len();
+        batches.push_back(messages);
+        while let Some(oldest) = batches.pop_front_if(|oldest| count - oldest.len() >= capacity) {
+            let mut log = self.borrow_log();
+            *log = MessageLog::new(log.get_positions().end + oldest.len() as u64, capacity);
+            count -= oldest.len();
+        }
+        self.batched_count.set(count);
     }
 
     /// Fires `waker` after each change, until it is dropped.
@@ -70,16 +110,21 @@ impl Stream {
     }
 
     #[inline]
-    fn append_message(&self, encode: impl FnOnce(&mut Vec<u8>)) {
-        let mut live = self.live.borrow_mut();
-        live.as_mut().expect("a stream starts with its numbering").log.append_message(encode);
+    fn borrow_log(&self) -> RefMut<'_, MessageLog> {
+        RefMut::map(self.live.borrow_mut(), |live| {
+            &mut live.as_mut().expect("a stream starts with its numbering").log
+        })
     }
 
     fn set_numbering(&self, numbering: Numbering, sessions: Option<ItchSessions>, capacity: usize) {
         let Numbering { next_number, day_start_number, forks } = numbering;
+        let batched_count = self.batched_count.get() as u64;
         let log = (self.live.take().map(|live| live.log))
-            .filter(|log| log.get_positions().end == next_number)
-            .unwrap_or_else(|| MessageLog::new(next_number, capacity));
+            .filter(|log| log.get_positions().end + batched_count == next_number)
+            .unwrap_or_else(|| {
+                self.discard_batches();
+                MessageLog::new(next_number, capacity)
+            });
         self.live.replace(Some(LiveMessages { log, day_start_number, forks, sessions }));
     }
 }
@@ -124,37 +169,26 @@ impl Channel {
         self.streams.borrow_mut().entry(encoding).or_default().clone()
     }
 
-    /// Applies `item`, and adds the streams whose readers it concerns to `changed_streams`. It reads
-    /// a message in its slot, and takes any other item.
-    #[inline(always)]
-    pub fn apply_item(&self, item: &mut FeedItem, changed_streams: &mut Vec<Rc<Stream>>) {
-        match item {
-            FeedItem::Message(message) => self.append_native_message(message, changed_streams),
-            _ => self
-                .apply_other_item(std::mem::replace(item, FeedItem::ItchStopped), changed_streams),
-        }
-    }
-
-    #[inline(always)]
-    fn append_native_message(&self, message: &FeedMessage, changed_streams: &mut Vec<Rc<Stream>>) {
-        self.native_stream.mark_changed(changed_streams);
-        self.native_stream.append_message(|output| ServerMessage::Feed(*message).encode(output));
-    }
-
-    #[inline(never)]
-    fn apply_other_item(&self, item: FeedItem, changed_streams: &mut Vec<Rc<Stream>>) {
+    /// Applies `item`, and adds the streams whose readers it concerns to `changed_streams`.
+    pub fn apply_item(&self, item: FeedItem, changed_streams: &mut Vec<Rc<Stream>>) {
         let mut change_stream = |encoding| {
             let stream = self.get_stream(encoding);
             stream.mark_changed(changed_streams);
             stream
         };
         match item {
-            FeedItem::Message(message) => self.append_native_message(&message, changed_streams),
+            FeedItem::Messages(messages) => {
+                self.native_stream.mark_changed(changed_streams);
+                self.native_stream.append_batch(messages, self.capacity);
+            }
             FeedItem::ItchMessage(message) => {
-                change_stream(Encoding::Itch).append_message(|output| message.encode(output));
+                change_stream(Encoding::Itch)
+                    .borrow_log()
+                    .append_message(|output| message.encode(output));
             }
             FeedItem::DropCopy(firm, copy) => {
                 change_stream(Encoding::DropCopy(firm))
+                    .borrow_log()
                     .append_message(|output| encode_drop_copy(*copy, output));
                 self.copy_count.update(|count| count + 1);
                 if self.copy_count.get() == self.capacity {
@@ -178,15 +212,15 @@ impl Channel {
             }
             FeedItem::Reset(ring) => {
                 self.reset_count.update(|count| count + 1);
+                self.native_stream.discard_batches();
                 self.streams.borrow().values().for_each(|stream| drop(stream.live.take()));
-                let messages =
-                    Vec::from_iter(ring.iter().flat_map(|ring| ring.iterate_newest_first()));
-                let Some(oldest) = messages.last() else { return };
+                let newest_first = ring.iter().flat_map(|ring| ring.iterate_newest_first());
+                let mut messages = Vec::from_iter(newest_first.copied());
+                messages.reverse();
+                let Some(oldest) = messages.first() else { return };
                 let numbering = Numbering { next_number: oldest.number, ..Numbering::default() };
-                self.apply_other_item(FeedItem::Numbering(numbering), changed_streams);
-                for message in messages.into_iter().rev() {
-                    self.append_native_message(message, changed_streams);
-                }
+                self.apply_item(FeedItem::Numbering(numbering), changed_streams);
+                self.apply_item(FeedItem::Messages(messages.into()), changed_streams);
             }
         }
     }

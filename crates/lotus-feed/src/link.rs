@@ -8,7 +8,7 @@ use crate::mold::select_senders;
 use lotus_access::{LoginTable, Logins};
 use lotus_options::VenueOptions;
 use lotus_partition::{
-    CopySearch, FeedItem, FeedQueue, FeedSignal, History, Interests, Partitions, SearchResult,
+    CopySearch, FeedConsumer, FeedQueue, FeedSignal, History, Interests, Partitions, SearchResult,
 };
 use lotus_placement::{Control, Layout};
 use lotus_runtime::{
@@ -116,7 +116,7 @@ impl FeedFlags {
 pub struct FeedLink {
     pub(crate) options: FeedOptions,
     pub(crate) flags: FeedFlags,
-    pub(crate) items: Consumer<(PartitionId, FeedItem)>,
+    pub(crate) items: FeedConsumer,
     pub(crate) reports: Consumer<NodeReport>,
     pub(crate) interests: Producer<Arc<Interests>>,
     pub(crate) requests: Producer<CaptureRequest>,

@@ -6,7 +6,7 @@
 
 use crate::FeedServer;
 use crate::link::{NodeReport, REPORT_INTERVAL};
-use lotus_partition::{FeedItem, Interests};
+use lotus_partition::{FeedConsumer, Interests};
 use lotus_runtime::{Context, Outcome, Process, Time};
 use lotus_types::{FirmId, PartitionId};
 use rtrb::{Consumer, Producer};
@@ -26,7 +26,6 @@ const POLL_DURATION: Duration = Duration::from_millis(2);
 /// A topic stays published for this long without a reader, so that reconnecting in a loop does not
 /// make the scheduler start it again and again.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(10);
-const PREFETCH_DISTANCE: usize = 8;
 
 /// Output that the scheduler publishes only on demand.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,7 +39,7 @@ pub(crate) type Lease = Rc<()>;
 
 /// The queues of one publisher.
 pub(crate) struct ShardQueues {
-    pub items: Consumer<(PartitionId, FeedItem)>,
+    pub items: FeedConsumer,
     pub reports: Consumer<NodeReport>,
     pub interests: Producer<Arc<Interests>>,
     /// From its latest report.
@@ -132,21 +131,9 @@ impl FeedServer {
         for (shard, queues) in inbox.shards.iter_mut().enumerate() {
             // The report is taken first, so the items that preceded it are applied before it counts.
             let report = std::iter::from_fn(|| queues.reports.pop().ok()).last();
-            let item_count = queues.items.slots();
-            if item_count > 0
-                && let Ok(mut items) = queues.items.read_chunk(item_count)
-            {
-                let (first, second) = items.as_mut_slices();
-                for slice in [first, second] {
-                    for position in 0..slice.len() {
-                        // Another core has written the slots.
-                        slice.get(position + PREFETCH_DISTANCE).map(lotus_types::prefetch);
-                        let (PartitionId(index), item) = &mut slice[position];
-                        self.channels[usize::from(*index)].apply_item(item, &mut changed_streams);
-                    }
-                }
-                items.commit_all();
-            }
+            queues.items.take_items(|PartitionId(index), item| {
+                self.channels[usize::from(index)].apply_item(item, &mut changed_streams);
+            });
             if let Some(report) = report {
                 queues.is_disk_hung = report.is_disk_hung;
                 self.apply_report(shard, report);

@@ -8,8 +8,8 @@ use lotus_partition::{FeedItem, FeedQueue, Numbering};
 use lotus_runtime::Waker;
 use lotus_runtime::testing::Harness;
 use lotus_types::{
-    DropCopy, FirmId, NodeId, OrderId, RejectReason, Report, ReportKind, RequestId, SessionId,
-    Timestamp,
+    DropCopy, FeedEvent, FeedMessage, FirmId, NodeId, OrderId, RejectReason, Report, ReportKind,
+    RequestId, Sequence, SessionId, Timestamp,
 };
 use rtrb::{Consumer, Producer, RingBuffer};
 use std::rc::Rc;
@@ -60,7 +60,7 @@ impl Fixture {
     }
 
     fn publish_item(&self, item: FeedItem) {
-        self.server.channels[0].apply_item(&mut { item }, &mut Vec::new());
+        self.server.channels[0].apply_item(item, &mut Vec::new());
     }
 
     /// Starts to publish the firm's copies at `next_number`, and returns a cursor at the first.
@@ -108,4 +108,40 @@ fn limits_the_drop_copies_of_all_firms_together() {
         |cursor: &Cursor| cursor.stream.get_live().unwrap().log.get_positions().count();
     let copy_count: usize = cursors.iter().map(count_copies).sum();
     assert!((RING_CAPACITY..3 * RING_CAPACITY).contains(&copy_count), "{copy_count}");
+}
+
+#[test]
+fn encodes_the_latest_native_messages_at_the_first_read() {
+    let (fixture, symbol) = (Fixture::new(), "A".parse().unwrap());
+    let stream = fixture.server.channels[0].get_stream(Encoding::Native);
+    let create_message = |number| FeedMessage {
+        number,
+        timestamp: Timestamp(number),
+        symbol,
+        sequence: Sequence(number),
+        event: FeedEvent::Unchanged,
+    };
+    let mut next_number = 1;
+    for batch_count in [3, 100, 1] {
+        for _ in 0..batch_count {
+            let numbering = Numbering { next_number, ..Numbering::default() };
+            fixture.publish_item(FeedItem::Numbering(numbering));
+            let messages = (next_number..next_number + 100).map(create_message);
+            fixture.publish_item(FeedItem::Messages(messages.collect()));
+            next_number += 100;
+        }
+
+        let live = stream.get_live().unwrap();
+
+        let (positions, capacity) = (live.log.get_positions(), RING_CAPACITY as u64);
+        assert_eq!(positions.end, next_number);
+        let starts =
+            next_number.saturating_sub(2 * capacity)..=next_number.saturating_sub(capacity).max(1);
+        assert!(starts.contains(&positions.start), "{positions:?}");
+        for number in positions {
+            let mut expected = Vec::new();
+            lotus_protocol::ServerMessage::Feed(create_message(number)).encode(&mut expected);
+            assert_eq!(live.log.get_message(number), Some(&expected[..]));
+        }
+    }
 }

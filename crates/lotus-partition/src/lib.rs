@@ -59,7 +59,7 @@ pub use mirror::{
     create_first_mirror_entry,
 };
 pub use publication::{
-    CopySearch, FeedItem, FeedQueue, FeedSignal, Interests, Numbering, SearchResult,
+    CopySearch, FeedConsumer, FeedItem, FeedQueue, FeedSignal, Interests, Numbering, SearchResult,
 };
 pub use status::{PartitionPhase, PartitionStatus, RetentionStatus};
 pub use trace::{OrderState, OrderTrace, TraceFilter};

@@ -19,9 +19,6 @@ use lotus_types::{AppliedRequest, FeedMessage, GatewayId, SessionId, charge_redu
 use std::rc::Rc;
 use std::time::Duration;
 
-/// The processor itself detects a longer sequence of writes to the feed queue.
-const MAX_PREFETCHED_SLOT_COUNT: usize = 32;
-
 pub(super) struct PartitionState {
     pub ledger: Ledger,
     /// The orders of the owners' books.
@@ -33,8 +30,6 @@ pub(super) struct PartitionState {
     pub recording: Option<Recording>,
     pub digests: DigestCheck,
     meter: Meter,
-    /// The number of feed messages in the last slice that had any.
-    message_count: usize,
 }
 
 /// How far a slice got.
@@ -62,7 +57,6 @@ impl PartitionState {
             digests: DigestCheck::default(),
             meter: Meter::default(),
             publisher: Publisher::new(feed),
-            message_count: 0,
         }
     }
 
@@ -114,7 +108,7 @@ impl PartitionState {
         self.pool.prefetch_tables();
         self.ledger.prefetch_tables();
         self.reports.prefetch_next_slots();
-        partition.feed_queue.prefetch_slots(self.message_count.min(MAX_PREFETCHED_SLOT_COUNT));
+        partition.feed_queue.prefetch_slot();
     }
 
     /// Applies the next committed entries and releases their output.
@@ -169,9 +163,6 @@ impl PartitionState {
         self.publisher.publish(partition, ledger, &self.reports, &messages);
         if trade_count > 0 && group.get_serving_term().is_some() {
             (0..trade_count).for_each(|_| partition.trade_count.increment());
-        }
-        if !messages.is_empty() {
-            self.message_count = messages.len();
         }
         messages.clear();
         partition.feed_queue.message_buffer.set(messages);

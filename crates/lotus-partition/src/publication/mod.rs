@@ -17,7 +17,7 @@ use rtrb::{Consumer, Producer, RingBuffer};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 /// Items without readers raise the signal once they fill this fraction of the queue.
 const UNWATCHED_DIVISOR: usize = 16;
@@ -47,8 +47,8 @@ pub type ItchNumbering = (ItchSessions, u64);
 
 /// What a replica publishes. A stream starts with its numbering, which is repeated when it changes.
 pub enum FeedItem {
-    /// The next native message.
-    Message(FeedMessage),
+    /// The next native messages. The feed thread reads them only if they have a reader.
+    Messages(Box<[FeedMessage]>),
     /// The next ITCH message.
     ItchMessage(lotus_itch::Message),
     /// A firm's next report.
@@ -67,7 +67,8 @@ pub enum FeedItem {
     CopiesStopped(FirmId),
 }
 
-const _: () = assert!(size_of::<(PartitionId, FeedItem)>() <= 80, "every event fills one slot");
+const _: () =
+    assert!(size_of::<(PartitionId, FeedItem)>() <= 80, "every ITCH message fills one slot");
 
 /// Wakes the feed thread. While that thread polls, which it does under load, a signal is one load.
 pub struct FeedSignal {
@@ -124,44 +125,91 @@ impl FeedSignal {
     }
 }
 
+/// The consuming end of a [`FeedQueue`].
+pub struct FeedConsumer {
+    items: Consumer<(PartitionId, FeedItem)>,
+    taken_count: Arc<AtomicUsize>,
+}
+
+impl FeedConsumer {
+    /// Passes every item that has been appended so far to `visit`.
+    #[inline]
+    pub fn take_items(&mut self, mut visit: impl FnMut(PartitionId, FeedItem)) {
+        let Ok(items) = self.items.read_chunk(self.items.slots()) else { return };
+        let mut taken_count = self.taken_count.load(Ordering::Relaxed);
+        for (partition, item) in items {
+            if let FeedItem::Messages(messages) = &item {
+                taken_count = taken_count.wrapping_add(messages.len());
+            }
+            visit(partition, item);
+        }
+        self.taken_count.store(taken_count, Ordering::Relaxed);
+    }
+}
+
 /// The producing end of the queue, which all replicas of a shard share.
 pub struct FeedQueue {
     producer: RefCell<Producer<(PartitionId, FeedItem)>>,
+    capacity: usize,
+    /// The native messages that were appended, those that were taken, and a copy of the latter.
+    appended_count: Cell<usize>,
+    taken_count: Arc<AtomicUsize>,
+    known_taken_count: Cell<usize>,
     /// Empty between slices. The replicas share it, so it stays in the cache.
     pub(crate) message_buffer: Cell<Vec<FeedMessage>>,
     /// At least the number of items since the last attempt to raise the signal.
     unsignaled_count: Cell<usize>,
-    max_unsignaled_count: usize,
     /// Raised after each append that has readers.
     pub signal: Arc<FeedSignal>,
 }
 
 impl FeedQueue {
-    /// Creates a queue of `capacity` items.
-    pub fn new(
-        capacity: usize,
-        signal: Arc<FeedSignal>,
-    ) -> (Self, Consumer<(PartitionId, FeedItem)>) {
+    /// Creates a queue of `capacity` items, which have at most as many native messages.
+    pub fn new(capacity: usize, signal: Arc<FeedSignal>) -> (Self, FeedConsumer) {
         let (mut producer, mut consumer) = RingBuffer::new(capacity);
         // Touches all slots, so that appending causes no page fault.
         while producer.push((PartitionId(0), FeedItem::ItchStopped)).is_ok() {}
         while consumer.pop().is_ok() {}
+        let taken_count = Arc::<AtomicUsize>::default();
         let queue = Self {
+            capacity,
+            appended_count: Cell::new(0),
+            taken_count: taken_count.clone(),
+            known_taken_count: Cell::new(0),
             producer: producer.into(),
             message_buffer: Cell::default(),
             unsignaled_count: Cell::new(0),
-            max_unsignaled_count: capacity / UNWATCHED_DIVISOR,
             signal,
         };
-        (queue, consumer)
+        (queue, FeedConsumer { items: consumer, taken_count })
     }
 
-    /// Starts loading the next `count` slots into the cache, which is far smaller than the queue.
+    /// Starts loading the next slot into the cache, which is far smaller than the queue.
     #[inline]
-    pub(crate) fn prefetch_slots(&self, count: usize) {
-        if let Ok(mut chunk) = self.producer.borrow_mut().write_chunk_uninit(count) {
-            chunk.as_mut_slices().0.iter().for_each(lotus_types::prefetch);
+    pub(crate) fn prefetch_slot(&self) {
+        if let Ok(mut chunk) = self.producer.borrow_mut().write_chunk_uninit(1) {
+            chunk.as_mut_slices().0.first().map(lotus_types::prefetch);
         }
+    }
+
+    /// Appends `messages` as one item, unless they would not fit.
+    #[inline]
+    fn append_messages(&self, partition: PartitionId, messages: &[FeedMessage]) -> bool {
+        if messages.is_empty() {
+            return true;
+        }
+        let count = self.appended_count.get().wrapping_add(messages.len());
+        let has_room = || count.wrapping_sub(self.known_taken_count.get()) <= self.capacity;
+        if !has_room() {
+            self.known_taken_count.set(self.taken_count.load(Ordering::Relaxed));
+        }
+        self.unsignaled_count.update(|count| count + messages.len() - 1);
+        let item = std::iter::once_with(|| FeedItem::Messages(messages.into()));
+        let is_appended = has_room() && self.append_items(partition, 1, item);
+        if is_appended {
+            self.appended_count.set(count);
+        }
+        is_appended
     }
 
     /// Appends `items`, which become visible together, unless `max_count` items would not fit.
@@ -180,7 +228,7 @@ impl FeedQueue {
         chunk.fill_from_iter(items.into_iter().map(|item| (partition, item)));
         self.unsignaled_count.update(|count| count + max_count);
         if self.signal.is_watched(partition)
-            || self.unsignaled_count.get() > self.max_unsignaled_count
+            || self.unsignaled_count.get() > self.capacity / UNWATCHED_DIVISOR
         {
             self.unsignaled_count.set(0);
             self.signal.raise();

@@ -71,9 +71,8 @@ impl Publisher {
         reports: &Ring<RoutedReport>,
         messages: &[FeedMessage],
     ) {
-        let items = messages.iter().copied().map(FeedItem::Message);
         let is_complete = self.version.is_some()
-            && partition.feed_queue.append_items(partition.id, messages.len(), items)
+            && partition.feed_queue.append_messages(partition.id, messages)
             && ((self.copy_numbers.is_empty() && self.counter.is_none())
                 || self.append_copies(partition, ledger, reports))
             && self.append_itch_and_numberings(partition, ledger);
