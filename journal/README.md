@@ -55,6 +55,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Protections in auctions](auction-collars.md)
 - [Stop orders and other order terms](stop-orders.md)
 - [Mass quotes and their protection](mass-quotes.md)
+- [The cost of a quote entry](quote-path.md)
 - [A million instruments](many-instruments.md)
 - [Names of 32 characters on an order path of eight bytes](instrument-names.md)
 - [Running the trading day from the log](trading-day.md)

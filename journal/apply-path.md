@@ -102,3 +102,26 @@ So "prefetching takes a third of applying" is the wait for memory, moved; removi
 | Huge pages for the 120 MB that a node allocates faster than its heap thread populates them | prefetching 524 to 434 ns, and the whole node 1%, within the noise | no: [the long faults](heap.md) would return |
 
 With 250,000 instruments and 5 million orders, prefetching takes 400 ns per request and replica in place of 170, and the rest of applying is unchanged.
+
+## Prefetching without branches
+
+Each step of a prefetch chain was one arm of a `match`, which depended on what the previous step had read. Now each kind of step has its own list and loop.
+The figures of this section and the next are `perf` samples in ns per request on three one-thread nodes. Two binaries ran `throughput` at the same time on a busy Xeon host.
+
+| Change | Before | After |
+|---|---|---|
+| One list for each kind of step | 422 | 395 |
+| `OrderTerms::is_none` in place of `==`, which was a call | 19 | 0 |
+| `Symbol` is aligned | 215 in `apply_request` | 202 |
+| A call to a book returns its results through captured variables | 202 | 154 |
+| An archive read starts at a recent append. Each snapshot had decompressed its file from the start, for one entry's term | 72 in that thread | 53 |
+
+**Wrong guesses.** I expected a quarter from the lists, and got 6% for orders: most samples are on the prefetches themselves.
+A fifth of `apply_request` was one load of a symbol that had been stored in pieces. Aligning the symbol only moved that stall to the result of `catch_unwind`, which is stored as a byte and loaded as a word.
+Such a load waits for every earlier store, including those into the rings.
+
+## The feed in batches
+
+Each replica's feed thread encoded every message, although subscribers read a channel from one replica. A slice's messages are now one item of the queue, and stay unencoded until a read.
+In three pairs of runs the feed threads took 258, 363 and 264 ns before, and 157, 258 and 215 after. The scheduler's share is unchanged: it allocates, but copies a fifth less.
+The cost is that the first reader of a channel waits for up to `ring_capacity` messages to be encoded, about 1 ms.

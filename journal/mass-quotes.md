@@ -61,4 +61,4 @@ Commit `6fd39c6f` ran three times on a 32-vCPU AMD EPYC virtual machine, the thi
 | 2 million entries/s on 4,000 instruments | 5.4, 5.1, 6.1 | 16%, 12%, 22% |
 | 6 nodes, 2 million entries/s on 250,000 instruments | | 91%, 94%, 96% |
 
-An entry costs 0.55 to 0.64 of two replaces, which misses the goal of one half. The last row misses its target entirely. It includes the first quote of every instrument, which the scenario now enters before the load.
+An entry costs 0.55 to 0.64 of two replaces, which misses the goal of one half. The last row misses its target entirely. [quote-path.md](quote-path.md) has the causes.

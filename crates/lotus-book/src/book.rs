@@ -34,6 +34,9 @@ pub struct Book<H = Box<BookHead>, P = Box<OrderPool>> {
 /// A book that can only be read.
 pub type BookRef<'a> = Book<&'a BookHead, &'a OrderPool>;
 
+/// A book that is lent for a change.
+pub type BookMut<'a> = Book<&'a mut BookHead, &'a mut OrderPool>;
+
 /// What the owner of a book holds: its state, and the only access to its orders in a shared pool.
 pub struct BookHead {
     pub(crate) state: BookState,
@@ -380,7 +383,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             }
             Action::Replace { new_order_id, side, price, quantity, .. } => {
                 let slot = self.store.find_slot(key).ok_or(RejectReason::UnknownOrder)?;
-                self.replace_order(origin, slot, new_order_id, (side, price, quantity), events)?;
+                self.replace_slot(origin, slot, new_order_id, (side, price, quantity), events)?;
             }
         }
         Ok(())
@@ -522,15 +525,27 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         self.emit_event(EventKind::Canceled { order, reference, reason }, events);
     }
 
-    fn replace_order(
+    fn replace_slot(
         &mut self,
         origin: &Origin,
         slot: u32,
         order_id: OrderId,
+        terms: (Side, Price, Quantity),
+        events: &mut Vec<Event>,
+    ) -> Result<(), RejectReason> {
+        self.replace_order(origin, (slot, self.store.get_order(slot)), order_id, terms, events)
+    }
+
+    /// Replaces `previous`, which is in `slot`.
+    #[inline(always)]
+    pub(crate) fn replace_order(
+        &mut self,
+        origin: &Origin,
+        (slot, previous): (u32, RestingOrder),
+        order_id: OrderId,
         (side, price, total_quantity): (Side, Price, Quantity),
         events: &mut Vec<Event>,
     ) -> Result<(), RejectReason> {
-        let previous = self.store.get_order(slot);
         let key = self.store.create_key(origin.session, order_id);
         let keeps_id = order_id == previous.order_id && self.store.pool.rules_version >= 4;
         let new_key = Some(key).filter(|_| !keeps_id);

@@ -91,6 +91,15 @@ impl Event {
         matches!(self.kind, EventKind::Dropped { reason: CancelReason::FillLimit, .. })
     }
 
+    /// Returns the side of the order that it replaces, if it does.
+    #[inline(always)]
+    pub fn get_replaced_side(&self) -> Option<Side> {
+        match self.kind {
+            EventKind::Replaced { ref order, .. } => Some(order.side),
+            _ => None,
+        }
+    }
+
     /// Removes from an acknowledgement the self-trade group that its order has only by default.
     pub fn remove_self_trade_group(&mut self) {
         if let EventKind::Accepted { options, .. } = &mut self.kind {

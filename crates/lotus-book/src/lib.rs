@@ -40,13 +40,14 @@ mod owners;
 mod pool;
 mod prefetch;
 mod price_controls;
+mod quotes;
 mod removal;
 mod selection;
 mod stops;
 mod store;
 
 pub use auction::PhaseChange;
-pub use book::{Book, BookHead, BookRef};
+pub use book::{Book, BookHead, BookMut, BookRef};
 pub use capture::{PoolCapture, SavedBook};
 pub use command::{BookCommand, BookReply, Preparation};
 pub use encoding::{DecodeError, SNAPSHOT_VERSION};

@@ -1,7 +1,7 @@
 //! How a ledger reaches the books of its instruments.
 
 use crate::InstrumentIndex;
-use lotus_book::{Book, BookCommand, BookHead, BookRef, BookReply, Event, OrderPool};
+use lotus_book::{Book, BookCommand, BookHead, BookMut, BookRef, BookReply, Event, OrderPool};
 use lotus_types::{Action, Instrument, Origin, RejectReason, Symbol};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -22,23 +22,46 @@ pub trait Books {
     /// Reads a book. Returns `None` if `read` panicked or the book's owner is down.
     fn read_book<R>(&self, index: InstrumentIndex, read: impl FnOnce(BookRef) -> R) -> Option<R>;
 
-    /// Has a book's owner handle `command`. Returns `None` if it panicked or is down.
+    /// Has a book's owner run `change`. Returns `None` if it panicked or is down.
+    ///
+    /// `change` passes its results through captured variables. A returned value would be stored by
+    /// field and loaded as a whole, which waits for every earlier store.
+    fn change_book(
+        &mut self,
+        index: InstrumentIndex,
+        change: impl FnOnce(&mut BookMut),
+    ) -> Option<()>;
+
+    /// Has a book's owner handle `command`.
+    #[inline(always)]
     fn send_command(
         &mut self,
         index: InstrumentIndex,
         command: BookCommand,
         events: &mut Vec<Event>,
-    ) -> Option<BookReply>;
+    ) -> Option<BookReply> {
+        let mut reply = BookReply::Complete;
+        self.change_book(index, |book| reply = book.handle_command(command, events))?;
+        Some(reply)
+    }
 
     /// Like [`send_command`](Self::send_command), for [`Book::start_action`]. It also returns the
     /// book's symbol, which saves the caller a cache miss.
+    #[inline(always)]
     fn send_action(
         &mut self,
         index: InstrumentIndex,
         origin: &Origin,
         action: &Action,
         events: &mut Vec<Event>,
-    ) -> Option<(Symbol, Result<(), RejectReason>)>;
+    ) -> Option<(Symbol, Result<(), RejectReason>)> {
+        let (mut symbol, mut result) = (Symbol([0; 8]), Ok(()));
+        self.change_book(index, |book| {
+            symbol = book.get_instrument().symbol;
+            result = book.start_action(origin, action, events);
+        })?;
+        Some((symbol, result))
+    }
 }
 
 /// Books that no process owns.
@@ -81,26 +104,12 @@ impl Books for PlainBooks {
     }
 
     #[inline(always)]
-    fn send_command(
+    fn change_book(
         &mut self,
         index: InstrumentIndex,
-        command: BookCommand,
-        events: &mut Vec<Event>,
-    ) -> Option<BookReply> {
+        change: impl FnOnce(&mut BookMut),
+    ) -> Option<()> {
         let mut book = Book::open(self.heads.get_mut(index as usize)?, &mut self.pool);
-        catch_unwind(AssertUnwindSafe(|| book.handle_command(command, events))).ok()
-    }
-
-    #[inline(always)]
-    fn send_action(
-        &mut self,
-        index: InstrumentIndex,
-        origin: &Origin,
-        action: &Action,
-        events: &mut Vec<Event>,
-    ) -> Option<(Symbol, Result<(), RejectReason>)> {
-        let mut book = Book::open(self.heads.get_mut(index as usize)?, &mut self.pool);
-        let result = catch_unwind(AssertUnwindSafe(|| book.start_action(origin, action, events)));
-        Some((book.get_instrument().symbol, result.ok()?))
+        catch_unwind(AssertUnwindSafe(|| change(&mut book))).ok()
     }
 }

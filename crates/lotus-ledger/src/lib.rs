@@ -40,6 +40,7 @@ mod sessions;
 mod site;
 mod snapshot;
 mod stops;
+mod symbol_table;
 #[cfg(test)]
 mod tests;
 mod trading_day;
@@ -81,9 +82,9 @@ use lotus_types::{
     RejectReason, ReportKind, Request, RequestId, RequestKind, SessionId, Symbol, Timestamp,
     TradingPhase, charge_reductions,
 };
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use sessions::{Sender, SessionTable};
+use symbol_table::SymbolTable;
 use versioned::AddedIn;
 
 /// One for the change of the book, and one for the reports and the feed message.
@@ -182,7 +183,7 @@ pub struct Ledger {
     has_moved_sessions: bool,
     instruments: Vec<Instrument>,
     #[serde(skip)]
-    instrument_indexes: Shared<FxHashMap<Symbol, InstrumentIndex>>,
+    instrument_indexes: Shared<SymbolTable>,
     /// The entries without effective requests, of the generations whose numbers have started.
     #[serde(deserialize_with = "AddedIn::<3>::deserialize")]
     discarded_requests: Vec<DiscardedRequests>,
@@ -198,8 +199,10 @@ pub struct Ledger {
 impl Ledger {
     /// Rebuilds the lookup indexes after decoding.
     pub(crate) fn rebuild_indexes(&mut self) {
-        *self.instrument_indexes =
-            self.instruments.iter().map(|instrument| instrument.symbol).zip(0..).collect();
+        let mut table = SymbolTable::with_capacity(self.instruments.len());
+        (self.instruments.iter().zip(0..))
+            .for_each(|(it, index)| table.insert_symbol(it.symbol, index));
+        self.instrument_indexes = table.into();
         self.trading_day.instruments.resize_with(self.instruments.len(), Default::default);
         self.trading_day.recount_phases();
         self.sessions.labels.rules_version = self.rules_version;
@@ -212,9 +215,15 @@ impl Ledger {
     }
 
     /// Returns the index of `symbol` if it is listed.
-    #[inline]
+    #[inline(always)]
     pub fn find_instrument(&self, symbol: Symbol) -> Option<InstrumentIndex> {
-        self.instrument_indexes.get(&symbol).copied()
+        self.instrument_indexes.find_index(symbol)
+    }
+
+    /// Starts loading what [`find_instrument`](Self::find_instrument) reads.
+    #[inline(always)]
+    pub fn prefetch_symbol(&self, symbol: Symbol) {
+        self.instrument_indexes.prefetch_symbol(symbol);
     }
 
     /// Returns the index of `symbol`, unless `action` is invalid because it is not or no longer listed.
@@ -327,8 +336,9 @@ impl Ledger {
             return Ok(());
         }
         let next_index = self.instruments.len() as InstrumentIndex;
-        let index = *self.instrument_indexes.entry(instrument.symbol).or_insert(next_index);
+        let index = self.find_instrument(instrument.symbol).unwrap_or(next_index);
         if index == next_index {
+            self.instrument_indexes.insert_symbol(instrument.symbol, index);
             self.instruments.push(instrument);
             step.books.add_book(instrument);
         } else {
@@ -622,12 +632,12 @@ impl Ledger {
             self.record_trade_prices(symbol);
         }
         match self.breaks.recordings.is_empty() {
-            true => self.send_events::<true>(symbol, request_id, step.timestamp, step.sink),
+            true => self.send_events(symbol, request_id, step.timestamp, step.sink),
             false => self.publish_recorded_events(symbol, request_id, step.timestamp, step.sink),
         }
     }
 
-    fn send_events<const HAS_REPORTS: bool>(
+    fn send_events(
         &mut self,
         symbol: Symbol,
         request_id: RequestId,
@@ -635,14 +645,11 @@ impl Ledger {
         sink: &mut impl OutputSink,
     ) {
         charge_reductions(REDUCTIONS_PER_EVENT * self.events.len());
-        for event in self.events.iter() {
-            event.for_each_report(
+        for index in 0..self.events.len() {
+            self.events[index].for_each_report(
                 request_id,
                 #[inline(always)]
                 |session, kind| {
-                    if !HAS_REPORTS {
-                        return;
-                    }
                     if let ReportKind::Executed { order_id, price, quantity, .. } = kind
                         && order_id.is_quote()
                         && let maker = (self.sessions.get_firm(session), symbol)
@@ -666,17 +673,26 @@ impl Ledger {
                     self.sessions.send_report(session, timestamp, symbol, kind, sink);
                 },
             );
-            self.feed_number += 1;
-            let message = FeedMessage {
-                number: self.feed_number,
-                timestamp,
-                symbol,
-                sequence: event.sequence,
-                event: event.get_feed_event(),
-            };
-            sink.handle_feed_message(&message);
-            self.itch.handle_event(event, timestamp, symbol, &self.instrument_indexes);
+            self.send_feed_message(index, symbol, timestamp, sink);
         }
+    }
+
+    /// Publishes `events[index]`.
+    #[inline(always)]
+    fn send_feed_message(
+        &mut self,
+        index: usize,
+        symbol: Symbol,
+        timestamp: Timestamp,
+        sink: &mut impl OutputSink,
+    ) {
+        let event = &self.events[index];
+        self.feed_number += 1;
+        let (number, sequence) = (self.feed_number, event.sequence);
+        let message =
+            FeedMessage { number, timestamp, symbol, sequence, event: event.get_feed_event() };
+        sink.handle_feed_message(&message);
+        self.itch.handle_event(event, timestamp, symbol, &self.instrument_indexes);
     }
 }
 

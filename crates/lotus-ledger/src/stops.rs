@@ -27,7 +27,8 @@ impl Ledger {
             if let FeedEvent::Executed { price, .. } | FeedEvent::Uncrossed { price, .. } =
                 event.get_feed_event()
             {
-                let (instrument, prices) = (self.instrument_indexes[&symbol], price..=price);
+                let (instrument, prices) =
+                    (self.instrument_indexes.get_index(symbol), price..=price);
                 let cascade = self.stop_cascade.get_or_insert(StopCascade {
                     instrument,
                     prices,

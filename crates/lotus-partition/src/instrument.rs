@@ -2,28 +2,35 @@
 //!
 //! Requests queue in its mailbox, cancels in the urgent lane. That is the only queue that reorders
 //! a session's requests for an instrument, and the one where deadlines expire. Committed changes
-//! arrive as [`BookCommand`]s, ahead of the mailbox, each with a loan of the partition's pool.
+//! arrive as calls, ahead of the mailbox, each with a loan of the partition's pool.
 //!
-//! A process takes about 600 bytes. In a large partition, an instrument therefore gets its owner with
-//! its first request, and until then the applier changes the phase of its empty book itself.
+//! A process takes about 600 bytes and 5 µs to start. In a large partition, an instrument therefore
+//! gets its owner only when a request must wait in its mailbox, or at a steady pace after its first
+//! order. Until then the applier writes its book (`journal/quote-path.md`).
 
 use super::Partition;
 use super::leader::admission::Submission;
-use lotus_book::{Book, BookCommand, BookHead, BookRef, BookReply, Event, OrderPool};
+use lotus_book::{Book, BookHead, BookMut, BookRef, OrderPool};
 use lotus_ledger::{Books, InstrumentIndex};
 use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_runtime::{
     Address, Context, ExitReason, Outcome, Process, ProcessId, ProcessOptions, Restart, Supervisor,
+    Time,
 };
-use lotus_types::{Action, Instrument, Origin, RejectReason, Symbol, charge_reductions};
-use std::cell::{OnceCell, Ref, RefCell};
+use lotus_types::{Instrument, charge_reductions};
+use std::cell::{Cell, OnceCell, Ref, RefCell};
+use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
+use std::time::Duration;
 
 /// The cost of starting an owner.
 const START_REDUCTIONS: usize = 16;
 /// The instruments of a partition whose owners start at once, so that their first orders start none.
 const EAGER_OWNER_COUNT: usize = 1024;
+/// A partition starts this many further owners in each interval, which takes 0.2% of a thread.
+const STARTS_PER_INTERVAL: usize = 4;
+const START_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct InstrumentOwner {
     partition: Rc<Partition>,
@@ -34,27 +41,6 @@ pub(crate) struct InstrumentOwner {
 }
 
 impl InstrumentOwner {
-    #[inline(always)]
-    fn handle_command(
-        &mut self,
-        command: BookCommand,
-        pool: &mut OrderPool,
-        events: &mut Vec<Event>,
-    ) -> Option<BookReply> {
-        Some(Book::open(self.book.as_mut()?, pool).handle_command(command, events))
-    }
-
-    #[inline(always)]
-    fn handle_action(
-        &mut self,
-        origin: &Origin,
-        action: &Action,
-        pool: &mut OrderPool,
-        events: &mut Vec<Event>,
-    ) -> Option<Result<(), RejectReason>> {
-        Some(Book::open(self.book.as_mut()?, pool).start_action(origin, action, events))
-    }
-
     fn handle_install(&mut self, book: BookHead, context: &mut Context<Self>) {
         self.book = Some(book);
         let sequencer_id = self.partition.sequencer.get_id();
@@ -102,12 +88,23 @@ impl Process for InstrumentOwner {
 pub(crate) struct Owners {
     supervisor: Supervisor,
     addresses: RefCell<Vec<OnceCell<Address<InstrumentOwner>>>>,
-    idle_books: RefCell<Vec<Option<Box<BookHead>>>>,
+    idle_books: RefCell<Vec<Option<Box<IdleBook>>>>,
+    /// The idle books that have had an order.
+    due_starts: RefCell<VecDeque<InstrumentIndex>>,
+    next_start_time: Cell<Time>,
+}
+
+/// A book without an owner.
+struct IdleBook {
+    head: BookHead,
+    /// Whether it is in [`Owners::due_starts`].
+    is_in_use: bool,
 }
 
 impl Owners {
     pub(super) fn new(supervisor: Supervisor) -> Self {
-        Self { supervisor, addresses: RefCell::default(), idle_books: RefCell::default() }
+        let (addresses, idle_books, due_starts, next_start_time) = Default::default();
+        Self { supervisor, addresses, idle_books, due_starts, next_start_time }
     }
 
     #[inline(always)]
@@ -115,9 +112,9 @@ impl Owners {
         Ref::filter_map(self.addresses.borrow(), |addresses| addresses[index as usize].get()).ok()
     }
 
-    /// Returns false for an idle instrument, whose book has been empty since it was installed.
-    pub(super) fn has_owner(&self, index: InstrumentIndex) -> bool {
-        self.find_address(index).is_some()
+    /// Returns false if the book has no owner, and has been empty since it was installed.
+    pub(super) fn is_in_use(&self, index: InstrumentIndex) -> bool {
+        self.idle_books.borrow()[index as usize].as_ref().is_none_or(|book| book.is_in_use)
     }
 
     /// Reads a book of the installed `pool`. A panic in `read` does not reach the owner.
@@ -129,20 +126,29 @@ impl Owners {
     ) -> Option<R> {
         match self.addresses.borrow().get(index as usize)?.get() {
             Some(address) => address.borrow_state()?.open_book(pool).map(read),
-            None => self.access_idle_book(index, |book| read(Book::open(&*book, pool))),
+            None => self.access_idle_book(index, |book| read(Book::open(&book.head, pool))),
         }
     }
 
     /// Returns `None` if `access` panics.
-    #[cold]
+    #[inline(always)]
     fn access_idle_book<R>(
         &self,
         index: InstrumentIndex,
-        access: impl FnOnce(&mut BookHead) -> R,
+        access: impl FnOnce(&mut IdleBook) -> R,
     ) -> Option<R> {
         let mut books = self.idle_books.borrow_mut();
         let book = books[index as usize].as_deref_mut()?;
         catch_unwind(AssertUnwindSafe(|| access(book))).ok()
+    }
+
+    /// Schedules the start of the owner once `book` has an order.
+    #[inline(always)]
+    fn track_use(&self, book: &mut IdleBook, pool: &OrderPool) {
+        if !book.is_in_use && Book::open(&book.head, pool).get_order_count() > 0 {
+            book.is_in_use = true;
+            self.due_starts.borrow_mut().push_back(book.head.get_index());
+        }
     }
 }
 
@@ -180,11 +186,35 @@ impl Partition {
             let _ = address.call(|owner, context| owner.handle_install(book, context));
             return;
         }
-        let has_orders = Book::open(&book, pool).get_order_count() > 0;
-        owners.idle_books.borrow_mut()[index as usize] = Some(Box::new(book));
-        if has_orders || (index as usize) < EAGER_OWNER_COUNT {
+        let mut book = Box::new(IdleBook { head: book, is_in_use: false });
+        owners.track_use(&mut book, pool);
+        owners.idle_books.borrow_mut()[index as usize] = Some(book);
+        if (index as usize) < EAGER_OWNER_COUNT {
             self.start_owner(index);
         }
+    }
+
+    /// Starts the next owners that are due. Returns when to call it again.
+    #[inline]
+    pub(super) fn start_due_owners(self: &Rc<Self>, now: Time) -> Option<Time> {
+        let Owners { due_starts, next_start_time, idle_books, .. } = &self.owners;
+        if due_starts.borrow().is_empty() {
+            return None;
+        } else if now >= next_start_time.get() {
+            next_start_time.set(now + START_INTERVAL);
+            let indexes = std::iter::from_fn(|| due_starts.borrow_mut().pop_front());
+            let idle_indexes = (indexes.take(16 * STARTS_PER_INTERVAL))
+                .filter(|&index| idle_books.borrow()[index as usize].is_some());
+            idle_indexes.take(STARTS_PER_INTERVAL).for_each(|index| drop(self.start_owner(index)));
+        }
+        Some(next_start_time.get())
+    }
+
+    /// Follows a panic in an idle book, as the exit of its owner would. Returns `None`.
+    #[cold]
+    fn exit_applier<R>(&self, index: InstrumentIndex) -> Option<R> {
+        self.applier.exit(ExitReason::Error(format!("the book at index {index} has failed")));
+        None
     }
 
     /// Returns the owner of an instrument, which it starts if necessary.
@@ -200,7 +230,7 @@ impl Partition {
     fn start_owner(self: &Rc<Self>, index: InstrumentIndex) -> Ref<'_, Address<InstrumentOwner>> {
         let Self { owners, system, options, .. } = &**self;
         let book = owners.idle_books.borrow_mut()[index as usize].take();
-        let book = *book.expect("a book without an owner is idle");
+        let book = book.expect("a book without an owner is idle").head;
         charge_reductions(START_REDUCTIONS);
         let address = system.create_address(
             format!("instrument-{}", book.get_symbol()),
@@ -236,53 +266,51 @@ impl Books for OwnedBooks<'_> {
 
     #[inline]
     fn prefetch_address(&self, index: InstrumentIndex) {
-        lotus_types::prefetch(&self.partition.owners.addresses.borrow()[index as usize]);
+        let Owners { addresses, idle_books, .. } = &self.partition.owners;
+        lotus_types::prefetch(&addresses.borrow()[index as usize]);
+        if index as usize >= EAGER_OWNER_COUNT {
+            lotus_types::prefetch(&idle_books.borrow()[index as usize]);
+        }
     }
 
     #[inline]
     fn prefetch_book(&self, index: InstrumentIndex) {
-        if let Some(address) = self.partition.owners.find_address(index) {
-            address.prefetch_state();
+        let Owners { addresses, idle_books, .. } = &self.partition.owners;
+        match addresses.borrow()[index as usize].get() {
+            Some(address) => address.prefetch_state(),
+            None => _ = idle_books.borrow()[index as usize].as_deref().map(lotus_types::prefetch),
         }
     }
 
     #[inline]
     fn read_book<R>(&self, index: InstrumentIndex, read: impl FnOnce(BookRef) -> R) -> Option<R> {
         let Some(owner) = self.partition.owners.find_address(index) else {
-            return self.partition.owners.read_book(self.pool, index, read);
+            let result = self.partition.owners.read_book(self.pool, index, read);
+            return result.or_else(|| self.partition.exit_applier(index));
         };
         owner.call(|owner, _| owner.open_book(self.pool).map(read)).ok()?
     }
 
     #[inline(always)]
-    fn send_command(
+    fn change_book(
         &mut self,
         index: InstrumentIndex,
-        command: BookCommand,
-        events: &mut Vec<Event>,
-    ) -> Option<BookReply> {
-        let Some(owner) = self.partition.owners.find_address(index) else {
-            let handle =
-                |book: &mut _| Book::open(book, &mut *self.pool).handle_command(command, events);
-            return self.partition.owners.access_idle_book(index, handle);
-        };
-        owner.call(|owner, _| owner.handle_command(command, self.pool, events)).ok()?
-    }
-
-    #[inline(always)]
-    fn send_action(
-        &mut self,
-        index: InstrumentIndex,
-        origin: &Origin,
-        action: &Action,
-        events: &mut Vec<Event>,
-    ) -> Option<(Symbol, Result<(), RejectReason>)> {
-        let owner = self.partition.get_owner(index);
-        let mut symbol = None;
-        let result = owner.call(|owner, _| {
-            symbol = owner.book.as_ref().map(BookHead::get_symbol);
-            owner.handle_action(origin, action, self.pool, events)
+        change: impl FnOnce(&mut BookMut),
+    ) -> Option<()> {
+        let (owners, mut is_installed) = (&self.partition.owners, false);
+        if let Some(owner) = owners.addresses.borrow()[index as usize].get() {
+            let result = owner.call(|owner, _| {
+                if let Some(head) = &mut owner.book {
+                    change(&mut Book::open(head, self.pool));
+                    is_installed = true;
+                }
+            });
+            return result.ok().filter(|()| is_installed);
+        }
+        let result = owners.access_idle_book(index, |book| {
+            change(&mut Book::open(&mut book.head, self.pool));
+            owners.track_use(book, self.pool);
         });
-        Some((symbol?, result.ok()??))
+        result.or_else(|| self.partition.exit_applier(index))
     }
 }

@@ -352,7 +352,7 @@ impl MarketController {
         }
         let Some(cursor) = self.imbalance_cursor else { return Vec::new() };
         let mut indexes = (cursor..day.instruments.len() as InstrumentIndex)
-            .filter(|&index| !self.has_complete_round || partition.owners.has_owner(index))
+            .filter(|&index| !self.has_complete_round || partition.owners.is_in_use(index))
             .filter(|&index| day.instruments[index as usize].phase.get_auction().is_some());
         let batch =
             fill_batch(indexes.by_ref(), BATCH_COST, MarketCommand::PublishImbalance, |index| {

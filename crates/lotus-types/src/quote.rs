@@ -46,6 +46,11 @@ impl OrderId {
     }
 }
 
+impl OrderOptions {
+    /// Those of a quote.
+    pub const QUOTE: Self = Self { is_post_only: true, ..Self::NONE };
+}
+
 /// A session's new quotes in one instrument. A quantity is the open one, and 0 removes that side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuoteEntry {
@@ -75,6 +80,13 @@ impl QuoteEntry {
     #[inline(always)]
     pub fn is_crossed(&self) -> bool {
         self.bid_price >= self.offer_price && self.bid_quantity.0 > 0 && self.offer_quantity.0 > 0
+    }
+
+    /// Returns whether the offer must change first, so that the new bid does not meet the old offer.
+    /// The new offer is then above the old bid too.
+    #[inline(always)]
+    pub fn is_offer_first(&self, old_offer_price: Price) -> bool {
+        self.bid_quantity.0 > 0 && old_offer_price <= self.bid_price
     }
 
     /// Divides `entries` by partition, in ascending order. Each part keeps their order.
@@ -127,7 +139,7 @@ impl Action {
             price: Some(price),
             quantity,
             time_in_force: TimeInForce::Day,
-            options: OrderOptions { is_post_only: true, ..OrderOptions::NONE },
+            options: OrderOptions::QUOTE,
         }
     }
 

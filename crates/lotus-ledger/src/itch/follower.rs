@@ -1,17 +1,16 @@
 //! Translates stored feed messages to ITCH, without the books.
 
 use super::{ItchChannel, ItchState};
-use crate::{InstrumentIndex, Ledger};
+use crate::Ledger;
 use lotus_itch::Message;
-use lotus_types::{FeedMessage, Symbol};
-use rustc_hash::FxHashMap;
+use lotus_types::FeedMessage;
 use std::ops::Range;
 
 /// Continues the ITCH channel of a ledger, for as long as `ItchState::get_revision` of the ledger
 /// that produced the feed messages did not change.
 pub struct ItchFollower {
     state: ItchState,
-    instrument_indexes: crate::copy_on_write::Shared<FxHashMap<Symbol, InstrumentIndex>>,
+    instrument_indexes: crate::copy_on_write::Shared<crate::SymbolTable>,
     feed_number: u64,
 }
 

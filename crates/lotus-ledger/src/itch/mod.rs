@@ -28,7 +28,6 @@ use lotus_types::{
     CrossTrade, FeedEvent, Instrument, Quantity, Sequence, Symbol, Timestamp, TradingPhase,
 };
 use recorder::Recorder;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use translation::{Translator, create_system_event, has_message};
 
@@ -90,7 +89,7 @@ impl ItchState {
         event: &Event,
         timestamp: Timestamp,
         symbol: Symbol,
-        indexes: &FxHashMap<Symbol, InstrumentIndex>,
+        indexes: &crate::SymbolTable,
     ) {
         let is_visible = has_message(&event.get_feed_event()) & symbol.is_on_itch();
         if self.recorder.is_none() & !self.locates.is_exhausted
@@ -115,9 +114,9 @@ impl ItchState {
         event: FeedEvent,
         timestamp: Timestamp,
         symbol: Symbol,
-        indexes: &FxHashMap<Symbol, InstrumentIndex>,
+        indexes: &crate::SymbolTable,
     ) {
-        let index = indexes[&symbol] as usize;
+        let index = indexes.get_index(symbol) as usize;
         if sequence.0.is_multiple_of(BLOCK_ALIGNMENT) {
             self.identifiers.extend_blocks(index, sequence);
         }

@@ -127,7 +127,7 @@ impl Ledger {
             timestamp < recording.end_time && !(voids_replays && recording.symbol == symbol)
         });
         let mut sink = RecordingSink { recordings: &mut recordings, sink };
-        self.send_events::<true>(symbol, request_id, timestamp, &mut sink);
+        self.send_events(symbol, request_id, timestamp, &mut sink);
         self.breaks.recordings = recordings;
     }
 

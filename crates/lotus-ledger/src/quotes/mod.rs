@@ -15,7 +15,7 @@ use crate::{
     ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, RequestCommand, Step,
     get_wildcard_symbol,
 };
-use lotus_book::{BookCommand, PREFETCH_ROUND_COUNT, PREFETCH_ROUND_LENGTH, Prefetcher};
+use lotus_book::{BookCommand, BookRef, PREFETCH_ROUND_COUNT, PREFETCH_ROUND_LENGTH, Prefetcher};
 use lotus_types::{
     Action, AppliedRequest, CancelReason, FirmId, OrderId, Origin, Price, Quantity, QuoteEntry,
     RejectReason, ReportKind, Request, RequestId, Sequence, Side, Symbol, charge_reductions,
@@ -45,6 +45,8 @@ pub(crate) struct QuoteSteps {
     next_index: usize,
     rejected_count: u16,
     first_feed_number: u64,
+    /// Whether no credit, role or trigger needs a check. No entry can change that.
+    may_replace_directly: bool,
     /// The entries before this index have been added to `prefetcher`.
     prefetch_index: usize,
     prefetcher: Prefetcher,
@@ -77,7 +79,31 @@ struct Target {
     symbol: Symbol,
 }
 
+impl Target {
+    #[inline(always)]
+    fn create_request(self, action: Action, sequence: Sequence) -> AppliedRequest {
+        let Self { origin: Origin { session, firm, timestamp }, request_id, symbol, .. } = self;
+        let request = Request { request_id, symbol, action };
+        AppliedRequest {
+            timestamp,
+            session,
+            firm,
+            request,
+            restated_terms: None,
+            outcome: Ok(sequence),
+        }
+    }
+}
+
 impl QuoteSteps {
+    /// Returns false, because the outcome is still to be reported.
+    #[inline(always)]
+    fn finish_entry<B, S>(&mut self, step: &mut Step<'_, B, S>) -> bool {
+        self.next_index += 1;
+        step.position.offset += 1;
+        false
+    }
+
     /// Runs the rounds of prefetching that are due before the next entry.
     #[inline(always)]
     fn prefetch_entries(&mut self, books: &mut impl Books) {
@@ -113,10 +139,11 @@ impl Ledger {
         };
         charge_reductions(entries.len() / 4);
         let find_instrument = |symbol: Symbol| {
-            let index = self.instrument_indexes.get(&symbol).copied()?;
+            let index = self.instrument_indexes.find_index(symbol)?;
             let is_delisted = self.protection.delisted_instruments.contains(&index);
             (!symbol.is_reserved() && !is_delisted).then_some(index)
         };
+        entries.iter().for_each(|entry| self.instrument_indexes.prefetch_symbol(entry.symbol));
         steps.entries.extend(entries.iter().map(|&entry| (entry, find_instrument(entry.symbol))));
         Ok(())
     }
@@ -148,6 +175,7 @@ impl Ledger {
             next_index: 0,
             rejected_count: 0,
             first_feed_number: self.feed_number + 1,
+            may_replace_directly: !self.risk_controls.is_active && !self.quotes.has_trigger(firm),
             prefetch_index: 0,
             prefetcher: Prefetcher::default(),
         })));
@@ -187,11 +215,13 @@ impl Ledger {
         step.sink.handle_quote_entry(&entry, instrument.err());
         let results = match instrument {
             Err(reason) => [Err(reason); 2],
-            Ok(instrument) => self.apply_entry_sides(
-                Target { origin, request_id, instrument, symbol },
-                &entry,
-                step,
-            )?,
+            Ok(instrument) => {
+                let target = Target { origin, request_id, instrument, symbol };
+                if steps.may_replace_directly && self.replace_quotes(target, &entry, step)? {
+                    return Ok(steps.finish_entry(step));
+                }
+                self.apply_entry_sides(target, &entry, step)?
+            }
         };
         for (side, result) in [Side::Buy, Side::Sell].into_iter().zip(results) {
             if let Err(reason) = result {
@@ -201,13 +231,43 @@ impl Ledger {
                 steps.rejected_count += 1;
             }
         }
-        steps.next_index += 1;
-        step.position.offset += 1;
-        Ok(false)
+        Ok(steps.finish_entry(step))
+    }
+
+    /// Applies the sides that are plain replaces, with one call to the book. Returns whether both
+    /// were; otherwise [`apply_entry_sides`](Self::apply_entry_sides) finds the others unchanged.
+    #[inline(always)]
+    fn replace_quotes(
+        &mut self,
+        target @ Target { origin, instrument, symbol, .. }: Target,
+        entry: &QuoteEntry,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+    ) -> Result<bool, ApplyError> {
+        self.events.clear();
+        let (risk, events, mut is_complete) = (&self.protection.risk, &mut *self.events, false);
+        // A replace adds no order, so their number has no effect.
+        let is_allowed = |action: &Action, book: BookRef| {
+            !risk.has_rules() || risk.check_order(origin, 0, action, book).is_ok()
+        };
+        let result = step.books.change_book(instrument, |book| {
+            is_complete = book.replace_quotes(&origin, entry, is_allowed, events);
+        });
+        result.ok_or(ApplyError::BookFailed(step.position))?;
+        for index in 0..self.events.len() {
+            let event = &self.events[index];
+            let side = event.get_replaced_side().expect("a quote does not trade on entry");
+            let (price, quantity) = entry.get_side(side);
+            let action =
+                Action::create_replace(OrderId::from_quote_side(side), side, price, quantity);
+            step.sink.handle_quote_action(&target.create_request(action, event.sequence));
+            self.send_feed_message(index, symbol, step.timestamp, step.sink);
+        }
+        charge_reductions(self.events.len());
+        Ok(is_complete)
     }
 
     /// Returns the result of the bid and of the offer.
-    #[inline(always)]
+    #[inline(never)]
     fn apply_entry_sides(
         &mut self,
         target: Target,
@@ -233,9 +293,8 @@ impl Ledger {
             true => Some(RejectReason::QuoteProtection),
             false => entry.is_crossed().then_some(RejectReason::WouldTrade),
         };
-        // A new bid must not meet the old offer. The new offer is then above the old bid too.
-        let is_offer_first = entry.bid_quantity.0 > 0
-            && quotes[Side::Sell as usize].is_some_and(|offer| offer.price <= entry.bid_price);
+        let is_offer_first =
+            quotes[Side::Sell as usize].is_some_and(|offer| entry.is_offer_first(offer.price));
         let mut results = [Ok(()); 2];
         for side in if is_offer_first { [Side::Sell, Side::Buy] } else { [Side::Buy, Side::Sell] } {
             let (mut old, (price, quantity)) = (quotes[side as usize], entry.get_side(side));
@@ -345,26 +404,20 @@ impl Ledger {
     #[inline(always)]
     fn publish_quote_action(
         &mut self,
-        Target { origin, request_id, symbol, .. }: Target,
+        target @ Target { symbol, .. }: Target,
         action: Action,
         old: Option<Quote>,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) {
-        step.sink.handle_quote_action(&AppliedRequest {
-            timestamp: origin.timestamp,
-            session: origin.session,
-            firm: origin.firm,
-            request: Request { request_id, symbol, action },
-            restated_terms: None,
-            outcome: Ok(self.events[0].sequence),
-        });
+        step.sink.handle_quote_action(&target.create_request(action, self.events[0].sequence));
         match old.is_some_and(|old| old.has_reports()) {
             true => self.publish_events(symbol, RequestId(0), step),
             false => {
                 if self.risk_controls.is_active {
                     self.track_exposure(symbol);
                 }
-                self.send_events::<false>(symbol, RequestId(0), step.timestamp, step.sink)
+                charge_reductions(1);
+                self.send_feed_message(0, symbol, step.timestamp, step.sink)
             }
         }
     }

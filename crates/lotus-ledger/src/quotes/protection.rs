@@ -102,6 +102,10 @@ impl QuoteTable {
         sessions.filter(|(_, bits)| has_bit(bits)).map(|(&session, _)| session).collect()
     }
 
+    pub(super) fn has_trigger(&self, firm: FirmId) -> bool {
+        self.0.get(&firm).is_some_and(|maker| !maker.trigger_ids.is_empty())
+    }
+
     #[inline]
     pub(super) fn is_triggered(&self, firm: FirmId, symbol: Symbol) -> bool {
         self.0.get(&firm).is_some_and(|maker| {

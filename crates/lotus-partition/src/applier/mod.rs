@@ -439,6 +439,9 @@ impl Applier {
                 if state.snapshotter.poll(&state.ledger, &mut state.pool, partition)? {
                     context.set_timer(context.get_time());
                 }
+                if let Some(time) = partition.start_due_owners(context.get_time()) {
+                    context.set_timer(time);
+                }
                 if let Some(recording) = &mut state.recording {
                     recording.poll(&state.ledger, partition)?;
                 }

@@ -81,10 +81,9 @@ impl Intake<'_> {
         while RequestEnvelope::is_first(items) {
             charge_reductions(1);
             let (envelope, record) = RequestEnvelope::take_request(&mut items)?;
-            sequencer.symbols.prefetch_symbol(envelope.symbol);
             sequencer.dominance.count_request(envelope.firm, now);
             if let Some(next_symbol) = RequestEnvelope::peek_symbol(items) {
-                sequencer.symbols.prefetch_symbol(next_symbol);
+                self.state.ledger.prefetch_symbol(next_symbol);
             }
             if free_count == 0 {
                 free_count = sequencer.count_free_slots(now);
@@ -100,8 +99,9 @@ impl Intake<'_> {
                 && record.has_ordinary_action()
                 && !envelope.symbol.is_reserved()
                 && let Some(ledger) = ledger
-                && let Some(instrument) = sequencer.symbols.find_instrument(envelope.symbol, ledger)
-                && !ledger.is_delisted(instrument.into())
+                && let Some(instrument) = ledger.find_instrument(envelope.symbol)
+                && !ledger.is_delisted(instrument)
+                && let Ok(instrument) = u16::try_from(instrument)
             {
                 sequencer.append_record(record, instrument, gateway_epoch);
                 free_count -= 1;

@@ -12,7 +12,6 @@ mod dominance;
 pub(crate) mod intake;
 pub(crate) mod sequencer;
 pub(crate) mod streams;
-mod symbol_cache;
 
 use crate::Partition;
 use crate::market::{AcceptedRequests, MarketController};

@@ -6,7 +6,6 @@
 
 use super::admission::{CommitWindow, QueuedOrders, Submission, find_live_id};
 use super::barriers::Barriers;
-use super::symbol_cache::SymbolCache;
 use crate::Partition;
 use crate::allowances::Allowances;
 use crate::instrument::InstrumentOwner;
@@ -62,7 +61,6 @@ pub(crate) struct Sequencer {
     /// The latest expiry of a barrier.
     barrier_end: Time,
     pub allowances: Allowances,
-    pub(super) symbols: SymbolCache,
     pub(super) dominance: super::dominance::Dominance,
     /// The owners whose order lane is closed, and their serial numbers.
     blocked_owners: Vec<Address<InstrumentOwner>>,
@@ -90,7 +88,6 @@ impl Sequencer {
             latest_order_deadline: Time::ZERO,
             barrier_end: Time::ZERO,
             allowances: Allowances::default(),
-            symbols: SymbolCache::new(),
             dominance: Default::default(),
             blocked_owners: Vec::new(),
             blocked_serials: FxHashSet::default(),
@@ -113,7 +110,6 @@ impl Sequencer {
         self.batch.clear();
         self.batch_command_count = 0;
         self.window = CommitWindow::default();
-        self.symbols = SymbolCache::new();
         self.unblock_owners();
     }
 

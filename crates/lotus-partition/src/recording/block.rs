@@ -149,11 +149,13 @@ const USUAL_CANCEL_CAUSE: (CancelReason, bool) = (CancelReason::Requested, false
 /// Returns a few small enumerations as one field, if they fit. That is 0 for the `usual` value.
 #[inline(always)]
 fn pack_value<T: Serialize + PartialEq>(value: T, usual: T) -> Option<u64> {
-    if value == usual {
-        return Some(0);
-    }
+    if value == usual { Some(0) } else { pack_unusual_value(&value) }
+}
+
+#[inline(never)]
+fn pack_unusual_value(value: &impl Serialize) -> Option<u64> {
     let mut bytes = [0; 8];
-    postcard::to_slice(&value, &mut bytes).ok()?;
+    postcard::to_slice(value, &mut bytes).ok()?;
     u64::from_le_bytes(bytes).checked_add(1)
 }
 

@@ -70,6 +70,27 @@ fn rebuilds_a_partition_of_10_000_instruments_within_the_activation_budget() {
     assert_eq!(result.violations, Vec::<String>::new());
 }
 
+/// Without a request it has no owner, whose exit would restart the applier.
+#[test]
+fn skips_a_command_that_panics_in_an_idle_instrument() {
+    let adjust_plan = |plan: &mut Plan| {
+        enlarge_plan(plan);
+        plan.nodes.truncate(3);
+        plan.instruments.truncate(1100);
+        (plan.partition_count, plan.member_count) = (1, 2);
+        plan.probe_symbols = Symbol::list_probes(1);
+    };
+    let result = run_simulation(0, adjust_plan, |simulation, _| {
+        simulation.wait_until_healthy()?;
+        simulation.start_fault(&Fault::Poison { symbol: "S999".parse().unwrap() });
+        simulation.run_for(100 * MILLISECOND)?;
+        assert!(simulation.has_poisoned_commands);
+        simulation.wait_until_healthy()?;
+        simulation.check_history()
+    });
+    assert_eq!(result.violations, Vec::<String>::new());
+}
+
 /// Only the first 1,024 instruments have an owner before their first request.
 #[test]
 fn takes_idle_instruments_through_an_auction_without_repeating_their_imbalance() {

@@ -1,0 +1,35 @@
+# The cost of a quote entry
+
+## Problem
+
+`quotes` refused 91 to 96% of 2 million entries/s on 250,000 instruments ([mass-quotes.md](mass-quotes.md)). A profile gave an entry about 1,000 ns on each replica, and the first quote of an instrument about 5 µs more.
+
+The benchmark had been changed to enter the first quotes before the load. That is undone: at a real open they arrive with everything else.
+
+## Method
+
+Two release binaries ran at the same time on a busy Xeon host, each with `--scenario quotes --nodes 3 --instruments 100000 --rate 400000 --sessions 48 --set threads=1`.
+Figures are `perf` samples in ns per entry on all three nodes, from one run, so differences below a tenth mean nothing.
+
+| Change | Before | After |
+|---|---|---|
+| [Prefetching without branches](apply-path.md#prefetching-without-branches), which skips the level index for a quote that is alone on its side | 869 | 567 |
+| A level that is created in an empty ladder stays out of that index, and a replace that keeps its id stays in the order index | 616 | 473 |
+| The entries are one byte string in frames and in the log, not five varints each | 161 | under 20 |
+| Both sides are replaced in one call to the book, which finds each quote once. Anything unusual falls back to the general path | 1,330 | 970 |
+| The symbol table has one prefetched cache line for each lookup. It also replaces the leader's cache of 768 symbols | 117 | 57 |
+| [The feed gets batches, and encodes only what is read](apply-path.md#the-feed-in-batches) | 470 | 290 |
+| **All threads** | **4,096** | **2,931** |
+
+The last figure includes the first quotes, and the first does not.
+
+## Owners start at a steady pace
+
+Starting an owner looks up the instrument's name, and inserts the process into the registry and into its supervisor, which are trees that are not in the cache. An open would start 750,000 of them within seconds.
+
+| Option | Judgment |
+|---|---|
+| Start every owner at its listing | Doubles the memory of an idle instrument, which must stay near 1 KB |
+| Start none for quotes | A traded instrument would have no process, and the console and `crash` would not find it |
+| A process without a name or a child specification | A second kind of process in the runtime, which still allocates 600 bytes on the request's path |
+| **Queue the start** | Chosen. A partition starts 400 each second, and one at once if a request must wait in its mailbox. Until then the applier writes the book, as it did for an empty one |
