@@ -54,6 +54,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [One set of rules and identities](venue-rules.md)
 - [Protections in auctions](auction-collars.md)
 - [Stop orders and other order terms](stop-orders.md)
+- [At-the-open, at-the-close and good-till-date orders](auction-only-and-dated-orders.md)
 - [Mass quotes and their protection](mass-quotes.md)
 - [The cost of a quote entry](quote-path.md)
 - [A million instruments](many-instruments.md)

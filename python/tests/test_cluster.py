@@ -1,6 +1,7 @@
 """The client and its example against a real cluster, over TLS."""
 
 import asyncio
+import datetime
 import os
 import random
 import signal
@@ -498,3 +499,18 @@ async def test_triggers_a_stop_that_counts_against_the_firms_own_limit(venue):
         assert (await receive_matching(seller, Triggered)).order_id == stop.order_id
         fill = await receive_matching(seller, Executed)
         assert (fill.order_id, fill.quantity) == (stop.order_id, 4)
+
+
+async def test_lists_a_good_till_date_and_an_at_the_close_order(venue):
+    async with Session(venue.create_options(1)) as session:
+        dated = {"time_in_force": TimeInForce.GOOD_TILL_DATE}
+        rejection = await enter_order(session, Side.BUY, 1, PRICE, **dated)
+        assert rejection.reason is RejectReason.INVALID_EXPIRE_DATE
+
+        date = datetime.date(2100, 1, 1)
+        await enter_order(session, Side.BUY, 1, PRICE, expire_date=date, **dated)
+        await enter_order(session, Side.SELL, 1, PRICE, time_in_force=TimeInForce.AT_THE_CLOSE)
+
+        orders = await session.fetch_open_orders()
+        actual = [(order.time_in_force, order.expire_date) for order in orders]
+        assert actual == [(TimeInForce.GOOD_TILL_DATE, 47_482), (TimeInForce.AT_THE_CLOSE, 0)]

@@ -1,43 +1,28 @@
 //! Trading phases, and the uncross that ends an auction.
 
+use crate::auction_price::{Cross, select_class};
 use crate::event::{Event, EventKind, OrderState};
+use crate::waiting::WaitingClass;
 use crate::{Book, BookHead, OrderPool, Preparation, RestingOrder};
 use lotus_types::{
     Auction, BookControl, CancelReason, FeedEvent, Price, Quantity, Side, TradeBreak, TradingPhase,
 };
-use std::cmp::{Ordering, Reverse};
-use std::ops::{Deref, DerefMut, Range};
-
-/// The extensions that each widen the collar by its initial width. Without a maximum, an erroneous
-/// order that nobody cancels would eventually trade at any price.
-const MAX_WIDENING_COUNT: u8 = 4;
-
-/// The open quantities, hidden parts included, that accept one price.
-#[derive(Clone, Copy, Default)]
-struct Cross {
-    price: Price,
-    demand: u128,
-    supply: u128,
-}
-
-impl Cross {
-    /// Returns a key that is highest for the most volume, and then for the least imbalance.
-    fn get_rank(&self) -> (u128, Reverse<u128>) {
-        (self.demand.min(self.supply), Reverse(self.demand.abs_diff(self.supply)))
-    }
-}
+use std::cmp::Ordering;
+use std::ops::{Deref, DerefMut};
 
 /// A change of phase that has started.
 #[derive(Debug)]
 pub struct PhaseChange {
     phase: TradingPhase,
     uncross: Option<(Auction, Price)>,
+    /// The auction-only orders that take part and then expire, if the change ends an auction.
+    class: Option<WaitingClass>,
     /// The quantity that the uncross has traded so far.
     volume: u128,
 }
 
 impl PhaseChange {
-    /// Returns the occasion and the price of the uncross, if the change trades.
+    /// Returns the occasion and the price of the uncross, if the change has yet to trade.
     pub fn get_uncross(&self) -> Option<(Auction, Price)> {
         self.uncross
     }
@@ -47,59 +32,20 @@ fn saturate_quantity(quantity: u128) -> Quantity {
     Quantity(quantity.try_into().unwrap_or(u64::MAX))
 }
 
-/// Returns the lowest of `values` from which on `is_reached` holds, or else their end.
-pub(crate) fn find_lowest_value(values: Range<u64>, is_reached: impl Fn(u64) -> bool) -> u64 {
-    let Range { mut start, mut end } = values;
-    while start < end {
-        let middle = start.midpoint(end);
-        match is_reached(middle) {
-            true => end = middle,
-            false => start = middle + 1,
-        }
-    }
-    start
-}
-
 impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
-    /// Returns whether the collar forbids an uncross at `price` after `extension_count` extensions.
-    /// If `is_closing`, a volatility auction has the collar of the close that takes it over.
-    pub fn is_outside_collar(&self, price: Price, extension_count: u8, is_closing: bool) -> bool {
-        let rules = self.head.state.rules;
-        if rules.auction_collar_bps == 0 {
-            return false;
-        }
-        let center = self.head.state.reference_price.unwrap_or(price);
-        let factor = u64::from(1 + extension_count.min(MAX_WIDENING_COUNT));
-        let mut width = self.get_width(center, rules.auction_collar_bps).saturating_mul(factor);
-        if self.head.state.phase == TradingPhase::VolatilityAuction
-            && rules.volatility_band_bps != 0
-            && !is_closing
-        {
-            width = width.saturating_add(self.get_width(center, rules.volatility_band_bps));
-        }
-        if self.head.state.reference_price.is_some() {
-            return price.0.abs_diff(center.0) > width;
-        }
-        // Only the orders' own limits can confirm a first price.
-        let Cross { demand, supply, .. } = self.measure_cross(price);
-        let above = price.0.saturating_add(width).min(Price::MAX.0) + 1;
-        let below = (price.0 - 1).saturating_sub(width);
-        let distant_quantity =
-            self.measure_cross(Price(above)).demand.max(self.measure_cross(Price(below)).supply);
-        2 * distant_quantity > demand.min(supply)
-    }
-
     /// Returns the offer with the highest priority.
     pub fn get_first_offer(&self) -> Option<RestingOrder> {
         self.store.find_maker(Side::Buy, None).map(|slot| self.store.get_order(slot))
     }
 
-    /// Returns the number of orders that cross the opposite side, counting up to `limit`.
+    /// Returns the number of auction-only orders and of those that cross the opposite side, counting up to `limit`.
     pub fn count_crossing_orders(&self, limit: usize) -> usize {
         let levels = [Side::Buy, Side::Sell].into_iter().filter_map(|side| {
             Some(self.store.iterate_crossing_levels(side, Some(self.get_best_price(side)?)))
         });
-        levels.flatten().flat_map(|level| self.store.iterate_queue(level.head)).take(limit).count()
+        let orders = levels.flatten().flat_map(|level| self.store.iterate_queue(level.head));
+        let waiting_slots = self.iterate_waiting_slots(WaitingClass::Open..=WaitingClass::Close);
+        orders.map(drop).chain(waiting_slots.map(drop)).take(limit).count()
     }
 
     /// Prepares [`BookControl::SetPhase`] as a series of steps. The book must not change otherwise
@@ -113,55 +59,56 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
             }
             _ => None,
         };
-        let uncross = auction.and_then(|auction| Some((auction, self.find_auction_price()?)));
-        PhaseChange { phase, uncross, volume: 0 }
+        let class = auction.map(|auction| select_class(auction == Auction::Closing));
+        let uncross =
+            auction.zip(class.and_then(|class| Some(self.find_auction_cross(class)?.price)));
+        PhaseChange { phase, uncross, class, volume: 0 }
     }
 
-    fn measure_cross(&self, price: Price) -> Cross {
-        let demand = self.store.sum_crossing_quantity(Side::Sell, Some(price));
-        let supply = self.store.sum_crossing_quantity(Side::Buy, Some(price));
-        Cross { price, demand, supply }
-    }
-
-    /// Returns the lowest of `prices` from which on `is_reached` holds, or else their end.
-    fn find_lowest_price(&self, prices: &Range<u64>, is_reached: impl Fn(Cross) -> bool) -> u64 {
-        find_lowest_value(prices.clone(), |price| is_reached(self.measure_cross(Price(price))))
-    }
-
-    /// Returns the auction price, if the sides cross.
-    ///
-    /// The rank rises with the price while demand covers supply, and falls after that. So the best
-    /// limit prices are among the nearest bid and the nearest offer on each side of that point.
-    fn find_auction_price(&self) -> Option<Price> {
-        let prices = self.get_best_price(Side::Sell)?.0..self.get_best_price(Side::Buy)?.0 + 1;
-        if prices.is_empty() {
-            return None;
+    /// Returns the slot of the order on `side` that trades next at the auction `price`.
+    fn find_auction_order(&self, class: WaitingClass, side: Side, price: Price) -> Option<u32> {
+        let (pool, visible) =
+            (&*self.store.pool, self.store.find_maker(side.get_opposite(), Some(price)));
+        let Some(ladder) = pool.waiting.find_ladder(self.store.book, class, side) else {
+            return visible;
+        };
+        if let Some(market_orders) = pool.levels.find_level(ladder, Price(0)) {
+            return Some(market_orders.head);
         }
-        let turning_price = self.find_lowest_price(&prices, |cross| cross.supply > cross.demand);
-        let supply = self.measure_cross(Price(turning_price - 1)).supply;
-        let demand = self.measure_cross(Price(turning_price)).demand;
-        let candidates = [
-            self.find_lowest_price(&prices, |cross| cross.supply >= supply),
-            self.find_lowest_price(&prices, |cross| cross.supply > supply),
-            self.find_lowest_price(&prices, |cross| cross.demand <= demand) - 1,
-            self.find_lowest_price(&prices, |cross| cross.demand < demand) - 1,
-        ]
-        .map(|price| self.measure_cross(Price(price.clamp(prices.start, prices.end - 1))));
-        let low = candidates.iter().max_by_key(|cross| (cross.get_rank(), Reverse(cross.price)))?;
-        let high = candidates.iter().max_by_key(|cross| (cross.get_rank(), cross.price))?;
-        Some(if high.demand > high.supply {
-            high.price
-        } else if low.supply > low.demand {
-            low.price
-        } else if let Some(reference_price) = self.head.state.reference_price {
-            let tick_size = self.head.state.instrument.tick_size.0;
-            let step = if self.store.pool.rules_version >= 3 { tick_size.max(1) } else { 1 };
-            Price((reference_price.0 + (step - 1) / 2) / step * step).clamp(low.price, high.price)
-        } else {
-            let half = (high.price.0 - low.price.0) / 2;
-            let excess = half.checked_rem(self.head.state.instrument.tick_size.0).unwrap_or(0);
-            Price(low.price.0 + half - excess)
-        })
+        let waiting =
+            ladder.find_crossing_level(Some(price)).map(|it| pool.levels.get_level(it).head);
+        let get_priority = |&slot: &u32| {
+            let order = &pool.orders[slot];
+            (ladder.get_key(pool.levels.get_level(order.level).get_price()), order.reference)
+        };
+        visible.into_iter().chain(waiting).min_by_key(get_priority)
+    }
+
+    /// Returns the orders without an upper bound on their price that a change to `phase` would trade at
+    /// `price`: the auction-only market purchases, and then the auction-only and the visible offers
+    /// below `price`. It continues at `start`, which must be live.
+    pub fn iterate_unbounded_orders(
+        &self,
+        (phase, price): (TradingPhase, Price),
+        start: Option<RestingOrder>,
+    ) -> impl Iterator<Item = RestingOrder> {
+        let [bids, offers] = self.find_auction_ladders(select_class(phase == TradingPhase::Closed));
+        let ladders = [bids, offers, Some(self.store.get_ladder(Side::Sell))];
+        let first_index = start.map_or(0, |it| it.side as usize + usize::from(!it.is_waiting()));
+        let ladders = ladders.into_iter().enumerate().skip(first_index);
+        ladders.filter_map(|(index, ladder)| Some((index, ladder?))).flat_map(
+            move |(index, ladder)| {
+                let start = start.filter(|_| index == first_index);
+                let mut slot = start.and_then(|start| self.store.find_position(&start));
+                // The price 0 is the first of the offers and the last of the bids.
+                let first_price = start.map_or(Price(0), |start| start.price);
+                (self.store.pool.levels.iterate_levels(ladder, Some(first_price), None))
+                    .take_while(move |level| level.get_price() < price)
+                    .flat_map(move |level| {
+                        self.store.iterate_queue(slot.take().unwrap_or(level.head))
+                    })
+            },
+        )
     }
 }
 
@@ -210,6 +157,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             BookControl::CancelUncovered(session, order_id) => {
                 self.cancel_order(session, order_id, CancelReason::CreditLimit, events);
             }
+            BookControl::SetBusinessDate(date) => self.store.pool.dated_orders.business_date = date,
             BookControl::ExtendAuction(phase) => self.enter_phase(phase, events),
             BookControl::CancelOffer(session, order_id) => {
                 self.cancel_order(session, order_id, CancelReason::PriceProtection, events);
@@ -217,17 +165,17 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         }
     }
 
-    /// Makes up to `max_trade_count` trades of the uncross. Returns whether `change` is complete.
+    /// Makes up to `max_trade_count` trades and expiries of the uncross. Returns whether `change` is complete.
     pub fn continue_phase_change(
         &mut self,
         change: &mut PhaseChange,
         max_trade_count: usize,
         events: &mut Vec<Event>,
     ) -> bool {
-        if let Some((auction, price)) = change.uncross {
-            let mut trade_count = 0;
-            while let Some(buy_slot) = self.store.find_maker(Side::Sell, Some(price))
-                && let Some(sell_slot) = self.store.find_maker(Side::Buy, Some(price))
+        let mut trade_count = 0;
+        if let Some(((auction, price), class)) = change.uncross.zip(change.class) {
+            while let Some(buy_slot) = self.find_auction_order(class, Side::Buy, price)
+                && let Some(sell_slot) = self.find_auction_order(class, Side::Sell, price)
             {
                 if trade_count == max_trade_count {
                     return false;
@@ -241,6 +189,13 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                 EventKind::Public(FeedEvent::Uncrossed { auction, price, quantity }),
                 events,
             );
+            change.uncross = None;
+        }
+        if let Some(class) = change.class {
+            self.expire_waiting_orders(class..=class, max_trade_count - trade_count, events);
+            if self.iterate_waiting_slots(class..=class).next().is_some() {
+                return false;
+            }
         }
         if change.phase != self.head.state.phase {
             self.enter_phase(change.phase, events);
@@ -256,7 +211,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
     fn publish_imbalance(&mut self, events: &mut Vec<Event>) {
         let Some(auction) = self.head.state.phase.get_auction() else { return };
         let Cross { price, demand, supply } =
-            self.find_auction_price().map(|price| self.measure_cross(price)).unwrap_or_default();
+            self.find_auction_cross(select_class(auction == Auction::Closing)).unwrap_or_default();
         let event = FeedEvent::Imbalance {
             auction,
             price,
@@ -283,14 +238,26 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         let quantity = buy.get_displayed_quantity().min(sell.get_displayed_quantity());
         buy.record_trade(price, quantity);
         sell.record_trade(price, quantity);
-        let (orders, reference) = ([&buy, &sell].map(OrderState::new), buy.reference);
+        // The feed shows just the traded part of an auction-only order, so that readers need no other rule.
+        let [reference, sell_reference] = [&buy, &sell].map(|order| {
+            let added = FeedEvent::Added { side: order.side, price, quantity };
+            match order.is_waiting() {
+                true => self.emit_event(EventKind::Public(added), events),
+                false => order.reference,
+            }
+        });
+        let orders = [&buy, &sell].map(OrderState::new);
         let kind = EventKind::Traded { orders, reference, price, quantity, is_auction: true };
         self.emit_event(kind, events);
-        let RestingOrder { reference, side, .. } = sell;
+        let (reference, side) = (sell_reference, Side::Sell);
         let event = FeedEvent::AuctionExecuted { reference, side, price, quantity };
         self.emit_event(EventKind::Public(event), events);
-        self.store_traded_order(buy_slot, &buy, events);
-        self.store_traded_order(sell_slot, &sell, events);
+        for (slot, order) in [(buy_slot, &buy), (sell_slot, &sell)] {
+            match order.is_waiting() && order.open_quantity.0 == 0 {
+                true => _ = self.remove_waiting_order(slot),
+                false => self.store_traded_order(slot, order, events),
+            }
+        }
         (self.head.state.last_price, self.head.state.reference_price) = (Some(price), Some(price));
         quantity
     }

@@ -119,7 +119,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         self.head.state.last_sequence
     }
 
-    /// Returns the number of resting orders and waiting stops.
+    /// Returns the number of resting and waiting orders.
     pub fn get_order_count(&self) -> usize {
         self.store.get_order_count()
     }
@@ -210,7 +210,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     ) -> Result<bool, RejectReason> {
         if order.side != side {
             return Err(RejectReason::SideMismatch);
-        } else if order.options.terms.is_stop() {
+        } else if order.is_waiting() {
             return Err(RejectReason::InvalidTerms);
         }
         // The order's price and display quantity can predate a change of tick or lot size.
@@ -227,6 +227,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         match (*action, self.head.state.phase) {
             (_, TradingPhase::Halted) => Err(RejectReason::Halted),
             (_, TradingPhase::Closed) => Err(RejectReason::Closed),
+            (Action::New { time_in_force, .. }, _) if time_in_force.is_auction_only() => Ok(()),
             (Action::New { price, time_in_force, options, .. }, _)
                 if price.is_none() && !options.terms.is_stop() || !time_in_force.can_rest() =>
             {
@@ -353,10 +354,14 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                 if options.is_post_only || options.display_quantity != 0 {
                     self.check_options(options, quantity, can_rest)?;
                 }
-                if !options.terms.is_none() {
+                let is_waiting = options.terms.is_stop() || time_in_force.is_auction_only();
+                if !options.terms.is_none()
+                    || time_in_force == TimeInForce::GoodTillDate
+                    || time_in_force.is_auction_only()
+                {
                     self.check_terms(action)?;
                 }
-                if let Some(price) = limit.filter(|_| !options.terms.is_stop()) {
+                if let Some(price) = limit.filter(|_| !is_waiting) {
                     self.check_price(side, price, options)?;
                 }
                 self.check_probe(side, limit)?;
@@ -409,7 +414,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         let Action::New { side, price, quantity, time_in_force, options, .. } = *action else {
             return Ok(());
         };
-        let OrderTerms { stop_price, min_quantity, short_sale, .. } = options.terms;
+        let OrderTerms { stop_price, min_quantity, short_sale, expire_date, .. } = options.terms;
         let (is_stop, is_lasting) = (options.terms.is_stop(), time_in_force.can_rest());
         if is_stop {
             self.validate_order(None, Some(stop_price), quantity)?;
@@ -422,8 +427,27 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             || short_sale.is_some() && side == Side::Buy
             || is_stop && (!is_lasting || options.is_post_only || options.display_quantity != 0)
             || min_quantity > 0 && (is_stop || is_lasting && price.is_some())
-            || u64::from(min_quantity) > quantity.0;
-        if is_invalid { Err(RejectReason::InvalidTerms) } else { Ok(()) }
+            || u64::from(min_quantity) > quantity.0
+            || time_in_force.is_auction_only()
+                && (min_quantity > 0 || price.or(self.get_reference_price()).is_none());
+        let is_opening =
+            matches!(self.get_phase(), TradingPhase::PreOpen | TradingPhase::OpeningAuction);
+        let is_date_valid = match expire_date.to_option() {
+            Some(date) => {
+                time_in_force == TimeInForce::GoodTillDate
+                    && date >= self.store.pool.dated_orders.business_date
+            }
+            None => time_in_force != TimeInForce::GoodTillDate,
+        };
+        if is_invalid {
+            Err(RejectReason::InvalidTerms)
+        } else if !is_date_valid {
+            Err(RejectReason::InvalidExpireDate)
+        } else if time_in_force == TimeInForce::AtTheOpen && !is_opening {
+            Err(RejectReason::OpeningEnded)
+        } else {
+            Ok(())
+        }
     }
 
     /// No export or trade file has a probe's trades, so its orders must not cross.
@@ -470,10 +494,10 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         events: &mut Vec<Event>,
     ) {
         let RestingOrder { session, order_id, side, time_in_force, options, .. } = order;
-        let (quantity, is_stop) = (order.open_quantity, options.terms.is_stop());
+        let (quantity, is_waiting) = (order.open_quantity, order.is_waiting());
         let is_resting = limit.is_some()
             && time_in_force.can_rest()
-            && !is_stop
+            && !is_waiting
             && !self.is_marketable(side, limit);
         let scanned_quantity =
             crate::maker_scan::find_scanned_quantity(quantity, time_in_force, &options);
@@ -495,8 +519,8 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         order.reference = self.emit_event(kind, events);
         if is_resting {
             self.store.insert_order(key, order);
-        } else if is_stop {
-            self.insert_stop(key, RestingOrder { ..order });
+        } else if is_waiting {
+            self.insert_waiting_order(key, RestingOrder { ..order });
         } else if let Some(quantity) = scanned_quantity
             && let (Some(reason), _) = self.scan_makers(origin, (side, limit, options), quantity)
         {
@@ -517,8 +541,8 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
     #[inline(always)]
     pub(crate) fn cancel_slot(&mut self, slot: u32, reason: CancelReason, events: &mut Vec<Event>) {
         let order = self.store.get_order(slot);
-        if order.options.terms.is_stop() {
-            return self.cancel_stop(slot, reason, events);
+        if order.is_waiting() {
+            return self.cancel_waiting_order(slot, reason, events);
         }
         self.store.remove_order(slot);
         let (reference, order) = (order.reference, OrderState::new(&order));

@@ -8,10 +8,11 @@ use crate::arena::NIL;
 use crate::book::BookState;
 use crate::encoding::encode_book;
 use crate::pool::{BookIndex, Extension, OrderPool};
+use crate::waiting::WaitingClass;
 use crate::{Book, BookHead, RestingOrder};
 use lotus_types::{
-    FirmId, OrderId, OrderOptions, Price, Quantity, SelfTradePrevention, Sequence, SessionId, Side,
-    TimeInForce, charge_bytes, charge_reductions,
+    FirmId, OrderId, OrderOptions, OrderTerms, Price, Quantity, SelfTradePrevention, Sequence,
+    SessionId, Side, TimeInForce, charge_bytes, charge_reductions,
 };
 use std::ops::{Deref, DerefMut};
 
@@ -67,13 +68,15 @@ impl PoolCapture {
             {
                 // Prices have fewer than 63 bits.
                 let extension = self.extensions.get(order.extension as usize);
-                let rank = if extension.is_some_and(|extension| extension.terms.is_stop()) {
-                    u64::MAX - u64::from(order.time_in_force != TimeInForce::Day)
-                } else if order.side == Side::Buy {
-                    !order.price.0 ^ 1 << 63
-                } else {
-                    order.price.0 | 1 << 63
-                };
+                let terms = extension.map_or(OrderTerms::NONE, |extension| extension.terms);
+                let rank =
+                    if let Some(class) = WaitingClass::from_terms(order.time_in_force, &terms) {
+                        u64::MAX - WaitingClass::Close as u64 + class as u64
+                    } else if order.side == Side::Buy {
+                        !order.price.0 ^ 1 << 63
+                    } else {
+                        order.price.0 | 1 << 63
+                    };
                 book_orders[order.book as usize].push(((rank, order.reference), order));
             }
         }

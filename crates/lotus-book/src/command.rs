@@ -24,6 +24,8 @@ pub enum BookCommand<'a> {
     Cancel(&'a SelectedOrder, CancelReason),
     /// Cancels up to this many day orders, and advances the cursor.
     Expire(&'a mut ExpiryCursor, usize),
+    /// Cancels up to this many good-till-date orders whose date is at most this one.
+    ExpireDated(lotus_types::BusinessDate, usize),
     /// Makes up to this many trades of an uncross, and changes the phase after the last.
     ChangePhase(&'a mut PhaseChange, usize),
     /// Takes one step of a preparation, which must be completed before any change in the pool.
@@ -86,6 +88,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                 let next_cursor = self.expire_orders(*cursor, limit, events);
                 (*cursor, is_complete) = (next_cursor.unwrap_or_default(), next_cursor.is_none());
             }
+            BookCommand::ExpireDated(date, limit) => self.expire_dated_orders(date, limit, events),
             BookCommand::ChangePhase(change, max_trade_count) => {
                 is_complete = self.continue_phase_change(change, max_trade_count, events);
             }
@@ -121,12 +124,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             }
             Preparation::Action(..) => true,
             Preparation::Purchase(purchase) => self.prepare_purchase(purchase),
-            Preparation::Auction => {
-                let best_bid = self.get_best_price(Side::Buy);
-                let is_crossed = best_bid.is_some() && self.store.is_crossing(Side::Buy, best_bid);
-                !is_crossed
-                    || self.store.refresh_sums(Side::Buy) && self.store.refresh_sums(Side::Sell)
-            }
+            Preparation::Auction => self.refresh_auction_sums(),
             Preparation::Expiry(cursor) => self.seek_cursor(cursor).is_some(),
         }
     }

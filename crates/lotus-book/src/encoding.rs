@@ -1,5 +1,5 @@
 //! The canonical encoding of a book: a header and then its orders in priority order and its waiting
-//! stops, in postcard.
+//! ones, in postcard.
 //!
 //! It contains nothing that depends on slots or hashes, so equal books give equal bytes. The
 //! enclosing snapshot supplies the format version and the checksum.
@@ -148,8 +148,8 @@ impl BookHead {
                 let cause = "repeats a session and order id";
                 return Err(DecodeError::InvalidOrder { order: order.into(), cause });
             }
-            match order.options.terms.is_stop() {
-                true => book.insert_stop(key, order),
+            match order.is_waiting() {
+                true => book.insert_waiting_order(key, order),
                 false => book.store.insert_order(key, order),
             }
         }
@@ -170,8 +170,9 @@ impl BookState {
         let best_bid = earlier_orders.first().filter(|first| first.side == Side::Buy);
         let total_quantity = order.open_quantity.0.saturating_add(order.executed_quantity.0);
         let max_traded_value = u128::from(order.executed_quantity.0) * u128::from(Price::MAX.0);
-        let (is_stop, stop_price) = (order.options.terms.is_stop(), order.options.terms.stop_price);
-        if !VALID_PRICES.contains(&order.price.max(stop_price)) {
+        let is_auction_only = order.time_in_force.is_auction_only();
+        let price = order.price.max(order.options.terms.stop_price);
+        if !VALID_PRICES.contains(&price.max(Price(is_auction_only.into()))) {
             Some("has a price out of range")
         } else if order.open_quantity.0 == 0 || total_quantity > Quantity::MAX.0 {
             Some("has a quantity out of range")
@@ -179,7 +180,7 @@ impl BookState {
             Some("has a traded value out of range")
         } else if !has_valid_display(order) {
             Some("has a hidden quantity that does not fit its display quantity")
-        } else if !order.time_in_force.can_rest() {
+        } else if !order.time_in_force.can_stay_live() {
             Some("has a time in force that cannot rest")
         } else if !(Sequence(1)..=self.last_sequence).contains(&order.reference) {
             Some("has a reference outside 1..=last_sequence")
@@ -189,7 +190,7 @@ impl BookState {
         {
             Some("is out of priority order")
         } else if self.phase == TradingPhase::Continuous
-            && !is_stop
+            && !order.is_waiting()
             && order.side == Side::Sell
             && best_bid.is_some_and(|bid| bid.price >= order.price)
         {
@@ -214,14 +215,9 @@ fn has_valid_display(order: &RestingOrder) -> bool {
 /// Returns a key that increases in the order of [`Book::iterate_live_orders`].
 fn get_rank(order: &RestingOrder) -> impl Ord + use<> {
     let offer_price = (order.side == Side::Sell).then_some(order.price);
-    match order.options.terms.is_stop() {
-        true => (
-            Some(order.time_in_force == lotus_types::TimeInForce::Day),
-            None,
-            Reverse(Price(0)),
-            order.reference,
-        ),
-        false => (None, offer_price, Reverse(order.price), order.reference),
+    match order.get_waiting_class() {
+        class @ Some(_) => (class, None, Reverse(Price(0)), order.reference),
+        None => (None, offer_price, Reverse(order.price), order.reference),
     }
 }
 

@@ -74,9 +74,8 @@ impl FirmDepth {
         if is_selected {
             for _ in 0..VISITS_PER_STEP {
                 let Some(order) = selection.take_order(pool) else { return true };
-                let (quantity, extension) =
-                    (pool.orders[order.slot].open_quantity, pool.orders[order.slot].extension);
-                if extension == NIL || !pool.extensions[extension].terms.is_stop() {
+                let quantity = pool.orders[order.slot].open_quantity;
+                if !pool.is_waiting(order.slot) {
                     self.add_quantity(pool, order.slot, quantity.0.into());
                 }
             }
@@ -301,7 +300,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         let mut first_key = ladder.get_key(best_price);
         if self.head.state.rules.volatility_band_bps != 0 && !has_maker(first_key) {
             let last_key = ladder.get_key(Price(1)).max(ladder.get_key(Price::MAX));
-            first_key = crate::auction::find_lowest_value(first_key..last_key, has_maker);
+            first_key = crate::auction_price::find_lowest_value(first_key..last_key, has_maker);
         }
         Some(self.has_quantity(query, ladder.get_price(first_key), Some(ladder)))
     }

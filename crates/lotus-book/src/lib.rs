@@ -24,9 +24,11 @@
 
 mod arena;
 mod auction;
+mod auction_price;
 mod book;
 mod capture;
 mod command;
+mod dated_orders;
 mod encoding;
 mod event;
 mod fill_check;
@@ -45,6 +47,7 @@ mod removal;
 mod selection;
 mod stops;
 mod store;
+mod waiting;
 
 pub use auction::PhaseChange;
 pub use book::{Book, BookHead, BookMut, BookRef};

@@ -1,5 +1,6 @@
 //! An order as the matching rules see it.
 
+use crate::waiting::WaitingClass;
 use lotus_types::{
     AveragePrice, FirmId, OrderId, OrderOptions, Price, Quantity, Sequence, SessionId, Side,
     TimeInForce,
@@ -43,6 +44,16 @@ impl RestingOrder {
     /// Returns a number that no other order of the book has had, and that a refill does not change.
     pub fn get_stable_reference(&self) -> Sequence {
         if self.first_reference.0 == 0 { self.reference } else { self.first_reference }
+    }
+
+    /// Returns whether it is a stop before its trigger or an auction-only order, which no feed shows.
+    #[inline(always)]
+    pub fn is_waiting(&self) -> bool {
+        self.options.terms.is_stop() || self.time_in_force.is_auction_only()
+    }
+
+    pub(crate) fn get_waiting_class(&self) -> Option<WaitingClass> {
+        WaitingClass::from_terms(self.time_in_force, &self.options.terms)
     }
 
     /// Returns whether self-trade prevention applies between this order and an incoming one of `firm`.

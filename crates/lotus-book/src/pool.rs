@@ -33,7 +33,8 @@ pub struct OrderPool {
     pub(crate) owners: OwnerIndex,
     /// By [`Ladder::create_id`].
     pub(crate) firm_depths: BTreeMap<u64, Box<FirmDepth>>,
-    pub(crate) stops: crate::stops::StopIndex,
+    pub(crate) waiting: crate::waiting::WaitingOrders,
+    pub(crate) dated_orders: crate::dated_orders::DatedOrders,
     pub(crate) capture: Option<Box<crate::PoolCapture>>,
 }
 
@@ -135,7 +136,8 @@ impl OrderPool {
             roots: Arena::new(),
             owners: OwnerIndex::new(hash_seed),
             firm_depths: BTreeMap::new(),
-            stops: crate::stops::StopIndex::new(),
+            waiting: crate::waiting::WaitingOrders::new(),
+            dated_orders: Default::default(),
             capture: None,
         }
     }

@@ -1,6 +1,7 @@
 //! Removal of orders by the venue. It works in every phase, and in steps of bounded cost.
 
 use crate::pool::VISITS_PER_STEP;
+use crate::waiting::WaitingClass;
 use crate::{Book, BookHead, Event, OrderPool, RestingOrder, SelectedOrder};
 use lotus_types::{CancelReason, OrderId, Sequence, SessionId, TimeInForce};
 use serde::{Deserialize, Serialize};
@@ -74,16 +75,15 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         (!next_order.as_ref().is_some_and(is_ahead)).then_some(next_order)
     }
 
-    /// Cancels up to `limit` day orders from `cursor` on, in priority order after the waiting stops.
-    /// Returns where to
-    /// continue, or `None` at the end. Between steps the book must accept only cancels.
+    /// Cancels up to `limit` day orders from `cursor` on, in priority order after the waiting ones.
+    /// Returns where to continue, or `None` at the end. Between steps the book must accept only cancels.
     pub fn expire_orders(
         &mut self,
         cursor: ExpiryCursor,
         limit: usize,
         events: &mut Vec<Event>,
     ) -> Option<ExpiryCursor> {
-        if self.expire_stops(limit, events) {
+        if self.expire_waiting_orders(WaitingClass::DAY_ORDERS, limit, events) > 0 {
             return Some(cursor);
         }
         let start = std::iter::repeat_with(|| self.seek_cursor(cursor)).flatten().next()??;

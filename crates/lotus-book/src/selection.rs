@@ -2,6 +2,7 @@
 
 use crate::owners::{GroupKey, LIST_TAG, Owner, create_group_key};
 use crate::pool::{BookIndex, OrderPool, VISITS_PER_STEP};
+use crate::waiting::WaitingClass;
 use crate::{BookRef, RestingOrder};
 use lotus_types::{OrderId, Sequence, SessionId, Side, charge_reductions};
 use std::collections::BTreeSet;
@@ -17,7 +18,7 @@ pub struct OrderFilter {
     pub books: Range<BookIndex>,
     /// `None` selects both sides.
     pub side: Option<Side>,
-    /// Whether good-till-cancel orders are left out.
+    /// Whether only day orders are selected.
     pub is_day_only: bool,
 }
 
@@ -121,7 +122,9 @@ impl Selection {
             self.runs.insert(Run::new(book.store.pool, slot, false));
         }
         self.next_order = orders.next();
-        for slot in book.iterate_stop_slots(false).take_while(|_| self.next_order.is_none()) {
+        for slot in
+            book.iterate_waiting_slots(WaitingClass::ALL).take_while(|_| self.next_order.is_none())
+        {
             charge_reductions(3);
             self.runs.insert(Run::new(book.store.pool, slot, false));
         }

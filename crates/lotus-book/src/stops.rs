@@ -1,80 +1,26 @@
 //! Stop orders that wait for their trigger (`journal/stop-orders.md`).
-//!
-//! A waiting stop has a slot, an index entry and an owner like any order, so every cancel finds it. Its
-//! level is in one ladder of the whole pool, which no book reads. An order in the pool waits if and
-//! only if it has a `stop_price`, because its activation clears that.
 
 use crate::event::{Event, EventKind, OrderState};
-use crate::ladder::Ladder;
-use crate::pool::BookIndex;
-use crate::store::OrderKey;
+use crate::waiting::WaitingClass;
 use crate::{Book, BookHead, OrderPool, RestingOrder};
 use lotus_types::{
-    Action, CancelReason, OrderId, OrderTerms, Price, Sequence, SessionId, Side, TimeInForce,
-    Timestamp, charge_reductions,
+    Action, CancelReason, OrderId, OrderTerms, Price, Sequence, SessionId, Side, Timestamp,
+    charge_reductions,
 };
-use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, RangeInclusive};
-
-/// The slots of a pool's waiting stops.
-pub(crate) struct StopIndex {
-    pub ladder: Ladder,
-    /// By book, whether it is a sale, the rank of the stop price and the reference.
-    by_trigger: BTreeMap<(BookIndex, bool, u64, Sequence), u32>,
-    /// By book, whether it is a day order, and the reference.
-    by_reference: BTreeMap<(BookIndex, bool, Sequence), u32>,
-}
-
-impl StopIndex {
-    pub fn new() -> Self {
-        let ladder = Ladder::new(Ladder::create_id(BookIndex::MAX >> 2, Side::Sell, None));
-        Self { ladder, by_trigger: BTreeMap::new(), by_reference: BTreeMap::new() }
-    }
-
-    /// Adds `order` with its slot, or with `None` removes it.
-    fn set_slot(&mut self, book: BookIndex, order: &RestingOrder, slot: Option<u32>) {
-        charge_reductions(4);
-        let (is_sale, Price(price)) = (order.side == Side::Sell, order.options.terms.stop_price);
-        let trigger_key = (book, is_sale, if is_sale { !price } else { price }, order.reference);
-        let reference_key = (book, order.time_in_force == TimeInForce::Day, order.reference);
-        match slot {
-            Some(slot) => {
-                _ = (
-                    self.by_trigger.insert(trigger_key, slot),
-                    self.by_reference.insert(reference_key, slot),
-                )
-            }
-            None => {
-                _ = (self.by_trigger.remove(&trigger_key), self.by_reference.remove(&reference_key))
-            }
-        }
-    }
-}
 
 impl OrderPool {
     /// Returns whether any book has a waiting stop.
     #[inline(always)]
     pub fn has_stops(&self) -> bool {
-        !self.stops.by_reference.is_empty()
+        !self.waiting.by_trigger.is_empty()
     }
 }
 
 impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
-    /// Returns the slots of the waiting stops. The day orders are last, and each kind is in order of entry.
-    pub(crate) fn iterate_stop_slots(&self, is_day_only: bool) -> impl Iterator<Item = u32> {
-        let book = self.store.book;
-        let keys = (book, is_day_only, Sequence(0))..=(book, true, Sequence(u64::MAX));
-        self.store.pool.stops.by_reference.range(keys).map(|(_, &slot)| slot)
-    }
-
     /// Returns the stops that wait for their trigger. The `price` of one without a limit is 0.
     pub fn iterate_stops(&self) -> impl Iterator<Item = RestingOrder> {
-        self.iterate_stop_slots(false).map(|slot| self.store.get_order(slot))
-    }
-
-    /// Returns the resting orders, and then the waiting stops.
-    pub fn iterate_live_orders(&self) -> impl Iterator<Item = RestingOrder> {
-        self.iterate_orders().chain(self.iterate_stops())
+        self.iterate_waiting_slots(WaitingClass::STOPS).map(|slot| self.store.get_order(slot))
     }
 
     /// Returns the next stop that trades in the range `prices` activate. Each side goes by stop price and
@@ -84,7 +30,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         let book = self.store.book;
         let firsts = [(false, prices.end().0), (true, !prices.start().0)].map(|(is_sale, rank)| {
             let keys = (book, is_sale, 0, Sequence(0))..=(book, is_sale, rank, Sequence(u64::MAX));
-            self.store.pool.stops.by_trigger.range(keys).next()
+            self.store.pool.waiting.by_trigger.range(keys).next()
         });
         let (_, &slot) = firsts.into_iter().flatten().min_by_key(|(key, _)| key.3)?;
         Some(self.store.get_order(slot))
@@ -101,9 +47,9 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         }
     }
 
-    /// Returns the limit order as which a stop counts against limits and credit.
+    /// Returns the limit order as which a stop or an auction-only order counts against limits and credit.
     #[inline]
-    pub fn convert_stop(&self, action: &Action) -> Action {
+    pub fn convert_waiting_order(&self, action: &Action) -> Action {
         let mut action = *action;
         if let Action::New { side, price, options, .. } = &mut action
             && options.terms.is_stop()
@@ -117,40 +63,17 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
                 // A sale can trade at its stop price, however low its limit is.
                 (Side::Sell, limit) => limit.max(Some(stop_price)),
             };
+        } else if let Action::New { side, price, time_in_force, .. } = &mut action
+            && time_in_force.is_auction_only()
+            && (*side == Side::Sell || price.is_none())
+        {
+            *price = self.get_reference_price().max(*price);
         }
         action
     }
 }
 
 impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
-    /// Like `OrderStore::insert_order`.
-    #[cold]
-    pub(crate) fn insert_stop(&mut self, key: OrderKey, order: RestingOrder) {
-        let (book, slot) = (self.store.book, self.store.insert_order_into::<true>(key, order));
-        self.store.pool.stops.set_slot(book, &order, Some(slot));
-    }
-
-    #[cold]
-    fn remove_stop(&mut self, slot: u32) -> RestingOrder {
-        let (book, order) = (self.store.book, self.store.get_order(slot));
-        self.store.remove_order_from::<true>(slot);
-        self.store.pool.stops.set_slot(book, &order, None);
-        order
-    }
-
-    #[cold]
-    pub(crate) fn cancel_stop(&mut self, slot: u32, reason: CancelReason, events: &mut Vec<Event>) {
-        let order = self.remove_stop(slot);
-        self.drop_remainder(&order, reason, events);
-    }
-
-    /// Cancels up to `limit` waiting day orders, and returns whether there were any.
-    pub(crate) fn expire_stops(&mut self, limit: usize, events: &mut Vec<Event>) -> bool {
-        let slots = Vec::from_iter(self.iterate_stop_slots(true).take(limit));
-        slots.iter().for_each(|&slot| self.cancel_stop(slot, CancelReason::Expired, events));
-        !slots.is_empty()
-    }
-
     /// Makes a waiting stop an incoming order, whose match may pause.
     pub(crate) fn activate_stop(
         &mut self,
@@ -159,7 +82,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         events: &mut Vec<Event>,
     ) {
         let slot = self.find_slot(session, order_id).expect("the stop waits");
-        let mut order = self.remove_stop(slot);
+        let mut order = self.remove_waiting_order(slot);
         let OrderTerms { stop_price, .. } = order.options.terms;
         order.options.terms.stop_price = Price(0);
         self.emit_event(EventKind::Triggered { order: OrderState::new(&order) }, events);

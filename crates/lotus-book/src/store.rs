@@ -177,14 +177,14 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
         self.insert_order_into::<false>(key, order);
     }
 
-    /// Returns the slot. `IS_STOP` selects the ladder of the waiting stops.
+    /// Returns the slot. `IS_WAITING` selects the ladder of a waiting order.
     #[inline(always)]
-    pub fn insert_order_into<const IS_STOP: bool>(
+    pub fn insert_order_into<const IS_WAITING: bool>(
         &mut self,
         key: OrderKey,
         order: RestingOrder,
     ) -> u32 {
-        let slot = self.link_order::<IS_STOP>(key, order);
+        let slot = self.link_order::<IS_WAITING>(key, order);
         self.pool.index.insert_slot(key.hash, slot);
         slot
     }
@@ -202,15 +202,17 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
 
     /// Inserts `order` everywhere but in the index, and returns its slot.
     #[inline(always)]
-    fn link_order<const IS_STOP: bool>(&mut self, key: OrderKey, order: RestingOrder) -> u32 {
+    fn link_order<const IS_WAITING: bool>(&mut self, key: OrderKey, order: RestingOrder) -> u32 {
         let pool = &mut *self.pool;
         let RestingOrder { reference, side, price, open_quantity, firm, time_in_force, .. } = order;
         let extension =
             Extension::from_order(&order).map_or(NIL, |value| insert_extension(pool, value));
         let roots = &mut pool.roots[self.book];
         roots.order_count += 1;
-        let ladder =
-            if IS_STOP { &mut pool.stops.ladder } else { &mut roots.ladders[side as usize] };
+        let ladder = match IS_WAITING {
+            true => pool.waiting.open_ladder(self.book, side, time_in_force),
+            false => &mut roots.ladders[side as usize],
+        };
         let level = pool.levels.find_or_insert_level(ladder, price);
         let queue = pool.levels.add_quantity(level, order.open_quantity.0.into());
         let (owner_next, list) = pool.owners.open_session_list(key.session, firm);
@@ -237,8 +239,11 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
         queue.order_count += 1;
         *(if previous == NIL { &mut queue.head } else { &mut pool.orders[previous].next }) = slot;
         list.append_slot(&mut pool.orders, slot);
-        if !IS_STOP && roots.firm_depth_count != 0 {
+        if !IS_WAITING && roots.firm_depth_count != 0 {
             pool.update_firm_depth(slot, open_quantity.0.into());
+        }
+        if extension != NIL {
+            pool.index_expire_date(slot, true);
         }
         slot
     }
@@ -249,35 +254,36 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
     }
 
     #[inline(always)]
-    pub fn remove_order_from<const IS_STOP: bool>(&mut self, slot: u32) {
+    pub fn remove_order_from<const IS_WAITING: bool>(&mut self, slot: u32) {
         let QueuedOrder { session, order_id, .. } = self.pool.orders[slot];
         let hash = self.pool.hash_order(self.book, session, order_id);
         self.pool.index.remove_slot(hash, slot);
-        self.unlink_order::<IS_STOP>(slot);
+        self.unlink_order::<IS_WAITING>(slot);
     }
 
     /// Removes the order in `slot` from everything but the index.
     #[inline(always)]
-    fn unlink_order<const IS_STOP: bool>(&mut self, slot: u32) {
+    fn unlink_order<const IS_WAITING: bool>(&mut self, slot: u32) {
         let pool = &mut *self.pool;
         pool.prepare_order_change(slot);
-        if !IS_STOP && pool.roots[self.book].firm_depth_count != 0 {
+        if !IS_WAITING && pool.roots[self.book].firm_depth_count != 0 {
             pool.update_firm_depth(slot, -i128::from(pool.orders[slot].open_quantity.0));
         }
         let order @ QueuedOrder { extension, level, previous, next, .. } = pool.orders[slot];
         pool.owners.join_links(&mut pool.orders, order.owner_previous, order.owner_next);
         pool.orders[slot].open_quantity.0 = 0;
-        pool.orders.remove(slot);
         if extension != NIL {
+            pool.index_expire_date(slot, false);
             pool.extensions.remove(extension);
         }
+        pool.orders.remove(slot);
         let roots = &mut pool.roots[self.book];
         roots.order_count -= 1;
         let queue = pool.levels.add_quantity(level, -i128::from(order.open_quantity.0));
         queue.order_count -= 1;
         if previous == NIL && next == NIL {
-            let ladder = if IS_STOP {
-                &mut pool.stops.ladder
+            let ladder = if IS_WAITING {
+                pool.waiting.open_ladder(self.book, order.side, order.time_in_force)
             } else {
                 &mut roots.ladders[order.side as usize]
             };
@@ -295,7 +301,7 @@ impl<P: DerefMut<Target = OrderPool>> OrderStore<P> {
         let pool = &mut *self.pool;
         pool.prepare_order_change(slot);
         let delta = -i128::from(pool.orders[slot].open_quantity.0 - order.open_quantity.0);
-        if pool.roots[self.book].firm_depth_count != 0 {
+        if pool.roots[self.book].firm_depth_count != 0 && !pool.is_waiting(slot) {
             pool.update_firm_depth(slot, delta);
         }
         let stored = &mut pool.orders[slot];

@@ -12,9 +12,19 @@ use rand::{Rng, SeedableRng, seq::SliceRandom};
 
 const REQUEST_ID: RequestId = RequestId(9);
 const SIDES: [Side; 2] = [Side::Buy, Side::Sell];
-const TIMES_IN_FORCE: [TimeInForce; 6] = {
+const TIMES_IN_FORCE: [TimeInForce; 9] = {
     use TimeInForce::*;
-    [Day, Day, Day, GoodTillCancel, ImmediateOrCancel, FillOrKill]
+    [
+        Day,
+        Day,
+        Day,
+        GoodTillCancel,
+        ImmediateOrCancel,
+        FillOrKill,
+        GoodTillDate,
+        AtTheOpen,
+        AtTheClose,
+    ]
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -94,8 +104,12 @@ impl BookPair {
     /// Between steps, cancels up to three of the next day orders, which can remove the order, the
     /// level and the branch that the cursor names.
     fn expire_orders(&mut self, limit: usize) {
-        let mut orders: Vec<_> = self.reference.iterate_orders().copied().collect();
-        orders.retain(|order| order.time_in_force == TimeInForce::Day);
+        let mut orders: Vec<_> = self.reference.iterate_live_orders().copied().collect();
+        orders.retain(|order| order.time_in_force.is_auction_only());
+        orders.sort_by_key(|order| (order.time_in_force as u8, order.reference));
+        orders.extend(
+            self.reference.iterate_orders().filter(|it| it.time_in_force == TimeInForce::Day),
+        );
         let (mut orders, mut next_cursor) = (orders.into_iter(), Some(ExpiryCursor::default()));
         while let Some(cursor) = next_cursor {
             let mut events = Vec::new();
@@ -130,9 +144,15 @@ impl BookPair {
         };
         let expected: Vec<_> = self.reference.iterate_orders().map(convert_order).collect();
         assert_eq!(self.book.iterate_orders().collect::<Vec<_>>(), expected);
-        assert_eq!(self.book.get_order_count(), expected.len());
+        let live_orders = Vec::from_iter(self.reference.iterate_live_orders());
+        assert_eq!(self.book.get_order_count(), live_orders.len());
+        let dates = live_orders.iter().filter_map(|it| it.options.terms.expire_date.to_option());
+        assert_eq!(self.book.find_first_expire_date(), dates.min());
         if self.book.get_phase() == TradingPhase::Continuous {
-            assert_eq!(self.book.count_crossing_orders(1), 0);
+            assert_eq!(
+                self.book.count_crossing_orders(usize::MAX),
+                live_orders.len() - expected.len()
+            );
         }
         assert_eq!(self.book.get_last_sequence(), self.reference.get_last_sequence());
         assert_eq!(self.book.get_phase(), self.reference.get_phase());
@@ -166,8 +186,15 @@ fn generate_step() -> impl Strategy<Value = Step> {
         let ((session, id, new_id), (side, price, quantity, time_in_force)) = (ids, order);
         let (order_id, new_order_id) = (OrderId(id), OrderId(new_id));
         let (price, quantity) = (Price(price), Quantity(quantity));
+        let mut options = options;
+        if time_in_force == TimeInForce::GoodTillDate || new_id == 0 {
+            options.terms.expire_date = BusinessDate(new_id as u16 ^ 1);
+        }
+        let is_market = kind == 0 || kind < 4 && time_in_force.is_auction_only();
         let action = match kind {
-            0 => Action::New { order_id, side, price: None, quantity, time_in_force, options },
+            _ if is_market => {
+                Action::New { order_id, side, price: None, quantity, time_in_force, options }
+            }
             1..10 => {
                 Action::New { order_id, side, price: Some(price), quantity, time_in_force, options }
             }

@@ -114,7 +114,9 @@ impl PartitionChecker {
             }
             JournalRecord::Request(applied) => self.check_request(applied),
             JournalRecord::Report(session, report) => {
-                if let ReportKind::Canceled { reason: CancelReason::Expired, .. } = report.kind {
+                if let ReportKind::Canceled { reason: CancelReason::Expired, .. } = report.kind
+                    && !self.model.expects_reports()
+                {
                     self.subscribers.check_snapshots(&self.model, &mut self.violations);
                     let is_required = self.options.requires_delivery(report.timestamp);
                     self.subscribers.set_delivery_required(is_required, &self.model);

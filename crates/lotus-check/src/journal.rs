@@ -10,8 +10,7 @@ use crate::trading_day::{DayModel, is_accepting_orders};
 use crate::violations::{Violations, add_violation};
 use lotus_types::{
     Action, AppliedRequest, BookControl, CancelReason, DayBoundary, FeedMessage, Instrument,
-    Origin, RejectReason, Report, ReportKind, SessionId, Symbol, TimeInForce, Timestamp,
-    TradingPhase,
+    Origin, RejectReason, Report, ReportKind, SessionId, Symbol, Timestamp, TradingPhase,
 };
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -79,6 +78,11 @@ impl JournalModel {
     /// Returns the number of the last feed message that the books have produced.
     pub(crate) fn get_last_feed_number(&self) -> u64 {
         self.output.last_feed_number
+    }
+
+    /// Returns whether the last request or control has reports that the journal has not shown yet.
+    pub(crate) fn expects_reports(&self) -> bool {
+        !self.output.reports.is_empty()
     }
 
     pub(crate) fn get_last_report_number(&self, session: SessionId) -> u64 {
@@ -249,10 +253,8 @@ impl JournalModel {
         self.check_output_complete(violations);
         if let ReportKind::Canceled { order_id, .. } = report.kind
             && let Some(book) = self.books.get_mut(&report.symbol)
-            && !is_accepting_orders(book)
-            && book
-                .get_order(session, order_id)
-                .is_some_and(|order| order.time_in_force == TimeInForce::Day)
+            && (book.get_order(session, order_id))
+                .is_some_and(|order| book.is_expired(&order, !is_accepting_orders(book)))
             && let Some(event) = book.cancel_order(session, order_id, CancelReason::Expired)
         {
             self.output.add_event(report.timestamp, report.symbol, &event);

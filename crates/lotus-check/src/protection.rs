@@ -160,6 +160,7 @@ fn create_status(request_id: RequestId, order: &ReferenceOrder) -> ReportKind {
         average_price: order.get_average_price(),
         time_in_force: order.time_in_force,
         stop_price: order.options.terms.stop_price,
+        expire_date: order.options.terms.expire_date,
     }
 }
 
@@ -169,7 +170,7 @@ impl JournalModel {
         let AppliedRequest { session, firm, request, .. } = *applied;
         let (side, price, quantity, may_rest) = match request.action {
             Action::New { side, price, quantity, time_in_force, .. } => {
-                (side, price, quantity, time_in_force.can_rest() && price.is_some())
+                (side, price, quantity, time_in_force.can_stay_live() && price.is_some())
             }
             Action::Replace { side, price, quantity, .. } => (side, Some(price), quantity, false),
             _ => return None,

@@ -36,8 +36,8 @@ pub(crate) struct RiskModel {
     pending_price: Price,
     /// The scopes of the orders that the current command has traded above that price.
     raised_scopes: BTreeSet<RiskScope>,
-    /// How many offers the current uncross has canceled.
-    uncovered_offer_count: u32,
+    /// The auction price at each order that the current uncross has canceled.
+    uncovered_prices: Vec<Option<Price>>,
     initial_share: u64,
     needs_synchronization: bool,
 }
@@ -227,31 +227,33 @@ impl JournalModel {
     /// Returns whether `control` cancels an order for a lack of credit that it does not have.
     pub(crate) fn is_needless_cancel(&mut self, symbol: Symbol, control: BookControl) -> bool {
         let BookControl::CancelUncovered(session, order_id) = control else {
-            self.risk.uncovered_offer_count = 0;
+            self.risk.uncovered_prices.clear();
             return false;
         };
         let Some(book) = self.books.get(&symbol) else { return true };
         let Some(order) = book.get_order(session, order_id) else { return true };
         let (price, orders) = if order.options.terms.is_stop() {
             let is_next = book.find_triggered_stop() == Some(order);
-            (is_next.then(|| book.find_activation_price(&order)), vec![&order])
+            (is_next.then(|| book.find_activation_price(&order)), vec![order])
         } else {
-            self.risk.uncovered_offer_count += 1;
-            let offers = book.iterate_live_orders();
-            let offers = offers.filter(|it| it.side == Side::Sell && !it.options.terms.is_stop());
-            (book.find_uncross_price(self.day.market_phase), offers.collect())
+            let phase = self.day.market_phase;
+            self.risk.uncovered_prices.push(book.find_uncross_price(phase));
+            let orders = book.list_auction_orders(phase == TradingPhase::Closed).concat();
+            // The cancel of a purchase lowers the price, but a pass keeps what it has summed.
+            (self.risk.uncovered_prices.iter().copied().max().flatten(), orders)
         };
         let Some(price) = price.filter(|&it| it > self.risk.get_price(symbol, &order)) else {
             return true;
         };
         let is_uncovered = |scope| {
             let orders = orders.iter().filter(|it| self.iterate_scopes(it).any(|it| it == scope));
+            let orders = orders.filter(|it| it.side == Side::Sell || it.price.0 == 0);
             let added_values = orders.map(|order| {
                 let increase = price.0.saturating_sub(self.risk.get_price(symbol, order).0);
                 compute_value(Price(increase), order.open_quantity)
             });
             // After four rises of the price, an uncross cancels without summing.
-            self.risk.uncovered_offer_count > 4 && self.get_grant(scope).is_some()
+            self.risk.uncovered_prices.len() > 4 && self.get_grant(scope).is_some()
                 || self.exceeds_grant(scope, added_values.sum())
         };
         !self.iterate_scopes(&order).any(is_uncovered)
@@ -281,12 +283,12 @@ impl JournalModel {
     pub(crate) fn find_risk_violation(&mut self, applied: &AppliedRequest) -> Option<RejectReason> {
         let mut applied = *applied;
         if let Some(book) = self.books.get(&applied.request.symbol) {
-            applied.request.action = book.convert_stop(applied.request.action);
+            applied.request.action = book.convert_waiting_order(applied.request.action);
         }
         let applied @ &AppliedRequest { session, firm, request, .. } = &applied;
         let (side, limit, quantity, may_rest) = match request.action {
             Action::New { side, price, quantity, time_in_force, .. } => {
-                (side, price, quantity, time_in_force.can_rest() && price.is_some())
+                (side, price, quantity, time_in_force.can_stay_live() && price.is_some())
             }
             Action::Replace { side, price, quantity, .. } => (side, Some(price), quantity, false),
             _ => return None,

@@ -4,7 +4,7 @@
 //! instrument enters no market phase but the market's, so it cannot open or close twice.
 
 use crate::reference_book::ReferenceBook;
-use lotus_types::{BookControl, DayBoundary, Symbol, TimeInForce, TradingPhase};
+use lotus_types::{BookControl, DayBoundary, Symbol, TradingPhase};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 #[derive(Default)]
@@ -36,8 +36,8 @@ impl DayModel {
         control: BookControl,
         book: &ReferenceBook,
     ) -> Option<&'static str> {
-        let has_day_order =
-            || book.iterate_live_orders().any(|order| order.time_in_force == TimeInForce::Day);
+        let has_expired_order =
+            |is_day_over| book.iterate_live_orders().any(|it| book.is_expired(it, is_day_over));
         let extension_count = self.extension_counts.get(&symbol).copied().unwrap_or(0);
         match control {
             BookControl::ExtendAuction(_) => {
@@ -82,7 +82,10 @@ impl DayModel {
             BookControl::EndDay if is_accepting_orders(book) => {
                 Some("the instrument is not closed")
             }
-            BookControl::EndDay if has_day_order() => Some("a day order has not expired"),
+            BookControl::EndDay if has_expired_order(true) => Some("a day order has not expired"),
+            BookControl::SetPhase(TradingPhase::Continuous) if has_expired_order(false) => {
+                Some("an order has outlasted its expire date")
+            }
             BookControl::EndDay if !self.ended_symbols.insert(symbol) => Some("the day ends twice"),
             _ => None,
         }

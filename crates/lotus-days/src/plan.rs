@@ -3,7 +3,7 @@
 use crate::calendar::iterate_days;
 use crate::{Stage, TradingCalendar, TradingHours};
 use jiff::civil::Date;
-use lotus_types::{Timestamp, Transition};
+use lotus_types::{BusinessDate, Timestamp, Transition};
 use serde::{Deserialize, Serialize};
 
 /// The days ahead that a plan has, and so how many open without the control group.
@@ -20,6 +20,14 @@ pub struct DayRecord {
     pub hours: TradingHours,
     /// Whether it was inserted for an operator, who alone can open it.
     pub is_extra: bool,
+}
+
+impl DayRecord {
+    /// Returns `date` as orders name it.
+    pub fn get_business_date(&self) -> Option<BusinessDate> {
+        let date = self.date?;
+        BusinessDate::from_parts(date.year().into(), date.month() as u32, date.day() as u32).ok()
+    }
 }
 
 /// Consecutive days. An empty plan holds an undated day without hours for every number.

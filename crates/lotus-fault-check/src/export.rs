@@ -12,10 +12,11 @@ use crate::record::{
     Action, JournalRow, NewOrder, OrderConditions, Record, Request, SelfTradePrevention, Side,
     Symbol, TimeInForce,
 };
+use crate::workload::EXPIRE_DATE;
 
 const REQUEST_COLUMNS: &str = "symbol,time_ns,session,firm,action,order_id,new_order_id,side,price,\
     quantity,time_in_force,sequence,post_only,display_quantity,self_trade_prevention,\
-    stop_price,min_quantity,self_trade_group";
+    stop_price,min_quantity,self_trade_group,expire_date";
 const TRADE_COLUMNS: &str =
     "symbol,sequence,price,quantity,maker_session,maker_order_id,taker_session,taker_order_id";
 
@@ -87,9 +88,9 @@ fn parse_trade(symbol: Symbol, fields: [&[u8]; 8]) -> Option<JournalRow> {
     })
 }
 
-fn parse_request(symbol: Symbol, fields: [&[u8]; 18]) -> Option<JournalRow> {
+fn parse_request(symbol: Symbol, fields: [&[u8]; 19]) -> Option<JournalRow> {
     let [_, time, session, firm, action, order_id, new_order_id, side, rest @ ..] = fields;
-    let [rest @ .., stop_price, min_quantity, group] = rest;
+    let [rest @ .., stop_price, min_quantity, group, expire_date] = rest;
     let [price, quantity, time_in_force, sequence, post_only, display_quantity, mode] = rest;
     let session =
         parse_number(session).filter(|&session| parse_number(firm) == Some(get_firm(session)))?;
@@ -102,6 +103,8 @@ fn parse_request(symbol: Symbol, fields: [&[u8]; 18]) -> Option<JournalRow> {
                 time_in_force: match time_in_force {
                     b"day" => TimeInForce::Day,
                     b"gtc" => TimeInForce::GoodTillCancel,
+                    b"gtd" => TimeInForce::GoodTillDate,
+                    b"close" => TimeInForce::AtTheClose,
                     b"ioc" => TimeInForce::ImmediateOrCancel,
                     b"fok" => TimeInForce::FillOrKill,
                     _ => return None,
@@ -111,6 +114,7 @@ fn parse_request(symbol: Symbol, fields: [&[u8]; 18]) -> Option<JournalRow> {
                     stop_price: parse_number(stop_price).unwrap_or(0),
                     min_quantity: parse_number(min_quantity).unwrap_or(0),
                     self_trade_group: parse_number(group).unwrap_or(0),
+                    expire_date: if expire_date == EXPIRE_DATE.1 { EXPIRE_DATE.0 } else { 0 },
                 },
                 is_post_only: post_only == b"true",
                 self_trade_prevention: match mode {

@@ -121,7 +121,9 @@ macro_rules! define_enumeration {
 }
 
 define_enumeration!(Side { Buy = 1, Sell = 2 });
-define_enumeration!(TimeInForce { Day = 1, ImmediateOrCancel = 2, FillOrKill = 3, GoodTillCancel = 4 });
+define_enumeration!(TimeInForce {
+    Day = 1, ImmediateOrCancel = 2, FillOrKill = 3, GoodTillCancel = 4, AtTheClose = 6, GoodTillDate = 7
+});
 define_enumeration!(SelfTradePrevention {
     Default = 0, Off = 1, CancelIncoming = 2, CancelResting = 3, CancelBoth = 4
 });
@@ -169,6 +171,8 @@ pub struct OrderConditions {
     pub stop_price: u64,
     pub min_quantity: u32,
     pub self_trade_group: u32,
+    /// In days since 1970.
+    pub expire_date: u16,
 }
 
 impl NewOrder {
@@ -187,7 +191,15 @@ impl NewOrder {
 
     pub(crate) fn can_rest(&self) -> bool {
         self.price.is_some()
-            && matches!(self.time_in_force, TimeInForce::Day | TimeInForce::GoodTillCancel)
+            && matches!(
+                self.time_in_force,
+                TimeInForce::Day | TimeInForce::GoodTillCancel | TimeInForce::GoodTillDate
+            )
+    }
+
+    /// Returns whether the order waits outside the book from its entry.
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.conditions.stop_price > 0 || self.time_in_force == TimeInForce::AtTheClose
     }
 }
 

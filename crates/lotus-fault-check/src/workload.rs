@@ -17,6 +17,8 @@ use crate::record::{
 
 const MIDDLE_PRICE: i64 = 1_000_000;
 pub const TICK_SIZE: i64 = 100;
+/// That of every good-till-date order, in days since 1970 and as an export has it.
+pub(crate) const EXPIRE_DATE: (u16, &[u8]) = (47_482, b"2100-01-01");
 const KILL_SWITCH_REQUESTS_PER_SECOND: f64 = 10.0;
 
 #[derive(Clone, Copy)]
@@ -100,7 +102,7 @@ impl Workload {
         request.id = (self.request_count * partition_count
             + request.symbol.get_partition(partition_count)) as u64;
         let can_rest = match request.action {
-            Action::New(order) => order.can_rest() || order.conditions.stop_price > 0,
+            Action::New(order) => order.can_rest() || order.is_waiting(),
             action => matches!(action, Action::Replace { .. }),
         };
         if can_rest && self.random.random_bool(0.11) {
@@ -183,6 +185,14 @@ impl Workload {
             7 => (order.price, order.quantity) = (None, order.quantity * 4),
             8..10 => (order.price, order.is_post_only) = (Some(self.choose_stub_price(side)), true),
             10..13 => (order.display_quantity, order.quantity) = (100, order.quantity + 200),
+            17 if is_native => {
+                (order.time_in_force, order.conditions.expire_date) =
+                    (TimeInForce::GoodTillDate, EXPIRE_DATE.0)
+            }
+            // The market never closes, so it must not trade, not even in a reopening auction.
+            43 if is_native => {
+                (order.price, order.time_in_force) = (crossing_price, TimeInForce::AtTheClose)
+            }
             13..18 => order.time_in_force = TimeInForce::GoodTillCancel,
             18..43 if has_auctions => {
                 order.price = Some(get_price(side, self.random.random_range(-12..0)))

@@ -4,8 +4,8 @@ use crate::{FieldProblem, MILLISECOND, SECOND};
 use arrayvec::ArrayString;
 use chrono::{DateTime, Datelike, NaiveDate, Timelike};
 use lotus_types::{
-    AveragePrice, Capacity, PartitionId, Price, Quantity, ShortSale, Side, Symbol, TimeInForce,
-    Timestamp,
+    AveragePrice, BusinessDate, Capacity, PartitionId, Price, Quantity, ShortSale, Side, Symbol,
+    TimeInForce, Timestamp,
 };
 
 /// What a value is appended to, usually the message itself.
@@ -223,8 +223,27 @@ define_codes! {
     TimeInForce {
         b'0' => [Self::Day],
         b'1' => [Self::GoodTillCancel],
+        b'2' => [Self::AtTheOpen],
         b'3' => [Self::ImmediateOrCancel],
         b'4' => [Self::FillOrKill],
+        b'6' => [Self::GoodTillDate],
+        b'7' => [Self::AtTheClose],
+    }
+}
+
+/// `YYYYMMDD`.
+impl ParseValue<'_> for BusinessDate {
+    fn parse_value(bytes: &[u8]) -> Result<Self, FieldProblem> {
+        let digits = u32::parse_value(bytes).ok().filter(|_| bytes.len() == 8);
+        let digits = digits.ok_or(FieldProblem::Malformed)?;
+        Self::from_parts((digits / 10_000) as i32, digits / 100 % 100, digits % 100)
+            .map_err(|_| FieldProblem::OutOfRange)
+    }
+}
+
+impl FormatValue for BusinessDate {
+    fn format_value(&self, buffer: &mut ValueBuffer) {
+        append_digits(buffer, self.to_digits().into(), 8);
     }
 }
 

@@ -13,7 +13,7 @@ use super::{
     ApplyError, Books, InstrumentIndex, Ledger, MarketCommand, OutputSink, RequestCommand, Step,
 };
 use lotus_book::{BookCommand, BookReply, Preparation};
-use lotus_types::{Action, FirmId, Origin, RequestId};
+use lotus_types::{Action, FirmId, Origin, RequestId, TimeInForce};
 
 /// The rest of the command that is being applied.
 pub(super) enum Continuation {
@@ -107,6 +107,11 @@ impl Ledger {
             if !self.prepare_book(instrument, preparation, step)? {
                 return Ok(false);
             }
+        }
+        if matches!(action, Action::New { time_in_force: TimeInForce::GoodTillDate, .. })
+            && !self.pending_skips.contains(&step.position)
+        {
+            self.announce_business_date(instrument, step)?;
         }
         if self.rules_version >= 3 && !self.pending_skips.contains(&step.position) {
             self.charge_scan(

@@ -67,6 +67,9 @@ impl Ledger {
         *is_held &= !matches!(command, DayCommand::SetPhase { .. });
         // A day on which this partition is held closed opens, as it does in the other partitions.
         day.requested_phase = if *is_held { TradingPhase::Closed } else { state.phase };
+        if day.is_awaiting_open && state.has_opened {
+            day.opening_date = lotus_types::BusinessDate::from_timestamp(now);
+        }
         day.is_awaiting_open = !state.has_opened;
         day.ending = state.is_ending.then(|| DayEnding {
             day_number,

@@ -10,6 +10,7 @@ mod checkpoints;
 mod command;
 mod continuation;
 mod copy_on_write;
+mod dated_orders;
 mod day_end;
 mod days;
 mod digest;

@@ -280,7 +280,7 @@ impl Ledger {
         self.apply_control(instrument, BookControl::SetRules(self.trading_day.rules), step)
     }
 
-    /// Moves an instrument to the market phase ahead of its turn, unless that takes an uncross.
+    /// Moves an instrument to the market phase ahead of its turn, unless that takes an uncross or an expiry.
     /// Every request calls this first, so no order trades after continuous trading has ended.
     #[inline(always)]
     pub(super) fn follow_market_phase(
@@ -295,7 +295,11 @@ impl Ledger {
                 == Some(InstrumentStep::EnterPhase(target))
             && (target != TradingPhase::Closed
                 || day.instruments[instrument as usize].phase.get_auction().is_none());
-        if is_due { self.set_instrument_phase(instrument, target, step) } else { Ok(()) }
+        let is_closed = || day.instruments[instrument as usize].phase == TradingPhase::Closed;
+        match is_due && !(is_closed() && self.has_overdue_orders(instrument, step)?) {
+            true => self.set_instrument_phase(instrument, target, step),
+            false => Ok(()),
+        }
     }
 
     /// Starts the auction's timer if the current request's events include a volatility halt.
@@ -420,6 +424,9 @@ impl Ledger {
         if let Some(DayEnding { mut cursor, .. }) = self.trading_day.ending
             && !symbol.is_reserved()
         {
+            if self.expire_dated_orders((instrument, true), step)? {
+                return Ok(());
+            }
             let command = BookCommand::Expire(&mut cursor, EXPIRIES_PER_COMMAND);
             let reply = self.send_command(instrument, command, step)?;
             self.publish_events(symbol, RequestId(0), step);

@@ -162,7 +162,9 @@ fn split_action(action: &Action) -> Option<ActionFields> {
     };
     Some(match *action {
         Action::New { order_id, side, price, quantity, time_in_force, options }
-            if options.display_quantity == 0 && options.terms.is_none() =>
+            if options.display_quantity == 0
+                && options.terms.is_none()
+                && (time_in_force as usize) < TIMES_IN_FORCE.len() =>
         {
             let prevention = options.self_trade_prevention.map_or(15, |value| value as u8);
             let terms = time_in_force as u8

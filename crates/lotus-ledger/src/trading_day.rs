@@ -39,6 +39,9 @@ pub struct TradingDay {
     /// The indexes into `journal_cuts` that only complete the cut before them.
     #[serde(deserialize_with = "AddedIn::<3>::deserialize")]
     pub uncounted_cuts: Vec<u32>,
+    /// The date in UTC on which the last day opened, if that is known.
+    #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
+    pub(crate) opening_date: lotus_types::BusinessDate,
     /// Counts market commands, so that the leader knows when those that it proposed are applied.
     #[serde(skip)]
     pub command_count: u64,
@@ -64,6 +67,7 @@ impl Default for TradingDay {
             instruments: Vec::new(),
             schedule: ScheduleState::default(),
             uncounted_cuts: Vec::new(),
+            opening_date: Default::default(),
             command_count: 0,
             revision: 0,
             phase_counts: PhaseCounts::default(),

@@ -2,7 +2,7 @@
 
 use crate::legacy::offer_check::OfferCheck;
 use crate::market::add_milliseconds;
-use crate::risk::OfferRevaluation;
+use crate::risk::AuctionRevaluation;
 use crate::trading_day::AuctionExtension;
 use crate::{ApplyError, Books, Continuation, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_book::{BookCommand, BookReply, PhaseChange, Preparation};
@@ -19,7 +19,7 @@ pub(super) struct Uncross {
     instrument: InstrumentIndex,
     phase: TradingPhase,
     offer_check: OfferCheck,
-    revaluation: OfferRevaluation,
+    revaluation: AuctionRevaluation,
     /// `None` until the price is final.
     change: Option<PhaseChange>,
 }
@@ -63,10 +63,13 @@ impl Ledger {
         let Uncross { instrument, phase, .. } = *uncross;
         let (symbol, is_first) =
             (self.get_symbol(instrument, step.position)?, uncross.change.is_none());
+        if is_first && self.has_overdue_orders(instrument, step)? {
+            return Ok(!self.expire_dated_orders((instrument, false), step)?);
+        }
         let change = match uncross.change.take() {
             Some(change) => change,
             None => {
-                // The command was prepared, and at most one order was canceled since the last step.
+                // The command was prepared, and the last step has canceled a bounded number of orders.
                 while !self.prepare_book(instrument, &Preparation::Auction, step)? {}
                 step.read_book(instrument, |book| book.start_phase_change(phase))?
             }
@@ -79,7 +82,12 @@ impl Ledger {
                 return Ok(true);
             } else if self.rules_version < 4
                 && !self.check_offers(instrument, &mut uncross.offer_check, price, step)?
-                || !self.revalue_offers(instrument, &mut uncross.revaluation, price, step)?
+                || !self.revalue_orders(
+                    instrument,
+                    &mut uncross.revaluation,
+                    (phase, price),
+                    step,
+                )?
             {
                 return Ok(false);
             }

@@ -29,6 +29,7 @@
     <type name="Secret" primitiveType="uint8" length="32"/>
     <type name="IpAddress" primitiveType="uint8" length="16" description="IPv6, or IPv4 as ::ffff:a.b.c.d"/>
     <type name="Timestamp" primitiveType="uint64" description="Nanoseconds since the Unix epoch"/>
+    <type name="Date" primitiveType="uint16" description="Days since 1970-01-01; 0 is none"/>
     <type name="Price" primitiveType="uint64" description="Units of 0.0001"/>
     <type name="AveragePrice" primitiveType="uint64" description="Units of 0.00000001; 0 without a trade"/>
     <type name="OptionalPrice" primitiveType="uint64" presence="optional" description="Null (2^64 - 1) is a market order, or no price"/>
@@ -51,6 +52,9 @@
       <validValue name="ImmediateOrCancel">2</validValue>
       <validValue name="FillOrKill">3</validValue>
       <validValue name="GoodTillCancel">4</validValue>
+      <validValue name="AtTheOpen" sinceVersion="3">5</validValue>
+      <validValue name="AtTheClose" sinceVersion="3">6</validValue>
+      <validValue name="GoodTillDate" sinceVersion="3">7</validValue>
     </enum>
     <enum name="SelfTradePrevention" encodingType="uint8" description="None selects the venue's default">
       <validValue name="None">0</validValue>
@@ -145,6 +149,8 @@
       <validValue name="InvalidEntryCount" sinceVersion="3">39</validValue>
       <validValue name="NotPermitted" sinceVersion="3">48</validValue>
       <validValue name="InvalidTerms" sinceVersion="3">49</validValue>
+      <validValue name="OpeningEnded" sinceVersion="3">50</validValue>
+      <validValue name="InvalidExpireDate" sinceVersion="3">51</validValue>
     </enum>
     <enum name="RefuseReason" encodingType="uint8">
       <validValue name="DeadlineExpired">1</validValue>
@@ -360,7 +366,7 @@
     <field name="expiry" id="11" type="uint64" offset="16"/>
     <field name="risk_group" id="501" type="uint32" offset="24"/>
   </sbe:message>
-  <sbe:message name="NewOrderWithTerms" id="43" blockLength="78" sinceVersion="3" description="A NewOrder with further terms, each of which is 0 for none">
+  <sbe:message name="NewOrderWithTerms" id="43" blockLength="80" sinceVersion="3" description="A NewOrder with further terms, each of which is 0 for none">
     <field name="request_id" id="9" type="uint64" offset="0"/>
     <field name="symbol" id="10" type="Symbol" offset="8"/>
     <field name="expiry" id="11" type="uint64" offset="16"/>
@@ -378,6 +384,7 @@
     <field name="account_number" id="545" type="uint32" offset="72"/>
     <field name="short_sale" id="540" type="ShortSale" offset="76"/>
     <field name="capacity" id="541" type="Capacity" offset="77"/>
+    <field name="expire_date" id="546" type="Date" offset="78"/>
   </sbe:message>
   <sbe:message name="LoginAccepted" id="101" blockLength="50" description="Requests may follow">
     <field name="gateway_time" id="23" type="uint64" offset="0"/>
@@ -534,7 +541,7 @@
     <field name="canceled_count" id="203" type="uint64" offset="32"/>
   </sbe:message>
 
-  <sbe:message name="OrderStatus" id="118" blockLength="82" description="The state of a live order">
+  <sbe:message name="OrderStatus" id="118" blockLength="84" description="The state of a live order">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
     <field name="symbol" id="10" type="Symbol" offset="16"/>
@@ -547,6 +554,7 @@
     <field name="side" id="15" type="Side" offset="72"/>
     <field name="time_in_force" id="16" type="TimeInForce" offset="73"/>
     <field name="stop_price" id="542" type="Price" offset="74" sinceVersion="3"/>
+    <field name="expire_date" id="546" type="Date" offset="82" sinceVersion="3"/>
   </sbe:message>
 
   <sbe:message name="DropCopy" id="119" blockLength="86" description="Directly precedes each report of a drop copy channel">
@@ -794,7 +802,7 @@
     <field name="count" id="21" type="uint64" offset="8"/>
     <field name="partition" id="6" type="uint16" offset="16"/>
   </sbe:message>
-  <sbe:message name="AcceptedWithTerms" id="162" blockLength="94" sinceVersion="3" description="Report: takes the place of Accepted for an order with further terms">
+  <sbe:message name="AcceptedWithTerms" id="162" blockLength="96" sinceVersion="3" description="Report: takes the place of Accepted for an order with further terms">
     <field name="number" id="35" type="uint64" offset="0"/>
     <field name="timestamp" id="36" type="Timestamp" offset="8"/>
     <field name="symbol" id="10" type="Symbol" offset="16"/>
@@ -814,6 +822,7 @@
     <field name="account_number" id="545" type="uint32" offset="88"/>
     <field name="short_sale" id="540" type="ShortSale" offset="92"/>
     <field name="capacity" id="541" type="Capacity" offset="93"/>
+    <field name="expire_date" id="546" type="Date" offset="94"/>
   </sbe:message>
   <sbe:message name="Triggered" id="163" blockLength="49" sinceVersion="3" description="Report: a stop order has become an incoming market or limit order">
     <field name="number" id="35" type="uint64" offset="0"/>

@@ -2,10 +2,10 @@
 
 use crate::{LogoutReason, SubscribeRejectReason};
 use lotus_types::{
-    Account, Auction, AveragePrice, CancelReason, CancelScope, Capacity, ClientOrderId, FirmId,
-    GenerationId, LimitKind, Liquidity, OrderId, PartitionId, Price, Quantity, RefuseReason,
-    RejectReason, RequestId, RiskGroupId, Secret, SelfTradePrevention, Sequence, SessionId,
-    ShortSale, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
+    Account, Auction, AveragePrice, BusinessDate, CancelReason, CancelScope, Capacity,
+    ClientOrderId, FirmId, GenerationId, LimitKind, Liquidity, OrderId, PartitionId, Price,
+    Quantity, RefuseReason, RejectReason, RequestId, RiskGroupId, Secret, SelfTradePrevention,
+    Sequence, SessionId, ShortSale, Side, Symbol, TimeInForce, Timestamp, TradingPhase,
 };
 use std::net::Ipv6Addr;
 
@@ -94,6 +94,7 @@ define_fields! {
 }
 
 define_newtypes! {
+    BusinessDate(u16) as "Date" [2];
     PartitionId(u16) as "uint16" [2];
     SessionId(u32) as "uint32" [4];
     FirmId(u32) as "uint32" [4];
@@ -147,6 +148,9 @@ define_enumerations! {
         2 => [Self::ImmediateOrCancel],
         3 => [Self::FillOrKill],
         4 => [Self::GoodTillCancel],
+        5 => [Self::AtTheOpen],
+        6 => [Self::AtTheClose],
+        7 => [Self::GoodTillDate],
     }
     Option<SelfTradePrevention> as "SelfTradePrevention" {
         0 => [None],
@@ -229,6 +233,8 @@ define_enumerations! {
         39 => [Self::InvalidEntryCount],
         48 => [Self::NotPermitted],
         49 => [Self::InvalidTerms],
+        50 => [Self::OpeningEnded],
+        51 => [Self::InvalidExpireDate],
     }
     RefuseReason as "RefuseReason" {
         1 => [Self::DeadlineExpired],

@@ -13,12 +13,13 @@ use crate::{
     tail::Tail,
 };
 use lotus_types::{
-    Account, Action, Auction, AveragePrice, BrokenExecution, CancelReason, CancelScope, Capacity,
-    ClientOrderId, FeedEvent, FeedMessage, FirmId, Fork, GenerationId, Instrument, LimitKind,
-    Liquidity, OrderId, OrderNames, OrderOptions, OrderTerms, PartitionId, Price, ProtectionAction,
-    Quantity, QuoteEntry, QuoteLimits, RefuseReason, RejectReason, Report, ReportKind, Request,
-    RequestId, RiskGroupId, RiskLimits, RiskState, Secret, SelfTradePrevention, Sequence,
-    SessionId, ShortSale, Side, SiteToken, Symbol, TimeInForce, Timestamp, TradingPhase,
+    Account, Action, Auction, AveragePrice, BrokenExecution, BusinessDate, CancelReason,
+    CancelScope, Capacity, ClientOrderId, FeedEvent, FeedMessage, FirmId, Fork, GenerationId,
+    Instrument, LimitKind, Liquidity, OrderId, OrderNames, OrderOptions, OrderTerms, PartitionId,
+    Price, ProtectionAction, Quantity, QuoteEntry, QuoteLimits, RefuseReason, RejectReason, Report,
+    ReportKind, Request, RequestId, RiskGroupId, RiskLimits, RiskState, Secret,
+    SelfTradePrevention, Sequence, SessionId, ShortSale, Side, SiteToken, Symbol, TimeInForce,
+    Timestamp, TradingPhase,
 };
 use std::net::SocketAddr;
 
@@ -300,7 +301,7 @@ define_codec! { ClientMessage
         display_quantity: u32, is_post_only: bool,
         self_trade_prevention: Option<SelfTradePrevention>,
         stop_price: Price, min_quantity: u32, self_trade_group: u32, account_number: u32,
-        short_sale: Option<ShortSale>, capacity: Option<Capacity>,
+        short_sale: Option<ShortSale>, capacity: Option<Capacity>, expire_date: BusinessDate,
     } = [Self::Request { expiry, request: Request {
         request_id, symbol, action: Action::New {
             order_id, side, price, quantity, time_in_force,
@@ -308,6 +309,7 @@ define_codec! { ClientMessage
                 display_quantity, is_post_only, self_trade_prevention,
                 terms: OrderTerms {
                     stop_price, min_quantity, self_trade_group, account_number, short_sale, capacity,
+                    expire_date,
                 },
             },
         },
@@ -422,9 +424,10 @@ define_codec! { ServerMessage:
         number: u64, timestamp: Timestamp, symbol: Symbol, request_id: RequestId,
         order_id: OrderId, price: Price, open_quantity: Quantity, executed_quantity: Quantity,
         average_price: AveragePrice, side: Side, time_in_force: TimeInForce, stop_price: Price,
+        expire_date: BusinessDate,
     } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::OrderStatus {
         request_id, order_id, side, price, open_quantity, executed_quantity, average_price,
-        time_in_force, stop_price,
+        time_in_force, stop_price, expire_date,
     } })]
 
     119 DropCopy {
@@ -611,13 +614,14 @@ define_codec! { ServerMessage:
         display_quantity: u32, is_post_only: bool,
         self_trade_prevention: Option<SelfTradePrevention>,
         stop_price: Price, min_quantity: u32, self_trade_group: u32, account_number: u32,
-        short_sale: Option<ShortSale>, capacity: Option<Capacity>,
+        short_sale: Option<ShortSale>, capacity: Option<Capacity>, expire_date: BusinessDate,
     } = [Self::Report(Report { number, timestamp, symbol, kind: ReportKind::Accepted {
         request_id, sequence, order_id, side, price, quantity, time_in_force,
         options: OrderOptions {
             display_quantity, is_post_only, self_trade_prevention,
             terms: OrderTerms {
                 stop_price, min_quantity, self_trade_group, account_number, short_sale, capacity,
+                expire_date,
             },
         },
     } })]

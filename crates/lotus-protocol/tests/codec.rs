@@ -52,6 +52,7 @@ fn add_terms(options: OrderOptions, numbers: [u64; 8]) -> OrderOptions {
         account_number: numbers[6] as u32,
         short_sale: options.is_post_only.then_some(ShortSale::Exempt),
         capacity: Some(Capacity::RisklessPrincipal),
+        expire_date: lotus_types::BusinessDate(numbers[7] as u16),
     };
     OrderOptions { terms, ..options }
 }
@@ -299,6 +300,7 @@ fn list_reports_and_feed(values: &Values) -> impl Iterator<Item = ServerMessage>
             average_price,
             time_in_force,
             stop_price: Price(numbers[7]),
+            expire_date: lotus_types::BusinessDate(numbers[6] as u16),
         },
     ];
     let events = [

@@ -64,6 +64,8 @@ pub(crate) struct Plan {
     pub quote_percent: u32,
     /// The share of the new orders that have terms, such as a stop price.
     pub terms_percent: u32,
+    /// How many of the orders are at-the-open, at-the-close or good-till-date orders.
+    pub lifetime_percent: u32,
     /// Those of the first members. Unless it is empty, the members also set limits and switches of groups.
     pub permissions: Vec<lotus_types::Permissions>,
     pub market: MarketOptions,
@@ -140,6 +142,7 @@ impl Plan {
             protection_percent: 0,
             quote_percent: 0,
             terms_percent: 0,
+            lifetime_percent: 0,
             permissions: Vec::new(),
             market: MarketOptions::default(),
             protection: ProtectionOptions::default(),

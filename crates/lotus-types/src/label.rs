@@ -1,8 +1,10 @@
 //! Text names for orders. Books know orders by number, so a protocol with text ids sends each
 //! request with a label, which is journaled and returned with the reports.
 
+use crate::terms::StoredFlags;
 use crate::{
-    AveragePrice, OrderId, OrderOptions, Price, Quantity, Report, Sequence, Side, TimeInForce,
+    AveragePrice, BusinessDate, OrderId, OrderOptions, Price, Quantity, Report, Sequence, Side,
+    TimeInForce,
 };
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
@@ -54,6 +56,7 @@ impl OrderId {
 
 /// The terms of its order that a replace repeats. It cannot change them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredRestatement", into = "StoredRestatement")]
 pub struct RestatedTerms {
     /// The time in force, if the replace names one.
     pub time_in_force: Option<TimeInForce>,
@@ -61,6 +64,26 @@ pub struct RestatedTerms {
     pub display_quantity: u32,
     /// Whether it asks for a post-only order.
     pub is_post_only: bool,
+    /// The expire date, or 0 if it names none.
+    pub expire_date: BusinessDate,
+}
+
+/// The encoding of [`RestatedTerms`].
+#[derive(Serialize, Deserialize)]
+struct StoredRestatement(Option<TimeInForce>, u32, StoredFlags<BusinessDate>);
+
+impl From<RestatedTerms> for StoredRestatement {
+    fn from(terms: RestatedTerms) -> Self {
+        let flags = StoredFlags::new(terms.is_post_only, terms.expire_date);
+        Self(terms.time_in_force, terms.display_quantity, flags)
+    }
+}
+
+impl From<StoredRestatement> for RestatedTerms {
+    fn from(StoredRestatement(time_in_force, display_quantity, flags): StoredRestatement) -> Self {
+        let (is_post_only, expire_date) = flags.into_parts();
+        Self { time_in_force, display_quantity, is_post_only, expire_date }
+    }
 }
 
 impl RestatedTerms {
@@ -69,6 +92,7 @@ impl RestatedTerms {
         self.time_in_force.is_some_and(|value| value != time_in_force)
             || ![0, options.display_quantity].contains(&self.display_quantity)
             || (self.is_post_only && !options.is_post_only)
+            || ![BusinessDate::NONE, options.terms.expire_date].contains(&self.expire_date)
     }
 }
 

@@ -7,6 +7,7 @@
 mod audit;
 mod cache;
 mod credit;
+mod date;
 mod disconnect;
 mod encoding;
 mod feed;
@@ -34,6 +35,7 @@ mod versions;
 pub use audit::{AppliedRequest, JournalRecord};
 pub use cache::prefetch;
 pub use credit::{CreditEvent, CreditLimit, CreditTransfers, RiskState, TOTAL_CREDIT_SHARE};
+pub use date::{BusinessDate, DateError};
 pub use disconnect::{DisconnectPolicy, DisconnectTimeouts, GRACE_PERIOD_RANGE};
 pub use encoding::append_encoded;
 pub use feed::{FeedEvent, FeedMessage};

@@ -140,8 +140,10 @@ pub enum BookControl {
     },
     /// Makes a waiting stop an incoming order at this log time.
     ActivateStop(crate::SessionId, crate::OrderId, Timestamp),
-    /// Cancels a triggered stop or an offer in an uncross, whose trades could exceed a credit limit.
+    /// Cancels a triggered stop or an order in an uncross, whose trades could exceed a credit limit.
     CancelUncovered(SessionId, OrderId),
+    /// Names the current day's date. It directly precedes each entry or expiry of good-till-date orders.
+    SetBusinessDate(crate::BusinessDate),
 }
 
 /// What breaking a trade does to its book. It is part of the journal format.

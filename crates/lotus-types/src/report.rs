@@ -128,7 +128,7 @@ pub enum ReportKind {
         order_id: OrderId,
         /// Side of the order.
         side: Side,
-        /// Limit price, or 0 for a waiting stop without one.
+        /// Limit price, or 0 for a waiting stop or auction-only order without one.
         price: Price,
         /// Quantity that can still trade, any hidden part included.
         open_quantity: Quantity,
@@ -140,6 +140,8 @@ pub enum ReportKind {
         time_in_force: TimeInForce,
         /// The stop price while the order waits for it, and otherwise 0.
         stop_price: Price,
+        /// That of a good-till-date order, and otherwise 0.
+        expire_date: crate::BusinessDate,
     },
     /// The operator has broken a trade, which will not settle. The order does not change.
     TradeBroken(BrokenExecution),
@@ -279,7 +281,8 @@ pub enum CancelReason {
     Requested,
     /// A market, immediate-or-cancel or fill-or-kill order could not trade this quantity.
     Unfilled,
-    /// The trading day of a day order ended.
+    /// The trading day of a day order, the date of a good-till-date order or the auction of an
+    /// auction-only order ended.
     Expired,
     /// It would have traded with an order of the same firm.
     SelfTrade,
@@ -302,7 +305,7 @@ pub enum CancelReason {
     QuoteProtection,
     /// It is a quote, and its instrument was halted.
     Halt,
-    /// It is a triggered stop or an offer in an uncross, and the credit does not cover its price now.
+    /// It is a triggered stop or an order in an uncross, and the credit does not cover its price now.
     CreditLimit,
 }
 
@@ -384,14 +387,24 @@ pub enum RejectReason {
     /// The login lacks a role, or belongs to a risk group.
     #[error("the login's roles or risk group do not permit the request")]
     NotPermitted,
-    /// The terms do not fit the order, or a replace names a waiting stop.
+    /// The terms do not fit the order, or a replace names a waiting stop or an auction-only order.
     #[error(
         "a short sale must be a sale; a minimum quantity needs an order that cannot rest, and must not \
-         exceed its quantity; a stop must be a day or good-till-cancel order that is neither post-only \
+         exceed its quantity; a stop must be an order that can rest, is neither post-only \
          nor an iceberg, has no minimum quantity, and cannot be replaced while it waits; a stop buy \
-         needs a limit price if the venue has no market protection"
+         needs a limit price if the venue has no market protection; an at-the-open or at-the-close \
+         order cannot be replaced, and needs a limit price if the instrument has no reference price"
     )]
     InvalidTerms,
+    /// An at-the-open order has missed its auction.
+    #[error("an at-the-open order is accepted only in pre-open and in the opening auction")]
+    OpeningEnded,
+    /// The `expire_date` does not fit the order.
+    #[error(
+        "a good-till-date order needs an expire date that is not before the current business date, \
+         and no other order may have one"
+    )]
+    InvalidExpireDate,
 }
 
 /// Why a request was not sequenced. It has had no effect and never will, so it can be retried.

@@ -74,12 +74,29 @@ pub enum TimeInForce {
     FillOrKill,
     /// The remainder of a limit order rests in the book, also across trading days.
     GoodTillCancel,
+    /// Like `GoodTillCancel`, until the end of its [`expire_date`](crate::OrderTerms::expire_date).
+    GoodTillDate,
+    /// The order waits outside the book for the uncross that starts continuous trading.
+    AtTheOpen,
+    /// The order waits outside the book for the closing uncross.
+    AtTheClose,
 }
 
 impl TimeInForce {
     /// Returns whether the remainder of a limit order rests in the book.
     pub fn can_rest(self) -> bool {
-        matches!(self, Self::Day | Self::GoodTillCancel)
+        matches!(self, Self::Day | Self::GoodTillCancel | Self::GoodTillDate)
+    }
+
+    /// Returns whether the order can trade only in one uncross.
+    #[inline(always)]
+    pub fn is_auction_only(self) -> bool {
+        matches!(self, Self::AtTheOpen | Self::AtTheClose)
+    }
+
+    /// Returns whether a limit order can stay live after its request.
+    pub fn can_stay_live(self) -> bool {
+        self.can_rest() || self.is_auction_only()
     }
 }
 

@@ -1,6 +1,6 @@
 //! The instructions and descriptions that few orders have.
 
-use crate::{OrderOptions, Price, SelfTradePrevention};
+use crate::{BusinessDate, OrderOptions, Price, SelfTradePrevention};
 use serde::{Deserialize, Serialize};
 
 /// The marking of a sale of shares that the seller does not own. It does not affect matching.
@@ -53,6 +53,8 @@ pub struct OrderTerms {
     pub short_sale: Option<ShortSale>,
     /// For whom it is entered.
     pub capacity: Option<Capacity>,
+    /// The last business date on which a good-till-date order can trade.
+    pub expire_date: BusinessDate,
 }
 
 impl OrderTerms {
@@ -64,6 +66,7 @@ impl OrderTerms {
         account_number: 0,
         short_sale: None,
         capacity: None,
+        expire_date: BusinessDate::NONE,
     };
 
     /// Returns whether they equal [`NONE`](Self::NONE). Unlike `==`, it needs no call and no branch.
@@ -76,8 +79,10 @@ impl OrderTerms {
             account_number,
             short_sale,
             capacity,
+            expire_date,
         } = *self;
         (stop_price.0 | (min_quantity | self_trade_group | account_number) as u64 == 0)
+            & (expire_date.0 == 0)
             & short_sale.is_none()
             & capacity.is_none()
     }
@@ -96,17 +101,38 @@ impl OrderTerms {
 
 /// Formats 1 to 3 have a `bool` here, whose binary encoding is that of the first two variants.
 #[derive(Serialize, Deserialize)]
-enum StoredFlags {
+pub(crate) enum StoredFlags<Terms> {
     Plain,
     PostOnly,
-    WithTerms(bool, OrderTerms),
+    WithTerms(bool, Terms),
+}
+
+impl<Terms: Default + PartialEq> StoredFlags<Terms> {
+    #[inline]
+    pub fn new(is_post_only: bool, terms: Terms) -> Self {
+        match (is_post_only, terms == Terms::default()) {
+            (false, true) => Self::Plain,
+            (true, true) => Self::PostOnly,
+            _ => Self::WithTerms(is_post_only, terms),
+        }
+    }
+
+    /// Returns the arguments of [`new`](Self::new).
+    #[inline]
+    pub fn into_parts(self) -> (bool, Terms) {
+        match self {
+            Self::Plain => (false, Terms::default()),
+            Self::PostOnly => (true, Terms::default()),
+            Self::WithTerms(is_post_only, terms) => (is_post_only, terms),
+        }
+    }
 }
 
 /// The encoding of [`OrderOptions`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredOptions {
     display_quantity: u32,
-    flags: StoredFlags,
+    flags: StoredFlags<OrderTerms>,
     self_trade_prevention: Option<SelfTradePrevention>,
 }
 
@@ -114,11 +140,7 @@ impl From<OrderOptions> for StoredOptions {
     #[inline]
     fn from(options: OrderOptions) -> Self {
         let OrderOptions { display_quantity, is_post_only, self_trade_prevention, terms } = options;
-        let flags = match (is_post_only, terms) {
-            (false, OrderTerms::NONE) => StoredFlags::Plain,
-            (true, OrderTerms::NONE) => StoredFlags::PostOnly,
-            _ => StoredFlags::WithTerms(is_post_only, terms),
-        };
+        let flags = StoredFlags::new(is_post_only, terms);
         Self { display_quantity, flags, self_trade_prevention }
     }
 }
@@ -128,11 +150,7 @@ impl From<StoredOptions> for OrderOptions {
     fn from(
         StoredOptions { display_quantity, flags, self_trade_prevention }: StoredOptions,
     ) -> Self {
-        let (is_post_only, terms) = match flags {
-            StoredFlags::Plain => (false, OrderTerms::NONE),
-            StoredFlags::PostOnly => (true, OrderTerms::NONE),
-            StoredFlags::WithTerms(is_post_only, terms) => (is_post_only, terms),
-        };
+        let (is_post_only, terms) = flags.into_parts();
         Self { display_quantity, is_post_only, self_trade_prevention, terms }
     }
 }

@@ -26,6 +26,8 @@ IpAddress = Annotated[bytes, Scalar("16s")]
 """IPv6, or IPv4 as ::ffff:a.b.c.d."""
 Timestamp = Annotated[int, Scalar("Q")]
 """Nanoseconds since the Unix epoch."""
+Date = Annotated[int, Scalar("H")]
+"""Days since 1970-01-01; 0 is none."""
 Price = Annotated[int, Scalar("Q")]
 """Units of 0.0001."""
 AveragePrice = Annotated[int, Scalar("Q")]
@@ -51,6 +53,9 @@ class TimeInForce(Enum):
     IMMEDIATE_OR_CANCEL = 2
     FILL_OR_KILL = 3
     GOOD_TILL_CANCEL = 4
+    AT_THE_OPEN = 5
+    AT_THE_CLOSE = 6
+    GOOD_TILL_DATE = 7
 
 
 class SelfTradePrevention(Enum):
@@ -157,6 +162,8 @@ class RejectReason(Enum):
     INVALID_ENTRY_COUNT = 39
     NOT_PERMITTED = 48
     INVALID_TERMS = 49
+    OPENING_ENDED = 50
+    INVALID_EXPIRE_DATE = 51
 
 
 class RefuseReason(Enum):
@@ -509,6 +516,7 @@ class NewOrderWithTerms(NewOrder):
     account_number: Uint32
     short_sale: ShortSale
     capacity: Capacity
+    expire_date: Date
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -754,6 +762,7 @@ class OrderStatus:
     side: Side
     time_in_force: TimeInForce
     stop_price: Price = 0
+    expire_date: Date = 0
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -1148,6 +1157,7 @@ class AcceptedWithTerms(Accepted):
     account_number: Uint32
     short_sale: ShortSale
     capacity: Capacity
+    expire_date: Date
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

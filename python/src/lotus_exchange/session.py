@@ -1,6 +1,7 @@
 """The requests of an order session."""
 
 import asyncio
+import datetime
 import time
 from collections.abc import Iterable
 
@@ -39,6 +40,8 @@ from .messages import (
     TimeInForce,
 )
 from .quotes import QuoteResult, split_entries
+
+_EPOCH_ORDINAL = datetime.date(1970, 1, 1).toordinal()
 
 
 class Session(FailoverSession):
@@ -85,11 +88,13 @@ class Session(FailoverSession):
         account_number: int = 0,
         short_sale: ShortSale = ShortSale.NONE,
         capacity: Capacity = Capacity.NONE,
+        expire_date: datetime.date | None = None,
     ) -> Outcome:
         """Enters a limit order, or a market order if `price` is `None`.
 
         A `display_quantity` makes it an iceberg. `SelfTradePrevention.NONE` is the venue's default.
         With a `stop_price` it waits for a trade at that price or beyond.
+        `TimeInForce.GOOD_TILL_DATE` needs an `expire_date`. Reports have it in days since 1970.
         """
         terms = {
             "stop_price": stop_price,
@@ -98,6 +103,7 @@ class Session(FailoverSession):
             "account_number": account_number,
             "short_sale": short_sale,
             "capacity": capacity,
+            "expire_date": expire_date.toordinal() - _EPOCH_ORDINAL if expire_date else 0,
         }
         has_terms = any(value not in (0, ShortSale.NONE, Capacity.NONE) for value in terms.values())
         return await self._submit_request(

@@ -85,9 +85,9 @@ impl Engine for Nanobook {
                 let side =
                     if side == Side::Buy { nanobook::Side::Buy } else { nanobook::Side::Sell };
                 let time_in_force = match time_in_force {
-                    TimeInForce::Day | TimeInForce::GoodTillCancel => nanobook::TimeInForce::GTC,
                     TimeInForce::ImmediateOrCancel => nanobook::TimeInForce::IOC,
                     TimeInForce::FillOrKill => nanobook::TimeInForce::FOK,
+                    _ => nanobook::TimeInForce::GTC,
                 };
                 let price = convert_price(price.unwrap());
                 exchange.submit_limit(side, price, quantity.0, time_in_force).trades

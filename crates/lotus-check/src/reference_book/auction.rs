@@ -1,8 +1,9 @@
 //! Phases and auctions. The auction price is found by trying every limit price.
 
-use super::{ReferenceBook, ReferenceEvent};
+use super::{ReferenceBook, ReferenceEvent, ReferenceOrder, get_priority};
 use lotus_types::{
-    Auction, BookControl, CancelReason, FeedEvent, Liquidity, Price, Quantity, Side, TradingPhase,
+    Auction, BookControl, CancelReason, FeedEvent, Liquidity, Price, Quantity, Side, TimeInForce,
+    TradingPhase,
 };
 use std::collections::BTreeSet;
 
@@ -26,6 +27,22 @@ impl Candidate {
 
 fn clamp_quantity(quantity: i128) -> Quantity {
     Quantity(quantity.min(u64::MAX.into()) as u64)
+}
+
+fn accepts_auction_price(order: &ReferenceOrder, price: Price) -> bool {
+    order.is_auction_market_order() || order.accepts_price(price)
+}
+
+fn evaluate_price(orders: &[Vec<ReferenceOrder>; 2], price: Price) -> Candidate {
+    let [demand, supply] = orders.each_ref().map(|orders| {
+        let accepting = orders.iter().take_while(|order| accepts_auction_price(order, price));
+        accepting.map(|order| i128::from(order.open_quantity.0)).sum()
+    });
+    Candidate { price, demand, supply }
+}
+
+fn get_auction_priority(order: &ReferenceOrder) -> impl Ord + use<> {
+    (!order.is_auction_market_order(), get_priority(order))
 }
 
 impl ReferenceBook {
@@ -62,6 +79,7 @@ impl ReferenceBook {
             BookControl::CancelUncovered(session, order_id) => {
                 self.cancel_order(session, order_id, CancelReason::CreditLimit);
             }
+            BookControl::SetBusinessDate(date) => self.business_date = date,
             BookControl::ExtendAuction(phase) => self.enter_phase(phase),
             BookControl::CancelOffer(session, order_id) => {
                 self.cancel_order(session, order_id, CancelReason::PriceProtection);
@@ -85,8 +103,7 @@ impl ReferenceBook {
 
     /// Returns the price at which a change to `phase` would trade.
     pub fn find_uncross_price(&self, phase: TradingPhase) -> Option<Price> {
-        self.find_ending_auction(phase)?;
-        Some(self.find_auction_result()?.price)
+        Some(self.find_auction_result(self.find_ending_auction(phase)? == Auction::Closing)?.price)
     }
 
     /// Returns whether the collar forbids an uncross at `price` after `extension_count` extensions.
@@ -102,14 +119,16 @@ impl ReferenceBook {
         if let Some(reference_price) = self.get_reference_price() {
             return price.0.abs_diff(reference_price.0) > width;
         }
-        [&self.bids, &self.offers].into_iter().any(|orders| {
-            let distant_quantity: i128 = (orders.values())
+        let orders = self.list_auction_orders(is_closing);
+        orders.iter().any(|side_orders| {
+            let distant_quantity: i128 = (side_orders.iter())
                 .filter(|order| {
-                    order.accepts_price(price) && order.price.0.abs_diff(price.0) > width
+                    order.is_auction_market_order()
+                        || order.accepts_price(price) && order.price.0.abs_diff(price.0) > width
                 })
                 .map(|order| i128::from(order.open_quantity.0))
                 .sum();
-            distant_quantity > self.evaluate_price(price).get_volume() / 2
+            distant_quantity > evaluate_price(&orders, price).get_volume() / 2
         })
     }
 
@@ -120,6 +139,10 @@ impl ReferenceBook {
         self.traded_prices = None;
         if let Some(auction) = self.find_ending_auction(phase) {
             self.uncross(auction);
+            let mut orders =
+                Vec::from_iter(self.iterate_auction_only_orders(auction == Auction::Closing));
+            orders.sort_by_key(|order| order.reference);
+            orders.iter().for_each(|order| self.delete_order(order, None, CancelReason::Expired));
         }
         self.enter_phase(phase);
     }
@@ -132,7 +155,7 @@ impl ReferenceBook {
 
     fn publish_imbalance(&mut self) {
         let Some(auction) = self.phase.get_auction() else { return };
-        let result = self.find_auction_result().unwrap_or_default();
+        let result = self.find_auction_result(auction == Auction::Closing).unwrap_or_default();
         let event = FeedEvent::Imbalance {
             auction,
             price: result.price,
@@ -147,22 +170,51 @@ impl ReferenceBook {
         self.emit_event(event, [None, None]);
     }
 
-    fn evaluate_price(&self, price: Price) -> Candidate {
-        let [demand, supply] = [&self.bids, &self.offers].map(|orders| {
-            let accepting = orders.values().take_while(|order| order.accepts_price(price));
-            accepting.map(|order| i128::from(order.open_quantity.0)).sum()
-        });
-        Candidate { price, demand, supply }
+    fn iterate_auction_only_orders(
+        &self,
+        is_closing: bool,
+    ) -> impl Iterator<Item = ReferenceOrder> {
+        let time_in_force =
+            if is_closing { TimeInForce::AtTheClose } else { TimeInForce::AtTheOpen };
+        self.waiting_orders
+            .values()
+            .filter(move |order| order.time_in_force == time_in_force)
+            .copied()
     }
 
-    fn find_auction_result(&self) -> Option<Candidate> {
-        let prices: BTreeSet<_> = [&self.bids, &self.offers]
-            .into_iter()
-            .flat_map(|orders| orders.values().take_while(|order| self.is_crossing(order)))
-            .map(|order| order.price)
+    /// Returns the purchases and the sales that take part in an uncross, each by priority.
+    pub(crate) fn list_auction_orders(&self, is_closing: bool) -> [Vec<ReferenceOrder>; 2] {
+        [Side::Buy, Side::Sell].map(|side| {
+            let waiting = self.iterate_auction_only_orders(is_closing).filter(|it| it.side == side);
+            let mut orders = Vec::from_iter(self.get_side(side).values().copied().chain(waiting));
+            orders.sort_by_key(get_auction_priority);
+            orders
+        })
+    }
+
+    fn round_reference_price(&self) -> Option<Price> {
+        let (price, tick_size) = (self.get_reference_price()?, self.instrument.tick_size.0);
+        Some(match price.0 % tick_size {
+            _ if self.rules_version < 3 => price,
+            excess if 2 * excess > tick_size => Price(price.0 - excess + tick_size),
+            excess => Price(price.0 - excess),
+        })
+    }
+
+    fn find_auction_result(&self, is_closing: bool) -> Option<Candidate> {
+        let orders = self.list_auction_orders(is_closing);
+        let max_price = self.rules.get_order_maximums().0;
+        let find_price = |order: &ReferenceOrder| match order.is_auction_market_order() {
+            true => Some(self.round_reference_price()?.clamp(Price(1), max_price)),
+            false => Some(order.price),
+        };
+        let firsts = [orders[0].first()?, orders[1].first()?];
+        let prices = orders.iter().flatten().filter_map(find_price);
+        let prices: BTreeSet<_> = prices
+            .filter(|&price| firsts.iter().all(|order| accepts_auction_price(order, price)))
             .collect();
         let mut candidates: Vec<_> =
-            prices.into_iter().map(|price| self.evaluate_price(price)).collect();
+            prices.into_iter().map(|price| evaluate_price(&orders, price)).collect();
         let max_volume = candidates.iter().map(Candidate::get_volume).max()?;
         candidates.retain(|candidate| candidate.get_volume() == max_volume);
         let min_surplus =
@@ -176,32 +228,52 @@ impl ReferenceBook {
         } else if candidates.iter().all(|candidate| candidate.get_buy_surplus() < 0) {
             low
         } else {
-            let round_price = |price: Price| match price.0 % tick_size {
-                _ if self.rules_version < 3 => price,
-                excess if 2 * excess > tick_size => Price(price.0 - excess + tick_size),
-                excess => Price(price.0 - excess),
-            };
-            self.get_reference_price().map_or(midpoint, round_price).clamp(low, high)
+            self.round_reference_price().unwrap_or(midpoint).clamp(low, high)
         };
-        Some(self.evaluate_price(price))
+        Some(evaluate_price(&orders, price))
     }
 
     fn uncross(&mut self, auction: Auction) {
-        let Some(result) = self.find_auction_result() else { return };
+        let is_closing = auction == Auction::Closing;
+        let Some(result) = self.find_auction_result(is_closing) else { return };
         let (price, mut remaining_volume) = (result.price, result.get_volume());
+        // The next auction-only order of each side is the last.
+        let mut queues = self.list_auction_orders(is_closing).map(|orders| {
+            Vec::from_iter(orders.into_iter().rev().filter(|it| it.time_in_force.is_auction_only()))
+        });
         while remaining_volume > 0 {
-            let mut orders = [Side::Buy, Side::Sell]
-                .map(|side| self.get_first_order(side).expect("each side covers the volume"));
+            let mut orders = [Side::Buy, Side::Sell].map(|side| {
+                let waiting = queues[side as usize].last().copied();
+                let orders = waiting.into_iter().chain(self.get_first_order(side));
+                orders.min_by_key(get_auction_priority).expect("each side covers the volume")
+            });
             let quantity = orders[0].displayed_quantity.min(orders[1].displayed_quantity);
             remaining_volume -= i128::from(quantity.0);
+            let feed_events =
+                orders.map(|ReferenceOrder { mut reference, side, time_in_force, .. }| {
+                    if time_in_force.is_auction_only() {
+                        reference = self.get_next_sequence();
+                        self.emit_event(FeedEvent::Added { side, price, quantity }, [None, None]);
+                    }
+                    FeedEvent::AuctionExecuted { reference, side, price, quantity }
+                });
             let mut reports = (orders.each_mut())
                 .map(|order| self.execute_order(order, price, quantity, Liquidity::Auction));
-            for order in orders {
-                let (reference, side) = (order.reference, order.side);
-                let event = FeedEvent::AuctionExecuted { reference, side, price, quantity };
+            for event in feed_events {
                 self.emit_event(event, std::mem::take(&mut reports));
             }
-            orders.into_iter().for_each(|order| self.update_traded_order(order));
+            for order in orders {
+                let key = (order.session, order.order_id);
+                if self.waiting_orders.remove(&key).is_none() {
+                    self.update_traded_order(order);
+                    continue;
+                }
+                queues[order.side as usize].pop();
+                if order.open_quantity.0 > 0 {
+                    self.waiting_orders.insert(key, order);
+                    queues[order.side as usize].push(order);
+                }
+            }
         }
         let quantity = clamp_quantity(result.get_volume());
         self.emit_event(FeedEvent::Uncrossed { auction, price, quantity }, [None, None]);

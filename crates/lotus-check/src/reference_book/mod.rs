@@ -9,8 +9,8 @@ mod requests;
 mod stops;
 
 use lotus_types::{
-    AveragePrice, CancelReason, FeedEvent, FirmId, Instrument, OrderId, OrderOptions, Price,
-    Quantity, ReportKind, RequestId, Sequence, SessionId, Side, TimeInForce, Timestamp,
+    AveragePrice, BusinessDate, CancelReason, FeedEvent, FirmId, Instrument, OrderId, OrderOptions,
+    Price, Quantity, ReportKind, RequestId, Sequence, SessionId, Side, TimeInForce, Timestamp,
     TradingPhase, TradingRules,
 };
 use rustc_hash::FxHashMap;
@@ -70,6 +70,11 @@ impl ReferenceOrder {
         self.firm == other.firm && !(own_group > 0 && other_group > 0 && own_group != other_group)
     }
 
+    /// Returns whether it waits for an uncross without a limit price.
+    pub(crate) fn is_auction_market_order(&self) -> bool {
+        self.time_in_force.is_auction_only() && self.price == Price(0)
+    }
+
     fn accepts_price(&self, price: Price) -> bool {
         if self.side == Side::Buy { price <= self.price } else { price >= self.price }
     }
@@ -127,7 +132,9 @@ pub struct ReferenceBook {
     bids: BTreeMap<Priority, ReferenceOrder>,
     offers: BTreeMap<Priority, ReferenceOrder>,
     locations: FxHashMap<(SessionId, OrderId), (Side, Priority)>,
-    stops: FxHashMap<(SessionId, OrderId), ReferenceOrder>,
+    /// The stops before their trigger and the auction-only orders. A market order has the price 0.
+    waiting_orders: FxHashMap<(SessionId, OrderId), ReferenceOrder>,
+    business_date: BusinessDate,
     /// The lowest and the highest trade since the last request or change of phase.
     traded_prices: Option<(Price, Price)>,
     /// Events of the current operation.
@@ -151,7 +158,8 @@ impl ReferenceBook {
             bids: BTreeMap::new(),
             offers: BTreeMap::new(),
             locations: FxHashMap::default(),
-            stops: FxHashMap::default(),
+            waiting_orders: FxHashMap::default(),
+            business_date: BusinessDate::NONE,
             traded_prices: None,
             events: Vec::new(),
         }
@@ -182,6 +190,16 @@ impl ReferenceBook {
         self.operator_price.or(self.last_price)
     }
 
+    /// Returns whether `order` must expire: by its date, or if `is_day_over` with the day.
+    pub(crate) fn is_expired(&self, order: &ReferenceOrder, is_day_over: bool) -> bool {
+        let date = order.options.terms.expire_date;
+        match order.time_in_force {
+            TimeInForce::GoodTillCancel => false,
+            TimeInForce::GoodTillDate if date != self.business_date => date < self.business_date,
+            _ => is_day_over,
+        }
+    }
+
     pub(crate) fn has_format_1_rules(&self) -> bool {
         self.rules.is_format_1
     }
@@ -205,7 +223,7 @@ impl ReferenceBook {
     /// Returns the live order that `session` calls `order_id`.
     pub fn get_order(&self, session: SessionId, order_id: OrderId) -> Option<ReferenceOrder> {
         let Some((side, priority)) = self.locations.get(&(session, order_id)) else {
-            return self.stops.get(&(session, order_id)).copied();
+            return self.waiting_orders.get(&(session, order_id)).copied();
         };
         Some(self.get_side(*side)[priority])
     }
@@ -248,7 +266,7 @@ impl ReferenceBook {
         reason: CancelReason,
     ) {
         let canceled = self.create_cancel_report(order, request_id, reason);
-        if self.stops.remove(&(order.session, order.order_id)).is_some() {
+        if self.waiting_orders.remove(&(order.session, order.order_id)).is_some() {
             return self.emit_event(FeedEvent::Unchanged, [canceled, None]);
         }
         self.remove_order(order.session, order.order_id);

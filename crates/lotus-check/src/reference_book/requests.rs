@@ -3,7 +3,7 @@
 use super::{ReferenceBook, ReferenceEvent, ReferenceOrder};
 use lotus_types::{
     Action, CancelReason, FeedEvent, Instrument, OrderId, Origin, Price, Quantity, RejectReason,
-    ReportKind, RequestId, Sequence, Side, TradingPhase,
+    ReportKind, RequestId, Sequence, Side, TimeInForce, TradingPhase,
 };
 
 fn require(condition: bool, reason: RejectReason) -> Result<(), RejectReason> {
@@ -69,7 +69,8 @@ impl ReferenceBook {
             Action::Replace { order_id, new_order_id, side, price, quantity } => {
                 let old = find_order(order_id)?;
                 require(old.side == side, RejectReason::SideMismatch)?;
-                require(!old.options.terms.is_stop(), RejectReason::InvalidTerms)?;
+                let is_waiting = self.waiting_orders.contains_key(&(origin.session, order_id));
+                require(!is_waiting, RejectReason::InvalidTerms)?;
                 let keeps_id =
                     self.rules_version >= 4 && new_order_id == order_id && !requires_new_id;
                 self.replace_order(
@@ -120,7 +121,12 @@ impl ReferenceBook {
         require(!options.is_post_only || may_rest, RejectReason::InvalidOptions)
     }
 
-    fn validate_terms(&self, order: &ReferenceOrder, may_rest: bool) -> Result<(), RejectReason> {
+    fn validate_terms(
+        &self,
+        order: &ReferenceOrder,
+        limit: Option<Price>,
+    ) -> Result<(), RejectReason> {
+        let may_rest = limit.is_some() && order.time_in_force.can_rest();
         let (options, terms) = (order.options, order.options.terms);
         if terms.is_stop() {
             self.validate_order(
@@ -142,8 +148,22 @@ impl ReferenceBook {
             terms.short_sale.is_none() || order.side == Side::Sell,
             RejectReason::InvalidTerms,
         )?;
-        let max_minimum = if may_rest { 0 } else { order.open_quantity.0 };
-        require(u64::from(terms.min_quantity) <= max_minimum, RejectReason::InvalidTerms)
+        let is_auction_only = order.time_in_force.is_auction_only();
+        let max_minimum = if may_rest || is_auction_only { 0 } else { order.open_quantity.0 };
+        require(u64::from(terms.min_quantity) <= max_minimum, RejectReason::InvalidTerms)?;
+        let has_value = limit.is_some() || self.get_reference_price().is_some();
+        require(has_value || !is_auction_only, RejectReason::InvalidTerms)?;
+        let is_date_valid = match order.time_in_force {
+            TimeInForce::GoodTillDate => terms.expire_date.0 >= self.business_date.0.max(1),
+            _ => terms.expire_date.0 == 0,
+        };
+        require(is_date_valid, RejectReason::InvalidExpireDate)?;
+        let is_opening =
+            [TradingPhase::PreOpen, TradingPhase::OpeningAuction].contains(&self.phase);
+        require(
+            order.time_in_force != TimeInForce::AtTheOpen || is_opening,
+            RejectReason::OpeningEnded,
+        )
     }
 
     pub(super) fn is_in_band(&self, order: &ReferenceOrder) -> bool {
@@ -176,13 +196,12 @@ impl ReferenceBook {
         let may_rest = limit.is_some() && order.time_in_force.can_rest();
         let is_continuous = self.phase == TradingPhase::Continuous;
         let is_stop = order.options.terms.is_stop();
-        require(
-            may_rest || is_stop && order.time_in_force.can_rest() || is_continuous,
-            RejectReason::AuctionInProgress,
-        )?;
+        let is_waiting =
+            is_stop && order.time_in_force.can_rest() || order.time_in_force.is_auction_only();
+        require(may_rest || is_waiting || is_continuous, RejectReason::AuctionInProgress)?;
         self.validate_order(&order, limit.is_none(), None, false)?;
-        self.validate_terms(&order, may_rest)?;
-        if limit.is_some() && !is_stop {
+        self.validate_terms(&order, limit)?;
+        if limit.is_some() && !is_waiting {
             self.validate_new_price(&order)?;
         }
         self.validate_probe(&order)?;
@@ -197,9 +216,9 @@ impl ReferenceBook {
             options: acknowledged_options,
         };
         let acknowledgement = Some((order.session, accepted));
-        if is_stop {
+        if is_waiting {
             let (reference, price) = (self.get_next_sequence(), limit.unwrap_or_default());
-            self.stops.insert(
+            self.waiting_orders.insert(
                 (order.session, order.order_id),
                 ReferenceOrder { price, ..order }.requeue(reference),
             );

@@ -7,15 +7,19 @@ use lotus_types::{
 };
 
 impl ReferenceBook {
-    /// Returns the resting orders and the waiting stops. The `price` of a stop without a limit is 0.
+    /// Returns the resting orders and the waiting ones. The `price` of an order without a limit is 0.
     pub fn iterate_live_orders(&self) -> impl Iterator<Item = &ReferenceOrder> {
-        self.iterate_orders().chain(self.stops.values())
+        self.iterate_orders().chain(self.waiting_orders.values())
     }
 
     /// Returns the stop that must be activated next.
     pub fn find_triggered_stop(&self) -> Option<ReferenceOrder> {
         let (low, high) = self.traded_prices.filter(|_| self.phase == TradingPhase::Continuous)?;
-        let list_side = |side| self.stops.values().filter(move |stop| stop.side == side);
+        let list_side = |side| {
+            self.waiting_orders
+                .values()
+                .filter(move |it| it.options.terms.is_stop() && it.side == side)
+        };
         let get_stop_price = |stop: &ReferenceOrder| stop.options.terms.stop_price;
         let purchase = (list_side(Side::Buy).filter(|stop| get_stop_price(stop) <= high))
             .min_by_key(|stop| (get_stop_price(stop), stop.reference));
@@ -34,9 +38,19 @@ impl ReferenceBook {
         }
     }
 
-    /// Returns the limit order as which a stop counts against limits.
-    pub(crate) fn convert_stop(&self, mut action: Action) -> Action {
-        if let Action::New { side: Side::Sell, price: Some(limit), options, .. } = &mut action {
+    /// Returns the limit order as which a stop or an auction-only order counts against limits.
+    pub(crate) fn convert_waiting_order(&self, mut action: Action) -> Action {
+        if let Action::New { side, price, time_in_force, options, .. } = &mut action
+            && time_in_force.is_auction_only()
+            && !options.terms.is_stop()
+        {
+            *price = match side {
+                Side::Buy => price.or(self.get_reference_price()),
+                Side::Sell => self.get_reference_price().max(*price),
+            };
+        } else if let Action::New { side: Side::Sell, price: Some(limit), options, .. } =
+            &mut action
+        {
             *limit = options.terms.stop_price.min(Price::MAX).max(*limit);
         } else if let Action::New { side, price: price @ None, options, .. } = &mut action
             && options.terms.is_stop()
@@ -49,7 +63,7 @@ impl ReferenceBook {
     }
 
     pub(super) fn activate_stop(&mut self, session: SessionId, order_id: OrderId, now: Timestamp) {
-        let Some(mut order) = self.stops.remove(&(session, order_id)) else { return };
+        let Some(mut order) = self.waiting_orders.remove(&(session, order_id)) else { return };
         let stop_price = std::mem::take(&mut order.options.terms.stop_price);
         let ReferenceOrder { side, open_quantity, .. } = order;
         let report = ReportKind::Triggered {

@@ -59,6 +59,7 @@ pub(super) fn write_request(writer: &mut Writer, request: &Request) {
             writer.put_optional(tag::PRICE, price).put_value(tag::ORDER_QTY, quantity);
             writer.put_optional(tag::EXEC_INST, options.is_post_only.then_some(6_u32));
             writer.put_optional(tag::MAX_FLOOR, display_quantity);
+            writer.put_optional(tag::EXPIRE_DATE, terms.expire_date.to_option());
             writer.put_value(tag::TIME_IN_FORCE, time_in_force)
         }
         Action::Cancel { order_id, side } => {
@@ -181,6 +182,7 @@ pub(super) fn read_report(
         message.get_field(tag::SIDE)?
     };
     let stop_price = message.find_field(tag::STOP_PX)?.unwrap_or_default();
+    let expire_date = message.find_field(tag::EXPIRE_DATE)?.unwrap_or_default();
     let sequence = Sequence(message.find_field(tag::SECONDARY_EXEC_ID)?.unwrap_or(0));
     let (quantity, executed_quantity): (Quantity, Quantity) =
         (message.get_field(tag::ORDER_QTY)?, message.get_field(tag::CUM_QTY)?);
@@ -203,6 +205,7 @@ pub(super) fn read_report(
                     stop_price,
                     min_quantity: message.find_field(tag::MIN_QTY)?.unwrap_or(0),
                     short_sale,
+                    expire_date,
                     capacity: message.find_field(tag::ORDER_CAPACITY)?,
                     ..Default::default()
                 },
@@ -244,6 +247,7 @@ pub(super) fn read_report(
                 Some(false) => stop_price,
                 _ => Default::default(),
             },
+            expire_date,
             open_quantity,
             executed_quantity,
             average_price,

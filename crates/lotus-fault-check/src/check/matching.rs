@@ -198,7 +198,9 @@ impl MatchingChecker {
 fn is_allowed(action: Action, phase: TradingPhase) -> bool {
     match (action, phase) {
         (Action::New(_) | Action::Replace { .. }, TradingPhase::Halted) => false,
-        (Action::New(order), TradingPhase::ReopeningAuction) => order.can_rest(),
+        (Action::New(order), TradingPhase::ReopeningAuction) => {
+            order.can_rest() || order.is_waiting()
+        }
         _ => true,
     }
 }

@@ -347,7 +347,9 @@ impl SessionChecker {
             (Action::New(_) | Action::Replace { .. }, Rejected { reason: Halted | KillSwitch }) => {
                 "rejected"
             }
-            (Action::New(order), Rejected { reason: AuctionInProgress }) if !order.can_rest() => {
+            (Action::New(order), Rejected { reason: AuctionInProgress })
+                if !order.can_rest() && !order.is_waiting() =>
+            {
                 "rejected"
             }
             (Action::KillSwitch { .. }, KillSwitchState { .. }) => "kill switch requests",

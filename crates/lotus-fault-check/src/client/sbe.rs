@@ -130,6 +130,7 @@ pub fn write_request(output: &mut Vec<u8>, request: &Request, expiry: u64) {
             bytes.extend(order.conditions.self_trade_group.to_le_bytes());
             // It has no account number, short sale marking or capacity.
             bytes.extend([0; 6]);
+            bytes.extend(order.conditions.expire_date.to_le_bytes());
             write_frame(output, template::NEW_ORDER_WITH_TERMS, &words, &bytes, &[]);
         }
         Action::Cancel { order_id } => {
@@ -240,6 +241,7 @@ impl Frame<'_> {
                             stop_price: word(72)?,
                             min_quantity: self.get_u32(80)?,
                             self_trade_group: self.get_u32(84)?,
+                            expire_date: u16::from_le_bytes([self.get_u8(94)?, self.get_u8(95)?]),
                         },
                     },
                 },

@@ -134,8 +134,8 @@ fn is_term_supported(tag: u32, value: &[u8]) -> bool {
         1084 => value == b"1",
         // Other display instructions, and LotType.
         210 | 1082 | 1085..=1088 | 1093 => false,
-        // ExpireTime, EffectiveTime, ExpireDate, ExposureDuration.
-        126 | 168 | 432 | 1629 => false,
+        // ExpireTime, EffectiveTime, ExposureDuration.
+        126 | 168 | 1629 => false,
         // SettlDate, the second leg of a swap, and stipulations.
         64 | 192 | 193 | 640 | 233 | 234 => false,
         // A price as a spread or a yield.

@@ -202,6 +202,7 @@ impl<'b> FieldReader<'_, 'b> {
             account_number: 0,
             short_sale,
             capacity,
+            expire_date: self.read_optional(tag::EXPIRE_DATE)?.unwrap_or_default(),
         };
         Ok(OrderOptions { self_trade_prevention, terms, ..self.read_options()? })
     }
@@ -274,7 +275,9 @@ impl<'b> FieldReader<'_, 'b> {
             RequestKind::Replace(terms) => {
                 let OrderOptions { display_quantity, is_post_only, .. } = self.read_options()?;
                 let time_in_force = self.read_optional(tag::TIME_IN_FORCE)?;
-                *terms = RestatedTerms { time_in_force, display_quantity, is_post_only };
+                let expire_date = self.read_optional(tag::EXPIRE_DATE)?.unwrap_or_default();
+                *terms =
+                    RestatedTerms { time_in_force, display_quantity, is_post_only, expire_date };
                 let price = self.read_price()?;
                 if price.is_none() || message.get_field(tag::ORD_TYPE) != Ok("2") {
                     self.reject_field(tag::ORD_TYPE, FieldProblem::OutOfRange);

@@ -176,10 +176,17 @@ impl Response<'_> {
             ReportKind::TradeBroken(execution) if execution.is_canceled => {
                 (removed_quantity, final_status) = (execution.remaining_quantity.0, Some("4"));
             }
-            ReportKind::OrderStatus { price: limit, time_in_force, stop_price, .. } => {
+            ReportKind::OrderStatus {
+                price: limit,
+                time_in_force,
+                stop_price,
+                expire_date,
+                ..
+            } => {
                 price = Some(limit).filter(|price| price.0 > 0);
                 let options = &mut terms.get_or_insert((time_in_force, OrderOptions::NONE)).1;
                 options.terms.stop_price = options.terms.stop_price.max(stop_price);
+                options.terms.expire_date = expire_date;
                 writer.put_optional(
                     tag::WORKING_INDICATOR,
                     options.terms.is_stop().then_some(stop_price.0 == 0),
@@ -199,6 +206,7 @@ impl Response<'_> {
                 .put_optional(tag::MIN_QTY, (terms.min_quantity > 0).then_some(terms.min_quantity));
             writer.put_optional(tag::ORDER_CAPACITY, terms.capacity);
             writer.put_value(tag::TIME_IN_FORCE, time_in_force);
+            writer.put_optional(tag::EXPIRE_DATE, terms.expire_date.to_option());
             writer.put_optional(tag::EXEC_INST, options.is_post_only.then_some(6_u32));
             writer.put_optional(tag::MAX_FLOOR, display_quantity);
         }
@@ -503,9 +511,10 @@ pub(super) fn get_order_rejection_code(reason: RejectReason) -> u32 {
         UnknownSymbol => 1,
         Halted | Closed => 2,
         QuantityLimit | NotionalLimit | OpenOrderLimit | TradedNotionalLimit => 3,
+        OpeningEnded => 4,
         UnknownOrder => 5,
         DuplicateOrderId => 6,
-        InvalidOptions | InvalidTerms => 11,
+        InvalidOptions | InvalidTerms | InvalidExpireDate => 11,
         InvalidQuantity => 13,
         _ => 99,
     }

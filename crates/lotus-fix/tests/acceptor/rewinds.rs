@@ -16,6 +16,7 @@ fn deliver_status(gateway: &mut Gateway, request: &LabeledRequest, number: u64, 
         average_price: AveragePrice::default(),
         time_in_force: TimeInForce::Day,
         stop_price: Price(0),
+        expire_date: Default::default(),
     };
     gateway.deliver_report((request.symbol, Some(request.label)), number, kind);
 }

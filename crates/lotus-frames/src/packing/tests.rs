@@ -90,7 +90,7 @@ fn list_report_kinds(base: u64, side: Side) -> Vec<ReportKind> {
         Rejected { request_id, order_id, reason: RejectReason::TradedNotionalLimit },
         MassCanceled { request_id, canceled_count: base + 9 },
         OrderStatus { request_id, order_id, side, price, open_quantity, executed_quantity,
-            average_price, time_in_force, stop_price: price },
+            average_price, time_in_force, stop_price: price, expire_date: lotus_types::BusinessDate(9) },
         Triggered { sequence, order_id, side, open_quantity },
     ];
     for request_id in [None, Some(request_id)] {

@@ -59,8 +59,10 @@ impl RiskTable {
     ) -> Result<(), RejectReason> {
         let limit_order;
         let mut action = action;
-        if matches!(action, Action::New { options, .. } if options.terms.is_stop()) {
-            limit_order = book.convert_stop(action);
+        if matches!(action, Action::New { time_in_force, options, .. }
+            if options.terms.is_stop() || time_in_force.is_auction_only())
+        {
+            limit_order = book.convert_waiting_order(action);
             action = &limit_order;
         }
         match self.check_limits(origin.firm, open_order_count, action, book) {
@@ -82,7 +84,7 @@ impl RiskTable {
     ) -> Result<(), RejectReason> {
         let (side, price, quantity, can_add_order) = match *action {
             Action::New { side, price, quantity, time_in_force, .. } => {
-                (side, price, quantity, price.is_some() && time_in_force.can_rest())
+                (side, price, quantity, price.is_some() && time_in_force.can_stay_live())
             }
             Action::Replace { side, price, quantity, .. } => (side, Some(price), quantity, false),
             Action::Cancel { .. } | Action::Protection(_) | Action::MassQuote { .. } => {

@@ -30,6 +30,7 @@ fn create_report(
             average_price: order.get_average_price(),
             time_in_force: order.time_in_force,
             stop_price: order.options.terms.stop_price,
+            expire_date: order.options.terms.expire_date,
         },
         Err(reason) => ReportKind::Rejected { request_id, order_id, reason },
     }

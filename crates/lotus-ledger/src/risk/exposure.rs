@@ -73,7 +73,7 @@ impl CreditTable {
         action: &Action,
         book: BookRef,
     ) -> Option<ValuedOrder> {
-        match book.convert_stop(action) {
+        match book.convert_waiting_order(action) {
             Action::New { side, price: limit, quantity, time_in_force, .. } => {
                 // The book rejects a higher price or quantity, and sums of these values cannot overflow.
                 let price = find_highest_price(book, origin.firm, (side, limit, quantity));
@@ -82,7 +82,7 @@ impl CreditTable {
                     total_quantity: quantity,
                     added_value: compute_value(price.min(Price::MAX), quantity),
                     is_reduction: false,
-                    can_add_order: limit.is_some() && time_in_force.can_rest(),
+                    can_add_order: limit.is_some() && time_in_force.can_stay_live(),
                 })
             }
             Action::Replace { order_id, side, price: limit, quantity, .. } => {

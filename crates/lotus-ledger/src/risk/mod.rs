@@ -8,7 +8,7 @@ mod exposure;
 mod revaluation;
 
 pub use credit::{CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate};
-pub(crate) use revaluation::OfferRevaluation;
+pub(crate) use revaluation::AuctionRevaluation;
 
 use crate::copy_on_write::{Shared, SharedMap};
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RequestCommand, Step};

@@ -1,5 +1,5 @@
 //! Checks the credit again for the orders that can trade above the price at which they count: a stop
-//! when it is triggered, and an offer in an uncross (`journal/bugs/trades_exceed_credit_limit.md`).
+//! when it is triggered, and a sale or market purchase in an uncross (`journal/bugs/trades_exceed_credit_limit.md`).
 //!
 //! No other command comes between a check and its trades, so the higher prices need not be stored.
 
@@ -7,23 +7,23 @@ use super::CreditAccount;
 use super::exposure::compute_value;
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, Step};
 use lotus_book::RestingOrder;
-use lotus_types::{BookControl, Price, RiskScope, Symbol, charge_reductions};
+use lotus_types::{BookControl, Price, RiskScope, Symbol, TradingPhase, charge_reductions};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The most offers that one step values. It is part of the journal format.
-const OFFERS_PER_STEP: usize = 64;
-/// After this many passes, a scope that has lost an offer loses all that the price exceeds. Otherwise
+/// The most orders that one step values. It is part of the journal format.
+const ORDERS_PER_STEP: usize = 64;
+/// After this many passes, a scope that has lost an order loses all that the price exceeds. Otherwise
 /// one firm could cause a pass for each tick. It is part of the journal format.
 const MAX_EXACT_PASS_COUNT: u32 = 4;
 
 /// By how much the checked orders can raise each exposure.
 type AddedValues = BTreeMap<RiskScope, u128>;
 
-/// The progress of one uncross through its offers. A cancel can raise the auction price, so the pass
-/// repeats until one has had a single price.
+/// The progress of one uncross through its orders. A cancel can raise the auction price, so the pass
+/// repeats until one has had no lower price than its last.
 #[derive(Default)]
-pub(crate) struct OfferRevaluation {
-    /// The price at the start of the current pass, and the offer at which it continues.
+pub(crate) struct AuctionRevaluation {
+    /// The lowest price of the current pass, and the order at which it continues.
     position: Option<(Price, Option<RestingOrder>)>,
     completed_pass_count: u32,
     added_values: AddedValues,
@@ -71,31 +71,32 @@ impl Ledger {
         Ok(added_value.and_then(|it| self.find_uncovered_scope(it, &AddedValues::new())).is_none())
     }
 
-    /// Values the next offers at the auction `price`, and cancels the first that its credit does not
+    /// Values the next orders at the auction `price`, and cancels the first that its credit does not
     /// cover. Returns true once it covers all.
-    pub(crate) fn revalue_offers(
+    pub(crate) fn revalue_orders(
         &mut self,
         instrument: InstrumentIndex,
-        state: &mut OfferRevaluation,
-        price: Price,
+        state: &mut AuctionRevaluation,
+        (phase, price): (TradingPhase, Price),
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
         if !self.get_credit().has_tracked_firms() {
             return Ok(true);
         }
         let symbol = self.get_symbol(instrument, step.position)?;
-        let (pass_price, next_offer, uncovered_offer) = step.read_book(instrument, |book| {
-            let (pass_price, start) = state.position.unwrap_or((price, book.get_first_offer()));
-            let offers = start.into_iter().flat_map(|start| book.iterate_orders_from(Some(start)));
-            let mut offers = offers.take_while(|offer| offer.price < price).fuse();
-            let uncovered_offer = (offers.by_ref().take(OFFERS_PER_STEP))
-                .find(|offer| !self.try_cover_offer(state, (symbol, offer), price));
-            (pass_price, offers.next(), uncovered_offer)
+        let (pass_price, next_order, uncovered_order) = step.read_book(instrument, |book| {
+            let (pass_price, start) = state.position.unwrap_or((price, None));
+            let is_finished = state.position.is_some() && start.is_none();
+            let orders = book.iterate_unbounded_orders((phase, price), start);
+            let mut orders = orders.take_while(|_| !is_finished).fuse();
+            let uncovered_order = (orders.by_ref().take(ORDERS_PER_STEP))
+                .find(|order| !self.try_cover_order(state, (symbol, order), price));
+            (pass_price.min(price), orders.next(), uncovered_order)
         })?;
-        state.position = Some((pass_price, next_offer));
-        if let Some(RestingOrder { session, order_id, .. }) = uncovered_offer {
+        state.position = Some((pass_price, next_order));
+        if let Some(RestingOrder { session, order_id, .. }) = uncovered_order {
             self.apply_control(instrument, BookControl::CancelUncovered(session, order_id), step)?;
-        } else if next_offer.is_none() {
+        } else if next_order.is_none() {
             state.added_values.clear();
             (state.position, state.completed_pass_count) = (None, state.completed_pass_count + 1);
             return Ok(pass_price == price);
@@ -103,13 +104,13 @@ impl Ledger {
         Ok(false)
     }
 
-    fn try_cover_offer(
+    fn try_cover_order(
         &self,
-        state: &mut OfferRevaluation,
-        offer: (Symbol, &RestingOrder),
+        state: &mut AuctionRevaluation,
+        order: (Symbol, &RestingOrder),
         price: Price,
     ) -> bool {
-        let Some((scope, value)) = self.find_added_value(offer, price) else { return true };
+        let Some((scope, value)) = self.find_added_value(order, price) else { return true };
         if let Some(scope) = self.find_uncovered_scope((scope, value), &state.added_values) {
             state.uncovered_scopes.insert(scope);
             return false;

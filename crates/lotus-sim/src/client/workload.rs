@@ -9,8 +9,8 @@ use crate::plan::Plan;
 use crate::protection::{generate_mass_action, generate_risk_action};
 use crate::random::Random;
 use lotus_types::{
-    Action, Capacity, Instrument, OrderId, OrderOptions, OrderTerms, Price, ProtectionAction,
-    Quantity, ShortSale, Side, Symbol, TimeInForce,
+    Action, BusinessDate, Capacity, Instrument, OrderId, OrderOptions, OrderTerms, Price,
+    ProtectionAction, Quantity, ShortSale, Side, Symbol, TimeInForce,
 };
 
 const MAX_TARGET_COUNT: usize = 30;
@@ -39,6 +39,7 @@ pub(crate) struct Workload {
     has_order_options: bool,
     has_risk_groups: bool,
     terms_percent: u32,
+    lifetime_percent: u32,
     /// The latest ids of orders and replaces, newest last. `None` unless they are reused.
     recent_ids: Option<Vec<(Symbol, OrderId)>>,
 }
@@ -63,6 +64,7 @@ impl Workload {
             partition_count,
             has_order_options: plan.has_market_features,
             terms_percent: plan.terms_percent,
+            lifetime_percent: plan.lifetime_percent,
             has_risk_groups: !plan.permissions.is_empty(),
             recent_ids: plan.reuses_order_ids.then(Vec::new),
         }
@@ -127,7 +129,7 @@ impl Workload {
         let side = self.random.choose(&[Side::Buy, Side::Sell]);
         let (order_id, price) =
             (self.generate_order_id(instrument.symbol), self.draw_price(instrument, side));
-        let time_in_force = if self.random.draw_chance(85) {
+        let mut time_in_force = if self.random.draw_chance(85) {
             if self.targets.len() == MAX_TARGET_COUNT {
                 self.targets.remove(0);
             }
@@ -144,7 +146,30 @@ impl Workload {
             options.terms = self.draw_terms(instrument, side, time_in_force);
             price.take_if(|_| options.terms.is_stop() && self.random.draw_chance(40));
         }
+        if self.lifetime_percent > 0 && self.random.draw_chance(self.lifetime_percent) {
+            use TimeInForce::{AtTheClose, AtTheOpen, GoodTillDate};
+            time_in_force = self.random.choose(&[AtTheOpen, AtTheClose, GoodTillDate]);
+            if time_in_force == GoodTillDate {
+                options.terms.expire_date = self.draw_expire_date();
+            } else if self.random.draw_chance(90) {
+                options = OrderOptions::NONE;
+                price.take_if(|_| self.random.draw_chance(30));
+            }
+        }
         (instrument.symbol, Action::New { order_id, side, price, quantity, time_in_force, options })
+    }
+
+    /// Returns a date near that of the wall clock, or among the first ones of a calendar.
+    fn draw_expire_date(&mut self) -> BusinessDate {
+        let today =
+            BusinessDate::from_timestamp(lotus_types::Timestamp(crate::clock::WALL_TIME_ORIGIN));
+        let date = crate::market::create_date(self.random.draw_index(4));
+        let listed =
+            BusinessDate::from_parts(date.year().into(), date.month() as u32, date.day() as u32);
+        match self.random.draw_chance(30) {
+            true => BusinessDate(today.0 - 1 + self.random.draw_index(3) as u16),
+            false => listed.expect("the calendar is in 2027"),
+        }
     }
 
     /// Returns terms that occasionally do not fit the order.
@@ -169,6 +194,7 @@ impl Workload {
                 .draw_chance(if side == Side::Sell { 30 } else { 2 })
                 .then_some(ShortSale::Short),
             capacity: random.draw_chance(20).then_some(Capacity::Agency),
+            expire_date: BusinessDate::NONE,
         }
     }
 

@@ -97,5 +97,8 @@ pub fn format_time_in_force(time_in_force: TimeInForce) -> &'static str {
         TimeInForce::ImmediateOrCancel => "ioc",
         TimeInForce::FillOrKill => "fok",
         TimeInForce::GoodTillCancel => "gtc",
+        TimeInForce::GoodTillDate => "gtd",
+        TimeInForce::AtTheOpen => "open",
+        TimeInForce::AtTheClose => "close",
     }
 }

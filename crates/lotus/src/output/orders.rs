@@ -20,6 +20,10 @@ pub fn create_order_view(OpenOrder { symbol, order, label }: &OpenOrder) -> Orde
         account: label.map(|label| label.account.to_string()).filter(|text| !text.is_empty()),
         side: format_side(order.side).to_owned(),
         price: match (order.price, order.options.terms.stop_price) {
+            (price, _) if order.time_in_force.is_auction_only() => {
+                let price = if price.0 == 0 { "market".into() } else { price.format_decimal() };
+                format!("{price} on {}", crate::output::format_time_in_force(order.time_in_force))
+            }
             (price, lotus_types::Price(0)) => price.format_decimal(),
             (lotus_types::Price(0), stop) => format!("stop {}", stop.format_decimal()),
             (price, stop) => format!("{} stop {}", price.format_decimal(), stop.format_decimal()),

@@ -2,8 +2,8 @@
 
 use crate::output::{format_side, format_time_in_force};
 use lotus_types::{
-    BrokenExecution, CancelReason, Liquidity, OrderId, OrderOptions, Price, RejectReason, Report,
-    ReportKind,
+    BrokenExecution, BusinessDate, CancelReason, Liquidity, OrderId, OrderOptions, Price,
+    RejectReason, Report, ReportKind, TimeInForce,
 };
 use serde_json::{Value, json};
 
@@ -72,6 +72,19 @@ fn describe_stop_price(stop_price: Price) -> (String, Option<String>) {
     (value.as_ref().map(|price| format!(" with stop {price}")).unwrap_or_default(), value)
 }
 
+/// Returns a suffix for the text form, and the JSON value of `expire_date`.
+fn describe_lifetime(
+    time_in_force: TimeInForce,
+    expire_date: BusinessDate,
+) -> (String, Option<String>) {
+    let value = expire_date.to_option().map(|date| date.to_string());
+    let text = match time_in_force.is_auction_only() {
+        true => format!(" on {}", format_time_in_force(time_in_force)),
+        false => value.as_ref().map(|date| format!(" until {date}")).unwrap_or_default(),
+    };
+    (text, value)
+}
+
 /// The patterns name every field, so that a new one cannot be forgotten.
 fn describe_kind(kind: ReportKind) -> (String, Value) {
     let (sequence, text, mut value) = match kind {
@@ -94,7 +107,9 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
                 account_number,
                 short_sale,
                 capacity,
+                expire_date,
             } = terms;
+            let (lifetime_text, expire_date) = describe_lifetime(time_in_force, expire_date);
             let (stop_text, stop_price) = describe_stop_price(stop_price);
             let [min_quantity, self_trade_group, account_number] =
                 [min_quantity, self_trade_group, account_number].map(std::num::NonZeroU32::new);
@@ -102,7 +117,9 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
             let price_text = price.as_deref().unwrap_or("market");
             (
                 sequence,
-                format!("accepted: order {order_id}, {side} {quantity} at {price_text}{stop_text}"),
+                format!(
+                    "accepted: order {order_id}, {side} {quantity} at {price_text}{stop_text}{lifetime_text}"
+                ),
                 json!({ "type": "accepted", "order_id": order_id.to_string(),
                         "side": side, "price": price,
                         "quantity": quantity, "time_in_force": format_time_in_force(time_in_force),
@@ -111,7 +128,7 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
                         "self_trade_prevention": self_trade_prevention, "stop_price": stop_price,
                         "min_quantity": min_quantity, "self_trade_group": self_trade_group,
                         "account_number": account_number, "short_sale": short_sale,
-                        "capacity": capacity }),
+                        "capacity": capacity, "expire_date": expire_date }),
             )
         }
         ReportKind::Triggered { sequence, order_id, side, open_quantity } => (
@@ -304,20 +321,22 @@ fn describe_kind(kind: ReportKind) -> (String, Value) {
             average_price,
             time_in_force,
             stop_price,
+            expire_date,
             request_id: _,
         } => {
+            let (lifetime_text, expire_date) = describe_lifetime(time_in_force, expire_date);
             let (side, price) = (format_side(side), (price.0 > 0).then(|| price.format_decimal()));
             let (price_text, (stop_text, stop_price)) =
                 (price.as_deref().unwrap_or("market"), describe_stop_price(stop_price));
             return (
                 format!(
-                    "live: order {order_id}, {side} {open_quantity} open at {price_text}{stop_text}, \
+                    "live: order {order_id}, {side} {open_quantity} open at {price_text}{stop_text}{lifetime_text}, \
                      {executed_quantity} executed"
                 ),
                 json!({ "type": "status", "order_id": order_id.to_string(),
                         "side": side, "price": price, "stop_price": stop_price,
                         "open_quantity": open_quantity, "executed_quantity": executed_quantity,
-                        "time_in_force": format_time_in_force(time_in_force),
+                        "time_in_force": format_time_in_force(time_in_force), "expire_date": expire_date,
                         "average_price": average_price.format_decimal() }),
             );
         }

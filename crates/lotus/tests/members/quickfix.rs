@@ -207,6 +207,44 @@ fn triggers_a_short_stop_and_applies_a_minimum_quantity_and_self_trade_groups() 
 }
 
 #[test]
+fn trades_at_the_open_and_the_close_and_repeats_an_expire_date() {
+    let venue = Venue::start();
+    let mut fix = QuickFix::log_on(&venue);
+    let (bid, date) = ("55=AAPL|54=1|38=9|40=2|44=90", "59=6|432=21000131");
+    for (request, expected) in [
+        (format!("35=D|11=x|{bid}|59=2"), "150=8|103=4"),
+        (format!("35=D|11=x|{bid}|59=6"), "150=8|103=11"),
+        (format!("35=D|11=x|{bid}|432=21000131"), "150=8|103=11"),
+        (format!("35=D|11=a|{bid}|{date}"), &format!("150=0|{date}")),
+        (format!("35=G|41=a|11=x|{bid}|59=6|432=21000201"), "35=9|39=0"),
+        (format!("35=G|41=a|11=b|{bid}|{date}"), &format!("150=5|{date}")),
+        ("35=H|11=b|55=AAPL|54=1".into(), &format!("150=I|{date}")),
+    ] {
+        fix.exchange_messages(&request, expected);
+    }
+    venue.run_steps(&[("admin reference-price AAPL 100", 0, ""), ("admin phase pre-open", 0, "")]);
+    for (name, terms) in [
+        ("c", "54=1|38=5|40=1|59=2"),
+        ("d", "54=2|38=3|40=2|44=100|59=2"),
+        ("e", "54=1|38=2|40=1|59=7"),
+        ("f", "54=2|38=2|40=1|59=7"),
+    ] {
+        fix.exchange_messages(
+            &format!("35=D|11={name}|55=AAPL|{terms}"),
+            &format!("150=0|{terms}"),
+        );
+    }
+
+    venue.run_command("admin phase continuous", 0);
+    fix.expect_message("150=F|11=c|39=1|31=100|32=3|40=1|59=2");
+    fix.expect_message("150=F|11=d|39=2");
+    fix.expect_message("150=C|11=c|39=C|14=3");
+    venue.run_steps(&[("admin phase closing-auction", 0, ""), ("admin phase closed", 0, "")]);
+    fix.expect_message("150=F|11=e|39=2|31=100|59=7");
+    fix.expect_message("150=F|11=f|39=2|31=100");
+}
+
+#[test]
 fn repeats_the_account_and_terms_of_an_order_and_rejects_a_change_of_its_terms() {
     let venue = Venue::start();
     let (mut fix, mut seller) = (QuickFix::log_on(&venue), venue.connect_client(1, 1));

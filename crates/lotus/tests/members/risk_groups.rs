@@ -121,5 +121,5 @@ fn matches_two_sponsored_clients_and_exports_the_terms_of_a_stop() {
     let rows = Vec::from_iter(text.lines().filter(|row| row.ends_with(",#77,short,agency")));
     assert!(matches!(rows[..], [row] if row.contains(",sell,4,100.00,taker,")), "{text}");
     let requests = venue.read_output("journal export --kind requests");
-    assert!(requests.contains(",1000000,,,77,short,agency\n"), "{requests}");
+    assert!(requests.contains(",1000000,,,77,short,agency,\n"), "{requests}");
 }

@@ -90,9 +90,51 @@ fn runs_a_day_by_hand_and_exports_it() {
     assert!(venue.read_output("journal export --kind trades").contains(",100200,20,0,1,1,3\n"));
     let requests = venue.read_output("journal export --kind requests");
     assert!(
-        requests.contains(",gtc,3,true,,,,,,,,,\n") && requests.contains(",Closed,,,,,,\n"),
+        requests.contains(",gtc,3,true,,,,,,,,,,\n") && requests.contains(",Closed,,,,,,,\n"),
         "{requests}"
     );
+}
+
+#[test]
+fn trades_auction_only_orders_after_a_restart_and_keeps_a_good_till_date_order() {
+    let venue = Venue::start();
+    venue.run_steps(&[
+        ("order new buy AAPL 5 10 --tif open", 3, "only in pre-open and in the opening auction"),
+        ("order market buy AAPL 5 --tif close", 3, "no reference price"),
+        (
+            "order new buy AAPL 1 9 --expire-date 2020-01-31",
+            3,
+            "not before the current business date",
+        ),
+        ("order new buy AAPL 1 9 --tif gtd", 2, "--expire-date"),
+        ("order new buy AAPL 1 9 --expire-date 2100-01-31", 0, "at 9.00 until 2100-01-31"),
+        ("admin reference-price AAPL 10", 0, ""),
+        ("admin phase pre-open", 0, ""),
+        ("order market buy AAPL 30 --tif open --order-id 1", 0, "30 at market on open"),
+        ("order new sell AAPL 20 10.02 --tif open --session 1", 0, "20 at 10.02 on open"),
+        ("order market sell AAPL 7 --tif close --session 1 --order-id 2", 0, "on close"),
+        ("order replace sell AAPL 2 5 10 --session 1", 3, "cannot be replaced"),
+        ("order new buy AAPL 9 10.05 --tif close", 0, "on close"),
+    ]);
+    venue.cluster.stop().unwrap();
+    venue.cluster.start().unwrap();
+    venue.cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
+    venue.run_steps(&[
+        ("admin orders", 0, "market on close"),
+        ("admin phase continuous", 0, ""),
+        ("order cancel buy AAPL 1", 3, "no live order"),
+        ("admin phase closing-auction", 0, ""),
+        ("feed AAPL --count 1", 0, "closing auction, 7 paired at 10.05, 2 more to buy"),
+        ("admin end-day", 0, "Trading day 1 has ended."),
+        ("order list", 0, "until 2100-01-31"),
+    ]);
+    venue.cluster.stop().unwrap();
+
+    venue.read_output("journal verify");
+    let phases = venue.read_output("journal export --kind phases");
+    for expected in ["opening-uncross,100200,20\n", "closing-uncross,100500,7\n"] {
+        assert!(phases.contains(expected), "{phases}");
+    }
 }
 
 /// Returns a schedule that opens at the Unix time `open_time`. It is then about noon in its zone, so

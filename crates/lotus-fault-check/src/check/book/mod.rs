@@ -70,8 +70,8 @@ pub struct Book {
     symbol: Symbol,
     orders: BTreeMap<Position, Order>,
     positions: HashMap<(u32, u64), Position>,
-    /// The waiting stops, in order of entry.
-    stops: Vec<Order>,
+    /// The waiting stops and at-the-close orders, in order of entry.
+    waiting_orders: Vec<Order>,
     /// The prices of the trades since the last request began.
     trade_prices: Vec<u64>,
     last_sequence: u64,
@@ -83,13 +83,13 @@ pub struct Book {
 
 impl Book {
     pub fn new(symbol: Symbol) -> Self {
-        let (orders, positions, stops, trade_prices, events) = Default::default();
+        let (orders, positions, waiting_orders, trade_prices, events) = Default::default();
         let phase = TradingPhase::Continuous;
         Self {
             symbol,
             orders,
             positions,
-            stops,
+            waiting_orders,
             trade_prices,
             last_sequence: 0,
             last_price: None,
@@ -113,10 +113,10 @@ impl Book {
             executed_quantity: 0,
             executed_notional: 0,
         };
-        if terms.conditions.stop_price > 0 {
+        if terms.is_waiting() {
             self.push_event(FeedBody::Unchanged);
             self.push_report(&order, id, ReportBody::Accepted { side, order: terms });
-            return self.stops.push(order);
+            return self.waiting_orders.push(order);
         }
         let is_passive = terms.can_rest() && self.find_match(&order).is_none();
         if is_passive {
@@ -156,7 +156,7 @@ impl Book {
     ) -> Option<()> {
         let (feed_body, order) = match self.remove_order(session, order_id) {
             Some((reference, order)) => (FeedBody::Deleted { reference }, order),
-            None => (FeedBody::Unchanged, self.remove_stop(session, order_id)?),
+            None => (FeedBody::Unchanged, self.remove_waiting_order(session, order_id)?),
         };
         self.push_event(feed_body);
         self.push_canceled(&order, request_id, reason);

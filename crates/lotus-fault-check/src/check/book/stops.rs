@@ -13,7 +13,7 @@ impl Book {
             .filter_map(|side| self.find_triggered_stop(side))
             .min()
         {
-            let mut stop = self.stops.remove(index);
+            let mut stop = self.waiting_orders.remove(index);
             self.push_event(FeedBody::Unchanged);
             let (side, open_quantity) = (stop.side, stop.get_open_quantity());
             self.push_report(&stop, 0, ReportBody::Triggered { side, open_quantity });
@@ -24,16 +24,22 @@ impl Book {
     /// Returns the index of the next triggered stop of `side`. A price of a lower rank is further on.
     fn find_triggered_stop(&self, side: Side) -> Option<usize> {
         let trade_rank = self.trade_prices.iter().map(|&price| side.rank_price(price)).min()?;
-        let stops = self.stops.iter().enumerate().filter(|(_, stop)| stop.side == side);
+        let stops = self
+            .waiting_orders
+            .iter()
+            .enumerate()
+            .filter(|(_, stop)| stop.side == side && stop.terms.conditions.stop_price > 0);
         let ranks =
             stops.map(|(index, stop)| (side.rank_price(stop.terms.conditions.stop_price), index));
         let triggered = ranks.filter(|&(rank, _)| trade_rank <= rank);
         triggered.min_by_key(|&(rank, index)| (!rank, index)).map(|(_, index)| index)
     }
 
-    pub(super) fn remove_stop(&mut self, session: u32, order_id: u64) -> Option<Order> {
-        let index =
-            self.stops.iter().position(|stop| (stop.session, stop.id) == (session, order_id))?;
-        Some(self.stops.remove(index))
+    pub(super) fn remove_waiting_order(&mut self, session: u32, order_id: u64) -> Option<Order> {
+        let index = self
+            .waiting_orders
+            .iter()
+            .position(|stop| (stop.session, stop.id) == (session, order_id))?;
+        Some(self.waiting_orders.remove(index))
     }
 }

@@ -33,7 +33,7 @@ impl Kind {
             Self::Requests => {
                 "time_ns,session,firm,action,order_id,new_order_id,symbol,side,price,quantity,time_in_force,sequence,\
              post_only,display_quantity,self_trade_prevention,reject_reason,\
-             stop_price,min_quantity,self_trade_group,account_number,short_sale,capacity"
+             stop_price,min_quantity,self_trade_group,account_number,short_sale,capacity,expire_date"
             }
             Self::Phases => "time_ns,symbol,sequence,event,price,quantity",
             Self::Trades => {
@@ -211,14 +211,15 @@ pub fn write_request(output: &mut impl Write, applied: &AppliedRequest) -> io::R
             .map(|value| Field(Some(value).filter(|&value| value > 0)));
     writeln!(
         output,
-        ",{},{},{},{},{},{min_quantity},{group},{account_number},{},{}",
+        ",{},{},{},{},{},{min_quantity},{group},{account_number},{},{},{}",
         Field(options.map(|options| options.is_post_only)),
         Field(options.map(|options| options.display_quantity).filter(|&quantity| quantity > 0)),
         Field(options.and_then(|options| options.self_trade_prevention)),
         Field(applied.outcome.err().map(|reason| format!("{reason:?}"))),
         Field(terms.is_stop().then_some(terms.stop_price)),
         Field(terms.short_sale),
-        Field(terms.capacity)
+        Field(terms.capacity),
+        Field(terms.expire_date.to_option())
     )
 }
 

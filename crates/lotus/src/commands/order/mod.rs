@@ -199,7 +199,9 @@ fn print_fills(
     let (order_id, can_rest) = match acknowledgement.kind {
         ReportKind::Accepted { price, time_in_force, options, .. } => (
             action.get_order_id(),
-            price.is_some() && time_in_force.can_rest() || options.terms.is_stop(),
+            price.is_some() && time_in_force.can_rest()
+                || options.terms.is_stop()
+                || time_in_force.is_auction_only(),
         ),
         ReportKind::Replaced { new_order_id, .. } => (new_order_id, true),
         _ => return Ok(()),

@@ -72,7 +72,11 @@ pub struct Target {
 pub struct NewOrderOptions {
     /// What happens to the quantity that does not trade at once
     #[arg(long, visible_alias = "tif", default_value = "day", ignore_case = true)]
+    #[arg(default_value_if("expire_date", clap::builder::ArgPredicate::IsPresent, "gtd"))]
     time_in_force: TimeInForceArgument,
+    /// Make it a good-till-date order that can trade up to this business date
+    #[arg(long, value_name = "YYYY-MM-DD", required_if_eq("time_in_force", "gtd"))]
+    expire_date: Option<lotus_types::BusinessDate>,
     /// What to cancel if the order meets an order of its own firm [default: the venue's setting]
     #[arg(long, visible_alias = "stp", value_name = "MODE", ignore_case = true)]
     self_trade_prevention: Option<SelfTradeArgument>,
@@ -127,6 +131,14 @@ enum TimeInForceArgument {
     Ioc,
     /// The order fills completely or not at all
     Fok,
+    /// It rests in the book until the end of --expire-date
+    Gtd,
+    /// The order trades only in the opening uncross
+    #[value(alias = "opg")]
+    Open,
+    /// The order trades only in the closing uncross
+    #[value(alias = "cls")]
+    Close,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -164,6 +176,7 @@ impl NewOrderOptions {
             min_quantity,
             self_trade_group,
             account_number,
+            expire_date: self.expire_date.unwrap_or_default(),
             short_sale: self
                 .is_short
                 .then_some(ShortSale::Short)
@@ -201,6 +214,9 @@ impl RequestArguments {
                 TimeInForceArgument::Ioc => TimeInForce::ImmediateOrCancel,
                 TimeInForceArgument::Fok => TimeInForce::FillOrKill,
                 TimeInForceArgument::Gtc => TimeInForce::GoodTillCancel,
+                TimeInForceArgument::Gtd => TimeInForce::GoodTillDate,
+                TimeInForceArgument::Open => TimeInForce::AtTheOpen,
+                TimeInForceArgument::Close => TimeInForce::AtTheClose,
             },
             options: OrderOptions {
                 display_quantity: display_quantity.map_or(0, NonZeroU32::get),

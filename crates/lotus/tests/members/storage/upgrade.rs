@@ -37,7 +37,10 @@ fn has_same_values(actual: &str, expected: &str) -> bool {
 /// Removes the columns that release 0.4.0 has appended, which must be empty in an earlier history.
 fn remove_new_columns<'a>(arguments: &str, line: &'a str) -> &'a str {
     let suffixes: &[&str] = if arguments.contains("--kind requests") {
-        &[",stop_price,min_quantity,self_trade_group,account_number,short_sale,capacity", ",,,,,,"]
+        &[
+            ",stop_price,min_quantity,self_trade_group,account_number,short_sale,capacity,expire_date",
+            ",,,,,,,",
+        ]
     } else if arguments.contains("trade-file") {
         &[",short_sale,capacity", ",,"]
     } else {

@@ -1,0 +1,66 @@
+//! The expiry of good-till-date orders.
+
+use crate::pool::BookIndex;
+use crate::{Book, BookHead, Event, OrderPool};
+use lotus_types::{BusinessDate, CancelReason, Sequence, charge_reductions};
+use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
+
+/// The good-till-date orders of a pool.
+#[derive(Default)]
+pub(crate) struct DatedOrders {
+    /// That of the last [`BookControl::SetBusinessDate`](lotus_types::BookControl). No encoding includes it.
+    pub business_date: BusinessDate,
+    slots: BTreeMap<(BookIndex, BusinessDate, Sequence), u32>,
+}
+
+impl OrderPool {
+    /// Must follow the insertion of an order that has an extension, or precede its removal.
+    #[inline(always)]
+    pub(crate) fn index_expire_date(&mut self, slot: u32, is_inserted: bool) {
+        let order = &self.orders[slot];
+        if let Some(date) = self.extensions[order.extension].terms.expire_date.to_option() {
+            self.dated_orders.set_slot((order.book, date, order.reference), slot, is_inserted);
+        }
+    }
+}
+
+impl DatedOrders {
+    #[cold]
+    fn set_slot(&mut self, key: (BookIndex, BusinessDate, Sequence), slot: u32, is_inserted: bool) {
+        charge_reductions(2);
+        match is_inserted {
+            true => self.slots.insert(key, slot),
+            false => self.slots.remove(&key),
+        };
+    }
+}
+
+impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
+    /// Returns the expire dates and slots of the good-till-date orders, by date and reference.
+    fn iterate_dated_slots(&self) -> impl Iterator<Item = (BusinessDate, u32)> {
+        let create_key = |book| (book, BusinessDate::NONE, Sequence(0));
+        let keys = create_key(self.store.book)..create_key(self.store.book + 1);
+        self.store.pool.dated_orders.slots.range(keys).map(|(key, &slot)| (key.1, slot))
+    }
+
+    /// Returns the earliest expire date of the book's orders.
+    pub fn find_first_expire_date(&self) -> Option<BusinessDate> {
+        self.iterate_dated_slots().next().map(|(date, _)| date)
+    }
+}
+
+impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
+    /// Expires up to `limit` orders whose expire date is at most `last_date`.
+    pub(crate) fn expire_dated_orders(
+        &mut self,
+        last_date: BusinessDate,
+        limit: usize,
+        events: &mut Vec<Event>,
+    ) {
+        let orders = self.iterate_dated_slots().take_while(|&(date, _)| date <= last_date);
+        for (_, slot) in Vec::from_iter(orders.take(limit)) {
+            self.cancel_slot(slot, CancelReason::Expired, events);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+# At-the-open, at-the-close and good-till-date orders
+
+The only way to trade at any auction price was an aggressive limit. It is visible, and it is a candidate for the price: one moved a close from 100 to 109.
+The options below were compared by reasoning, and only the chosen ones were built.
+
+## Auction-only orders
+
+**They are orders of the pool**, like waiting stops, so cancels, limits, credit and snapshots need no second kind. Each side of each auction has its own ladder,
+created on first use, so the price search adds two cached sums to each of its steps and a book without such orders has no further memory.
+
+**The reference price is a candidate if a market order takes part.** With limit prices alone, two market orders would not trade in an empty book, and beside one
+stub bid at 50 they would trade at 50.
+
+| How the feed shows a trade of a hidden order | Verdict |
+|---|---|
+| `AuctionExecuted` with a reference that no `Added` has | Every existing book builder fails on it, and ITCH has no such `C` |
+| Only in the total of `Uncrossed` | Statistics, recent trades and ITCH's broken trades all count the single trades |
+| Move the orders into the book before the uncross | Shows the limits of orders that never trade, and loses their time priority |
+| **`Added` with the trade's price and quantity, just before it** | Chosen. No reader changes, and no state outlives the trade. It costs up to two more events for each trade |
+
+**The rest is canceled with `Expired`, not `Unfilled`.** The rename history and the FIX recovery read `Unfilled` as "ended within its own request".
+
+**A market order is valued at the reference price** and checked again at the uncross, like a sale. Without a reference price nothing would bound it, so it is rejected.
+
+**They cannot be replaced.** `Replace` cannot express a market order, and would need a second path through the book.
+
+## Good-till-date
+
+**The date is 16 bits of days**, which fit the padding of `OrderTerms`, so no request, event or order grows. An index by book and date finds the due orders.
+
+**An order expires at the end of a day with its date, or else when a later date opens.** Expiring on Friday what is dated Saturday would need the next day's date,
+which a change of the schedule or an extra day can still make earlier. The check at the opening is part of every change of phase, so an instrument that was
+halted meanwhile cannot trade such an order either.
+
+**A day without a schedule keeps the date of its opening.** With the date of the log time, a day that an operator ends just after midnight UTC would expire the next day's orders.
+
+**The book learns the date from a control before each use**, so no snapshot of a book has it, and the reference model gets it from the same record wherever its replay starts.
