@@ -105,3 +105,5 @@ Its reviewer wrote none of these tests.
 | A sharded election may take one more sync | The cost is real. But the odd seeds had also lost their run on one thread, and so its bound. They now have both. |
 | Two scenarios are pinned to one thread | As strict: both ran on one thread before. Neither property is tested on shards. |
 | The simulator's last fault reads the layout again | The check was wrong. After a change from five voters to three it could still see five, and failed two of the three. Cluster seeds 3,000,448 and 3,001,368 found that, and it explains seed 20,784 at `38962530`, which passes there with this change. The limit of 1 s is unchanged. |
+| A simulated member may lack reports that were declared expired | The check was wrong: with `retained_days = 0`, a member that is away for a whole day gets that notice, as in cluster seed 3,002,916 at `5c410fc6`. The reports must now be in a removed day, like a subscriber's. |
+| The simulated operator ends a day that a removed schedule has ended in only some partitions | The check was incomplete: [by design](bugs/cut_off_partition_ends_others_day.md), the others do not follow such an end (seed 3,102,550). All partitions must still end the same days. The manual had kept the opposite claim. |

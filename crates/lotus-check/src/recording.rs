@@ -49,6 +49,9 @@ pub enum SessionEvent {
     CaughtUp,
     /// The session received a report over FIX, which truncates timestamps to milliseconds.
     FixReport(Report),
+    /// The venue no longer retains the session's reports up to this number. The checker excuses those
+    /// that the session lacks, so the caller must check that they have been removed.
+    ReportsExpired(u64),
 }
 
 /// Identifies one gap-free feed stream. A deliberate restart at another number takes a new id.

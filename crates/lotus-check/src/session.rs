@@ -64,6 +64,7 @@ pub(crate) struct SessionHistory {
     /// Received reports that the journal has not shown yet.
     reports: CompactQueue<Received<Report>>,
     received_numbers: Option<(u64, u64)>,
+    expired_numbers: Vec<Range<u64>>,
     pub(crate) gaps: crate::gaps::Gaps,
     is_caught_up: bool,
     /// The resolution of the timestamps in `reports`, in nanoseconds.
@@ -85,6 +86,7 @@ impl SessionHistory {
             next_index: 0,
             reports: CompactQueue::default(),
             received_numbers: None,
+            expired_numbers: Vec::new(),
             gaps: Default::default(),
             is_caught_up: false,
             timestamp_resolution: 1,
@@ -98,6 +100,11 @@ impl SessionHistory {
         let (request_id, outcome) = match event {
             SessionEvent::Sent(sent) => return self.load_request(sent, violations),
             SessionEvent::CaughtUp => return self.is_caught_up = true,
+            SessionEvent::ReportsExpired(number) => {
+                let (first, last) = self.received_numbers.unwrap_or((1, 0));
+                self.received_numbers = Some((first, last.max(number)));
+                return self.expired_numbers.push(last + 1..number + 1);
+            }
             SessionEvent::FixReport(report) => {
                 self.timestamp_resolution = 1_000_000;
                 return self.load_event(SessionEvent::Report(report), violations);
@@ -295,6 +302,7 @@ impl SessionHistory {
             return;
         }
         let is_missing = match self.received_numbers {
+            _ if self.expired_numbers.iter().any(|range| range.contains(&expected.number)) => false,
             Some((first, _)) if expected.number < first => !options.has_unrecorded_history,
             None if options.has_unrecorded_history => false,
             _ => self.is_caught_up,

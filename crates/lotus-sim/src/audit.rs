@@ -74,23 +74,32 @@ impl Simulation {
         Ok(records)
     }
 
-    /// Checks that each feed message that a subscriber was refused as expired is in a removed day.
+    /// Checks that each feed message or report that a client was refused as expired is in a removed day.
     pub fn check_expired_numbers(&self, partition: PartitionId) -> Result<(), Box<dyn Error>> {
-        let numbers = self.subscribers.iter().flat_map(|subscriber| &subscriber.expired_numbers);
-        let Some(&(_, number)) = numbers.filter(|(id, _)| *id == partition).max() else {
-            return Ok(());
-        };
-        let records =
-            self.read_removed_days(partition, 0..self.open_journals()?.get_start_index(partition))?;
-        let is_removed = records.iter().any(
-            |record| matches!(record, JournalRecord::Feed(message) if message.number >= number),
-        );
-        is_removed.then_some(()).ok_or(
-            format!(
-                "message {number} of channel {partition} is retained, but was declared expired"
-            )
-            .into(),
-        )
+        let subscribers = self.subscribers.iter().map(|it| (None, &it.expired_numbers));
+        let members = self.members.iter().map(|it| (Some(it.get_session()), &it.expired_numbers));
+        for (session, numbers) in subscribers.chain(members) {
+            let Some(&(_, number)) = numbers.iter().filter(|(id, _)| *id == partition).max() else {
+                continue;
+            };
+            let indexes = 0..self.open_journals()?.get_start_index(partition);
+            let is_removed =
+                self.read_removed_days(partition, indexes)?.iter().any(|record| match record {
+                    JournalRecord::Feed(message) => session.is_none() && message.number >= number,
+                    JournalRecord::Report(owner, report) => {
+                        session == Some(*owner) && report.number >= number
+                    }
+                    _ => false,
+                });
+            if !is_removed {
+                let stream = session.map_or("the feed".to_owned(), |id| format!("session {id}"));
+                let text = format!(
+                    "number {number} of {stream} in partition {partition} is retained, but was declared expired"
+                );
+                return Err(text.into());
+            }
+        }
+        Ok(())
     }
 
     pub fn open_journals(&self) -> lotus_journal::Result<ClusterJournals> {

@@ -223,6 +223,22 @@ impl Simulation {
                 return Err(format!("the market has not settled: {status:?}"));
             }
         }
-        self.check_days()
+        let partitions = self.plan.iterate_partitions();
+        let statuses = Vec::from_iter(partitions.filter_map(|id| self.get_market_status(id)));
+        self.end_day_of_removed_schedule(&statuses);
+        self.check_days().map_err(|cause| format!("{cause}; {statuses:?}"))
+    }
+
+    /// Only an operator ends a day that the schedule has ended in some partitions before its removal.
+    fn end_day_of_removed_schedule(&mut self, statuses: &[MarketStatus]) {
+        let has_schedule =
+            |it: &MarketStatus| it.business_date.is_some() || it.next_transition.is_some();
+        if self.applied_faults.contains("ChangeSchedule")
+            && !statuses.iter().any(has_schedule)
+            && let Some(day_number) = statuses.iter().map(|it| it.day_number).min()
+            && statuses.iter().any(|it| it.day_number > day_number && it.is_end_scheduled)
+        {
+            self.submit_market_request(MarketRequest::EndDay { day_number });
+        }
     }
 }

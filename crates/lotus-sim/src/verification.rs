@@ -10,7 +10,9 @@ use lotus_check::{CheckOptions, CreditChecker, PartitionChecker};
 use lotus_client::StreamEvent;
 use lotus_partition::PartitionStatus;
 use lotus_replication::{Readiness, RecoveryPhase};
-use lotus_types::{BookControl, JournalRecord, NodeId, PROBE_ORDER, PartitionId, RequestId};
+use lotus_types::{
+    BookControl, JournalRecord, NodeId, PROBE_ORDER, PartitionId, Report, RequestId,
+};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -329,9 +331,20 @@ impl Simulation {
             }
         }
         self.members.iter().try_for_each(|member| {
-            let (session, actual) = (member.get_session(), member.reports.len());
-            let is_own = |record: &&_| matches!(record, JournalRecord::Report(owner, _) if *owner == session);
-            let expected = journals.iter().flatten().filter(is_own).count();
+            let session = member.get_session();
+            let is_retained = |report: &&Report| {
+                let partition = report.symbol.get_partition(self.plan.partition_count);
+                member
+                    .expired_numbers
+                    .iter()
+                    .all(|&(id, last)| id != partition || report.number > last)
+            };
+            let reports = journals.iter().flatten().filter_map(|record| match record {
+                JournalRecord::Report(owner, report) if *owner == session => Some(report),
+                _ => None,
+            });
+            let expected = reports.filter(is_retained).count();
+            let actual = member.reports.iter().filter(is_retained).count();
             let error = || format!("session {session} has {actual} reports, expected {expected}");
             (actual >= expected).then_some(()).ok_or_else(error)
         })

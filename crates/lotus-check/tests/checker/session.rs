@@ -118,6 +118,19 @@ fn detects_a_gap_or_a_duplicate_in_the_reports() {
 }
 
 #[test]
+fn excuses_only_the_reports_that_were_declared_expired() {
+    let create_history = |last_number| {
+        let mut history = History::with_trade();
+        let index = find_report(&history, 2);
+        history.session_events[index].1 = SessionEvent::ReportsExpired(last_number);
+        history
+    };
+
+    create_history(2).assert_correct();
+    create_history(1).assert_violation("after number 1");
+}
+
+#[test]
 fn compares_the_timestamps_of_fix_reports_in_milliseconds() {
     let create_history = |timestamp| {
         let mut history = History::with_trade();

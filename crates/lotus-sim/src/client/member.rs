@@ -41,6 +41,8 @@ pub(crate) struct Member {
     last_accepted: Vec<Option<RequestId>>,
     /// Every report, in order of arrival.
     pub reports: Vec<Report>,
+    /// The last number of each range of reports that the venue has declared expired.
+    pub expired_numbers: Vec<(PartitionId, u64)>,
     /// The requests without an outcome.
     send_times: BTreeMap<RequestId, u64>,
     /// The time that each journaled request waited for its outcome.
@@ -69,6 +71,7 @@ impl Member {
             restart_count: 0,
             last_accepted: Vec::new(),
             reports: Vec::new(),
+            expired_numbers: Vec::new(),
             send_times: BTreeMap::new(),
             latencies: Vec::new(),
         }
@@ -333,6 +336,10 @@ impl Member {
             }
             SessionEvent::Pending { partition, request_id } => {
                 (partition, Recorded::Pending(request_id))
+            }
+            SessionEvent::ReportsExpired { partition, last_report_number } => {
+                self.expired_numbers.push((partition, last_report_number));
+                (partition, Recorded::ReportsExpired(last_report_number))
             }
             _ => return self.handle_connection_event(event, context),
         };
