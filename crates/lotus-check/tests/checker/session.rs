@@ -121,13 +121,13 @@ fn detects_a_gap_or_a_duplicate_in_the_reports() {
 fn excuses_only_the_reports_that_were_declared_expired() {
     let create_history = |last_number| {
         let mut history = History::with_trade();
-        let index = find_report(&history, 2);
+        let index = find_report(&history, 3);
         history.session_events[index].1 = SessionEvent::ReportsExpired(last_number);
         history
     };
 
-    create_history(2).assert_correct();
-    create_history(1).assert_violation("after number 1");
+    create_history(3).assert_correct();
+    create_history(2).assert_violation("never received");
 }
 
 #[test]
