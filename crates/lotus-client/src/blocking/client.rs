@@ -270,6 +270,9 @@ impl Client {
     /// heartbeat interval, and by at most 2 s.
     pub fn receive(&mut self, timeout: Duration) -> Result<Option<SessionEvent>, ClientError> {
         let start_time = self.driver.poller.get_time();
+        if let Some(event) = self.driver.take_ready_event(start_time, &mut self.last_receive_time) {
+            return Ok(Some(event));
+        }
         self.maintain_connection(start_time - self.last_receive_time)?;
         let timeout = timeout.saturating_sub(self.driver.get_elapsed_time(start_time));
         let result = self.driver.receive_event(timeout);

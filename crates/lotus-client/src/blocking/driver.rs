@@ -1,6 +1,6 @@
 //! The event loop behind a blocking wrapper.
 
-use super::ClientError;
+use super::{ClientError, compute_reconnect_timeout};
 use crate::{
     DisconnectReason, NameLookup, Poller, SessionEvent, StateMachine, SubscriberEvent, TlsOptions,
     machine::convert_to_ns,
@@ -143,6 +143,21 @@ impl<M: StateMachine<Event: Event> + NameLookup> Driver<M> {
             Ok(_) | Err(ClientError::Stopped(_)) => Ok(()),
             Err(error) => Err(error),
         }
+    }
+
+    /// Returns the next queued event without reading the clock, which would cost more than the
+    /// event. Returns `None` if a timer is due at `now`, if the application has paused since
+    /// `last_receive_time`, or if the event lacks a name. Otherwise it updates that time.
+    #[inline]
+    pub fn take_ready_event(&mut self, now: u64, last_receive_time: &mut u64) -> Option<M::Event> {
+        let machine = self.poller.get(0);
+        let is_ready = compute_reconnect_timeout(now - *last_receive_time).is_none()
+            && machine.get_next_deadline().is_none_or(|deadline| deadline > now)
+            && !self.events.front()?.iterate_symbols().any(|symbol| machine.needs_name(symbol));
+        is_ready.then(|| {
+            *last_receive_time = now;
+            self.events.pop_front()
+        })?
     }
 
     /// Like [`wait_until`](Self::wait_until) for the next event, whose names it also fetches.

@@ -77,6 +77,9 @@ impl Subscriber {
     /// replica. It can then exceed `timeout` by the length of that pause, and by at most 2 s.
     pub fn receive(&mut self, timeout: Duration) -> Result<Option<SubscriberEvent>, ClientError> {
         let start_time = self.driver.poller.get_time();
+        if let Some(event) = self.driver.take_ready_event(start_time, &mut self.last_receive_time) {
+            return Ok(Some(event));
+        }
         if self.driver.events.len() < MAX_QUEUED_EVENT_COUNT {
             self.driver.run_due_timers()?;
         }
