@@ -19,6 +19,24 @@ use ureq::typestate::AgentScope;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RESPONSE_LENGTH: u64 = 256 << 20;
+/// The `postcard` form of a large answer. It is not self-describing, so it names the release, and a
+/// node of another release answers with JSON.
+pub const BINARY_MEDIA_TYPE: &str =
+    concat!("application/x-lotus-postcard; release=", env!("CARGO_PKG_VERSION"));
+
+struct ResponseBody {
+    bytes: Vec<u8>,
+    is_binary: bool,
+}
+
+impl ResponseBody {
+    fn decode<T: DeserializeOwned>(&self) -> Result<T> {
+        Ok(match self.is_binary {
+            true => postcard::from_bytes(&self.bytes)?,
+            false => serde_json::from_slice(&self.bytes)?,
+        })
+    }
+}
 
 /// Blocking client for one node. Each call uses a new connection, so it survives node restarts.
 #[derive(Clone, Debug)]
@@ -48,7 +66,7 @@ impl AdminClient {
     /// Calls `GET path` and parses the JSON response.
     pub fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         let body = self.send_request("GET", path, Vec::new())?;
-        serde_json::from_slice(&body)
+        body.decode()
             .with_context(|| format!("GET {path} at {} returned unexpected JSON", self.address))
     }
 
@@ -59,7 +77,7 @@ impl AdminClient {
         request: &impl Serialize,
     ) -> Result<T> {
         let body = self.send_request("POST", path, serde_json::to_vec(request)?)?;
-        serde_json::from_slice(&body)
+        body.decode()
             .with_context(|| format!("POST {path} at {} returned unexpected JSON", self.address))
     }
 
@@ -88,8 +106,7 @@ impl AdminClient {
                 Err(error) => return Err(error.context(format!("{context} was abandoned"))),
             }
         };
-        serde_json::from_slice(&response)
-            .with_context(|| format!("{context} returned unexpected JSON"))
+        response.decode().with_context(|| format!("{context} returned unexpected JSON"))
     }
 
     /// Fails unless the node's replica of `partition` follows a live leader and its disk responds.
@@ -112,7 +129,7 @@ impl AdminClient {
         })
     }
 
-    fn send_request(&self, method: &str, path: &str, body: Vec<u8>) -> Result<Vec<u8>> {
+    fn send_request(&self, method: &str, path: &str, body: Vec<u8>) -> Result<ResponseBody> {
         self.run_request(&self.configure_agent()?.build().new_agent(), method, path, body)
     }
 
@@ -122,13 +139,14 @@ impl AdminClient {
         method: &str,
         path: &str,
         body: Vec<u8>,
-    ) -> Result<Vec<u8>> {
+    ) -> Result<ResponseBody> {
         let scheme = if self.tls.get_ca_file(self.address)?.is_some() { "https" } else { "http" };
         let request = Request::builder()
             .method(method)
             .uri(format!("{scheme}://{}{path}", self.address))
             .header("Authorization", format!("Bearer {}", self.secret.expose_hex()))
             .header("Content-Type", "application/json")
+            .header("Accept", format!("{BINARY_MEDIA_TYPE}, */*"))
             .body(body)?;
         let exchange = || {
             let response = agent.run(request);
@@ -140,7 +158,9 @@ impl AdminClient {
                 "HTTP {status}: {}",
                 String::from_utf8_lossy(&body).trim()
             );
-            Ok(body)
+            let media_type = head.headers.get("Content-Type");
+            let is_binary = media_type.is_some_and(|value| value == BINARY_MEDIA_TYPE);
+            Ok(ResponseBody { bytes: body, is_binary })
         };
         exchange().with_context(|| format!("{method} {path} at {} failed", self.address))
     }
@@ -185,7 +205,7 @@ impl SiteLink {
         lotus_types::append_encoded(&mut body, request);
         let response = client.run_request(&agent, "POST", path, body)?;
         self.connection = Some((client, agent));
-        postcard::from_bytes(&response)
+        postcard::from_bytes(&response.bytes)
             .with_context(|| format!("POST {path} at {address} returned an unexpected answer"))
     }
 }

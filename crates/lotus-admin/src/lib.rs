@@ -34,7 +34,7 @@ mod trades;
 mod unconfirmed;
 mod watchdog;
 
-pub use admin::{AdminClient, SiteLink};
+pub use admin::{AdminClient, BINARY_MEDIA_TYPE, SiteLink};
 pub use backup::{
     BackupRequest, StandbyOptions, back_up_cluster, create_standby_site, read_json, restore_cluster,
 };

@@ -108,7 +108,8 @@ impl Drop for Venue {
 
 impl Venue {
     fn start(arguments: Arguments) -> Result<Self> {
-        let symbols = (0..arguments.instrument_count).map(|index| format!("S{index:04}").parse());
+        // Equal widths make the listing order, which decides who has ITCH, that of the indexes.
+        let symbols = (0..arguments.instrument_count).map(|index| format!("S{index:06}").parse());
         let symbols = symbols.collect::<Result<_, _>>()?;
         let venue = Self { arguments, directory: tempfile::tempdir()?, symbols };
         let write_table = |name: &str, header: &str, rows: Vec<String>| {

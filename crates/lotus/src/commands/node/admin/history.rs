@@ -3,10 +3,15 @@
 use super::{Answer, Api, ApiError};
 use crate::output::{create_order_view, create_trace_view};
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use lotus_admin::{BreakRequest, BreakResponse, MAX_ORDER_COUNT, OrderList, StreamPage, TraceView};
+use lotus_admin::{
+    BINARY_MEDIA_TYPE, BreakRequest, BreakResponse, MAX_ORDER_COUNT, OrderList, StreamPage,
+    TraceView,
+};
 use lotus_partition::{
     ArchivedReplay, BreakSearch, History, HistoryError, OrderQuery, TraceQuery, TraceSearch,
     TradePage, TradeQuery, TradeState,
@@ -100,17 +105,30 @@ async fn get_applied_index(
 async fn query_trades(
     State(api): State<Api>,
     Path(partition): Path<PartitionId>,
+    headers: HeaderMap,
     Json(query): Json<TradeQuery>,
-) -> Answer<TradePage> {
+) -> Result<Response, ApiError> {
     let history = api.capture_history(partition).await?;
-    find_trades(&api, partition, history, query).await.map(Json)
+    Ok(encode_page(&headers, find_trades(&api, partition, history, query).await?))
+}
+
+/// Writing and parsing JSON takes three times as long as finding the trades.
+fn encode_page(headers: &HeaderMap, page: impl serde::Serialize) -> Response {
+    let accepted_types = headers.get(ACCEPT).and_then(|value| value.to_str().ok()).unwrap_or("");
+    if accepted_types.split(',').all(|media_type| media_type.trim() != BINARY_MEDIA_TYPE) {
+        return Json(page).into_response();
+    }
+    let mut body = Vec::new();
+    lotus_types::append_encoded(&mut body, &page);
+    ([(CONTENT_TYPE, BINARY_MEDIA_TYPE)], body).into_response()
 }
 
 async fn query_stream(
     State(api): State<Api>,
     Path(partition): Path<PartitionId>,
+    headers: HeaderMap,
     Json(query): Json<TradeQuery>,
-) -> Answer<StreamPage> {
+) -> Result<Response, ApiError> {
     let history = api.capture_history(partition).await?;
     let identity = history.create_identity().ok_or_else(|| {
         (StatusCode::SERVICE_UNAVAILABLE, format!("partition {partition} is starting a generation"))
@@ -124,7 +142,7 @@ async fn query_stream(
         }
         false => find_trades(&api, partition, history, query).await?,
     };
-    Ok(Json(StreamPage { day_number, history: identity, page }))
+    Ok(encode_page(&headers, StreamPage { day_number, history: identity, page }))
 }
 
 async fn find_trades(
