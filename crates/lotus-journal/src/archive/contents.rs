@@ -45,6 +45,8 @@ pub(super) struct Contents {
     /// Not empty, ascending and disjoint. Only the last may be open.
     pub files: Vec<EntriesFile>,
     pub end: ArchiveEnd,
+    /// The entries from this index to `end` have its term and configuration. Not stored.
+    pub uniform_start_index: Option<u64>,
     pub snapshots: BTreeSet<u64>,
     /// The newest intact snapshot, if `end` preceded the retained history when the store was opened.
     pub detached_snapshot: Option<ArchiveEnd>,
@@ -65,6 +67,26 @@ impl Contents {
 
     pub fn find_file(&self, index: u64) -> Option<EntriesFile> {
         self.find_next_file(index).filter(|file| file.first_index <= index)
+    }
+
+    /// Moves `end` to the last of the consecutive `entries`.
+    pub fn advance_end(&mut self, entries: &[Entry]) {
+        for entry in entries {
+            let position = LogPosition { index: self.end.position.index + 1, ..self.end.position };
+            let expected = ArchiveEnd { position, ..self.end };
+            self.end = entry.into();
+            let start_index = self.uniform_start_index.filter(|_| self.end == expected);
+            self.uniform_start_index = start_index.or(Some(entry.index));
+        }
+    }
+
+    /// If the entry at `index` needs no read, returns it without its data, and an index from which
+    /// all entries up to it have its term.
+    pub fn find_uniform_entry(&self, index: u64) -> Option<(Entry, u64)> {
+        let ArchiveEnd { position: LogPosition { term, .. }, configuration } = self.end;
+        let start_index = self.uniform_start_index.filter(|&start| start <= index)?;
+        self.find_file(index)?;
+        Some((Entry { index, term, configuration, data: Default::default() }, start_index))
     }
 
     /// Returns the highest index of a snapshot, damaged or not.

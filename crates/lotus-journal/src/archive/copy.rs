@@ -208,7 +208,7 @@ impl ArchiveCopy {
         target.directory.sync()?;
         self.target.change_coverage(|contents| {
             contents.insert_file(file);
-            contents.end = end;
+            (contents.end, contents.uniform_start_index) = (end, None);
         });
         Ok(true)
     }

@@ -66,7 +66,10 @@ impl Archive {
         let Some(file) = gap_file.take().map(EntriesFile::to_sealed) else { return Ok(()) };
         let handle = self.0.directory.open_file(GAP_FILE_NAME, OpenMode::Write)?;
         self.0.directory.publish_file(&handle, &file.get_name())?;
-        self.change_coverage(|contents| contents.insert_file(file));
+        self.change_coverage(|contents| {
+            contents.insert_file(file);
+            contents.uniform_start_index.take_if(|index| *index <= file.last_index);
+        });
         Ok(())
     }
 

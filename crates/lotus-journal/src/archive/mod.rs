@@ -244,7 +244,7 @@ impl Archive {
         let has_gap = first_index > self.get_last_position().index + 1;
         let publish = |contents: &mut Contents| {
             contents.insert_file(file);
-            contents.end = ArchiveEnd::from(&entries[entries.len() - rest.len() - 1]);
+            contents.advance_end(&entries[..entries.len() - rest.len()]);
         };
         if has_gap {
             self.change_coverage(publish)

@@ -88,28 +88,38 @@ impl Archive {
     /// Extends the origin of the preceding snapshot with the entries up to `index`. The result is
     /// the default if the entry at `index` cannot be read.
     fn compute_origin(&self, index: u64) -> Result<SnapshotOrigin> {
-        let last_entry = match self.read(index.max(1), 1) {
-            Err(error) if error.is_unavailable() => None,
-            result => result?.pop(),
+        // A file has no index, so reading one entry would scan megabytes.
+        let uniform_entry = lock(&self.0.contents).find_uniform_entry(index);
+        let last_entry = match uniform_entry {
+            Some(_) => uniform_entry,
+            None => match self.read(index.max(1), 1) {
+                Err(error) if error.is_unavailable() => None,
+                result => result?.pop().map(|entry| (entry, index)),
+            },
         };
-        let Some(last_entry) = last_entry else { return Ok(SnapshotOrigin::default()) };
+        let Some((last_entry, uniform_index)) = last_entry else {
+            return Ok(SnapshotOrigin::default());
+        };
         let (base_index, mut origin) =
             self.find_last_origin(last_entry.index - 1)?.unwrap_or_default();
-        // Terms ascend, so the entries between two of one term need not be read.
-        if let Some(end) =
-            origin.terms.term_ends.last_mut().filter(|end| end.term == last_entry.term)
-        {
-            end.index = index - 1;
-        } else {
+        if origin.get_end().is_none_or(|end| end.position.term != last_entry.term) {
             let first_index = self.find_consecutive_start(index).max(base_index + 1);
             let result = self.visit_entries(first_index, |entry| {
-                if entry.index >= index {
+                if entry.index < index {
+                    origin.append_entry(&entry);
+                }
+                if entry.index >= uniform_index {
                     return ControlFlow::Break(());
                 }
-                origin.append_entry(&entry);
                 ControlFlow::Continue(())
             });
             result.or_else(|error| if error.is_unavailable() { Ok(()) } else { Err(error) })?;
+        }
+        // Terms ascend, so the entries between two of one term need not be read.
+        if let Some(end) = origin.terms.term_ends.last_mut()
+            && end.term == last_entry.term
+        {
+            end.index = index - 1;
         }
         origin.append_entry(&last_entry);
         Ok(origin)

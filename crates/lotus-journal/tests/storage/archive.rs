@@ -70,6 +70,31 @@ fn refuses_changes_after_a_failed_append_and_when_read_offline() {
 }
 
 #[test]
+fn reads_no_entry_for_a_snapshot_in_the_term_of_the_previous_one() {
+    let disk = create_disk();
+    let archive = open(&disk).unwrap().get_archive(GROUP);
+    let mut entries = [create_entries(1..=100, 1), create_entries(101..=400, 2)].concat();
+    entries[150..].iter_mut().for_each(|entry| entry.configuration.voters = 7);
+    entries.chunks(70).for_each(|batch| archive.append(batch).unwrap());
+
+    for index in [99, 150, 151, 399] {
+        let read_bytes = disk.get_read_bytes();
+        archive.write_snapshot(index, b"state").unwrap();
+
+        assert!(index <= 150 || disk.get_read_bytes() - read_bytes < 200);
+        let (_, origin) = archive.find_last_origin(index).unwrap().unwrap();
+        assert_eq!(origin.get_end(), Some((&entries[index as usize - 1]).into()));
+    }
+    for index in [99, 150, 151, 399] {
+        archive.remove_snapshot(index).unwrap();
+    }
+    archive.write_snapshot(400, b"state").unwrap();
+    let term_ends = [(1, 100), (2, 400)].map(|(term, index)| LogPosition { term, index }).into();
+    let (_, origin) = archive.find_last_origin(400).unwrap().unwrap();
+    assert_eq!(origin.terms, TermTable { first_index: 1, term_ends });
+}
+
+#[test]
 fn keeps_other_snapshots_readable_when_one_is_corrupt() {
     let disk = create_disk();
     let archive = open(&disk).unwrap().get_archive(GROUP);
