@@ -59,4 +59,7 @@ The first run without compression was also the first on its machine, where touch
 
 **Unexplained cost.** With compression the nodes read 31 MB/s from the disk instead of 1, and the snapshots' thread takes 30% of a core instead of 22. A trace of one node showed that
 `Archive::compute_origin` scans a file up to each snapshot's index, only for that entry's term, and that `ReadWindow` then evicts what it has read. A file now spans several snapshots, so a later reader
-may find it evicted. That was not confirmed at the full rate.
+may find it evicted.
+
+That was the cause. An archive now remembers from which index its entries have the last term and configuration, so a snapshot reads nothing in that range. At 3 million/s the nodes then read 0 to 6 MB/s.
+A partition's first snapshot had also decompressed all earlier entries for their terms, which was over half of the snapshots' thread in a run of 5 s.

@@ -40,7 +40,15 @@ The first two rows were decided by arithmetic; the alternatives were not built.
 | ITCH, per second | not finished | 2.9 to 3.3 million | 4.0 million |
 
 A read still opens every chunk of its range, which is why the first rows grow a little with the day.
-The venue's trade file misses its goal of 5 s. It has since fetched the next page while it writes the last, which was not timed.
+
+Two rows missed their goals, and neither because of the chunks. The figures are single runs with 50 million requests on an idle EPYC host.
+
+| Read | Cause, by `perf` | Change | Before | After | Goal |
+|---|---|---|---|---|---|
+| The venue's trade file | Writing and parsing JSON took three times as long as finding the trades | Pages are `postcard` if the command and the node have the same release. The next page is fetched while the last is written | 11.3 s | 2.2 s | 5 s |
+| The native feed | The blocking subscriber read the clock five times for each message, a third of its time | One reading, if an event is queued and no timer is due | 2.9 million/s | 6.0 million/s | 3 million/s |
+
+On a busy host with 12 million requests, where both builds already fetched ahead, the encoding alone took the trade file from 3.2 to 0.73 s.
 
 ## Cost
 
