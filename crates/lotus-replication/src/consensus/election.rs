@@ -221,12 +221,22 @@ pub fn abandon_leader(core: &mut Core) {
     core.raft.forget_leader();
     core.collect_raft_output();
     core.election.schedule_campaign(&core.env, &core.peers, Duration::ZERO);
-    for peer_index in 0..core.peers.len() {
-        let peer = &mut core.peers[peer_index];
+    let mut requests = Vec::new();
+    for peer in core.peers.iter_mut() {
         if let Some((arrival, term, request)) = peer.deferred_request.take()
             && core.env.now - arrival < core.env.options.election_timeout / 2
         {
-            let node = peer.node;
+            requests.push((peer.node, peer.view.is_reachable(), term, request));
+        }
+    }
+    // Two waiting pre-candidates can have granted each other's requests, and would split the vote.
+    let pre_votes = requests.iter().filter(|(.., request)| request.kind == VoteKind::PreVote);
+    let best = pre_votes.max_by_key(|&&(node, is_reachable, term, request)| {
+        (is_reachable, request.last, term, Reverse(core.peers.get_preference(node)))
+    });
+    let best_node = best.map(|&(node, ..)| node);
+    for (node, _, term, request) in requests {
+        if request.kind != VoteKind::PreVote || Some(node) == best_node {
             core.handle_raft_message(node, term, RaftBody::VoteRequest(request));
         }
     }

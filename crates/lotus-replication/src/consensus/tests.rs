@@ -423,6 +423,28 @@ fn waits_for_operator_when_majority_has_lost_data() {
 }
 
 #[test]
+fn grants_only_the_best_of_the_deferred_pre_votes() {
+    let mut fixture = Fixture::start_with_floor(create_position(1, 2));
+    fixture.receive_append(2, &[2], 3);
+    for (node, last_index) in [(FIRST, 3), (SECOND, 4)] {
+        let request = VoteRequest { kind: VoteKind::PreVote, last: create_position(2, last_index) };
+        fixture.receive(node, Message::Raft { term: 3, body: RaftBody::VoteRequest(request) });
+    }
+    assert!(!fixture.has_granted_vote());
+
+    super::election::abandon_leader(&mut fixture.consensus.core);
+    fixture.flush();
+
+    fixture.sent.retain(|(_, message)| {
+        matches!(
+            message,
+            Message::Raft { body: RaftBody::VoteResponse { is_granted: true, .. }, .. }
+        )
+    });
+    assert_eq!(Vec::from_iter(fixture.sent.iter().map(|(to, _)| *to)), [SECOND]);
+}
+
+#[test]
 fn stores_a_chunk_only_if_its_pieces_arrive_in_order() {
     for (indexes, expected) in [([0, 1], true), ([1, 0], false), ([0, 0], false)] {
         let mut fixture = Fixture::start_with_floor(create_position(1, 2));
