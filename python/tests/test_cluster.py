@@ -39,6 +39,7 @@ from lotus_exchange import (
     TimeInForce,
     Voided,
     channels,
+    fetch_trades,
     get_partition,
     parse_price,
     symbols,
@@ -272,6 +273,12 @@ async def test_loses_and_repeats_nothing_when_its_gateway_and_feed_node_fails(ve
     accepted = [outcome for outcome in [*outcomes, last] if isinstance(outcome, Accepted)]
     assert accepted == [report for report in reports if isinstance(report, Accepted)]
     assert [copy.report for copy in copies] == reports
+    day = await fetch_trades(feed_options)
+    assert (day.day_number, day.has_ended) == (1, False)
+    fills = [report for report in reports if isinstance(report, Executed)]
+    assert [trade.report for trade in day.trades] == fills
+    with pytest.raises(ValueError, match="after the current day 1"):
+        await fetch_trades(feed_options, 2)
     async with DropCopySubscriber(feed_options, {copies[9].partition: copies[9].number}) as resumed:
         assert await resumed.receive_event() == copies[10]
     async with Session(options, cancel_on_disconnect=False) as replay:
@@ -426,6 +433,8 @@ async def test_drop_copy_starts_live_after_the_start_of_the_day_has_expired(tmp_
         with pytest.raises(ExpiredError):
             async with DropCopySubscriber(options) as copies:
                 await copies.receive_event()
+        with pytest.raises(ExpiredError):
+            await fetch_trades(options)
 
         async with DropCopySubscriber(options, is_live=True) as copies:
             assert list(copies.get_last_numbers()) == [0]

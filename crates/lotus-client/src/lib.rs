@@ -63,6 +63,7 @@ pub use blocking::{Client, ClientError, Outcome, Subscriber};
 pub use book::{BookError, InstrumentSnapshot, Level, OrderBook, RestingOrder};
 pub use fix::FixSessionState;
 pub use gateways::GatewayDirectory;
+pub use lotus_protocol::TradePageEnd;
 pub use lotus_tls::{TlsOptions, TlsScope};
 pub use machine::{
     Command, ConnectionId, Credentials, DisconnectReason, ReconnectPriority, StateMachine,
@@ -80,5 +81,5 @@ pub use stream::{
 };
 pub use subscriber::{
     FeedAnomaly, Snapshot, Start, SubscribeError, SubscriberEvent, SubscriberOptions,
-    SubscriberState, Subscription,
+    SubscriberState, Subscription, TradePage,
 };

@@ -8,7 +8,9 @@ use super::backpressure::Backpressure;
 use super::channel::Channel;
 use super::cursor::{Cursor, Encoding, Wait};
 use super::group_filter::GroupFilter;
-use super::history::{SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest};
+use super::history::{
+    Failure, SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest, TradeSelection,
+};
 use super::subscription::Subscription;
 use lotus_access::{Connection, Grant, Logout, authenticate_with_table};
 use lotus_placement::Layout;
@@ -16,7 +18,7 @@ use lotus_protocol::{
     ClientMessage, DAY_START_NUMBER, LogoutReason, ServerMessage, SubscribeRejectReason,
 };
 use lotus_runtime::{Context, ExitReason, Outcome, Process, Socket, Time, Waker};
-use lotus_types::{FirmId, LoginRoles, PartitionId, RiskGroupId, Secret, SessionId, Timestamp};
+use lotus_types::{FirmId, LoginRoles, PartitionId, RiskGroupId, Secret, SessionId};
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -137,21 +139,36 @@ impl Subscriber {
                 });
             }
             (true, ClientMessage::SnapshotRequest { partition, symbol }) => {
-                if self.snapshot_requests.len() >= MAX_QUEUED_SNAPSHOTS {
-                    self.reject_request(partition, SubscribeRejectReason::Unavailable);
-                } else if self.find_current_channel(partition).is_some() {
-                    let format = SnapshotFormat::Native;
-                    let request = SnapshotRequest { partition, format, symbol, time: now };
-                    self.snapshot_requests.push_back(request);
-                }
+                self.queue_snapshot(SnapshotRequest {
+                    partition,
+                    format: SnapshotFormat::Native,
+                    symbol,
+                    time: now,
+                });
+            }
+            (true, ClientMessage::TradePageRequest { partition, day_number, cursor })
+                if self.encoding == Encoding::DropCopy(self.firm) =>
+            {
+                let Self { firm, risk_group, .. } = *self;
+                let format =
+                    SnapshotFormat::Trades(TradeSelection { firm, risk_group, day_number, cursor });
+                self.queue_snapshot(SnapshotRequest { partition, format, symbol: None, time: now });
             }
             (true, _) => {
                 return Err(Logout::for_unexpected_message(
-                    "Subscribe, SnapshotRequest, Heartbeat or Logout",
+                    "Subscribe, SnapshotRequest, Heartbeat or Logout, or after DropCopyLogin TradePageRequest",
                 ));
             }
         }
         Ok(())
+    }
+
+    fn queue_snapshot(&mut self, request: SnapshotRequest) {
+        if self.snapshot_requests.len() >= MAX_QUEUED_SNAPSHOTS {
+            self.reject_request(request.partition, SubscribeRejectReason::Unavailable);
+        } else if self.find_current_channel(request.partition).is_some() {
+            self.snapshot_requests.push_back(request);
+        }
     }
 
     fn log_in(
@@ -239,11 +256,7 @@ impl Subscriber {
         let mut has_more = false;
         let mut is_awaiting_task =
             self.subscriptions.values().any(|subscription| subscription.cursor.is_awaiting_task());
-        let filter = (self.risk_group != RiskGroupId::NONE).then(|| GroupFilter {
-            risk_group: self.risk_group,
-            logins: self.server.get_logins(),
-            wall_time: Timestamp(self.server.system.get_wall_time()),
-        });
+        let filter = GroupFilter::create(&self.server, self.risk_group);
         for subscription in self.subscriptions.values_mut() {
             let wait = subscription.send_messages(&self.connection, filter.as_ref());
             has_more |= wait == Wait::Nothing;
@@ -269,6 +282,9 @@ impl Subscriber {
             Ok(SnapshotProgress::Complete) => {}
             Ok(progress) => return Ok(progress == SnapshotProgress::Incomplete),
             Err(_) if snapshot.has_started() => return Err(LogoutReason::SlowConsumer.into()),
+            Err(Failure::Expired) if snapshot.is_trade_page() => {
+                self.reject_request(partition, SubscribeRejectReason::Expired)
+            }
             Err(_) => self.reject_request(partition, SubscribeRejectReason::Unavailable),
         }
         self.snapshot = None;

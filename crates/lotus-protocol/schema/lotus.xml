@@ -386,6 +386,11 @@
     <field name="capacity" id="541" type="Capacity" offset="77"/>
     <field name="expire_date" id="546" type="Date" offset="78"/>
   </sbe:message>
+  <sbe:message name="TradePageRequest" id="44" blockLength="14" sinceVersion="3" description="After DropCopyLogin: asks for the firm's next trades of one day in one partition">
+    <field name="cursor" id="547" type="uint64" offset="0"/>
+    <field name="day_number" id="548" type="uint32" offset="8"/>
+    <field name="partition" id="6" type="uint16" offset="12"/>
+  </sbe:message>
   <sbe:message name="LoginAccepted" id="101" blockLength="50" description="Requests may follow">
     <field name="gateway_time" id="23" type="uint64" offset="0"/>
     <field name="order_deadline_ns" id="24" type="uint64" offset="8"/>
@@ -832,5 +837,14 @@
     <field name="order_id" id="12" type="uint64" offset="32"/>
     <field name="open_quantity" id="38" type="uint64" offset="40"/>
     <field name="side" id="15" type="Side" offset="48"/>
+  </sbe:message>
+  <sbe:message name="TradePageComplete" id="164" blockLength="28" sinceVersion="3" description="Ends the reply to a TradePageRequest">
+    <field name="cursor" id="547" type="uint64" offset="0"/>
+    <field name="generation_id" id="222" type="uint64" offset="8"/>
+    <field name="day_number" id="548" type="uint32" offset="16"/>
+    <field name="current_day_number" id="549" type="uint32" offset="20"/>
+    <field name="partition" id="6" type="uint16" offset="24"/>
+    <field name="is_last" id="550" type="Boolean" offset="26"/>
+    <field name="has_day_ended" id="551" type="Boolean" offset="27"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -314,6 +314,9 @@ define_codec! { ClientMessage
             },
         },
     } }]
+
+    44 TradePageRequest { cursor: u64, day_number: u32, partition: PartitionId }
+    = [Self::TradePageRequest { partition, day_number, cursor }]
 }
 
 define_codec! { ServerMessage:
@@ -632,5 +635,12 @@ define_codec! { ServerMessage:
     } = [Self::Report(Report {
         number, timestamp, symbol,
         kind: ReportKind::Triggered { sequence, order_id, side, open_quantity },
+    })]
+
+    164 TradePageComplete {
+        cursor: u64, generation_id: GenerationId, day_number: u32, current_day_number: u32,
+        partition: PartitionId, is_last: bool, has_day_ended: bool,
+    } = [Self::TradePageComplete(crate::TradePageEnd {
+        partition, day_number, current_day_number, cursor, generation_id, is_last, has_day_ended,
     })]
 }

@@ -30,6 +30,7 @@ pub use layout::Message;
 pub use lotus_types::MAX_PARTITION_COUNT;
 pub use message::{
     ClientMessage, LogoutReason, PartitionPosition, ServerMessage, SubscribeRejectReason,
+    TradePageEnd,
 };
 pub use report_frame::{ReportFrame, encode_report};
 pub use request_ids::{

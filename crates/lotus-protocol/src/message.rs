@@ -122,6 +122,34 @@ pub enum ClientMessage {
         /// One instrument, or `None` for all of the channel's.
         symbol: Option<Symbol>,
     },
+    /// Asks for the next trades of the login's firm or risk group, on a drop copy connection.
+    TradePageRequest {
+        /// The partition.
+        partition: PartitionId,
+        /// The trading day, or 0 for the last that has ended, or else the first.
+        day_number: u32,
+        /// 0, or the previous page's [`TradePageEnd::cursor`].
+        cursor: u64,
+    },
+}
+
+/// What follows the trades of a [`ClientMessage::TradePageRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TradePageEnd {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The day of the trades.
+    pub day_number: u32,
+    /// The partition's current day.
+    pub current_day_number: u32,
+    /// Where the next page starts, at any replica.
+    pub cursor: u64,
+    /// The generation of the page's trades.
+    pub generation_id: GenerationId,
+    /// Whether the day has had no further trade so far.
+    pub is_last: bool,
+    /// Whether it is the last page and no trade or break can follow.
+    pub has_day_ended: bool,
 }
 
 /// What a session has received from one partition.
@@ -318,6 +346,8 @@ pub enum ServerMessage {
         /// The snapshot's generation, which a `Subscribe` from `next_number` must state.
         generation_id: GenerationId,
     },
+    /// Ends a page of trades.
+    TradePageComplete(TradePageEnd),
     /// State of a subscribed channel that is idle.
     ChannelHeartbeat {
         /// The channel.

@@ -175,6 +175,11 @@ fn generate_client_messages() -> impl Strategy<Value = Vec<ClientMessage>> {
             },
             ClientMessage::SnapshotRequest { partition, symbol: is_set.then_some(symbol) },
             ClientMessage::DropCopyLogin { protocol_version, session, secret },
+            ClientMessage::TradePageRequest {
+                partition,
+                day_number: numbers[1] as u32,
+                cursor: numbers[0],
+            },
         ]
     })
 }
@@ -398,6 +403,15 @@ fn generate_server_messages() -> impl Strategy<Value = Vec<ServerMessage>> {
             },
             SnapshotOrder { symbol, reference: Sequence(numbers[0]), side, price, quantity },
             SnapshotComplete { partition, next_number, generation_id: GenerationId(9) },
+            TradePageComplete(lotus_protocol::TradePageEnd {
+                partition,
+                day_number: numbers[1] as u32,
+                current_day_number: numbers[2] as u32,
+                cursor: numbers[0],
+                generation_id: GenerationId(9),
+                is_last: true,
+                has_day_ended: false,
+            }),
         ];
         messages.extend(list_reports_and_feed(&values));
         messages

@@ -66,6 +66,7 @@ pub(crate) struct Plan {
     pub terms_percent: u32,
     /// How many of the orders are at-the-open, at-the-close or good-till-date orders.
     pub lifetime_percent: u32,
+    pub has_trade_reader: bool,
     /// Those of the first members. Unless it is empty, the members also set limits and switches of groups.
     pub permissions: Vec<lotus_types::Permissions>,
     pub market: MarketOptions,
@@ -143,6 +144,7 @@ impl Plan {
             quote_percent: 0,
             terms_percent: 0,
             lifetime_percent: 0,
+            has_trade_reader: false,
             permissions: Vec::new(),
             market: MarketOptions::default(),
             protection: ProtectionOptions::default(),

@@ -140,6 +140,7 @@ fn enable_random_features(plan: &mut Plan, seed: u64, has_one_site: bool) {
     plan.terms_percent = random.choose(&[0, 0, 10, 40]);
     // A copy, so that every seed keeps its other draws.
     plan.lifetime_percent = Random::new(random.clone().generate_seed()).choose(&[0, 0, 0, 15, 50]);
+    plan.has_trade_reader = plan.lifetime_percent > 0;
 }
 
 /// Runs a directed `script` on the plan of `seed`, after `adjust_plan` has changed it. The nodes of

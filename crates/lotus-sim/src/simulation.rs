@@ -4,7 +4,9 @@
 //! [`Plan`] and a sequence of calls determine everything.
 
 use crate::administration::Administration;
-use crate::client::{ClientContext, DropCopyClient, Member, Receivers, Subscriber, Workload};
+use crate::client::{
+    ClientContext, DropCopyClient, Member, Receivers, Subscriber, TradeReader, Workload,
+};
 use crate::diagnostics::{self, Position};
 use crate::network::{HostIndex, Network};
 use crate::node::SimulatedNode;
@@ -77,6 +79,8 @@ impl Simulation {
             let options = plan.create_subscriber_options(random);
             let host = plan.get_subscriber_host(index);
             let mut subscriber = Subscriber::new(host, options.clone(), symbols, random.fork());
+            subscriber.trade_reader = (index == 0 && plan.has_trade_reader)
+                .then(|| TradeReader::new(host, options.clone()));
             subscriber.drop_copy = (index == 0 && plan.protection_percent > 0)
                 .then(|| DropCopyClient::new(host, options, plan.get_firm(0)));
             subscriber

@@ -11,7 +11,7 @@ use lotus_client::StreamEvent;
 use lotus_partition::PartitionStatus;
 use lotus_replication::{Readiness, RecoveryPhase};
 use lotus_types::{
-    BookControl, JournalRecord, NodeId, PROBE_ORDER, PartitionId, Report, RequestId,
+    BookControl, JournalRecord, NodeId, PROBE_ORDER, PartitionId, Report, RequestId, SessionId,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -279,6 +279,17 @@ impl Simulation {
             }
             violations
                 .extend(self.check_expired_numbers(partition).err().map(|error| error.to_string()));
+            for reader in self.subscribers.iter().flat_map(|subscriber| &subscriber.trade_reader) {
+                let get_scope = |index| {
+                    (self.plan.get_firm(index), self.plan.get_permissions(index).risk_group)
+                };
+                let is_own = |SessionId(index)| {
+                    let ((firm, group), (own_firm, own_group)) =
+                        (get_scope(index as usize), get_scope(0));
+                    firm == own_firm && (own_group.0 == 0 || group == own_group)
+                };
+                violations.extend(reader.check_trades((partition, journal), is_own).err());
+            }
             let recording = self.recording.get_partition(partition);
             let mut checker = PartitionChecker::new(partition, recording, options);
             journal.iter().for_each(|record| checker.check_record(record));

@@ -57,6 +57,7 @@ define_commands! {
     Feed => feed,
     Book => book,
     DropCopy => drop_copy,
+    TradeFile => trade_file,
     Stream => stream,
     Journal => journal,
     Backup => backup,

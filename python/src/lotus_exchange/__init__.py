@@ -30,6 +30,7 @@ from .messages import (
 )
 from .quotes import BID_QUOTE_ID, OFFER_QUOTE_ID, QuoteResult
 from .session import Session
+from .trades import TradeDay, fetch_trades
 from .values import format_price, get_partition, parse_price
 
 __all__ = [
@@ -66,7 +67,9 @@ __all__ = [
     "Side",
     "Snapshot",
     "TimeInForce",
+    "TradeDay",
     "Voided",
+    "fetch_trades",
     "format_price",
     "get_partition",
     "parse_price",

@@ -122,9 +122,12 @@ class ChannelSubscriber(Client[Event]):
     async def _connect(self) -> None:
         await self._fetch_replicas()
         for partition, number in self._list_first_numbers(len(self._replicas)).items():
-            channel = self._channels[partition] = Channel(partition, number, Backoff())
-            self._assign_channel(channel, None)
+            self._start_channel(partition, number)
         self._state_changed.set()
+
+    def _start_channel(self, partition: int, next_number: int) -> None:
+        channel = self._channels[partition] = Channel(partition, next_number, Backoff())
+        self._assign_channel(channel, None)
 
     async def _fetch_replicas(self) -> None:
         backoff = Backoff()

@@ -29,6 +29,27 @@ class DropCopyReport:
     capacity: Capacity = Capacity.NONE
 
 
+async def receive_copy(
+    connection: Connection, header: Message, partition_count: int, channels: Mapping[int, Channel]
+) -> DropCopyReport:
+    """Receives the report that follows `header`, and gives it the generation of its channel."""
+    report = await connection.receive_message()
+    if not isinstance(header, DropCopy) or not isinstance(report, Report):
+        raise ProtocolError(f"expected DropCopy and a report, not {header} and {report}")
+    partition = get_partition(report.symbol, partition_count)
+    return DropCopyReport(
+        partition,
+        header.number,
+        header.session,
+        report,
+        header.client_order_id,
+        header.account,
+        channels[partition].generation_id,
+        header.short_sale,
+        header.capacity,
+    )
+
+
 class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
     """Follows the firm's reports on the feed ports, without gaps. Open it with `async with`.
 
@@ -96,20 +117,6 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
             if self._advance_channel(address, message.partition, message.number):
                 self._channels[message.partition].next_number = message.number + message.count
             return
-        report = await connection.receive_message()
-        if not isinstance(message, DropCopy) or not isinstance(report, Report):
-            raise ProtocolError(f"expected DropCopy and a report, not {message} and {report}")
-        partition = get_partition(report.symbol, len(self._replicas))
-        if self._advance_channel(address, partition, message.number):
-            names = message.client_order_id, message.account
-            copy = DropCopyReport(
-                partition,
-                message.number,
-                message.session,
-                report,
-                *names,
-                self._channels[partition].generation_id,
-                message.short_sale,
-                message.capacity,
-            )
+        copy = await receive_copy(connection, message, len(self._replicas), self._channels)
+        if self._advance_channel(address, copy.partition, copy.number):
             self._queue_event(copy)

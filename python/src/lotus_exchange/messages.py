@@ -520,6 +520,16 @@ class NewOrderWithTerms(NewOrder):
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
+class TradePageRequest:
+    """After DropCopyLogin: asks for the firm's next trades of one day in one partition."""
+
+    TEMPLATE_ID: ClassVar[int] = 44
+    cursor: Uint64
+    day_number: Uint32
+    partition: Uint16
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
 class LoginAccepted:
     """Requests may follow."""
 
@@ -1174,6 +1184,20 @@ class Triggered:
     side: Side
 
 
+@dataclass(frozen=True, slots=True, kw_only=True)
+class TradePageComplete:
+    """Ends the reply to a TradePageRequest."""
+
+    TEMPLATE_ID: ClassVar[int] = 164
+    cursor: Uint64
+    generation_id: Uint64
+    day_number: Uint32
+    current_day_number: Uint32
+    partition: Uint16
+    is_last: bool
+    has_day_ended: bool
+
+
 ClientMessage = (
     Login
     | NewOrder
@@ -1201,6 +1225,7 @@ ClientMessage = (
     | SetLimit
     | RiskStatusRequest
     | NewOrderWithTerms
+    | TradePageRequest
 )
 ServerMessage = (
     LoginAccepted
@@ -1252,6 +1277,7 @@ ServerMessage = (
     | DropCopySkipped
     | AcceptedWithTerms
     | Triggered
+    | TradePageComplete
 )
 Report = (
     Accepted

@@ -111,6 +111,7 @@ impl Worker for Subscriber {
             }
             SubscriberEvent::Ready { .. }
             | SubscriberEvent::Snapshot(_)
+            | SubscriberEvent::Trades(_)
             | SubscriberEvent::Completed(_)
             | SubscriberEvent::GenerationStarted { .. }
             | SubscriberEvent::DropCopy { .. } => {}

@@ -49,7 +49,9 @@ impl Event for SubscriberEvent {
             Self::Snapshot(snapshot) => (None, &snapshot.instruments[..]),
             _ => (None, &[][..]),
         };
-        symbol.into_iter().chain(books.iter().map(|book| book.instrument.symbol))
+        let trades = if let Self::Trades(page) = self { &page.trades[..] } else { &[] };
+        (symbol.into_iter().chain(books.iter().map(|book| book.instrument.symbol)))
+            .chain(trades.iter().map(|trade| trade.report.symbol))
     }
 
     fn get_failure(&self) -> Option<(Option<SocketAddr>, &DisconnectReason)> {

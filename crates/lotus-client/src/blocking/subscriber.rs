@@ -1,7 +1,10 @@
 //! The blocking market-data subscriber.
 
 use super::{ClientError, compute_reconnect_timeout, driver::Driver};
-use crate::{Snapshot, Start, SubscriberEvent, SubscriberOptions, SubscriberState, Subscription};
+use crate::{
+    Snapshot, Start, SubscriberEvent, SubscriberOptions, SubscriberState, Subscription, TradePage,
+    TradePageEnd,
+};
 use lotus_types::{PartitionId, Symbol};
 use std::time::Duration;
 
@@ -56,19 +59,59 @@ impl Subscriber {
         timeout: Duration,
     ) -> Result<Snapshot, ClientError> {
         let partition = symbol.get_partition(self.partition_count);
-        let start = Start::Snapshot(Some(symbol));
-        self.subscribe(partition, Subscription { start, count: Some(0) })?;
-        let is_snapshot = |event: &SubscriberEvent| match event {
-            SubscriberEvent::Snapshot(snapshot) => snapshot.partition == partition,
-            _ => false,
-        };
-        let result = self.driver.wait_for_event(timeout, is_snapshot);
-        self.driver.update(|state, now| state.abandon_snapshot(now, partition));
-        self.discard_events(partition);
-        match result? {
+        match self.fetch_reply(partition, Start::Snapshot(Some(symbol)), timeout)? {
             Some(SubscriberEvent::Snapshot(snapshot)) => Ok(snapshot),
             _ => Err(self.driver.create_timeout_error("snapshot", timeout)),
         }
+    }
+
+    /// Passes the trades of the login's firm or risk group on one day to `visit`, partition by partition,
+    /// and returns the end of the last page. Its `has_day_ended` covers all partitions.
+    ///
+    /// `day_number` 0 selects the last day that has ended, or else the first. `timeout` applies to each
+    /// page. The subscriber needs `is_drop_copy`, and its subscriptions end.
+    pub fn fetch_trades<E: From<ClientError>>(
+        &mut self,
+        mut day_number: u32,
+        timeout: Duration,
+        mut visit: impl FnMut(TradePage) -> Result<(), E>,
+    ) -> Result<TradePageEnd, E> {
+        let (mut partition, mut cursor, mut has_day_ended) = (PartitionId(0), 0, true);
+        loop {
+            let reply =
+                self.fetch_reply(partition, Start::Trades { day_number, cursor }, timeout)?;
+            let Some(SubscriberEvent::Trades(page @ TradePage { end, .. })) = reply else {
+                return Err(self.driver.create_timeout_error("page of trades", timeout).into());
+            };
+            visit(page)?;
+            (day_number, cursor) = (end.day_number, end.cursor);
+            if end.is_last {
+                has_day_ended &= end.has_day_ended;
+                (partition, cursor) = (PartitionId(partition.0 + 1), 0);
+            }
+            if partition.0 == self.partition_count {
+                return Ok(TradePageEnd { has_day_ended, ..end });
+            }
+        }
+    }
+
+    /// Returns the snapshot or the page of trades that `start` asks for, or `None` after `timeout`.
+    fn fetch_reply(
+        &mut self,
+        partition: PartitionId,
+        start: Start,
+        timeout: Duration,
+    ) -> Result<Option<SubscriberEvent>, ClientError> {
+        self.subscribe(partition, Subscription { start, count: Some(0) })?;
+        let is_reply = |event: &SubscriberEvent| match event {
+            SubscriberEvent::Snapshot(snapshot) => snapshot.partition == partition,
+            SubscriberEvent::Trades(page) => page.end.partition == partition,
+            _ => false,
+        };
+        let result = self.driver.wait_for_event(timeout, is_reply);
+        self.driver.update(|state, now| state.abandon_snapshot(now, partition));
+        self.discard_events(partition);
+        result
     }
 
     /// Returns the next event, or `None` after `timeout`. A stop is an error, after all events.
@@ -113,6 +156,7 @@ impl Subscriber {
             | GenerationStarted { partition, .. }
             | Completed(partition) => *partition != channel,
             Snapshot(snapshot) => snapshot.partition != channel,
+            Trades(page) => page.end.partition != channel,
             Ready { .. } | Disconnected { .. } | Stopped(_) | Anomaly(_) => true,
         });
     }

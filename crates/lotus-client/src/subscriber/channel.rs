@@ -5,7 +5,7 @@
 //! to replaced requests, and the messages of a replaced stream are dropped until `Subscribed`.
 
 use super::link::CopyHeader;
-use super::{FeedAnomaly, Snapshot, Start, SubscriberEvent, Subscription};
+use super::{FeedAnomaly, Snapshot, Start, SubscriberEvent, Subscription, TradePage};
 use crate::{InstrumentSnapshot, RestingOrder};
 use lotus_protocol::{ClientMessage, DAY_START_NUMBER, ServerMessage};
 use lotus_types::{DropCopy, GenerationId, GenerationList, PartitionId};
@@ -33,6 +33,8 @@ pub(super) struct Assignment {
     is_streaming: bool,
     /// The part of the snapshot received so far.
     instruments: Vec<InstrumentSnapshot>,
+    /// The part of the page of trades received so far.
+    trades: Vec<DropCopy>,
 }
 
 #[derive(Debug)]
@@ -95,8 +97,12 @@ impl Channel {
         self.assignment.as_ref().is_some_and(|assignment| assignment.is_streaming)
     }
 
+    /// A page of trades counts as a snapshot.
     pub fn is_awaiting_snapshot(&self) -> bool {
-        matches!(self.subscription, Some(Subscription { start: Start::Snapshot(_), .. }))
+        matches!(
+            self.subscription,
+            Some(Subscription { start: Start::Snapshot(_) | Start::Trades { .. }, .. })
+        )
     }
 
     /// Returns the request for what remains of the subscription.
@@ -110,6 +116,9 @@ impl Channel {
             Start::After(..) => unreachable!("`subscribe` converts it to a number"),
             Start::Snapshot(symbol) => {
                 return Some(ClientMessage::SnapshotRequest { partition, symbol });
+            }
+            Start::Trades { day_number, cursor } => {
+                return Some(ClientMessage::TradePageRequest { partition, day_number, cursor });
             }
         };
         let generation_id = self.find_newest_generation().map_or(GenerationId::NONE, |(_, id)| id);
@@ -163,7 +172,7 @@ impl Channel {
             return Reaction::Move;
         }
         let reaction = if self.is_awaiting_snapshot() {
-            self.handle_snapshot_message(message, events)
+            self.handle_snapshot_message(message, copy_header, events)
         } else {
             self.handle_stream_message(address, message, copy_header, events)
         };
@@ -254,6 +263,7 @@ impl Channel {
     fn handle_snapshot_message(
         &mut self,
         message: &ServerMessage,
+        copy_header: Option<CopyHeader>,
         events: &mut Vec<SubscriberEvent>,
     ) -> Reaction {
         let (Some(subscription), Some(assignment)) = (&mut self.subscription, &mut self.assignment)
@@ -281,6 +291,17 @@ impl Channel {
                 events.push(SubscriberEvent::Snapshot(snapshot));
                 subscription.start = Start::Number(next_number);
                 return Reaction::Request;
+            }
+            // A copy with another number belongs to a replaced stream.
+            ServerMessage::Report(report)
+                if let Some((number @ 0, session, names)) = copy_header =>
+            {
+                assignment.trades.push(DropCopy { number, session, report, names });
+            }
+            ServerMessage::TradePageComplete(end) => {
+                let trades = std::mem::take(&mut assignment.trades);
+                events.push(SubscriberEvent::Trades(TradePage { trades, end }));
+                (self.subscription, self.assignment) = (None, None);
             }
             _ => {}
         }

@@ -7,6 +7,7 @@ mod types;
 
 pub use types::{
     FeedAnomaly, Snapshot, Start, SubscribeError, SubscriberEvent, SubscriberOptions, Subscription,
+    TradePage,
 };
 
 use crate::{
@@ -102,7 +103,7 @@ impl SubscriberState {
         match self.channels.get(usize::from(partition.0))?.subscription?.start {
             Start::After(number, _) => Some(number + 1),
             Start::Number(number) => Some(number),
-            Start::Live | Start::TradingDay | Start::Snapshot(_) => None,
+            Start::Live | Start::TradingDay | Start::Snapshot(_) | Start::Trades { .. } => None,
         }
     }
 
@@ -131,6 +132,8 @@ impl SubscriberState {
         }
         if self.options.is_drop_copy && matches!(subscription.start, Start::Snapshot(_)) {
             return Err(SubscribeError::SnapshotOfDropCopy);
+        } else if !self.options.is_drop_copy && matches!(subscription.start, Start::Trades { .. }) {
+            return Err(SubscribeError::TradesOfFeed);
         }
         if channel.is_awaiting_snapshot() {
             return Err(SubscribeError::SnapshotInProgress(partition));
@@ -312,6 +315,7 @@ impl SubscriberState {
                 instrument.symbol.get_partition(partition_count)
             }
             ServerMessage::SnapshotOrder { symbol, .. } => symbol.get_partition(partition_count),
+            ServerMessage::TradePageComplete(end) if is_drop_copy => end.partition,
             ServerMessage::DropCopySkipped { partition, .. } if is_drop_copy => partition,
             ServerMessage::Subscribed { partition, .. }
             | ServerMessage::SubscribeRejected { partition, .. }

@@ -1,6 +1,7 @@
 //! Options, events and errors of a subscriber.
 
 use crate::{Credentials, DisconnectReason, InstrumentSnapshot, TlsOptions};
+use lotus_protocol::TradePageEnd;
 use lotus_types::{DropCopy, FeedMessage, Fork, PartitionId, Symbol};
 use std::{net::SocketAddr, time::Duration};
 
@@ -56,6 +57,13 @@ pub enum Start {
     /// After a snapshot of one instrument, or of all the channel's. The messages that follow cover
     /// the whole channel in either case.
     Snapshot(Option<Symbol>),
+    /// One [`TradePage`] of a drop copy subscriber, and no stream.
+    Trades {
+        /// The trading day, or 0 for the last that has ended, or else the first.
+        day_number: u32,
+        /// 0, or the previous page's [`TradePageEnd::cursor`].
+        cursor: u64,
+    },
 }
 
 /// What to receive from a channel.
@@ -93,6 +101,9 @@ pub enum SubscribeError {
     /// A snapshot's position is in the market-data channel.
     #[error("a drop copy cannot start at a snapshot")]
     SnapshotOfDropCopy,
+    /// Only a drop copy login may read trades.
+    #[error("a page of trades needs a subscriber with is_drop_copy")]
+    TradesOfFeed,
     /// A snapshot cannot be abandoned, because its end would be taken for the next one's.
     #[error("a snapshot of partition {0} is in progress")]
     SnapshotInProgress(PartitionId),
@@ -107,6 +118,15 @@ pub struct Snapshot {
     pub next_number: u64,
     /// The requested instruments that are listed.
     pub instruments: Vec<InstrumentSnapshot>,
+}
+
+/// Consecutive trades of the login's firm or risk group, in one partition and day.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TradePage {
+    /// The `Executed` and `TradeBroken` reports, in log order. The `number` of each is 0.
+    pub trades: Vec<DropCopy>,
+    /// Their day and generation, and where the next page starts.
+    pub end: TradePageEnd,
 }
 
 /// What a subscriber tells the application.
@@ -128,6 +148,8 @@ pub enum SubscriberEvent {
     },
     /// The complete snapshot that [`Start::Snapshot`] asked for. Produced once per subscription.
     Snapshot(Snapshot),
+    /// The page that [`Start::Trades`] asked for.
+    Trades(TradePage),
     /// The next message of a channel.
     Message {
         /// The channel.

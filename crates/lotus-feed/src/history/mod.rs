@@ -5,12 +5,15 @@
 
 mod snapshot;
 mod tasks;
+mod trades;
 
 pub(crate) use snapshot::{SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest};
 pub(crate) use tasks::{Account, Ticket};
+pub(crate) use trades::TradeSelection;
 
 use crate::FeedServer;
 use crate::cursor::Encoding;
+use crate::group_filter::GroupFilter;
 use crate::link::{CaptureRequest, Source};
 use crate::message_log::{MessageLog, encode_drop_copy};
 use lotus_ledger::{ItchChannel, Replay};
@@ -29,7 +32,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tasks::{MESSAGES_PER_TASK, Task, Tasks};
 
-/// The lane of recent gaps, that of older gaps, and those of snapshots.
+/// The lane of recent gaps, that of older gaps and of trades, and those of snapshots.
 const LANE_QUEUES: [JobQueue; 5] = {
     use JobQueue::*;
     [Feed, Query, Rebuild(0), Rebuild(1), Rebuild(2)]
@@ -111,9 +114,16 @@ fn compute_output(
     query: Query,
     source: Source,
     channel: ItchChannel,
-    state: &mut Option<Replay>,
+    (state, filter): (&mut Option<Replay>, Option<GroupFilter>),
 ) -> Result<Output, Failure> {
     let log = match (query, source) {
+        (
+            Query::Snapshot { format: SnapshotFormat::Trades(selection), .. },
+            Source::Log(history),
+        ) => {
+            let page = trades::encode_trade_page((channel.partition, &history), selection, filter);
+            return page.map(Output::Snapshot);
+        }
         (Query::Snapshot { format, .. }, Source::Log(history)) => {
             let previous_state = state.take();
             let state = state.insert(history.advance_state(previous_state)?);
@@ -234,6 +244,7 @@ impl HistoryProcess {
             Query::Messages(query) => {
                 lane_index == usize::from(query.missing_count > RECENT_MESSAGE_COUNT)
             }
+            Query::Snapshot { format: SnapshotFormat::Trades(_), .. } => lane_index == 1,
             // It waits for the state that a running snapshot of its partition leaves.
             Query::Snapshot { .. } => {
                 let mut snapshots = self.lanes[FIRST_SNAPSHOT_LANE..].iter().flatten();
@@ -284,14 +295,19 @@ impl HistoryProcess {
         // A reset that preceded the capture must be seen before a state is reused.
         self.server.receive_output();
         let reset_count = self.server.channels[usize::from(partition.0)].reset_count.get();
-        let is_snapshot = matches!(query, Query::Snapshot { .. });
-        let cached = is_snapshot.then(|| self.states.remove(&partition)).flatten();
+        let (cached, filter) = match query {
+            Query::Snapshot { format: SnapshotFormat::Trades(selection), .. } => {
+                (None, GroupFilter::create(&self.server, selection.risk_group))
+            }
+            Query::Snapshot { .. } => (self.states.remove(&partition), None),
+            Query::Messages(_) => (None, None),
+        };
         let channel =
             ItchChannel { partition, partition_count: self.server.options.partition_count };
         let compute = move || {
             let cached = cached.filter(|cached| cached.reset_count == reset_count);
             let mut state = cached.map(|cached| cached.state);
-            (compute_output(query, source, channel, &mut state), state)
+            (compute_output(query, source, channel, (&mut state, filter)), state)
         };
         running.stage =
             Stage::Computing(context.get_system().spawn_job(queue, context.get_waker(), compute));

@@ -13,14 +13,16 @@ use std::ops::Range;
 
 /// One activation sends about this much.
 const CHUNK_BYTES: usize = 32 << 10;
-/// Above the length of every message.
-const CHUNK_RESERVE_BYTES: usize = 128;
+/// Above the length of every message, and of a report with its `DropCopy`.
+const CHUNK_RESERVE_BYTES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SnapshotFormat {
     Native,
     /// The SoupBinTCP packets for the session of this day.
     Glimpse(u32),
+    /// A page of trades in place of the books.
+    Trades(super::TradeSelection),
 }
 
 #[derive(Default)]
@@ -37,14 +39,14 @@ impl Snapshot {
         self.chunks.iter().map(|chunk| chunk.len() + CHUNK_RESERVE_BYTES).sum()
     }
 
-    fn append_message(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+    pub(super) fn append_message(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
         encode(&mut self.buffer);
         if self.buffer.len() + CHUNK_RESERVE_BYTES > CHUNK_BYTES {
             self.end_chunk();
         }
     }
 
-    fn end_chunk(&mut self) {
+    pub(super) fn end_chunk(&mut self) {
         self.chunks.push(self.buffer[..].into());
         self.buffer.clear();
     }
@@ -59,6 +61,7 @@ impl Snapshot {
         match format {
             SnapshotFormat::Native => snapshot.append_books(state, channel.partition),
             SnapshotFormat::Glimpse(day) => snapshot.append_glimpse(state, channel, day)?,
+            SnapshotFormat::Trades(_) => return None,
         }
         snapshot.end_chunk();
         Some(Self { buffer: Vec::new(), ..snapshot })
@@ -134,6 +137,10 @@ impl SnapshotReader {
         let query = Query::Snapshot { format, time };
         let ticket = server.history.request_result(partition, query, Some(firm), waker);
         Self { partition, ticket, symbol, unsent_indexes: None }
+    }
+
+    pub fn is_trade_page(&self) -> bool {
+        matches!(self.ticket.get_query(), Query::Snapshot { format: SnapshotFormat::Trades(_), .. })
     }
 
     pub fn has_started(&self) -> bool {

@@ -4,7 +4,9 @@ use super::queries::{MAX_RESULT_COUNT, precedes_trades};
 use super::{ArchivedReplay, History, HistoryError, LogView, apply_log_slices};
 use crate::recording::{get_order_ids, is_trade_report};
 use lotus_ledger::{Ledger, OutputSink, Replay, RoutedReport};
-use lotus_types::{DayBoundary, DropCopy, FirmId, LabeledReport, Report, ReportKind, SessionId};
+use lotus_types::{
+    DayBoundary, DropCopy, FirmId, LabeledReport, Report, ReportKind, ReportLabels, SessionId,
+};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -67,6 +69,14 @@ impl TradeSide {
             _ => execution.report.number,
         });
         Self { position, firm, session, execution, generation_id }
+    }
+
+    /// Returns the report with the names of its order, and the number 0.
+    pub fn to_drop_copy(&self) -> DropCopy {
+        let labels =
+            self.execution.labels.as_deref().map(|&it| ReportLabels { request: None, ..it });
+        let names = labels.and_then(|labels| labels.get_names().into_boxed());
+        DropCopy { number: 0, session: self.session, report: self.execution.report, names }
     }
 }
 
@@ -135,6 +145,14 @@ impl History {
             },
         )?;
         Ok(copies)
+    }
+
+    /// Returns the numbers of the last day that has ended, or 0, and of the current day.
+    pub fn get_day_numbers(&self) -> [u32; 2] {
+        [
+            self.days.boundaries.last().map_or(0, |boundary| boundary.day_number),
+            self.days.day_number,
+        ]
     }
 
     /// Returns one page of the trades that `query` selects.

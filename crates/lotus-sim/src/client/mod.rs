@@ -7,12 +7,14 @@ mod member;
 mod quoter;
 mod receivers;
 mod subscriber;
+mod trade_reader;
 mod workload;
 
 pub(crate) use drop_copy::DropCopyClient;
 pub(crate) use member::{Member, MemberOptions};
 pub(crate) use receivers::Receivers;
 pub(crate) use subscriber::Subscriber;
+pub(crate) use trade_reader::TradeReader;
 pub(crate) use workload::Workload;
 
 use crate::fix::Garbler;

@@ -1,6 +1,6 @@
 //! A feed subscriber that follows every channel and records everything.
 
-use super::{ClientContext, Driver, DropCopyClient};
+use super::{ClientContext, Driver, DropCopyClient, TradeReader};
 use crate::network::HostIndex;
 use crate::random::Random;
 use lotus_check::{
@@ -12,6 +12,7 @@ use lotus_types::{PartitionId, Symbol};
 pub(crate) struct Subscriber {
     driver: Driver<SubscriberState>,
     pub drop_copy: Option<DropCopyClient>,
+    pub trade_reader: Option<TradeReader>,
     options: SubscriberOptions,
     /// Each message of which the venue has said that it has expired.
     pub expired_numbers: Vec<(PartitionId, u64)>,
@@ -39,6 +40,7 @@ impl Subscriber {
             symbols,
             streams: Vec::new(),
             drop_copy: None,
+            trade_reader: None,
             last_stream_id,
         }
     }
@@ -46,6 +48,7 @@ impl Subscriber {
     pub fn lose_connections(&mut self) {
         self.driver.lose_connections();
         self.drop_copy.iter_mut().for_each(DropCopyClient::lose_connections);
+        self.trade_reader.iter_mut().for_each(TradeReader::lose_connections);
     }
 
     pub fn get_next_number(&self, partition: PartitionId) -> Option<u64> {
@@ -55,6 +58,7 @@ impl Subscriber {
     /// Restarts the stream of `partition` live, from an old number or from a snapshot.
     pub fn resubscribe(&mut self, partition: PartitionId, context: &mut ClientContext<'_>) {
         self.drop_copy.iter_mut().for_each(|client| client.resubscribe(partition, context.now));
+        self.trade_reader.iter_mut().for_each(|it| it.request_page(partition, context.now));
         let old_number = self.random.draw_uniform(1..=self.get_next_number(partition).unwrap_or(1));
         let symbol = self.random.choose(&self.symbols);
         let is_in_partition = (self.driver.machine.get_partition_count())
@@ -96,6 +100,7 @@ impl Subscriber {
 
     pub fn run(&mut self, context: &mut ClientContext<'_>) {
         self.drop_copy.iter_mut().for_each(|client| client.run(context));
+        self.trade_reader.iter_mut().for_each(|reader| reader.run(context));
         for event in self.driver.poll_events(context.network, context.now) {
             self.handle_event(event, context);
         }

@@ -22,7 +22,7 @@ pub struct ConnectionArguments {
     /// Directory of a local cluster, whose files give the addresses and the login
     #[arg(long = "dir", value_name = "DIR", global = true)]
     directory: Option<PathBuf>,
-    /// Addresses to try: order ports for `order`, feed ports for `feed` and `book`, ITCH ports for SoupBinTCP, admin ports for `stream`
+    /// Addresses to try: order ports for `order`, feed ports for `feed`, `book`, `drop-copy` and `trade-file`, ITCH ports for SoupBinTCP, admin ports for `stream`
     #[arg(long = "address", value_name = "HOST:PORT", value_delimiter = ',', global = true)]
     addresses: Vec<String>,
     /// Session to log in as [default with --dir: the first login]
@@ -109,8 +109,20 @@ impl ConnectionArguments {
     }
 
     pub fn connect_subscriber(&self) -> anyhow::Result<Subscriber> {
+        self.connect_feed_port(false)
+    }
+
+    pub fn connect_drop_copy(&self) -> anyhow::Result<Subscriber> {
+        self.connect_feed_port(true)
+    }
+
+    fn connect_feed_port(&self, is_drop_copy: bool) -> anyhow::Result<Subscriber> {
         let (addresses, credentials, tls) = self.resolve(ClusterConfig::list_feed_addresses)?;
-        let options = SubscriberOptions { tls, ..SubscriberOptions::new(addresses, credentials) };
+        let options = SubscriberOptions {
+            tls,
+            is_drop_copy,
+            ..SubscriberOptions::new(addresses, credentials)
+        };
         Ok(Subscriber::connect(options, self.timeout)?)
     }
 

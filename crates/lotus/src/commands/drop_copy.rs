@@ -2,8 +2,7 @@
 
 use crate::arguments::{ConnectionArguments, StreamArguments};
 use crate::output::{add_generation_id, describe_named_report, format_json};
-use lotus_client::{Subscriber, SubscriberEvent, SubscriberOptions};
-use lotus_config::ClusterConfig;
+use lotus_client::SubscriberEvent;
 use lotus_types::{DropCopy, GenerationId, PartitionId};
 use std::io::Write;
 
@@ -20,13 +19,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { channel, stream, connection }: Arguments) -> anyhow::Result<()> {
-    let (addresses, credentials, tls) = connection.resolve(ClusterConfig::list_feed_addresses)?;
-    let options = SubscriberOptions {
-        is_drop_copy: true,
-        tls,
-        ..SubscriberOptions::new(addresses, credentials)
-    };
-    let subscriber = Subscriber::connect(options, connection.timeout)?;
+    let subscriber = connection.connect_drop_copy()?;
     let channels = channel.map_or(0..=subscriber.get_partition_count() - 1, |only| only..=only);
     stream.print_events(
         subscriber,

@@ -25,6 +25,7 @@ pub mod sim;
 pub mod standby;
 pub mod status;
 pub mod stream;
+pub mod trade_file;
 pub mod up;
 
 /// A mistake in the arguments that clap cannot detect. The process exits with status 2.

@@ -101,6 +101,7 @@ fn check_generation_ids(venue: &Venue, position: &SessionPosition) {
     let path = venue.directory.path().join("trades.csv");
     venue.run_operator_command(&format!("admin trade-file {}", path.display()), 0);
     assert!(std::fs::read_to_string(path).unwrap().contains(&format!(",AAPL@{id}#")));
+    assert!(venue.compare_trade_files(1, "") > 0);
 }
 
 #[test]

@@ -44,6 +44,7 @@ fn keeps_the_name_in_exports_archives_and_a_restored_backup() {
         ["trades.csv", "backup", "restored"].map(|it| output.path().join(it));
     venue.run_command("admin end-day", 0);
     venue.run_operator_command(&format!("admin trade-file {}", trades.display()), 0);
+    assert!(venue.compare_trade_files(0, "") > 0);
     venue.run_operator_command(&format!("backup --to {}", backup.display()), 0);
     venue.cluster.stop().unwrap();
 

@@ -136,6 +136,26 @@ fn cancels_the_orders_of_a_client_that_dies_with_its_gateway() {
     venue.assert_output("order status AAPL 1", 0, "10 open");
 }
 
+impl Venue {
+    /// Checks that the trade file which `session` fetches with `options` is the operator's for the firm
+    /// with that number, without its two columns. Returns its number of rows.
+    pub fn compare_trade_files(&self, session: u32, options: &str) -> usize {
+        let path = self.directory.path().join("own-trades.csv");
+        let read_rows = |command: &str| {
+            self.run_operator_command(
+                &format!("{command} {session} {}{options}", path.display()),
+                0,
+            );
+            let text = std::fs::read_to_string(&path).unwrap();
+            Vec::from_iter(text.lines().map(|row| Vec::from_iter(row.split(',').map(String::from))))
+        };
+        let mut expected = read_rows("admin trade-file --firm");
+        expected.iter_mut().for_each(|row| drop(row.drain(8..10)));
+        assert_eq!(read_rows("trade-file --session"), expected);
+        expected.len() - 1
+    }
+}
+
 #[test]
 fn gives_each_firm_only_its_own_drop_copy_and_trades_through_a_failover() {
     let venue = Venue::start();
@@ -179,6 +199,14 @@ fn gives_each_firm_only_its_own_drop_copy_and_trades_through_a_failover() {
     assert_eq!(list_rows(""), expected);
     assert_eq!(list_rows(" --firm 1"), expected[1..]);
     assert_eq!(list_rows(" --firm 2 --day 2"), ["AAPL,buy,1,100.00,maker,2,Firm 2,2,#1,,,,"]);
+    let requests = [(1, ""), (1, " --day 2"), (2, " --day 2")];
+    assert_eq!(requests.map(|(session, day)| venue.compare_trade_files(session, day)), [1, 0, 1]);
+    let path = venue.directory.path().join("future.csv");
+    venue.assert_output(
+        &format!("trade-file {} --day 3", path.display()),
+        1,
+        "after the current day 2",
+    );
 }
 
 #[test]

@@ -120,6 +120,12 @@ fn matches_two_sponsored_clients_and_exports_the_terms_of_a_stop() {
     let text = std::fs::read_to_string(path).unwrap();
     let rows = Vec::from_iter(text.lines().filter(|row| row.ends_with(",#77,short,agency")));
     assert!(matches!(rows[..], [row] if row.contains(",sell,4,100.00,taker,")), "{text}");
+    let path = venue.directory.path().join("group.csv");
+    for (login, expected) in [("", "4 rows"), (&buyer, "2 rows"), (&seller, "2 rows")] {
+        let login = login.replace(RETRIES, "");
+        venue.assert_output(&format!("trade-file {} {login}", path.display()), 0, expected);
+    }
+    assert!(std::fs::read_to_string(path).unwrap().ends_with(",#77,short,agency\n"));
     let requests = venue.read_output("journal export --kind requests");
     assert!(requests.contains(",1000000,,,77,short,agency,\n"), "{requests}");
 }

@@ -107,6 +107,7 @@ fn breaks_a_trade_once_and_tells_both_sides_and_the_market() {
     let rows = std::fs::read_to_string(path).unwrap();
     assert!(text.contains("Wrote 2 rows") && rows.starts_with("day,"), "{text}{rows}");
     assert_eq!([rows.matches("AAPL#3").count(), rows.matches("AAPL#6").count()], [2, 0]);
+    assert_eq!([0, 1].map(|session| venue.compare_trade_files(session, "")), [1, 1]);
 
     let streams = open_streams(&venue);
     let expected = [(8, "FeedTradeBroken"), (5, "TradeBroken"), (5, "TradeBroken")];

@@ -298,6 +298,7 @@ fn refuses_the_trade_file_of_a_day_whose_first_part_was_discarded() {
     let text = venue.run_operator_command(&format!("admin trade-file {}", path.display()), 1);
 
     assert!(text.contains("no longer retained"), "{text}");
+    venue.assert_output(&format!("trade-file {}", path.display()), 1, "retain");
     assert!(!path.exists());
 }
 
