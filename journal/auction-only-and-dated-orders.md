@@ -32,6 +32,8 @@ stub bid at 50 they would trade at 50.
 which a change of the schedule or an extra day can still make earlier. The check at the opening is part of every change of phase, so an instrument that was
 halted meanwhile cannot trade such an order either.
 
-**A day without a schedule keeps the date of its opening.** With the date of the log time, a day that an operator ends just after midnight UTC would expire the next day's orders.
+**Without a schedule the date is that of the log time in UTC, but the end of a day counts its opening date.** Otherwise a day that an operator ends just after midnight UTC would expire the next day's orders.
+The first version kept the opening date for everything. Its review found that a market which never closes then never expired an order, and that removing a schedule changed the date of the open day.
+The leader now logs the expiry at midnight, and a day keeps the date of a removed schedule.
 
 **The book learns the date from a control before each use**, so no snapshot of a book has it, and the reference model gets it from the same record wherever its replay starts.

@@ -75,6 +75,9 @@ pub struct OrderView {
     pub side: String,
     /// The limit price.
     pub price: String,
+    /// That of a good-till-date order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expire_date: Option<String>,
     /// Including any hidden part.
     pub open_quantity: String,
     /// Also under earlier order ids.

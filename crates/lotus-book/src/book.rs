@@ -211,7 +211,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         if order.side != side {
             return Err(RejectReason::SideMismatch);
         } else if order.is_waiting() {
-            return Err(RejectReason::InvalidTerms);
+            return Err(RejectReason::NotReplaceable);
         }
         // The order's price and display quantity can predate a change of tick or lot size.
         let is_reduction =
@@ -419,17 +419,16 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         if is_stop {
             self.validate_order(None, Some(stop_price), quantity)?;
         }
-        // Nothing would bound its value, so it would evade every limit.
-        let is_unbounded = is_stop
-            && (side, price) == (Side::Buy, None)
-            && self.find_protection_from(side, stop_price).is_none();
-        let is_invalid = is_unbounded
-            || short_sale.is_some() && side == Side::Buy
+        let is_unbounded = price.is_none()
+            && (is_stop
+                && side == Side::Buy
+                && self.find_protection_from(side, stop_price).is_none()
+                || time_in_force.is_auction_only() && self.get_reference_price().is_none());
+        let is_invalid = short_sale.is_some() && side == Side::Buy
             || is_stop && (!is_lasting || options.is_post_only || options.display_quantity != 0)
             || min_quantity > 0 && (is_stop || is_lasting && price.is_some())
             || u64::from(min_quantity) > quantity.0
-            || time_in_force.is_auction_only()
-                && (min_quantity > 0 || price.or(self.get_reference_price()).is_none());
+            || min_quantity > 0 && time_in_force.is_auction_only();
         let is_opening =
             matches!(self.get_phase(), TradingPhase::PreOpen | TradingPhase::OpeningAuction);
         let is_date_valid = match expire_date.to_option() {
@@ -441,6 +440,8 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         };
         if is_invalid {
             Err(RejectReason::InvalidTerms)
+        } else if is_unbounded {
+            Err(RejectReason::LimitPriceRequired)
         } else if !is_date_valid {
             Err(RejectReason::InvalidExpireDate)
         } else if time_in_force == TimeInForce::AtTheOpen && !is_opening {

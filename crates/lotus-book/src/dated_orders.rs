@@ -3,7 +3,7 @@
 use crate::pool::BookIndex;
 use crate::{Book, BookHead, Event, OrderPool};
 use lotus_types::{BusinessDate, CancelReason, Sequence, charge_reductions};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 
 /// The good-till-date orders of a pool.
@@ -12,9 +12,16 @@ pub(crate) struct DatedOrders {
     /// That of the last [`BookControl::SetBusinessDate`](lotus_types::BookControl). No encoding includes it.
     pub business_date: BusinessDate,
     slots: BTreeMap<(BookIndex, BusinessDate, Sequence), u32>,
+    /// The dates and books of `slots`.
+    groups: BTreeSet<(BusinessDate, BookIndex)>,
 }
 
 impl OrderPool {
+    /// Returns each expire date of each book's orders, the earliest first.
+    pub fn iterate_expire_dates(&self) -> impl Iterator<Item = (BusinessDate, BookIndex)> {
+        self.dated_orders.groups.iter().copied().inspect(|_| charge_reductions(1))
+    }
+
     /// Must follow the insertion of an order that has an extension, or precede its removal.
     #[inline(always)]
     pub(crate) fn index_expire_date(&mut self, slot: u32, is_inserted: bool) {
@@ -29,10 +36,17 @@ impl DatedOrders {
     #[cold]
     fn set_slot(&mut self, key: (BookIndex, BusinessDate, Sequence), slot: u32, is_inserted: bool) {
         charge_reductions(2);
-        match is_inserted {
-            true => self.slots.insert(key, slot),
-            false => self.slots.remove(&key),
-        };
+        let (book, date, _) = key;
+        if is_inserted {
+            self.slots.insert(key, slot);
+            self.groups.insert((date, book));
+        } else {
+            self.slots.remove(&key);
+            let keys = (book, date, Sequence(0))..=(book, date, Sequence(u64::MAX));
+            if self.slots.range(keys).next().is_none() {
+                self.groups.remove(&(date, book));
+            }
+        }
     }
 }
 

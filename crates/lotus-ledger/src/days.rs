@@ -48,6 +48,7 @@ impl Ledger {
     }
 
     pub(crate) fn set_days(&mut self, (version, register): (RegisterVersion, DayRegister)) {
+        self.keep_scheduled_date();
         self.days.set_register(version, register, self.trading_day.get_state());
         self.trading_day.revision += 1;
     }

@@ -98,6 +98,8 @@ pub enum MarketCommand {
     ResumeVenue(Option<u32>),
     /// Changes the bounds of long commands. Until the first one there are none.
     SetWorkLimits(lotus_types::WorkLimits),
+    /// Expires the instrument's next good-till-date orders whose date has passed.
+    ExpireOverdue(InstrumentIndex),
 }
 
 pub(super) fn add_milliseconds(timestamp: Timestamp, milliseconds: u32) -> Timestamp {
@@ -113,6 +115,7 @@ impl Ledger {
     ) -> Result<(), ApplyError> {
         if let MarketCommand::Advance(instrument)
         | MarketCommand::PublishImbalance(instrument)
+        | MarketCommand::ExpireOverdue(instrument)
         | MarketCommand::Halt(instrument)
         | MarketCommand::HaltWithAll(instrument)
         | MarketCommand::ResumeWithAll { instrument, .. }
@@ -152,6 +155,9 @@ impl Ledger {
             MarketCommand::Advance(instrument) => self.advance_instrument(instrument, step)?,
             MarketCommand::PublishImbalance(instrument) => {
                 self.apply_control(instrument, BookControl::PublishImbalance, step)?;
+            }
+            MarketCommand::ExpireOverdue(instrument) => {
+                _ = self.expire_overdue_orders(instrument, step)?
             }
             MarketCommand::Halt(instrument) => {
                 self.set_instrument_phase(instrument, TradingPhase::Halted, step)?;
@@ -424,7 +430,7 @@ impl Ledger {
         if let Some(DayEnding { mut cursor, .. }) = self.trading_day.ending
             && !symbol.is_reserved()
         {
-            if self.expire_dated_orders((instrument, true), step)? {
+            if self.expire_ending_orders(instrument, step)? {
                 return Ok(());
             }
             let command = BookCommand::Expire(&mut cursor, EXPIRIES_PER_COMMAND);

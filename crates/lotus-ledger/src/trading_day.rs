@@ -39,7 +39,7 @@ pub struct TradingDay {
     /// The indexes into `journal_cuts` that only complete the cut before them.
     #[serde(deserialize_with = "AddedIn::<3>::deserialize")]
     pub uncounted_cuts: Vec<u32>,
-    /// The date in UTC on which the last day opened, if that is known.
+    /// The date on which the last day opened, in UTC or by its former schedule, if that is known.
     #[serde(deserialize_with = "AddedIn::<4>::deserialize")]
     pub(crate) opening_date: lotus_types::BusinessDate,
     /// Counts market commands, so that the leader knows when those that it proposed are applied.

@@ -63,8 +63,8 @@ impl Ledger {
         let Uncross { instrument, phase, .. } = *uncross;
         let (symbol, is_first) =
             (self.get_symbol(instrument, step.position)?, uncross.change.is_none());
-        if is_first && self.has_overdue_orders(instrument, step)? {
-            return Ok(!self.expire_dated_orders((instrument, false), step)?);
+        if is_first && self.expire_overdue_orders(instrument, step)? {
+            return Ok(false);
         }
         let change = match uncross.change.take() {
             Some(change) => change,

@@ -33,6 +33,8 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
 /// Timers are monotonic, so this bounds how late a step of the wall clock is noticed.
 const MAX_TIMER: Duration = Duration::from_secs(1);
 
+const DAY_NS: u64 = 86_400_000_000_000;
+
 /// The cost of a pass over the array of the instruments' phases.
 const INSTRUMENTS_PER_REDUCTION: usize = 10;
 
@@ -230,6 +232,12 @@ impl MarketController {
         if batch.is_empty() && !(must_not_trade && has_auction(day)) {
             batch = self.plan_steps(day, count_orders, log_time, max_cost);
         }
+        if batch.is_empty() && !must_not_trade {
+            let indexes = ledger.iterate_overdue_instruments(pool, log_time);
+            batch = fill_batch(indexes, max_cost, MarketCommand::ExpireOverdue, |index| {
+                count_orders(index, |book| book.get_order_count())
+            });
+        }
         self.accepted_requests = AcceptedRequests::All;
         if batch.is_empty() {
             batch = self.plan_imbalances(
@@ -258,6 +266,7 @@ impl MarketController {
         (timed_instruments.iter().filter_map(|state| state.auction_end))
             .map(|end_time| end_time.0.saturating_sub(wall_time.0))
             .chain(transition_delay_ns)
+            .chain(pool.iterate_expire_dates().next().map(|_| DAY_NS - wall_time.0 % DAY_NS))
             .map(|delay_ns| now + Duration::from_nanos(delay_ns).clamp(BATCH_INTERVAL, MAX_TIMER))
             .chain(has_auction(day).then_some(self.next_imbalance_time))
             .min()

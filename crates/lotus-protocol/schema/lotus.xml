@@ -151,6 +151,8 @@
       <validValue name="InvalidTerms" sinceVersion="3">49</validValue>
       <validValue name="OpeningEnded" sinceVersion="3">50</validValue>
       <validValue name="InvalidExpireDate" sinceVersion="3">51</validValue>
+      <validValue name="NotReplaceable" sinceVersion="3">52</validValue>
+      <validValue name="LimitPriceRequired" sinceVersion="3">53</validValue>
     </enum>
     <enum name="RefuseReason" encodingType="uint8">
       <validValue name="DeadlineExpired">1</validValue>

@@ -235,6 +235,8 @@ define_enumerations! {
         49 => [Self::InvalidTerms],
         50 => [Self::OpeningEnded],
         51 => [Self::InvalidExpireDate],
+        52 => [Self::NotReplaceable],
+        53 => [Self::LimitPriceRequired],
     }
     RefuseReason as "RefuseReason" {
         1 => [Self::DeadlineExpired],

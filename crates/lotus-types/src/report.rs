@@ -387,13 +387,9 @@ pub enum RejectReason {
     /// The login lacks a role, or belongs to a risk group.
     #[error("the login's roles or risk group do not permit the request")]
     NotPermitted,
-    /// The terms do not fit the order, or a replace names a waiting stop or an auction-only order.
+    /// The terms do not fit the order.
     #[error(
-        "a short sale must be a sale; a minimum quantity needs an order that cannot rest, and must not \
-         exceed its quantity; a stop must be an order that can rest, is neither post-only \
-         nor an iceberg, has no minimum quantity, and cannot be replaced while it waits; a stop buy \
-         needs a limit price if the venue has no market protection; an at-the-open or at-the-close \
-         order cannot be replaced, and needs a limit price if the instrument has no reference price"
+        "the stop price, minimum quantity or short sale marking does not fit this kind of order"
     )]
     InvalidTerms,
     /// An at-the-open order has missed its auction.
@@ -405,6 +401,17 @@ pub enum RejectReason {
          and no other order may have one"
     )]
     InvalidExpireDate,
+    /// A replace names an order that waits outside the book.
+    #[error(
+        "a waiting stop, at-the-open or at-the-close order cannot be replaced; cancel it instead"
+    )]
+    NotReplaceable,
+    /// Nothing would bound the value of the order, so it would evade every limit.
+    #[error(
+        "the order needs a limit price: it is a stop buy and market_protection is off, or an auction \
+         order and the instrument has no reference price"
+    )]
+    LimitPriceRequired,
 }
 
 /// Why a request was not sequenced. It has had no effect and never will, so it can be retried.

@@ -164,6 +164,8 @@ class RejectReason(Enum):
     INVALID_TERMS = 49
     OPENING_ENDED = 50
     INVALID_EXPIRE_DATE = 51
+    NOT_REPLACEABLE = 52
+    LIMIT_PRICE_REQUIRED = 53
 
 
 class RefuseReason(Enum):

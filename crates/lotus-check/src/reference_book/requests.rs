@@ -70,7 +70,7 @@ impl ReferenceBook {
                 let old = find_order(order_id)?;
                 require(old.side == side, RejectReason::SideMismatch)?;
                 let is_waiting = self.waiting_orders.contains_key(&(origin.session, order_id));
-                require(!is_waiting, RejectReason::InvalidTerms)?;
+                require(!is_waiting, RejectReason::NotReplaceable)?;
                 let keeps_id =
                     self.rules_version >= 4 && new_order_id == order_id && !requires_new_id;
                 self.replace_order(
@@ -135,9 +135,6 @@ impl ReferenceBook {
                 None,
                 false,
             )?;
-            let is_bounded =
-                may_rest || order.side == Side::Sell || self.rules.market_protection_bps != 0;
-            require(is_bounded, RejectReason::InvalidTerms)?;
             let is_plain = !options.is_post_only && options.display_quantity == 0;
             require(
                 is_plain && order.time_in_force.can_rest() && terms.min_quantity == 0,
@@ -151,8 +148,15 @@ impl ReferenceBook {
         let is_auction_only = order.time_in_force.is_auction_only();
         let max_minimum = if may_rest || is_auction_only { 0 } else { order.open_quantity.0 };
         require(u64::from(terms.min_quantity) <= max_minimum, RejectReason::InvalidTerms)?;
-        let has_value = limit.is_some() || self.get_reference_price().is_some();
-        require(has_value || !is_auction_only, RejectReason::InvalidTerms)?;
+        let is_bounded = match is_auction_only {
+            true => self.get_reference_price().is_some(),
+            false => {
+                !terms.is_stop()
+                    || order.side == Side::Sell
+                    || self.rules.market_protection_bps != 0
+            }
+        };
+        require(limit.is_some() || is_bounded, RejectReason::LimitPriceRequired)?;
         let is_date_valid = match order.time_in_force {
             TimeInForce::GoodTillDate => terms.expire_date.0 >= self.business_date.0.max(1),
             _ => terms.expire_date.0 == 0,

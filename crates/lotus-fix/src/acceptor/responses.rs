@@ -514,7 +514,7 @@ pub(super) fn get_order_rejection_code(reason: RejectReason) -> u32 {
         OpeningEnded => 4,
         UnknownOrder => 5,
         DuplicateOrderId => 6,
-        InvalidOptions | InvalidTerms | InvalidExpireDate => 11,
+        InvalidOptions | InvalidTerms | InvalidExpireDate | LimitPriceRequired => 11,
         InvalidQuantity => 13,
         _ => 99,
     }

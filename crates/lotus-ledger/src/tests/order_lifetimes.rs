@@ -81,7 +81,7 @@ fn expires_an_order_at_the_end_of_its_date_or_before_a_later_date_opens() {
         outcome,
         ReportKind::Rejected { reason: RejectReason::InvalidExpireDate, .. }
     ));
-    // A day without a schedule keeps its date past midnight.
+    // The next day has yet to trade this date.
     set_date(&mut replay, 102);
     assert_eq!(count_cancels(&end_day(&mut replay), CancelReason::Expired), 300);
     set_date(&mut replay, 103);
@@ -94,7 +94,11 @@ fn expires_an_order_at_the_end_of_its_date_or_before_a_later_date_opens() {
 }
 
 #[test]
-fn takes_the_business_date_from_the_schedule() {
+fn takes_the_ending_date_from_the_schedule_even_after_its_removal() {
+    [false, true].into_iter().for_each(end_scheduled_day);
+}
+
+fn end_scheduled_day(is_schedule_removed: bool) {
     let mut replay = create_market();
     let (date, hours) = (Some(lotus_days::Date::constant(1970, 1, 11)), Default::default());
     let days = vec![DayRecord { number: 1, date, hours, is_extra: false }];
@@ -103,6 +107,10 @@ fn takes_the_business_date_from_the_schedule() {
     replay.ledger.set_days((RegisterVersion { cluster_id: [1; 16], version: 1 }, register));
     set_date(&mut replay, 11);
     apply_commands(&mut replay, [9, 10, 11].map(|date| create_dated_bid(date.into(), date)));
+    if is_schedule_removed {
+        let register = DayRegister { plan: Some(DayPlan::default()), ..Default::default() };
+        replay.ledger.set_days((RegisterVersion { cluster_id: [1; 16], version: 2 }, register));
+    }
 
     assert_eq!(count_cancels(&end_day(&mut replay), CancelReason::Expired), 1);
 

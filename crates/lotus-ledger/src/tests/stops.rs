@@ -72,7 +72,7 @@ fn rejects_a_stop_buy_without_a_limit_if_market_protection_is_off() {
 
     let outcome = apply_in_slices(&mut replay, &[stop]).reports[0].kind;
 
-    let expected = lotus_types::RejectReason::InvalidTerms;
+    let expected = lotus_types::RejectReason::LimitPriceRequired;
     assert!(
         matches!(outcome, ReportKind::Rejected { reason, .. } if reason == expected),
         "{outcome:?}"

@@ -1,5 +1,6 @@
 //! Auctions, halts and the end of the day, across failures of the leader.
 
+mod dated_orders;
 mod early_close;
 pub(super) mod issued_days;
 mod limits;

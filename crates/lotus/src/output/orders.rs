@@ -28,6 +28,7 @@ pub fn create_order_view(OpenOrder { symbol, order, label }: &OpenOrder) -> Orde
             (lotus_types::Price(0), stop) => format!("stop {}", stop.format_decimal()),
             (price, stop) => format!("{} stop {}", price.format_decimal(), stop.format_decimal()),
         },
+        expire_date: order.options.terms.expire_date.to_option().map(|date| date.to_string()),
         open_quantity: order.open_quantity.to_string(),
         executed_quantity: order.executed_quantity.to_string(),
     }

@@ -121,6 +121,7 @@ fn trades_auction_only_orders_after_a_restart_and_keeps_a_good_till_date_order()
     venue.cluster.wait_until_trading(TIMEOUT, || Ok(())).unwrap();
     venue.run_steps(&[
         ("admin orders", 0, "market on close"),
+        ("admin orders", 0, ", until 2100-01-31"),
         ("admin phase continuous", 0, ""),
         ("order cancel buy AAPL 1", 3, "no live order"),
         ("admin phase closing-auction", 0, ""),
@@ -132,6 +133,8 @@ fn trades_auction_only_orders_after_a_restart_and_keeps_a_good_till_date_order()
 
     venue.read_output("journal verify");
     let phases = venue.read_output("journal export --kind phases");
+    let script = venue.read_output("journal export --kind commands");
+    assert!(![",gtd,", ",open,", ",close,"].iter().any(|name| script.contains(name)), "{script}");
     for expected in ["opening-uncross,100200,20\n", "closing-uncross,100500,7\n"] {
         assert!(phases.contains(expected), "{phases}");
     }

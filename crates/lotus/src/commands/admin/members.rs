@@ -152,9 +152,10 @@ fn print_connections(list: &ConnectionList) -> Result<()> {
 
 fn print_orders(list: &OrderList) -> Result<()> {
     let width = list.orders.iter().map(|view| view.symbol.len()).fold(8, usize::max);
+    let price_width = list.orders.iter().map(|view| view.price.len()).fold(10, usize::max);
     let mut text = format!(
-        "{:<width$}   firm  session  side       price      open  executed  order\n",
-        "symbol"
+        "{:<width$}   firm  session  side  {:>price_width$}      open  executed  order\n",
+        "symbol", "price"
     );
     for view in &list.orders {
         let OrderView {
@@ -162,11 +163,12 @@ fn print_orders(list: &OrderList) -> Result<()> {
         } = view;
         let name = view.client_order_id.as_ref().unwrap_or(&view.order_id).escape_debug();
         text += &format!(
-            "{symbol:<width$}  {firm:>5}  {session:>7}  {side:<4}  {price:>10}  {:>8}  {:>8}  {name}",
+            "{symbol:<width$}  {firm:>5}  {session:>7}  {side:<4}  {price:>price_width$}  {:>8}  {:>8}  {name}",
             view.open_quantity, view.executed_quantity
         );
         text.extend(view.venue_order_id.iter().map(|id| format!(", OrderID {id}")));
         text.extend(view.account.iter().map(|account| format!(", Account {account:?}")));
+        text.extend(view.expire_date.iter().map(|date| format!(", until {date}")));
         text.push('\n');
     }
     print_result(format!("{text}{} of {} open orders.", list.orders.len(), list.total_count), list)

@@ -6,7 +6,7 @@ use lotus_admin::OpenedJournals;
 use lotus_types::{
     Action, AppliedRequest, CancelReason, FeedEvent, FeedMessage, FirmId, JournalRecord, OrderId,
     PartitionId, ProtectionAction, ProtectionEvent, RejectReason, Report, ReportKind, Sequence,
-    SessionId, Side, Symbol,
+    SessionId, Side, Symbol, TimeInForce,
 };
 use std::collections::{HashMap, HashSet};
 use std::fmt::{self, Display};
@@ -62,7 +62,7 @@ pub fn write_rows(opened: &OpenedJournals, kind: Kind) -> Result<()> {
             ) if !applied.request.symbol.is_reserved()
                 && applied.outcome != Err(RejectReason::UnknownSymbol) =>
             {
-                written = write_command(&mut output, &applied).and_then(|()| writeln!(output));
+                written = write_script_command(&mut output, applied);
             }
             (
                 Kind::Requests,
@@ -237,6 +237,18 @@ fn write_phase(output: &mut impl Write, message: &FeedMessage) -> io::Result<()>
         _ => return Ok(()),
     };
     writeln!(output, "{timestamp},{symbol},{sequence},{name},{},{}", Field(price), Field(quantity))
+}
+
+/// A script has no dates and no auctions. The expiry of a good-till-date order is a `cancel` row.
+fn write_script_command(output: &mut impl Write, mut applied: AppliedRequest) -> io::Result<()> {
+    if let Action::New { time_in_force, .. } = &mut applied.request.action {
+        if time_in_force.is_auction_only() {
+            return Ok(());
+        } else if *time_in_force == TimeInForce::GoodTillDate {
+            *time_in_force = TimeInForce::GoodTillCancel;
+        }
+    }
+    write_command(output, &applied).and_then(|()| writeln!(output))
 }
 
 fn format_side(side: Side) -> &'static str {
