@@ -107,3 +107,4 @@ Its reviewer wrote none of these tests.
 | The simulator's last fault reads the layout again | The check was wrong. After a change from five voters to three it could still see five, and failed two of the three. Cluster seeds 3,000,448 and 3,001,368 found that, and it explains seed 20,784 at `38962530`, which passes there with this change. The limit of 1 s is unchanged. |
 | A simulated member may lack reports that were declared expired | The check was wrong: with `retained_days = 0`, a member that is away for a whole day gets that notice, as in cluster seed 3,002,916 at `5c410fc6`. The reports must now be in a removed day, like a subscriber's. |
 | The simulated operator ends a day that a removed schedule has ended in only some partitions | The check was incomplete: [by design](bugs/cut_off_partition_ends_others_day.md), the others do not follow such an end (seed 3,102,550). All partitions must still end the same days. The manual had kept the opposite claim. |
+| The group simulation's prediction of a survivor's archive no longer counts as a commit | The check was wrong. In group seed 8,100,007,853, the prediction ran the pending write of an override's entry, a crash then lost that write, and the repeated override seemed to change a committed entry. The real job still records it. |

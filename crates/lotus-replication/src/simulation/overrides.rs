@@ -96,7 +96,10 @@ impl World {
     fn predict_archive(&mut self, node: usize) -> Result<ArchiveModel, Failure> {
         let current = self.nodes[node].disk.archive.clone();
         let jobs = std::mem::take(&mut self.get_running(node).jobs);
+        let committed_count = self.checker.committed.len();
         jobs.iter().try_for_each(|(_, job, _)| self.run_job(node, job).map(drop))?;
+        // An override's entry commits only once its job has really run.
+        self.checker.committed.truncate(committed_count);
         self.get_running(node).jobs = jobs;
         Ok(std::mem::replace(&mut self.nodes[node].disk.archive, current))
     }
