@@ -94,7 +94,7 @@ That of `forced_recovery_omits_partition` covered only a helper function, so a s
 
 ## Fourth review
 
-Its reviewer wrote none of these tests.
+The review was independent of these tests.
 
 | Change after a failure | Verdict |
 |---|---|
