@@ -88,10 +88,46 @@ A firm's window refused nothing in these. So below three times the capacity, sta
 | The watchdog skips a session whose only request is answered | With 60,000 sessions the gateway had 5.95% of a shard's samples, against 5.38%. One run each |
 | That, and a read prefetches its session's state | 5.15%, which is within the noise. Neither is adopted |
 
+## Which limiter refuses after a stall
+
+A temporary trace summed each limiter's refusals, the unapplied commands and the iterations over 4 ms. Runs of 3 s on a 32-core EPYC host, whose speed varied by half without steal time.
+
+| Load | Finding |
+|---|---|
+| One instrument at 1.2 million/s | The leader's thread is the limit, not the disk: 3,000 to 6,000 committed commands wait, and it applies 1.1 million/s. Once the oldest is 5 ms old, every request goes through a mailbox, which **halves** that rate for about 60 ms. The credit refused 2 to 7% and the leader 1 to 6%, nearly all while the latency was above the deadline |
+| The same, with orders refused instead of queued while the window is full | 1.3% refused, against 2.9 to 12.7%. One run |
+| The same, with a credit that waits 200 ms before it starts | 0.5% refused, in a run in which the thread was seldom behind. In the simulator a later start changes the misses by under 1%, so it was not adopted |
+| 2.4 million/s on one thread | The read budget of 64 KiB left some sockets unread for 43 ms, and their cancels with them. With 256 KiB, 0.5% expired in a socket instead of 2 to 14% |
+| A flood | The other firms' p99 was 3.9 to 6.0 ms, and as high outside the flooded partition as overall. A lower target changed nothing |
+
+**Wrong guess:** that the credit overreacts to a stall and refuses requests that would have been on time. In the simulator, a stall of the disks or a halved CPU speed misses the same number of requests with and without it.
+
+## A capacity in the simulator
+
+A reduction can now cost virtual time, so the real code saturates deterministically (`crates/lotus-sim/src/tests/overload.rs`). At 2.4 million/s it showed what the model of one queue could not:
+a gateway's credit for a leader on its own thread saw no queue, kept the target of 100%, and starved the other credits at 6 to 7 ms. The queue was hidden by the 0.5 ms that were subtracted from
+the wait in the socket, for a gateway that sleeps. One with 32 requests in flight hardly sleeps, so that allowance is gone.
+
+| Variant, each added to the one above | Requests on time in 300 ms |
+|---|---|
+| Before | 121,000 |
+| A limit falls no lower than the recent throughput needs at the target | 110,000 |
+| No allowance | 192,000 |
+| A limited credit also refuses orders that have waited 1.5 ms in the socket; not adopted | 192,000 |
+
+The lower bound gains nothing in the steady state. It shortens the recovery after the onset by 20 ms, and one thread at 700,000/s then refused 13% instead of 29% on real processes, together with the removed allowance.
+A limit now rises by a quarter of the step instead of half, and the target is 5 points lower when 70% are refused. Together those raised the share of the admitted requests that were on time from 88 to 96%.
+
+## The leader sheds its own excess
+
+`Saturation` refuses an order at once if the commands before it take over 70% of the deadline to apply, by the rate of the present backlog. That needs no round trip and no mailbox.
+A cancel skips the mailbox whenever no other is queued.
+
+I also removed the rule that sends a batch beyond an eighth of `mailbox_capacity` through the mailboxes, and restored it: a batch is proposed before it reaches the default, and the tests with small mailboxes need it.
+
 ## What remains
 
-- At three times the capacity, the cancels' p99 is 15 to 35 ms. They share the sockets with the refused orders.
-- One hot instrument is no better than with the window, and may be worse. A request that goes through a mailbox costs its leader more, which probably prolongs a stall.
+- At three times the capacity, the cancels' p99 is 15 to 25 ms, and the first 50 ms of an overload are late.
 - A mass quote counts as one request, whatever its entries, and does not count towards a flood.
-- FIX saturates long before the native protocol. Of 600,000 requests/s on three nodes, 19% were on time with four threads and 63% with seven. TLS held 1 million/s with four threads at a p99 of 4.5 ms,
+- [FIX](fix-path.md) saturates long before the native protocol. TLS held 1 million/s with four threads at a p99 of 4.5 ms,
   and 1.5 million/s with seven at 7.9 ms. Changing ids at 1.5 million/s gave 6.7 ms. One run each.

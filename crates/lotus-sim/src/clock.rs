@@ -6,6 +6,7 @@
 
 use crate::random::SECOND;
 use lotus_runtime::{Clock, Time};
+use lotus_types::get_reduction_count;
 use std::cell::Cell;
 use std::rc::Rc;
 
@@ -22,6 +23,8 @@ struct ClockState {
     drift_ppm: i64,
     wall_offset: Cell<i64>,
     reading_cost: Cell<u64>,
+    /// The time that a reduction takes, and the thread's count at the last reading.
+    reduction_cost: Cell<(u64, u64)>,
     /// The number of readings before a pause starts, and its duration.
     pending_pause: Cell<Option<(u64, u64)>>,
 }
@@ -48,8 +51,10 @@ impl MachineClock {
         self.0.wall_offset.set(offset);
     }
 
-    pub fn set_reading_cost(&self, duration: u64) {
-        self.0.reading_cost.set(duration);
+    /// Sets the costs of the turn that starts now.
+    pub fn set_costs(&self, reading_cost: u64, reduction_cost: u64) {
+        self.0.reading_cost.set(reading_cost);
+        self.0.reduction_cost.set((reduction_cost, get_reduction_count()));
     }
 
     /// Makes the time jump by `duration` after `reading_count` more readings.
@@ -77,7 +82,10 @@ impl MachineClock {
 impl Clock for MachineClock {
     fn get_time(&self) -> Time {
         let state = &self.0;
-        let mut elapsed = state.reading_cost.get();
+        let (reduction_cost, last_count) = state.reduction_cost.get();
+        state.reduction_cost.set((reduction_cost, get_reduction_count()));
+        let mut elapsed =
+            state.reading_cost.get() + reduction_cost * (get_reduction_count() - last_count);
         match state.pending_pause.take() {
             Some((0, duration)) => elapsed += duration,
             Some((count, duration)) => state.pending_pause.set(Some((count - 1, duration))),

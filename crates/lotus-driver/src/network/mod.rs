@@ -47,7 +47,7 @@ pub(crate) use pacing::Pacing;
 const PEER_READ_SIZE: usize = 256 << 10;
 const CLIENT_READ_SIZE: usize = 16 << 10;
 /// The budget of one iteration for all clients together, besides those of [`Pacing`].
-const MAX_CLIENT_READ_BYTES: usize = 64 << 10;
+const MAX_CLIENT_READ_BYTES: usize = 256 << 10;
 /// While client output is backlogged, clients are read only in one of this many iterations. The
 /// write budget then exceeds the read budget, so responses cannot fall ever further behind.
 const BACKLOG_READ_INTERVAL: usize = 4;

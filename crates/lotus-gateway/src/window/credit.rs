@@ -21,7 +21,7 @@ const MIN_LIMIT: u32 = 4;
 const LIGHT_LOAD: u32 = 32;
 /// The other firms may exceed a flood's limit by this many.
 const FLOOD_RESERVE: u32 = 256;
-/// The target for the mean latency, in percent of the order deadline. That of orders falls by half of
+/// The target for the mean latency, in percent of the order deadline. That of orders falls by 4/7 of
 /// the share of refused ones: a low target would keep refusing a load that the path can carry.
 const ORDER_PERCENT: u64 = 90;
 /// The target during a flood, which leaves room for the other firms' bursts.
@@ -39,8 +39,11 @@ const START_DELAY_PERCENT: u64 = 200;
 const SMALL_LIMIT_PERCENT: u64 = 20;
 /// The queue delay that is too short to be worth a refusal.
 const QUEUE_DELAY_PERCENT: u64 = 5;
-/// An idle gateway overestimates the time that a request has waited in its socket by up to this.
-const ARRIVAL_ERROR_PERCENT: u64 = 10;
+/// A limit falls no lower than this share of what the recent throughput has in flight at the target.
+/// A queue takes several rounds to drain, and each would otherwise cut the limit again.
+const THROUGHPUT_PERCENT: u64 = 90;
+/// The rounds over which that throughput is averaged.
+const THROUGHPUT_ROUND_COUNT: u64 = 8;
 /// A limit ends after this many order deadlines in which it has not fallen or been reached.
 const EXPIRY_DEADLINE_COUNT: u32 = 4;
 
@@ -55,6 +58,8 @@ struct Round {
     /// The part of that before the gateway has read the requests.
     input_delay_sum_ns: Cell<u64>,
     response_count: Cell<u32>,
+    /// The reports, including those of earlier requests.
+    report_count: Cell<u32>,
     peak_load: Cell<u32>,
     admitted_count: Cell<u32>,
     refused_count: Cell<u32>,
@@ -70,6 +75,8 @@ pub(super) struct Credit {
     is_for_cancels: bool,
     /// The moving average of the share of refused requests.
     refused_percent: Cell<u64>,
+    /// Decaying sums of the rounds' reports and nanoseconds. Their quotient is the recent throughput.
+    recent_sums: Cell<[u64; 2]>,
     expiry_time: Cell<Time>,
     /// Whether a request has reached the limit since the last response. Only a response renews the
     /// limit, because requests that the gateway holds could otherwise keep it closed for all firms.
@@ -88,6 +95,7 @@ impl Credit {
             deadline: order_deadline,
             is_for_cancels,
             refused_percent: Cell::new(0),
+            recent_sums: Cell::default(),
             expiry_time: Cell::default(),
             is_reached: Cell::new(false),
             first_slow_round: Cell::new(None),
@@ -156,7 +164,7 @@ impl Credit {
 
     /// The latency counts from `arrival_time`, because the gateway itself can be the bottleneck.
     #[inline]
-    pub fn record_response(&self, [arrival_time, send_time, now]: [Time; 3], probe: &Probe) {
+    fn record_response(&self, [arrival_time, send_time, now]: [Time; 3], probe: &Probe) {
         let round = &self.round;
         if self.is_reached.take() {
             self.set_limit(self.limit.get(), now);
@@ -171,6 +179,12 @@ impl Credit {
         if now >= round.end_time.get() {
             self.advance_round(now, probe);
         }
+    }
+
+    #[inline]
+    pub fn record_report(&self, times: [Time; 3], probe: &Probe) {
+        self.round.report_count.update(|count| count.wrapping_add(1));
+        self.record_response(times, probe);
     }
 
     /// Records a leader's refusal. A prompt one does not show that the partition has room.
@@ -191,7 +205,7 @@ impl Credit {
         match (limit == UNLIMITED || self.is_for_cancels, is_flood) {
             (true, false) => 100,
             (true, true) => FLOOD_START_PERCENT,
-            (false, false) => ORDER_PERCENT - self.refused_percent.get() / 2 + extra_percent,
+            (false, false) => ORDER_PERCENT - self.refused_percent.get() * 4 / 7 + extra_percent,
             (false, true) => FLOOD_PERCENT + extra_percent,
         }
     }
@@ -206,15 +220,14 @@ impl Credit {
             }
             return round.end_time.set(now + self.deadline / 4);
         }
-        round.start_time.set(now);
+        self.update_throughput(now - round.start_time.replace(now));
         if now >= self.expiry_time.get() {
             self.limit.set(UNLIMITED);
         }
         let response_count = u64::from(round.response_count.take());
         let [latency_ns, input_delay_ns] = [&round.latency_sum_ns, &round.input_delay_sum_ns]
             .map(|sum| sum.take() / response_count);
-        let queue_ns = probe.get_queue_delay().as_nanos() as u64
-            + input_delay_ns.saturating_sub(self.scale_deadline(ARRIVAL_ERROR_PERCENT));
+        let queue_ns = probe.get_queue_delay().as_nanos() as u64 + input_delay_ns;
         let refused_count = u64::from(round.refused_count.take());
         let offered_count = refused_count + u64::from(round.admitted_count.take());
         self.refused_percent
@@ -234,17 +247,34 @@ impl Credit {
         let has_queue = self.record_round(is_slow, latency_ns, now);
         // The other firms wait behind all that a flood gets before its limit.
         if has_queue || (is_slow && (is_flood || limit != UNLIMITED)) {
-            let percent = match (is_flood, limit) {
-                (true, UNLIMITED) => percent.min(FLOOD_START_CUT_PERCENT),
-                _ => percent.max(50),
+            let (percent, min_limit) = match (is_flood, limit) {
+                (true, UNLIMITED) => (percent.min(FLOOD_START_CUT_PERCENT), 0),
+                (true, _) => (percent.max(50), 0),
+                (false, _) => (percent, self.compute_min_limit(target_percent).min(limit)),
             };
             let limit = scale(limit.min(peak_load), percent).unwrap_or(limit);
-            self.set_limit(limit.max(MIN_LIMIT), now);
+            self.set_limit(limit.max(min_limit).max(MIN_LIMIT), now);
         } else if percent >= 100 {
-            // Half of the step, because other gateways take theirs.
-            let limit = scale(limit, (100 + percent.min(300)) / 2).unwrap_or(UNLIMITED);
+            // A quarter of the step, because other credits take theirs.
+            let limit = scale(limit, (300 + percent.min(500)) / 4).unwrap_or(UNLIMITED);
             self.limit.set(limit.saturating_add(limit.isqrt() / 2));
         }
+    }
+
+    /// Adds the round that has ended. A pause of the load counts as two deadlines.
+    fn update_throughput(&self, duration: Duration) {
+        let duration_ns = duration.min(self.deadline * 2).as_nanos() as u64;
+        let decay = |sum: u64| sum - sum.div_ceil(THROUGHPUT_ROUND_COUNT);
+        let report_count = u64::from(self.round.report_count.take());
+        self.recent_sums
+            .update(|sums| [decay(sums[0]) + report_count, decay(sums[1]) + duration_ns]);
+    }
+
+    fn compute_min_limit(&self, target_percent: u64) -> u32 {
+        let [report_count, duration_ns] = self.recent_sums.get();
+        let latency_ns = self.scale_deadline(target_percent) / 100 * THROUGHPUT_PERCENT;
+        let limit = report_count.saturating_mul(latency_ns) / duration_ns.max(1);
+        limit.try_into().unwrap_or(UNLIMITED)
     }
 
     /// Returns whether the slow rounds so far show a standing queue.

@@ -172,7 +172,7 @@ impl Permit {
         let Some(Window { shared, .. }) = self.find_window() else { return };
         let credit = &shared.credits[self.kind as usize];
         match has_report {
-            true => credit.record_response(times, &shared.probe),
+            true => credit.record_report(times, &shared.probe),
             false => credit.record_refusal(times, &shared.probe),
         }
     }

@@ -153,6 +153,10 @@ impl QueuedOrders {
             .max()
     }
 
+    pub fn get_order_count(&self) -> usize {
+        self.order_count
+    }
+
     pub fn get_waiting_cancel_count(&self) -> usize {
         self.waiting_cancel_count
     }

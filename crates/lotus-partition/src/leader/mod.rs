@@ -10,6 +10,7 @@ mod barriers;
 mod cancel_steps;
 mod dominance;
 pub(crate) mod intake;
+mod saturation;
 pub(crate) mod sequencer;
 pub(crate) mod streams;
 

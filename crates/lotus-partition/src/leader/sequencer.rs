@@ -6,6 +6,7 @@
 
 use super::admission::{CommitWindow, QueuedOrders, Submission, find_live_id};
 use super::barriers::Barriers;
+use super::saturation::Saturation;
 use crate::Partition;
 use crate::allowances::Allowances;
 use crate::instrument::InstrumentOwner;
@@ -48,6 +49,7 @@ pub(crate) struct Sequencer {
     batch: Vec<u8>,
     batch_command_count: u32,
     window: CommitWindow,
+    saturation: Saturation,
     /// Each firm's cancels, and its mass cancels, since the capacity for cancels became full.
     reserve_counts: BTreeMap<(FirmId, bool), u32>,
     /// The entries of the mass quotes that were sequenced since the window became full.
@@ -80,6 +82,7 @@ impl Sequencer {
             batch: Vec::new(),
             batch_command_count: 0,
             window: CommitWindow::default(),
+            saturation: Saturation::default(),
             reserve_counts: BTreeMap::new(),
             reserved_entry_count: 0,
             queued: QueuedOrders::new(partition.hash_seed),
@@ -109,7 +112,7 @@ impl Sequencer {
         self.is_low_on_space = self.partition.group.is_low_on_space();
         self.batch.clear();
         self.batch_command_count = 0;
-        self.window = CommitWindow::default();
+        (self.window, self.saturation) = Default::default();
         self.unblock_owners();
     }
 
@@ -117,8 +120,12 @@ impl Sequencer {
     /// expire in their mailboxes instead of being acknowledged late.
     pub fn handle_commit(&mut self, applied_index: u64, now: Time) {
         self.is_low_on_space = self.partition.group.is_low_on_space();
-        let max_latency = self.partition.options.order_deadline / 4;
-        self.window.handle_commit(applied_index, now, max_latency, &self.commit_latency);
+        let (deadline, previous_count) =
+            (self.partition.options.order_deadline, self.window.get_command_count());
+        self.window.handle_commit(applied_index, now, deadline / 4, &self.commit_latency);
+        let applied_count = previous_count - self.window.get_command_count();
+        let is_behind = applied_index < self.partition.group.get_commit_index();
+        self.saturation.record_slice(applied_count, is_behind, now, deadline);
         if self.get_uncommitted_count() < self.get_cancel_capacity() {
             self.reserve_counts.clear();
         }
@@ -140,13 +147,19 @@ impl Sequencer {
             .min(options.commit_window - self.get_uncommitted_count())
     }
 
+    /// Returns how many more orders the thread can apply in time.
+    #[inline(always)]
+    fn count_timely_slots(&self) -> u32 {
+        self.saturation.get_capacity().saturating_sub(self.get_uncommitted_count())
+    }
+
     /// Returns how many orders, cancels and replaces [`admit_request`](Self::admit_request) would
     /// sequence at once, whatever their content, if their deadlines are after the estimated commit.
     #[inline(always)]
     pub fn count_free_slots(&self, now: Time) -> u32 {
         match self.has_restrictions(now) || now < self.barrier_end {
             true => 0,
-            false => self.count_direct_slots(now),
+            false => self.count_direct_slots(now).min(self.count_timely_slots()),
         }
     }
 
@@ -175,6 +188,10 @@ impl Sequencer {
         if !action.is_cancel() {
             if self.is_low_on_space {
                 return self.refuse(&submission, RefuseReason::Unavailable);
+            } else if self.count_timely_slots() == 0
+                && self.saturation.should_refuse(submission.firm)
+            {
+                return self.refuse(&submission, RefuseReason::Overloaded);
             }
             // An order is sequenced only while the time left covers a typical commit.
             submission.deadline = submission.deadline - self.window.get_typical_latency(now);
@@ -299,8 +316,13 @@ impl Sequencer {
                 return self.sequence_request(cancel, now);
             }
         }
+        let target = self.queued.find_target(&cancel);
+        if target.is_none() && self.mailbox_request_count == self.queued.get_order_count() {
+            // Every urgent lane is empty, so its owner would take it next.
+            return self.sequence_request(cancel, now);
+        }
         self.queued.track_cancel(&cancel);
-        let rejected = match self.queued.find_target(&cancel) {
+        let rejected = match target {
             None => {
                 let owner = self.partition.get_owner(cancel.command.instrument);
                 let result = owner.send(Lane::Urgent, cancel);

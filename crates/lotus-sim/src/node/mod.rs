@@ -80,6 +80,8 @@ pub(crate) struct SimulatedNode {
     pub newest_layout_version: u64,
     /// The virtual time that the system calls of one turn take.
     pub turn_cost: u64,
+    /// The virtual time that a reduction takes. With 0, the node has no limit to its throughput.
+    pub reduction_cost: u64,
     /// The number of turns, and the real time that they took, which influences nothing.
     pub turn_count: u64,
     pub turn_duration: Duration,
@@ -114,6 +116,7 @@ impl SimulatedNode {
             is_absent: host >= plan.get_founder_count(),
             newest_layout_version: 0,
             turn_cost: TURN_COST,
+            reduction_cost: 0,
             turn_count: 0,
             turn_duration: Duration::ZERO,
             is_operator_present: false,
@@ -251,7 +254,7 @@ impl SimulatedNode {
         let clock = incarnation.clock.clone();
         clock.advance_to(now);
         clock.set_wall_offset(self.faults.wall_offset);
-        clock.set_reading_cost(plan.activation_cost + self.faults.activation_cost);
+        clock.set_costs(plan.activation_cost + self.faults.activation_cost, self.reduction_cost);
         incarnation.has_seen_disk_fault |= self.is_disk_failing;
         if incarnation.has_unflushed_output {
             self.flush_output(incarnation, plan, network);
@@ -279,6 +282,7 @@ impl SimulatedNode {
                 }
             }
         }
+        clock.set_costs(plan.activation_cost + self.faults.activation_cost, 0);
         clock.advance_to(clock.get_true_time() + self.turn_cost);
         incarnation.has_unflushed_output = true;
         if clock.get_true_time() - now > MAX_ATOMIC_TURN_DURATION {

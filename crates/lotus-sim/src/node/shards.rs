@@ -98,7 +98,15 @@ impl Incarnation {
 impl SimulatedNode {
     /// Runs a turn of each further shard that has work, and schedules their next ones.
     pub(super) fn run_shard_turns(&mut self, plan: &Plan, network: &mut Network, now: u64) {
-        let Self { incarnation: Some(incarnation), faults, random, host, turn_cost, .. } = self
+        let Self {
+            incarnation: Some(incarnation),
+            faults,
+            random,
+            host,
+            turn_cost,
+            reduction_cost,
+            ..
+        } = self
         else {
             return;
         };
@@ -135,7 +143,7 @@ impl SimulatedNode {
             }
             clock.advance_to(now);
             clock.set_wall_offset(faults.wall_offset);
-            clock.set_reading_cost(plan.activation_cost + faults.activation_cost);
+            clock.set_costs(plan.activation_cost + faults.activation_cost, *reduction_cost);
             if std::mem::take(has_unflushed_output) {
                 flush_output(runtime, jobs, network, sockets, (channels, random));
             }

@@ -30,7 +30,7 @@ pub(super) fn run_flow(
     assert_eq!(result.violations, [""; 0]);
 }
 
-fn sum_terms(simulation: &Simulation) -> u64 {
+pub(super) fn sum_terms(simulation: &Simulation) -> u64 {
     let get_term = |partition| {
         Some(simulation.nodes[simulation.find_leader(partition)?].get_group_status(partition)?.term)
     };

@@ -22,6 +22,7 @@ mod live_market;
 mod logins;
 mod market_data;
 mod operations;
+mod overload;
 mod protection;
 mod quotes;
 mod rare_faults;
