@@ -121,7 +121,11 @@ async function checkUnknownOutcome(page) {
     unsentPrices.push(price);
     assert.ok(unsentPrices.length < 8, "no order was in doubt");
   }
-  await waitForText(page, "#reports", /MSFT request \d+ is resolved/);
+  await waitForText(
+    page,
+    "#reports",
+    new RegExp(`Buy \\d+ MSFT at ${11 + unsentPrices.length}\\.00 is resolved`),
+  );
   const reports = await page.locator("#reports").innerText();
   for (const price of unsentPrices) assert.doesNotMatch(reports, new RegExp(` ${price}\\.00`));
 }

@@ -86,6 +86,7 @@ async function checkMembers(page) {
   await page.getByLabel("Firm", { exact: true }).fill("0");
   await clickButton(page, "Trace order");
   await clickButton(page, "Break trade");
+  await waitForText(page, "#question", "AAPL#3 of session 0, 40 at 187.50,");
   await clickButton(page, "Confirm");
   await waitForText(page, "#notice", "Trade AAPL#3 is broken: 40 at 187.50");
   await waitForText(page, "#search-results", "trade 3 broken");
@@ -131,6 +132,22 @@ async function checkTextAndOutage(page) {
   await page.locator("#connection").waitFor({ state: "hidden" });
 }
 
+/**
+ * A logout through the API ends the session on the server, as its timeout does.
+ * @param {Page} page
+ */
+async function checkEndedSession(page) {
+  await page.evaluate(async () => {
+    const headers = { Authorization: `Bearer ${sessionStorage.getItem("lotus-token")}` };
+    await fetch("api/logout", { method: "POST", headers });
+  });
+  await waitForText(page, "#login-error", "The session has ended");
+  assert.ok(await page.locator("#dashboard").isHidden());
+  await page.getByLabel("Admin secret").fill(SECRET);
+  await clickButton(page, "Log in");
+  await waitForText(page, "#summary", "300 instruments");
+}
+
 await runInBrowser(process.argv[2], async (page) => {
   await checkLogin(page);
   await checkInstrument(page);
@@ -139,6 +156,7 @@ await runInBrowser(process.argv[2], async (page) => {
   await checkDelisting(page);
   await checkDrain(page);
   await checkTextAndOutage(page);
+  await checkEndedSession(page);
   await clickButton(page, "Log out");
   await page.getByLabel("Admin secret").waitFor();
 });

@@ -28,7 +28,7 @@ import { formatCount, formatName, formatTime } from "./format.js";
  * @property {string | null} venue_order_id
  * @property {string} state
  * @property {boolean} is_carried
- * @property {{time: string, description: string, type: string, sequence?: number, trade_sequence?: number}[]} events
+ * @property {{time: string, description: string, type: string, sequence?: number, quantity?: number, price?: string, trade_sequence?: number}[]} events
  */
 
 const MAX_CONNECTION_COUNT = 500;
@@ -132,19 +132,19 @@ function createTraceTable({ symbol, session, venue_order_id, state, is_carried, 
   const parts = [`${formatName(state)}: ${symbol}`, `session ${session}`];
   if (venue_order_id) parts.push(`OrderID ${venue_order_id}`);
   if (is_carried) parts.push("entered before the searched history");
-  const breakTrade = async (/** @type {number | undefined} */ sequence) => {
-    const question = `Break trade ${symbol}#${sequence} of session ${session} for both sides? This cannot be undone.`;
+  const breakTrade = async (/** @type {Trace["events"][0]} */ { sequence, quantity, price }) => {
+    const question = `Break trade ${symbol}#${sequence} of session ${session}, ${quantity} at ${price}, for both sides? This cannot be undone.`;
     if (!(await requestConfirmation(question))) return;
     await executeAction({ type: "break_trade", symbol, sequence });
     await runSearch(search);
   };
   const brokenSequences = new Set(events.map((event) => event.trade_sequence));
-  const rows = events.map(({ time, description, type, sequence }) => [
-    type === "executed" && !brokenSequences.has(sequence)
-      ? createButton("Break trade", () => breakTrade(sequence))
+  const rows = events.map((event) => [
+    event.type === "executed" && !brokenSequences.has(event.sequence)
+      ? createButton("Break trade", () => breakTrade(event))
       : "",
-    createElement("span.time.muted", time),
-    description,
+    createElement("span.time.muted", event.time),
+    event.description,
   ]);
   return [
     createElement("p", createElement("b", parts.join(", "))),

@@ -23,8 +23,16 @@ pub struct Controls {
     /// The ticket's session and its last order id.
     ticket: Mutex<(Client, OrderId)>,
     status: Mutex<DemoStatus>,
-    /// The requests whose outcome is unknown.
-    in_doubt: Mutex<BTreeMap<RequestId, Symbol>>,
+    /// The requests whose outcome is unknown, each with its description.
+    in_doubt: Mutex<BTreeMap<RequestId, String>>,
+}
+
+fn describe_request(symbol: Symbol, action: Action) -> String {
+    let Action::New { side, quantity, price, .. } = action else {
+        return format!("Cancel all {symbol}");
+    };
+    let price = price.map_or("market".to_owned(), Price::format_decimal);
+    format!("{side:?} {quantity} {symbol} at {price}")
 }
 
 impl Controls {
@@ -75,7 +83,7 @@ impl Controls {
         }
     }
 
-    fn lock_in_doubt(&self) -> MutexGuard<'_, BTreeMap<RequestId, Symbol>> {
+    fn lock_in_doubt(&self) -> MutexGuard<'_, BTreeMap<RequestId, String>> {
         self.in_doubt.lock().expect("no holder of the requests panics")
     }
 
@@ -94,10 +102,10 @@ impl Controls {
         self.receive_reports(client);
         let outcome = client.submit(symbol, action, ORDER_TIMEOUT);
         if let Err(ClientError::InDoubt { request_id, .. }) = outcome {
-            self.lock_in_doubt().insert(request_id, symbol);
-            bail!(self.record_line(format!(
-                "{symbol} request {request_id}: outcome unknown until its partition answers"
-            )));
+            let request = describe_request(symbol, action);
+            let line = format!("{request}: outcome unknown until its partition answers");
+            self.lock_in_doubt().insert(request_id, request);
+            bail!(self.record_line(line));
         } else if let Err(ClientError::Timeout { .. }) = outcome {
             bail!("not sent: no gateway answers");
         }
@@ -116,7 +124,7 @@ impl Controls {
     fn receive_reports(&self, client: &mut Client) {
         while let Ok(Some(event)) = client.receive(Duration::ZERO) {
             let request_id = event.get_resolved_request_id();
-            let resolved = request_id.and_then(|id| self.lock_in_doubt().remove_entry(&id));
+            let resolved = request_id.and_then(|id| self.lock_in_doubt().remove(&id));
             let outcome = match event {
                 SessionEvent::Report { report, .. } => self.record_report(&report),
                 SessionEvent::Invalid { reason, .. } => format!("rejected: {reason}"),
@@ -124,9 +132,8 @@ impl Controls {
                 SessionEvent::Voided { .. } => "it had no effect".to_owned(),
                 _ => continue,
             };
-            if let Some((request_id, symbol)) = resolved {
-                let line = self
-                    .record_line(format!("{symbol} request {request_id} is resolved: {outcome}"));
+            if let Some(request) = resolved {
+                let line = self.record_line(format!("{request} is resolved: {outcome}"));
                 self.lock_status().late_outcome = Some(line);
             }
         }
