@@ -18,3 +18,7 @@ That write compares the record, so a node that has merely missed a switchover ch
 A site that neither the promoted site nor one of its clients reaches cannot know, and trades on. FIX engines repeat no field of an earlier Logon, so they carry no epoch.
 
 Tests: `stops_a_cut_off_old_site_at_the_login_of_a_client_of_the_promoted_one`, `ignores_a_later_site_epoch_with_a_wrong_proof`.
+
+**The first version broke 3 of 60 switchovers in the simulator.** It assumed that only a primary issues tokens. But a site that hands over has the next epoch a moment
+before its gateways close, and a login in between took that epoch to the successor, which stopped as superseded. A site now issues tokens only while its record says primary.
+Test: `issues_no_token_of_the_next_epoch_while_it_hands_over`.

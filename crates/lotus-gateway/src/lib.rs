@@ -144,7 +144,7 @@ pub struct GatewayOptions {
     pub exchange_site_token: SiteTokenExchange,
 }
 
-/// Returns this site's token, or `None` if the client's token proves that another site is newer.
+/// Returns this site's token, or `None` if it must not trade, which the client's token may prove.
 pub type SiteTokenExchange = Rc<dyn Fn(lotus_types::SiteToken) -> Option<lotus_types::SiteToken>>;
 
 impl Gateway {

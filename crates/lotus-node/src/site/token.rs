@@ -3,7 +3,7 @@
 //! Each accepted login gets the site's epoch, and repeats it at later logins. A bare epoch would let
 //! any member stop the venue, so it comes with a keyed hash that only the venue's sites can compute.
 
-use super::{SiteRecord, read_record};
+use super::{SiteRecord, SiteRole, read_record};
 use crate::shards::ShardGroup;
 use lotus_gateway::SiteTokenExchange;
 use lotus_placement::Control;
@@ -25,7 +25,10 @@ pub(crate) fn create_token_exchange(control: Control, group: Arc<ShardGroup>) ->
         if token.epoch > record.epoch && token == create_token(&record, token.epoch) {
             group.proved_epoch.fetch_max(token.epoch, Ordering::Relaxed);
         }
-        (group.proved_epoch.load(Ordering::Relaxed) <= record.epoch)
+        // A site that hands over has the next epoch before its gateways close, and before its
+        // successor has it. A token of that epoch would stop the successor.
+        (record.role == SiteRole::Primary
+            && group.proved_epoch.load(Ordering::Relaxed) <= record.epoch)
             .then(|| create_token(&record, record.epoch))
     })
 }

@@ -202,6 +202,54 @@ fn stops_a_cut_off_old_site_at_the_login_of_a_client_of_the_promoted_one() {
     );
 }
 
+fn send_login(site: &mut Simulation, serial: u64, site_token: SiteToken) -> Connection {
+    let gateway = site.plan.nodes.iter().position(|node| node.is_gateway).unwrap();
+    let connection = Connection::open(site, gateway);
+    let login = ClientMessage::Login {
+        protocol_version: PROTOCOL_VERSION,
+        session: SessionId(1),
+        secret: SECRET,
+        login_epoch: BASE_EPOCH + serial,
+        cancel_on_disconnect: false,
+        is_auxiliary: false,
+        skips_replay: false,
+        site_token,
+        disconnect_grace_period_ms: 0,
+        next_request_id: None,
+        partitions: Vec::new(),
+    };
+    connection.send_message(site, &login);
+
+    connection
+}
+
+#[test]
+fn issues_no_token_of_the_next_epoch_while_it_hands_over() {
+    run_sites(
+        |_| {},
+        |sites| {
+            sites.sites[0].members.clear();
+            let successor = sites.sites[1].plan.cluster_id.0;
+            let _ = sites.try_change(0, SiteChange::Switchover { epoch: 1, successor });
+            let (site, mut connections) = (&mut sites.sites[0], Vec::new());
+            for serial in 0..40 {
+                connections.push(send_login(site, serial, SiteToken::default()));
+                site.run_for(MILLISECOND)?;
+            }
+
+            for mut connection in connections {
+                for message in connection.receive_messages(site, MILLISECOND)? {
+                    if let ServerMessage::LoginAccepted { site_token, .. } = message {
+                        assert_eq!(site_token.epoch, 1);
+                    }
+                }
+            }
+            assert_eq!(get_role(sites, 0), Some(SiteRole::Standby));
+            Ok(())
+        },
+    );
+}
+
 #[test]
 fn ignores_a_later_site_epoch_with_a_wrong_proof() {
     run_sites(
@@ -210,22 +258,7 @@ fn ignores_a_later_site_epoch_with_a_wrong_proof() {
             let site = &mut sites.sites[0];
             // Its login would supersede theirs.
             site.members.clear();
-            let gateway = site.plan.nodes.iter().position(|node| node.is_gateway).unwrap();
-            let mut connection = Connection::open(site, gateway);
-            let login = ClientMessage::Login {
-                protocol_version: PROTOCOL_VERSION,
-                session: SessionId(1),
-                secret: SECRET,
-                login_epoch: BASE_EPOCH,
-                cancel_on_disconnect: false,
-                is_auxiliary: false,
-                skips_replay: false,
-                site_token: SiteToken { epoch: 3, proof: 1 },
-                disconnect_grace_period_ms: 0,
-                next_request_id: None,
-                partitions: Vec::new(),
-            };
-            connection.send_message(site, &login);
+            let mut connection = send_login(site, 0, SiteToken { epoch: 3, proof: 1 });
 
             let messages = connection.receive_messages(site, SECOND)?;
             let ServerMessage::LoginAccepted { site_token, .. } = messages[0] else {
