@@ -58,3 +58,29 @@ The proxy has no congestion window, so a real link with losses will be slower.
 
 The question that one machine left: does the standby raise the primary's p99 by over 5% at 1 million requests/s, and does the lag hold over real TCP with a round trip of 70 ms?
 That needs three machines for each site and one for the load.
+
+Seven virtual machines (AMD EPYC, eight cores) were joined by user-space tunnels, with TLS and `order_deadline=100ms`. The primary's nodes had five threads, and the standby's three.
+Every run started from new data, and the clients' record agreed with the primary's journals.
+
+**The tunnels, not the nodes, set the latency.** The load machine's tunnel process used a whole core, and one site alone had a median of 14 ms at 100,000 requests/s.
+With 48 sessions and the whole feed it refused 13% of 1 million requests/s, so the load became `--generators 2 --sessions 6 --feed-partitions 0`, for 10 s.
+
+| Case, in alternation except the last | p99 (ms) | Primary's CPU per request (µs) | Refused | Lag: median, maximum (ms) |
+|---|---|---|---|---|
+| One site | 101, 106, 165 | 8.59, 8.44, 8.33 | 0, 0, 0.04% | |
+| With the standby | 70, 73, 44 | 8.99, 8.54, 8.69 | 0, 0.01%, 0 | 120 to 134; 534, 535, 521 |
+| With a link of 100 Mbit/s | 96, 75 | 8.39, 8.42 | 0.05%, 0.02% | grows to 17 s |
+
+- **The cost is not visible in the p99, but these runs cannot bound it at 5%:** runs of one case differ by 60%, and the standby cannot have made the primary faster. The CPU time rose by 1 to 5%, and 3.4% on average.
+- The maximum omits one sample of 22 s in the second run. That exceeds the load's duration, and fits a new leader of an idle partition, which knows only the age of its last entry.
+- **A standby with four cores for each node missed the lag:** 1.6 to 4.4 s at most, in three runs. Its nodes logged pauses of up to 370 ms. The accepted orders' p99 was 56, 141 and 48 ms with it, and 168, 97 and 43 ms without.
+- **A cut of 60 s** in a load of 85 s: the p99 was 102 ms, 0.14% were refused, and the standby had caught up 36 s after the repair. It gained little until the load ended, about 15 s after the repair.
+  Its leaders handed over 123 times meanwhile.
+- **Switchover and back** under the load took 1.6 and 0.8 s. No second accepted fewer than 135,000 requests, and the rate was below 95% for 4 s and 1 s.
+- **A promotion** with the primary cut off took 3.6 s, of which 2 s are the wait for that site's answer. Only requests of the last 0.4 to 0.8 s before the cut could be lost.
+
+### Clients' records and both journals
+
+- On those machines, 9.9 million requests agreed with the journals of each site.
+- On one machine, with sites from `--host` at six addresses: 259,061 requests across two switchovers and three killed nodes agreed with each site's journals.
+  The same venue then had a forced recovery of each site, a promotion and two runs of `rejoin`, which found [one bug](bugs/force_recovery_times_out_on_standby_site.md).
