@@ -37,3 +37,17 @@ The first version kept the opening date for everything. Its review found that a 
 The leader now logs the expiry at midnight, and a day keeps the date of a removed schedule.
 
 **The book learns the date from a control before each use**, so no snapshot of a book has it, and the reference model gets it from the same record wherever its replay starts.
+
+## Cost
+
+A plain request of the ledger's `flow` benchmark takes 1,126 instructions before this change and 1,122 after it, under `callgrind`.
+
+`cargo bench -p lotus-ledger -- lifetimes` on a busy shared host, in ns per order over three runs. All orders are in one book, at 5,003 prices:
+
+| Orders | Entry, 100 | Entry, 1 million | Close and end of day, 100 | The same, 1 million |
+|---|---|---|---|---|
+| Day | 1,340 to 1,790 | 450 to 470 | 570 to 690 | 410 to 420 |
+| At-the-close | 1,690 to 1,880 | 1,170 to 1,220 | 1,020 to 1,370 | 790 to 850 |
+| Good-till-date | 1,860 to 2,100 | 1,430 to 1,480 | 740 to 780 | 1,050 to 1,090 |
+
+Each of the new kinds has an entry in a B-tree, which a day order lacks. The first indicative price of a million orders takes about 2 ms in steps, and that of 100 orders 35 µs with day orders and 60 µs with hidden ones.

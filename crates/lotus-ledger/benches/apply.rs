@@ -1,10 +1,11 @@
 //! Times a ledger on the book benchmark's flow, over 4,000 books with 2 million resting orders, and
-//! on its longest commands. Run it with `cargo bench -p lotus-ledger [-- flow,sweeps]`.
+//! on its longest commands. Run it with `cargo bench -p lotus-ledger [-- flow,sweeps,lifetimes]`.
 
 #[allow(dead_code, reason = "the book benchmark uses the rest")]
 #[path = "../../lotus-book/benches/flow/workload.rs"]
 mod workload;
 
+use lotus_days::DayCommand;
 use lotus_ledger::encoding::Item;
 use lotus_ledger::*;
 use lotus_types::*;
@@ -137,7 +138,40 @@ fn time_sweep(orders: impl Iterator<Item = Action>, action: Action, event_count:
     duration / event_count as f64
 }
 
-fn print_runs(name: &str, time_run: impl Fn() -> f64) {
+/// Returns the nanoseconds per order of entering `count` orders with `time_in_force` at many prices,
+/// of the indicative price, and of the close and the end of the day, after which none is left.
+fn time_close(count: u64, time_in_force: TimeInForce) -> [f64; 3] {
+    let (mut replay, mut sink) = (create_replay(), Sink::default());
+    let mut apply = |commands: Vec<Command>| {
+        apply_entries(&mut replay, &mut sink, &[encode_entry(commands)]) / count as f64
+    };
+    let create_day_command = |command| Command::Market(MarketCommand::Day(1, command));
+    let phase = DayCommand::SetPhase { phase: TradingPhase::ClosingAuction, ignores_clocks: true };
+    let rules = Command::Market(MarketCommand::SetRules(TradingRules::default()));
+    apply(vec![Command::SetRules(RULES_VERSION), rules, create_day_command(phase)]);
+    let create_command = |id: u64| {
+        let side = [Side::Buy, Side::Sell][id as usize % 2];
+        let mut action = create_order(id, side, 1 + id * 7919 % 5003, 1, 0);
+        if let Action::New { time_in_force: own, options, .. } = &mut action {
+            *own = time_in_force;
+            if time_in_force == TimeInForce::GoodTillDate {
+                options.terms.expire_date = BusinessDate::from_timestamp(Timestamp(1 << 60));
+            }
+        }
+        create_request(SessionId((id % 1000) as u32), 0, action)
+    };
+    let mut end = vec![create_day_command(DayCommand::EndOnRequest)];
+    end.extend(vec![
+        Command::Market(MarketCommand::Advance(0));
+        3 + count as usize / EXPIRIES_PER_COMMAND
+    ]);
+    let imbalance = vec![Command::Market(MarketCommand::PublishImbalance(0))];
+    let durations = [(0..count).map(create_command).collect(), imbalance, end].map(apply);
+    assert_eq!(replay.books.pool.get_order_count(), 0);
+    durations
+}
+
+fn print_runs<T: std::fmt::Debug>(name: &str, time_run: impl Fn() -> T) {
     println!("{name}: {:.0?}", [(); RUN_COUNT].map(|()| time_run()));
 }
 
@@ -149,6 +183,14 @@ fn main() {
         for length in [1, 4, 64] {
             let name = format!("ns per request, entries of {length}");
             print_runs(&name, || time_flow(&workload, length));
+        }
+    }
+    for count in [100, 1_000_000].into_iter().filter(|_| is_selected("lifetimes")) {
+        for time_in_force in [TimeInForce::Day, TimeInForce::AtTheClose, TimeInForce::GoodTillDate]
+        {
+            let name =
+                format!("ns per order of entry, indication and close, {count} {time_in_force:?}");
+            print_runs(&name, || time_close(count, time_in_force));
         }
     }
     if is_selected("sweeps") {
