@@ -55,6 +55,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Protections in auctions](auction-collars.md)
 - [Stop orders and other order terms](stop-orders.md)
 - [At-the-open, at-the-close and good-till-date orders](auction-only-and-dated-orders.md)
+- [A member's own trade file](member-trade-file.md)
 - [Mass quotes and their protection](mass-quotes.md)
 - [The cost of a quote entry](quote-path.md)
 - [A million instruments](many-instruments.md)

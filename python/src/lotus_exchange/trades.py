@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from .channels import UNKNOWN_NUMBER, Channel, ChannelSubscriber
 from .codec import Message
@@ -20,7 +20,7 @@ class TradeDay:
     day_number: int
     has_ended: bool
     """Whether the day has ended in every partition, so that no trade or break can follow."""
-    trades: list[DropCopyReport]
+    trades: list[DropCopyReport] = field(repr=False)
     """The `number` of each is 0."""
 
 
