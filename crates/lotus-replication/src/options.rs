@@ -58,7 +58,7 @@ impl Default for ReplicaOptions {
             commit_notice_delay: Duration::from_millis(1),
             max_message_bytes: 64 << 10,
             window_bytes: 1 << 20,
-            archive_batch_bytes: 512 << 10,
+            archive_batch_bytes: 2 << 20,
             min_retained_bytes: 4 << 20,
             max_retained_bytes: 32 << 20,
             max_backlog_bytes: 64 << 20,

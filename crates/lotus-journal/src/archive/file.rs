@@ -7,6 +7,7 @@ use std::ops::{ControlFlow, Range};
 use std::path::Path;
 
 use bytes::Bytes;
+use lotus_types::prefetch;
 
 use crate::directory::Directory;
 use crate::format::{
@@ -19,6 +20,8 @@ use crate::{Configuration, Entry, Error, GroupId, Result};
 
 /// A frame ends after this many bytes, or after twice as many before their compression.
 const FRAME_SIZE: usize = 32 << 10;
+/// The CPU follows a longer entry by itself.
+const PREFETCH_LINE_COUNT: usize = 32;
 /// The `replay_position` of a frame whose entries are compressed.
 const COMPRESSED_MARK: u64 = 1;
 /// The largest valid index in a file name. It leaves room for arithmetic.
@@ -94,6 +97,9 @@ impl EntriesFile {
                 && data_length < 2 * FRAME_SIZE
                 && let Some(entry) = entries.split_off_first()
             {
+                // The data was last used milliseconds ago, on another core.
+                let next_data = entries.first().map_or(&[][..], |next| &next.data);
+                next_data.iter().step_by(64).take(PREFETCH_LINE_COUNT).for_each(prefetch);
                 encode_entry(entry, &mut state, &mut frame);
                 data_length += entry.data.len();
                 self.last_index += 1;
