@@ -74,6 +74,26 @@ fields, a request takes about 90 bytes instead of 200.
 
 `generator_us_per_request` misleads at low rates: an iteration that sends one request counts whole, so it showed 1.5 to 1.7 µs in these runs.
 
+### What did not reach a factor of three
+
+At 700,000 requests/s, `postcard` was about a third of a generator's time outside the kernel, most of it in `memmove` for integers of several bytes. A test program encoded
+the three records of one request with uneven values. Times are the fastest of 15 repetitions on a busy Xeon host.
+
+| Encoder | ns per request |
+|---|---|
+| `postcard`, as it is used | 205, 196, 188 |
+| The same, pushing an integer's bytes one by one instead of calling `memmove` | 214 |
+| A serializer of our own with the same bytes, whose integers need no loop | 113, 155 |
+
+The guess that `memmove` itself costs the time was wrong: the cost is the unpredictable length of each integer. The serializer would save about a tenth of the generator's time, which is
+a factor of 2.2 in all, for 170 lines that every stored format would depend on. It was not kept. With 60,000 sessions a request costs a generator 7.4 µs, nearly all in the kernel's sends.
+
+## A run that seemed to hang
+
+A run with a wiped standby once reached its script's timeout of 120 s, and eight repetitions ended in 14 to 23 s. A run with two killed leaders later did the same. There a healed replica had
+[stored entries in the wrong order](bugs/archive_pieces_swap_on_shards.md) and stopped, and the benchmark waited its 120 s for that replica to catch up. That is the likely cause of the first run too.
+The wait would then have ended with a mere warning. A replica whose output differs now ends it at once, and counts as a violation.
+
 ## CPUs and their time
 
 The pinning used to be dropped without a word unless the host was 75% idle during one 100 ms, twice. It is now one reservation, which waits up to 3 s for that, and

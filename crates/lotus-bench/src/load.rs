@@ -5,7 +5,7 @@ use crate::{
     auction::{prepare_market, run_with_open},
     fault::{FaultEvent, FaultSchedule, ScheduledFault, generate_stalls},
     monitor::{MonitorEvent, Observations, monitor_cluster},
-    status::{fetch_status, wait_until_replicated},
+    status::{fetch_status, iterate_diverged_replicas, wait_until_replicated},
     worker::{Instruction, LastSequences, Notice, WorkerProcess, wait_for_notices},
 };
 use anyhow::{Result, bail};
@@ -126,8 +126,8 @@ struct Coordinator<'a> {
     start: Instant,
     monitor: Sender<MonitorEvent>,
     faults: Vec<StartedFault>,
-    /// The first exit of each node without a fault; `None` if the node was removed.
-    exits: BTreeMap<u16, Option<String>>,
+    /// The first exit or divergence of each node without a fault; `None` if the node was removed.
+    failures: BTreeMap<u16, Option<String>>,
     /// Seconds of load so far. It is drawn only on a terminal.
     progress: ProgressBar,
 }
@@ -153,7 +153,7 @@ impl Coordinator<'_> {
         for node in nodes.filter(|&node| !schedule.is_killed(node)) {
             if self.cluster.check_running(node).is_err() {
                 let describe = |error| format!("unplanned exit: {error}");
-                self.exits
+                self.failures
                     .entry(node)
                     .or_insert_with(|| check_node(self.cluster, node).err().map(describe));
             }
@@ -192,13 +192,18 @@ impl Coordinator<'_> {
         self.record_exits(schedule);
         let mut is_settled = false;
         // A node that exited takes no admin request and never catches up.
-        if self.exits.is_empty() {
+        if self.failures.is_empty() {
             end_result?;
             let check = || check_nodes(self.cluster, self.options, self.interrupt);
             match wait_until_replicated(self.cluster, CATCH_UP_TIMEOUT, check) {
                 // A recorded run cannot claim to have received everything: others may still trade.
                 Ok(()) => is_settled = self.options.recording_file.is_none(),
-                Err(error) => eprintln!("warning: {error:#}"),
+                Err(error) => {
+                    eprintln!("warning: {error:#}");
+                    let status = fetch_status(self.cluster, |_| true);
+                    let replicas = iterate_diverged_replicas(&status);
+                    self.failures.extend(replicas.map(|(node, text)| (node, Some(text))));
+                }
             }
         }
         self.interrupt.check()?;
@@ -232,7 +237,7 @@ pub(crate) fn apply_load(
     std::thread::scope(|scope| {
         let (monitor, events) = mpsc::channel();
         let thread = scope.spawn(move || monitor_cluster(cluster, status, start, &events));
-        let (faults, exits) = Default::default();
+        let (faults, failures) = Default::default();
         let mut coordinator = Coordinator {
             cluster,
             options,
@@ -241,14 +246,14 @@ pub(crate) fn apply_load(
             start,
             monitor,
             faults,
-            exits,
+            failures,
             progress: ProgressBar::new(duration.as_secs()),
         };
         let delivery_end_time =
             run_with_open(cluster.get_config(), options, (start, duration), || {
                 coordinator.run_load(&mut schedule, duration)
             })?;
-        let Coordinator { monitor, faults, exits, .. } = coordinator;
+        let Coordinator { monitor, faults, failures, .. } = coordinator;
         drop(monitor);
         let observations = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         Ok(LoadOutcome {
@@ -256,7 +261,7 @@ pub(crate) fn apply_load(
             delivery_end_time,
             faults,
             observations,
-            violations: exits.into_values().flatten().collect(),
+            violations: failures.into_values().flatten().collect(),
         })
     })
 }

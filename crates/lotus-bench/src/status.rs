@@ -34,7 +34,22 @@ pub(crate) fn is_caught_up(status: &ClusterStatus, earlier: &ClusterStatus, node
     })
 }
 
-/// Waits until every partition trades with all its replicas. An error of `check` ends the wait.
+/// Returns the node and a description of each replica that has stopped because its output differs
+/// from its leader's.
+pub(crate) fn iterate_diverged_replicas(
+    status: &ClusterStatus,
+) -> impl Iterator<Item = (u16, String)> {
+    status.partitions.iter().flat_map(|partition| {
+        let replicas = partition.replicas.iter().filter(|it| it.state == "output_differs");
+        replicas.map(|ReplicaSummary { node, .. }| {
+            let name = partition.get_name();
+            (*node, format!("the output of {name} on node {node} differs from its leader's"))
+        })
+    })
+}
+
+/// Waits until every partition trades with all its replicas. An error of `check` ends the wait, and
+/// so does a diverged replica, which never catches up.
 pub(crate) fn wait_until_replicated(
     cluster: &LocalCluster,
     timeout: Duration,
@@ -46,6 +61,9 @@ pub(crate) fn wait_until_replicated(
         check()?;
         std::thread::sleep(POLL_INTERVAL);
         let status = fetch_status(cluster, |_| true);
+        if let Some((_, description)) = iterate_diverged_replicas(&status).next() {
+            anyhow::bail!(description);
+        }
         let result = status.check_trading().and_then(|()| {
             cluster.get_node_ids().try_for_each(|node| {
                 ensure!(is_caught_up(&status, &earlier, node), "node {node} has not caught up");
