@@ -114,6 +114,40 @@ otherwise idle 32-core EPYC host. The first run of each row had 1.4 to 1.8% of s
 So the rule's own gain was negative. `log_latency` writes no recorded output and no snapshots, which may be why it misled. Small pieces also slow the filling of a new segment, for which the log may be waiting.
 The output's piece made no clear difference and stays at 16; the combination of 16 and 16 was not among these runs. `write_depth` 2 gained nothing certain.
 
+## Bursts, and the CPUs of the writers
+
+At 3 million requests/s, three nodes on one 32-core EPYC host still refused 1.5%. A C program separated the disk from the nodes: three threads wrote 65 MB/s each with `O_DSYNC`, and
+others wrote 450 MB/s in files of 4 MiB. The percentiles are weighted by time, as a request meets them. Each row is one run of 1.5 s on an idle host.
+
+| Background writers | Piece | Log write, p50 and p99 in ms |
+|---|---|---|
+| none | | 0.21, 0.40 |
+| 6, each file at full speed | 1 MiB | 0.24, 7.6 |
+| the same | 256 KiB | 0.27, 2.2 |
+| the same, in the idle I/O class | 256 KiB | 0.28, 2.0 |
+| the same | 64 KiB | 0.36, 1.0 |
+| 6, at an even rate | 256 KiB | 0.23, 1.2 |
+| 3, at an even rate | 128 KiB | 0.36, 0.75 |
+| the same with `O_DIRECT`; with `fallocate` | 128 KiB | 0.45, 0.89; 0.39, 0.81 |
+
+So the disk carries the volume, and the tail is the bytes in its queue. The replicas of a partition complete a chunk or a snapshot at the same entry, so their bursts coincide.
+These are runs of `throughput --nodes 3 --rate 3000000 --seconds 4` with 0.5 to 1.1% of steal time. The switches are in no commit on main.
+
+| Change | p50, ms | p99, ms | Refused, % |
+|---|---|---|---|
+| none: pieces of 1 MiB | 3.1, 3.2 | miss, miss | 1.7, 1.5 |
+| **pieces of 256 KiB** | 3.1 | 9.3 | 0.8 |
+| the same, in the idle I/O class | 3.7 | miss | 4.2 |
+| the same, at an even 220 MB/s per node | 3.4 | 8.7 | 0.5 |
+| that, with `O_DIRECT` for recorded output | 3.2 | 9.0 | 0.5 |
+| 128 KiB at an even rate; with `O_DIRECT` | 3.9; 3.5 | miss; miss | 3.2; 1.8 |
+| `durability=written` | 1.4 | 5.5 | 0.4 |
+| all files in memory | 1.8 | 4.9 | 0.2 |
+
+I had expected the smallest pieces to win, as they did in the program. But the three CPUs that no shard or generator has were saturated: snapshots took 0.8 of a core, the archives 0.77,
+the feeds 0.6 and recorded output 0.36, and nine threads waited for them on average. Each piece ends with a wakeup, which then waits milliseconds.
+A block trace also showed that the archives synced 865 times per second, with 1,500 writes of metadata, because each 512 KiB of a group's entries started a job. That is now 2 MiB.
+
 ## Whole blocks under `written`
 
 A segment is evicted from the page cache when it is created, so the scheduler's `pwrite` of part of a block waited for a read of that block. A write that enters a

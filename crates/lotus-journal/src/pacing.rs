@@ -1,7 +1,7 @@
 //! How much background work may have in the disk's queue.
 //!
 //! Background writers send one piece at a time and wait for it, so a live log write queues behind
-//! at most one piece per node. The piece size follows the size of the live writes: small pieces
+//! at most one piece per writer. The piece size follows the size of the live writes: small pieces
 //! protect latency at ordinary rates, and large ones let archiving keep up at high rates.
 
 use std::sync::Arc;
@@ -10,7 +10,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 const MIN_PIECE_SIZE: usize = 32 << 10;
 /// Copying history at 100 MB/s then takes 800 disk operations per second.
 const MIN_BULK_PIECE_SIZE: usize = 128 << 10;
-const MAX_PIECE_SIZE: usize = 1 << 20;
+/// Replicas write the same chunk or snapshot at the same time, so larger pieces add up to
+/// milliseconds on a shared disk (`journal/log-write-path.md`).
+const MAX_PIECE_SIZE: usize = 256 << 10;
 /// A piece is as large as about this many live writes.
 const WRITES_PER_PIECE: usize = 16;
 
@@ -56,7 +58,7 @@ mod tests {
     fn piece_size_follows_the_live_write_size_within_its_bounds() {
         let pacing = Pacing::new();
         for (payload_length, expected) in
-            [(200_000, 1 << 20), (6_000, 128 << 10), (1_200, 32 << 10)]
+            [(200_000, 256 << 10), (6_000, 128 << 10), (1_200, 32 << 10)]
         {
             (0..200).for_each(|_| pacing.add_live_write(payload_length));
             assert_eq!(pacing.get_piece_size(), expected, "payload_length {payload_length}");
