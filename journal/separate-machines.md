@@ -206,3 +206,8 @@ One run per rate, on another set of machines, with eight load machines. No histo
 | 32 | 3,600 (14%), 5,600 (38%) | 3,476 | 99% |
 
 Against the 506 above, 32 machines reach 86%. A node carries about a third of what it does on loopback; the tunnels are the likely cause, which was not profiled.
+
+## Does the rate grow with cores and with nodes?
+
+At 3 million requests/s, three sharded nodes and their load use all 32 cores and most of the one disk of [a single host](log-write-path.md#bursts-and-the-cpus-of-the-writers). That host
+cannot show whether a node with its own cores and disk gains from more threads, or whether six such nodes carry more than three.
