@@ -211,3 +211,18 @@ Against the 506 above, 32 machines reach 86%. A node carries about a third of wh
 
 At 3 million requests/s, three sharded nodes and their load use all 32 cores and most of the one disk of [a single host](log-write-path.md#bursts-and-the-cpus-of-the-writers). That host
 cannot show whether a node with its own cores and disk gains from more threads, or whether six such nodes carry more than three.
+
+**It grows with both.** Each node had an AMD EPYC virtual machine with 8 vCPUs, and three more offered `throughput` for 4 s per rate, with 48 sessions, TLS and `order_deadline=100ms`.
+The build was `c2b99b46` with archive batches of 2 MiB. Every figure is a single run, in thousands of requests per second.
+
+| Nodes | Threads | Offered (share refused) | Most acknowledged | Gain |
+|---|---|---|---|---|
+| 3 | 1 | 450 (18%), 750 (49%), 1,050 (65%) | 384 | |
+| 3 | 3 | 450 (0), 1,050 (1.7%), 1,800 (38%) | 1,112 | 2.9 times one thread |
+| 3 | 6 | 450 (3.6%), 1,050 (1.6%), 1,800 (13%), 2,700 (40%) | 1,626 | 4.2 times one thread |
+| 6 | 6 | 1,050 (17%), 1,800 (8.0%), 2,700 (23%), 3,600 (26%) | 2,647 | 1.6 times three nodes |
+
+The peaks are under overload: 2 to 5% of them are rejections, and responses that arrived after the 4 s count too. The four histories, of 4.5, 10.4, 18.7 and 29.0 million requests, had no violation.
+
+These machines say nothing about latency, and the rates are lower bounds. The hosts withheld 1 to 57% of the nodes' CPU time and up to 44% of the load's, processor speeds may differ by a factor of 2,
+and all traffic passed through user-space tunnels on the same cores, with a round trip of at least 2 ms. Medians were 14 to 80 ms even where little was refused.
