@@ -22,14 +22,14 @@ pub trait Books {
     /// Reads a book. Returns `None` if `read` panicked or the book's owner is down.
     fn read_book<R>(&self, index: InstrumentIndex, read: impl FnOnce(BookRef) -> R) -> Option<R>;
 
-    /// Has a book's owner run `change`. Returns `None` if it panicked or is down.
+    /// Has a book's owner run `change` once. Returns `None` if it panicked or is down.
     ///
     /// `change` passes its results through captured variables. A returned value would be stored by
-    /// field and loaded as a whole, which waits for every earlier store.
+    /// field and loaded as a whole, which waits for every earlier store. So would moving an `FnOnce`.
     fn change_book(
         &mut self,
         index: InstrumentIndex,
-        change: impl FnOnce(&mut BookMut),
+        change: impl FnMut(&mut BookMut),
     ) -> Option<()>;
 
     /// Has a book's owner handle `command`.
@@ -40,9 +40,11 @@ pub trait Books {
         command: BookCommand,
         events: &mut Vec<Event>,
     ) -> Option<BookReply> {
-        let mut reply = BookReply::Complete;
-        self.change_book(index, |book| reply = book.handle_command(command, events))?;
-        Some(reply)
+        let (mut command, mut reply) = (Some(command), None);
+        self.change_book(index, |book| {
+            reply = command.take().map(|command| book.handle_command(command, events));
+        })?;
+        reply
     }
 
     /// Like [`send_command`](Self::send_command), for [`Book::start_action`]. It also returns the
@@ -107,7 +109,7 @@ impl Books for PlainBooks {
     fn change_book(
         &mut self,
         index: InstrumentIndex,
-        change: impl FnOnce(&mut BookMut),
+        mut change: impl FnMut(&mut BookMut),
     ) -> Option<()> {
         let mut book = Book::open(self.heads.get_mut(index as usize)?, &mut self.pool);
         catch_unwind(AssertUnwindSafe(|| change(&mut book))).ok()

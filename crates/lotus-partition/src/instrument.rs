@@ -295,7 +295,7 @@ impl Books for OwnedBooks<'_> {
     fn change_book(
         &mut self,
         index: InstrumentIndex,
-        change: impl FnOnce(&mut BookMut),
+        mut change: impl FnMut(&mut BookMut),
     ) -> Option<()> {
         let (owners, mut is_installed) = (&self.partition.owners, false);
         if let Some(owner) = owners.addresses.borrow()[index as usize].get() {
@@ -307,10 +307,11 @@ impl Books for OwnedBooks<'_> {
             });
             return result.ok().filter(|()| is_installed);
         }
-        let result = owners.access_idle_book(index, |book| {
+        let mut change_idle_book = |book: &mut IdleBook| {
             change(&mut Book::open(&mut book.head, self.pool));
             owners.track_use(book, self.pool);
-        });
+        };
+        let result = owners.access_idle_book(index, &mut change_idle_book);
         result.or_else(|| self.partition.exit_applier(index))
     }
 }
