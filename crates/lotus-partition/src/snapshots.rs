@@ -11,7 +11,7 @@ use lotus_journal::Archive;
 use lotus_ledger::{InstrumentIndex, Ledger};
 use lotus_options::VenueOptions;
 use lotus_runtime::{ExitReason, Job, JobQueue, Time};
-use lotus_types::{charge_reductions, get_reduction_count};
+use lotus_types::{Timestamp, charge_reductions, get_reduction_count};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -20,6 +20,10 @@ use std::ops::Range;
 const LOG_BYTES_PER_SNAPSHOT_BYTE: u64 = 8;
 /// Limits that growth, and with it the time of a restart, unless the snapshot itself is larger.
 const MAX_INTERVAL_BYTES: u64 = 64 << 20;
+/// While the log grows faster than this, an interval is extended by up to [`MAX_EXTENSION_FACTOR`].
+/// Otherwise a busy partition would write and sync several snapshots a second.
+const BUSY_BYTES_PER_SECOND: u64 = 2 << 20;
+const MAX_EXTENSION_FACTOR: u64 = 4;
 /// Replaying a report takes about as long as replaying this much of an ordinary log.
 const LOG_BYTES_PER_REPORT: u64 = 16;
 /// The complete captures that may wait for the archive or the job.
@@ -34,7 +38,10 @@ const SCAN_REDUCTIONS: u64 = 512;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SnapshotSchedule {
     min_interval_bytes: u64,
+    /// These bytes make it due from `due_time` on, and `overdue_bytes` at once.
     due_bytes: u64,
+    due_time: Timestamp,
+    overdue_bytes: u64,
     due_report_count: u64,
     /// The last index at which a snapshot was due and not captured, until a job recomputes it.
     missed_index: Option<u64>,
@@ -44,8 +51,14 @@ impl SnapshotSchedule {
     /// Returns the schedule after a snapshot of `ledger` and `pool`.
     pub fn new(ledger: &Ledger, pool: &OrderPool, options: &VenueOptions) -> Self {
         let min_interval_bytes = options.snapshot_interval_bytes;
-        let mut schedule =
-            Self { min_interval_bytes, due_bytes: 0, due_report_count: 0, missed_index: None };
+        let mut schedule = Self {
+            min_interval_bytes,
+            due_bytes: 0,
+            due_time: Timestamp(0),
+            overdue_bytes: 0,
+            due_report_count: 0,
+            missed_index: None,
+        };
         schedule.start_interval(ledger, pool);
         schedule
     }
@@ -56,6 +69,11 @@ impl SnapshotSchedule {
         let interval = (length * LOG_BYTES_PER_SNAPSHOT_BYTE).min(MAX_INTERVAL_BYTES.max(length));
         let interval = interval.max(self.min_interval_bytes);
         self.due_bytes = ledger.applied_bytes + interval;
+        let duration_ns = interval.saturating_mul(1_000_000_000 / BUSY_BYTES_PER_SECOND);
+        self.due_time = Timestamp(ledger.get_log_time().0.saturating_add(duration_ns));
+        let max_interval =
+            interval.saturating_mul(MAX_EXTENSION_FACTOR).min(MAX_INTERVAL_BYTES.max(interval));
+        self.overdue_bytes = ledger.applied_bytes + max_interval;
         self.due_report_count =
             ledger.sessions.get_report_count() + interval / LOG_BYTES_PER_REPORT;
     }
@@ -65,6 +83,8 @@ impl SnapshotSchedule {
     pub fn advance(&mut self, ledger: &Ledger, pool: &OrderPool) -> bool {
         let (day, index) = (&ledger.trading_day, ledger.applied_index);
         let is_due = ledger.applied_bytes >= self.due_bytes
+            && (ledger.get_log_time() >= self.due_time
+                || ledger.applied_bytes >= self.overdue_bytes)
             || ledger.sessions.get_report_count() >= self.due_report_count
             || day.get_last_boundary().is_some_and(|boundary| boundary.index == index)
             || day.journal_cuts.last().is_some_and(|cut| cut.1 == index);
