@@ -125,3 +125,16 @@ Such a load waits for every earlier store, including those into the rings.
 Each replica's feed thread encoded every message, although subscribers read a channel from one replica. A slice's messages are now one item of the queue, and stay unencoded until a read.
 In three pairs of runs the feed threads took 258, 363 and 264 ns before, and 157, 258 and 215 after. The scheduler's share is unchanged: it allocates, but copies a fifth less.
 The cost is that the first reader of a channel waits for up to `ring_capacity` messages to be encoded, about 1 ms.
+
+## Compiler settings
+
+| Build | CPU time per request in µs, default build first | Verdict |
+|---|---|---|
+| `target-cpu=x86-64-v3`, alternated on an EPYC virtual machine at 1 million/s | 7.7, 7.5, 4.1 against 6.2, 3.7, 4.4 | The host's speed changed by a factor of two between runs, so this shows nothing. Not adopted, because the binary would not start on older processors |
+| That with fat LTO and one codegen unit, at the same time on a busy Xeon | 7.5, 7.7, 7.0 against 6.4, 7.3, 7.1 | Perhaps 5%, for a build of 15 minutes on that host instead of 5. Not adopted |
+
+In the first series the commit before these changes took 8.7, 7.1 and 4.0 µs. So their gain for orders is below that machine's noise, and the goal of 3 µs is missed.
+The counted path fell from about 20,900 instructions to 19,440, which includes changes to the gateway.
+
+What remains is flat. At a p50 of 3 ms on the Xeon, the kernel has 40% of the samples, the ledger and books 16%, replication and the log 9%, and recording 4%. No instruction has 1%.
+One thread carries 1 million/s at a p50 of 6 ms, but at 800,000/s and a deadline of 5 ms it refuses 15%: shorter turns have smaller batches, whose fixed costs use up the thread.

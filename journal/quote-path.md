@@ -33,3 +33,16 @@ Starting an owner looks up the instrument's name, and inserts the process into t
 | Start none for quotes | A traded instrument would have no process, and the console and `crash` would not find it |
 | A process without a name or a child specification | A second kind of process in the runtime, which still allocates 600 bytes on the request's path |
 | **Queue the start** | Chosen. A partition starts 400 each second, and one at once if a request must wait in its mailbox. Until then the applier writes the book, as it did for an empty one |
+
+## Result, and why the goal is still missed
+
+These changes ran once in each form on a 32-vCPU EPYC virtual machine: `--scenario quotes --nodes 6 --instruments 250000 --rate 2000000 --seconds 6`. Neither run had a violation.
+
+| Load | Refused | p50 | Steal |
+|---|---|---|---|
+| As the goal states it: 1.6 million entries/s, and 400,000 orders/s from 60,000 sessions | 75%, where it was 91 to 96% | miss | 0.1% |
+| `--sessions 48`: 2 million entries/s and no orders | 16% | 5.2 ms | 12% |
+
+So the orders cause most of the refusals. Each needs its own read and send on a member's socket, and their rate is twice that of `sustained`, which already keeps a node's three threads about 90% busy.
+In the first run 97% of the refusals were `DeadlineExpired`. A mass quote never waits, so it is refused whenever a saturated node is late.
+That is inferred from the two runs and from the profile of `sustained`; this case was not profiled at its full rate. The second run had too much steal time to show whether quotes alone meet 5 ms.
