@@ -250,7 +250,7 @@ impl Ledger {
             !risk.has_rules() || risk.check_order(origin, 0, action, book).is_ok()
         };
         let result = step.books.change_book(instrument, |book| {
-            is_complete = book.replace_quotes(&origin, entry, &is_allowed, events);
+            is_complete = book.replace_quotes(&origin, entry, is_allowed, events);
         });
         result.ok_or(ApplyError::BookFailed(step.position))?;
         for index in 0..self.events.len() {
