@@ -138,3 +138,13 @@ The counted path fell from about 20,900 instructions to 19,440, which includes c
 
 What remains is flat. At a p50 of 3 ms on the Xeon, the kernel has 40% of the samples, the ledger and books 16%, replication and the log 9%, and recording 4%. No instruction has 1%.
 One thread carries 1 million/s at a p50 of 6 ms, but at 800,000/s and a deadline of 5 ms it refuses 15%: shorter turns have smaller batches, whose fixed costs use up the thread.
+
+## Expiry
+
+The end of a day took each of its cache misses in sequence. An iteration over levels now prefetches the children of each branch that it enters, and a batch of expiries prefetches its removals first.
+A temporary benchmark expired 2 million orders, alternately with and without that, on a busy Xeon.
+
+| Books | Before, ns per order | After |
+|---|---|---|
+| 400 | 1,024, 988, 981 | 623, 595, 581 |
+| 100,000 | 1,368, 1,286, 1,354 | 936, 890, 888 |

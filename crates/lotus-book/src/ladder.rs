@@ -497,11 +497,24 @@ impl LevelPool {
             let branch = &self.branches[parent];
             let later_children = &branch.children[branch.get_digit(key) + 1..];
             if let Some(&link) = later_children.iter().find(|&&link| link != NIL) {
-                return Some(self.find_first_level(link));
+                return Some(self.enter_subtree(link));
             }
             parent = branch.parent;
         }
         None
+    }
+
+    /// Returns the first level below `link`, and prefetches the children that an iteration visits next.
+    fn enter_subtree(&self, mut link: u32) -> u32 {
+        while link < LEVEL_TAG {
+            let Branch { mut occupancy, ref children, .. } = self.branches[link];
+            while occupancy != 0 {
+                self.prefetch_link(children[occupancy.trailing_zeros() as usize & 15]);
+                occupancy &= occupancy - 1;
+            }
+            link = self.branches[link].get_first_child();
+        }
+        link ^ LEVEL_TAG
     }
 
     fn sum_subtrees(&self, links: &[u32]) -> u128 {

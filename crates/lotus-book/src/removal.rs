@@ -97,11 +97,19 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
                 break;
             }
             if order.time_in_force == TimeInForce::Day {
-                expired.push((order.session, order.order_id));
+                let key = self.store.create_key(order.session, order.order_id);
+                self.store.prefetch_key(key);
+                expired.push(key);
             }
         }
-        for (session, order_id) in expired {
-            self.cancel_order(session, order_id, CancelReason::Expired, events);
+        let find_slot = |key| self.store.find_slot(key).expect("the order rests");
+        let slots = Vec::from_iter(expired.into_iter().map(find_slot));
+        for &slot in &slots {
+            self.store.pool.prefetch_removal(slot);
+            self.store.pool.levels.prefetch_level_removal(self.store.pool.orders[slot].level);
+        }
+        for slot in slots {
+            self.cancel_slot(slot, CancelReason::Expired, events);
         }
         next_cursor
     }

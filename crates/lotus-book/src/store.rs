@@ -49,6 +49,12 @@ impl<P: Deref<Target = OrderPool>> OrderStore<P> {
         OrderKey { order_id, session, hash: self.pool.hash_order(self.book, session, order_id) }
     }
 
+    /// Starts loading what [`find_slot`](Self::find_slot) reads first.
+    #[inline(always)]
+    pub fn prefetch_key(&self, key: OrderKey) {
+        self.pool.index.prefetch_bucket(key.hash);
+    }
+
     #[inline(always)]
     pub fn find_slot(&self, key: OrderKey) -> Option<u32> {
         self.pool.index.find_slot(key.hash, |slot| {
