@@ -73,10 +73,10 @@ With 48 sessions and the whole feed it refused 13% of 1 million requests/s, so t
 
 - **The cost is not visible in the p99, but these runs cannot bound it at 5%:** runs of one case differ by 60%, and the standby cannot have made the primary faster. The CPU time rose by 1 to 5%, and 3.4% on average.
 - The maximum omits one sample of 22 s in the second run. That exceeds the load's duration, and fits a new leader of an idle partition, which knows only the age of its last entry.
-- **A standby with four cores for each node missed the lag:** 1.6 to 4.4 s at most, in three runs. Its nodes logged pauses of up to 370 ms. The accepted orders' p99 was 56, 141 and 48 ms with it, and 168, 97 and 43 ms without.
+- **A standby with four cores for each node missed the lag:** 1.6 to 4.4 s at most, in three runs, apart from one such sample of 14 s. Its nodes logged pauses of up to 370 ms. The accepted orders' p99 was 56, 141 and 48 ms with it, and 168, 97 and 43 ms without.
 - **A cut of 60 s** in a load of 85 s: the p99 was 102 ms, 0.14% were refused, and the standby had caught up 36 s after the repair. It gained little until the load ended, about 15 s after the repair.
   Its leaders handed over 123 times meanwhile.
-- **Switchover and back** under the load took 1.6 and 0.8 s. No second accepted fewer than 135,000 requests, and the rate was below 95% for 4 s and 1 s.
+- **Switchover and back** under the load took 1.6 and 0.8 s. No second accepted fewer than 135,000 requests. The rate was below 95% for 5 s and 1 s, but also for the 4 s before the first.
 - **A promotion** with the primary cut off took 3.6 s, of which 2 s are the wait for that site's answer. Only requests of the last 0.4 to 0.8 s before the cut could be lost.
 
 ### Clients' records and both journals
