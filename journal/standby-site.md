@@ -75,7 +75,8 @@ With 48 sessions and the whole feed it refused 13% of 1 million requests/s, so t
 - The maximum omits one sample of 22 s in the second run. That exceeds the load's duration, and fits a new leader of an idle partition, which knows only the age of its last entry.
 - **A standby with four cores for each node missed the lag:** 1.6 to 4.4 s at most, in three runs, apart from one such sample of 14 s. Its nodes logged pauses of up to 370 ms. The accepted orders' p99 was 56, 141 and 48 ms with it, and 168, 97 and 43 ms without.
 - **A cut of 60 s** in a load of 85 s: the p99 was 102 ms, 0.14% were refused, and the standby had caught up 36 s after the repair. It gained little until the load ended, about 15 s after the repair.
-  Its leaders handed over 123 times meanwhile.
+  Its leaders handed over 123 times meanwhile. A leader that follows counts as ineligible after 200 ms of apply lag, and its successor fetches the batch again.
+  Exempting it removed the hand-overs (2 or 3 to 0) when one busy machine caught up 5.6 million requests, but gained no clear time: 11.3, 9.5 and 9.2 s against 10.4, 10.3 and 10.3 s. It would also keep a slow leader, so it was dropped.
 - **Switchover and back** under the load took 1.6 and 0.8 s. No second accepted fewer than 135,000 requests. The rate was below 95% for 5 s and 1 s, but also for the 4 s before the first.
 - **A promotion** with the primary cut off took 3.6 s, of which 2 s are the wait for that site's answer. Only requests of the last 0.4 to 0.8 s before the cut could be lost.
 
