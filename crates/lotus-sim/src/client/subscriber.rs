@@ -58,7 +58,6 @@ impl Subscriber {
     /// Restarts the stream of `partition` live, from an old number or from a snapshot.
     pub fn resubscribe(&mut self, partition: PartitionId, context: &mut ClientContext<'_>) {
         self.drop_copy.iter_mut().for_each(|client| client.resubscribe(partition, context.now));
-        self.trade_reader.iter_mut().for_each(|it| it.request_page(partition, context.now));
         let old_number = self.random.draw_uniform(1..=self.get_next_number(partition).unwrap_or(1));
         let symbol = self.random.choose(&self.symbols);
         let is_in_partition = (self.driver.machine.get_partition_count())

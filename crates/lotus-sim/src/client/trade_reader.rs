@@ -8,6 +8,8 @@ use lotus_client::{
 use lotus_types::{JournalRecord, PartitionId, Report, ReportKind, SessionId};
 use std::collections::BTreeMap;
 
+const POLL_INTERVAL: u64 = 150 * crate::random::MILLISECOND;
+
 #[derive(Default)]
 struct Progress {
     ended_day_number: u32,
@@ -19,6 +21,7 @@ struct Progress {
 pub(crate) struct TradeReader {
     driver: Driver<SubscriberState>,
     partitions: BTreeMap<PartitionId, Progress>,
+    next_poll_time: u64,
 }
 
 impl TradeReader {
@@ -27,6 +30,7 @@ impl TradeReader {
         Self {
             driver: Driver::new(host, SubscriberState::new(options, 0)),
             partitions: BTreeMap::new(),
+            next_poll_time: 0,
         }
     }
 
@@ -35,7 +39,7 @@ impl TradeReader {
     }
 
     /// Has no effect before the first login, during another page, or once a day has expired.
-    pub fn request_page(&mut self, partition: PartitionId, now: u64) {
+    fn request_page(&mut self, partition: PartitionId, now: u64) {
         let Progress { ended_day_number, cursor, .. } =
             *self.partitions.entry(partition).or_default();
         let start = Start::Trades { day_number: ended_day_number + 1, cursor };
@@ -62,6 +66,11 @@ impl TradeReader {
                     if !super::is_protocol_violation(reason) => {}
                 _ => context.violations.push(format!("trade reader: {event:?}")),
             }
+        }
+        if context.now >= self.next_poll_time {
+            self.next_poll_time = context.now + POLL_INTERVAL;
+            let count = self.driver.machine.get_partition_count().unwrap_or(0);
+            (0..count).for_each(|id| self.request_page(PartitionId(id), context.now));
         }
         self.driver.flush(context.network, context.now);
     }
