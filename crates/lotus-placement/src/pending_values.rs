@@ -7,7 +7,7 @@ use super::Control;
 use super::message::{decode_value, encode_value};
 use super::mirror::{Request, Update};
 use lotus_journal::StateFile;
-use lotus_runtime::{Job, JobQueue, System, Waker};
+use lotus_runtime::{ExitReason, Job, JobQueue, System, Waker};
 use std::collections::BTreeSet;
 
 pub(super) struct PendingValues {
@@ -40,13 +40,16 @@ impl PendingValues {
         is_new
     }
 
-    /// Starts a write if the file is out of date and none is running. The next call repeats a failed one.
+    /// Starts a write if the file is out of date and none is running. The next call repeats one that
+    /// found the disk full, and any other failure stops the node.
     pub fn save_values(&mut self, system: &System, waker: Waker) {
         if let Some(result) = self.job.as_ref().and_then(Job::try_take) {
             self.job = None;
-            if !matches!(result, Ok(Ok(()))) {
-                self.is_saved = false;
-                return;
+            match result {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) if error.is_disk_full() => return self.is_saved = false,
+                Ok(Err(error)) => return system.stop_node(ExitReason::from_error(error)),
+                Err(panic) => return system.stop_node(ExitReason::from_error(panic)),
             }
         }
         if let Some(file) = &self.file

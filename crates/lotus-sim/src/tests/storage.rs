@@ -225,3 +225,28 @@ fn trades_while_every_archive_stalls_and_pauses_before_the_log_reaches_its_limit
     });
     assert_eq!(violations, Vec::<String>::new());
 }
+
+#[test]
+fn stops_a_node_that_cannot_write_its_pending_changes() {
+    use super::scenarios::{GATEWAY, find_violations};
+    let violations = find_violations(
+        0,
+        |_| {},
+        |simulation, _| {
+            simulation.run_for(SECOND)?;
+            let fault = Fault::FailDisk { node: GATEWAY, operation_count: 0 };
+            simulation.nodes[GATEWAY].make_disk_failures_transient();
+            simulation.start_fault(&fault);
+
+            simulation.submit_market_request(lotus_partition::MarketRequest::HaltAll);
+
+            simulation.poll_until(SECOND, SECOND / 1000, |simulation| {
+                let has_stopped = simulation.nodes[GATEWAY].get_status().is_none();
+                has_stopped.then_some(()).ok_or("the node still runs".to_owned())
+            })?;
+            simulation.end_fault(&fault);
+            Ok(())
+        },
+    );
+    assert_eq!(violations, [""; 0]);
+}
