@@ -423,6 +423,24 @@ fn waits_for_operator_when_majority_has_lost_data() {
 }
 
 #[test]
+#[should_panic(expected = "contradicts its own commit")]
+fn known_issue_forced_recovery_of_damaged_logs() {
+    let mut fixture = Fixture::start(create_disk(&[1, 1, 1], 3));
+    for (node, last) in [(FIRST, LogPosition::default()), (SECOND, create_position(2, 2))] {
+        let answer = ProbeAnswer { has_lost_data: true, ..fixture.create_answer(3, last) };
+        fixture.receive(node, Message::ProbeAnswer(answer));
+    }
+
+    assert!(fixture.consensus.force_recovery(fixture.now, 0));
+
+    let floor = fixture.consensus.core.gate.get_floor().unwrap().position;
+    assert!(
+        floor.index >= 3,
+        "the replica awaits the log {floor:?}, which contradicts its own commit"
+    );
+}
+
+#[test]
 fn grants_only_the_best_of_the_deferred_pre_votes() {
     let mut fixture = Fixture::start_with_floor(create_position(1, 2));
     fixture.receive_append(2, &[2], 3);
