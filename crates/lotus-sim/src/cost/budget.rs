@@ -62,5 +62,5 @@ fn check_budget(load: Load, budget: u64) {
 
 #[test]
 fn keeps_a_request_within_its_instruction_budget() {
-    check_budget(LOAD, 22_000);
+    check_budget(LOAD, 21_500);
 }
