@@ -345,6 +345,8 @@ impl Sites {
                 .then_some(())
                 .ok_or(format!("the records differ: {first:?}, {second:?}"))
         })?;
+        // A poisoned command is skipped only once a voter that was cut off has returned.
+        self.wait_for_partitions(primary, |status| !status.site.is_following)?;
         // A timer of the primary, such as that of an auction, may add an entry at any time.
         let expected = read_history(&self.sites[primary])?;
         self.wait_until_synchronized(1 - primary)?;
