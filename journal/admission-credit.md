@@ -125,9 +125,27 @@ A cancel skips the mailbox whenever no other is queued.
 
 I also removed the rule that sends a batch beyond an eighth of `mailbox_capacity` through the mailboxes, and restored it: a batch is proposed before it reaches the default, and the tests with small mailboxes need it.
 
+## Both changes on real processes
+
+One binary with switches, alternated, in runs of 3 s without steal time. The thread's speed still varied between runs by more than most of these differences.
+
+| Load | Without | With |
+|---|---|---|
+| One instrument at 1.2 million/s: missed | 0, 33% | 6.1, 1.2% |
+| The same: refused | 0, 11.6% | 3.3, 0.5% |
+| At 1.5 million/s, for 2 s: missed; through a mailbox | 36%; 7.4% | 18%; 0.2% |
+| 2.4 million/s on one thread: on time | 19.4, 22.4, 19.8% | 11.9, 18.8, 21.7% |
+| The same: p99 of the cancels | 17, 15, 17 ms | 19, 11, 14 ms |
+
+An episode of the hot instrument now lasts about 8 ms instead of 60. Some of the orders that it sheds would have been on time, because the thread often speeds up again; a share above 70% is not tried.
+
+**The overload had become worse**, with a mean of 4.5 to 5.3 ms. The lower bound was then 90% of what the throughput needs. The benchmark's 48 firms are mostly below their share, so they have twice the limit
+in flight, and the mean settles at twice 90% of the target. The simulator has two firms and could not show that. One run with the bound and the target 18% lower had the predicted mean of 4.1 ms and 22.6% on time.
+The bound is now 70%, which gives about the same product. That value itself is not timed.
+
 ## What remains
 
-- At three times the capacity, the cancels' p99 is 15 to 25 ms, and the first 50 ms of an overload are late.
+- At three times the capacity, the cancels' p99 is 11 to 19 ms, and the first 50 ms of an overload are late.
 - A mass quote counts as one request, whatever its entries, and does not count towards a flood.
 - [FIX](fix-path.md) saturates long before the native protocol. TLS held 1 million/s with four threads at a p99 of 4.5 ms,
   and 1.5 million/s with seven at 7.9 ms. Changing ids at 1.5 million/s gave 6.7 ms. One run each.

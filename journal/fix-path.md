@@ -22,6 +22,9 @@ The gateway's total fell by a fifth. The trees gain mainly in cache misses, whic
 
 **No gain:** finding delimiters eight bytes at a time gave 1,700 instructions for a message against 1,630, because most values are shorter than a word. It was removed.
 
+On three nodes, one run each of 3 s: 500,000 requests/s had a p99 of 4.8 ms with 0.1% refused, and 1 million/s had 11% refused. An earlier commit on another host had refused 1.3 and 23%; the two were not alternated.
+
 ## What remains
 
+At 1 million/s the gateways read their sockets 7 to 13 ms late, and the load generators are 0.5 s behind.
 A label is encoded by `serde` five times and decoded five times, at 700 to 900 instructions each. Passing it on as bytes would save about 6,000 instructions of a request's 55,000.

@@ -27,5 +27,7 @@ A classic socket filter that returns 0 at random needs neither, and drops segmen
 With `loss=5` on one of three real nodes at 8,000 requests/s, that node handed over its four partitions in each of three runs, with no other change of leader and an outage of 6 to 7 ms.
 The host was too busy to compare latencies: 5% of the requests missed the deadline without any fault.
 
+On six nodes of a quiet host at 24,000 requests/s, the node handed over in the fault's first second, which missed 5% of its requests. Each later second had a p99 of 1.3 ms and missed none. One run.
+
 The datagram path stays. It gave [a lower median](peer-datagrams.md) on 16 nodes, and whether it helps a sharded node, or under loss, has not been measured. The simulator
 still does not run it. A benchmark with the fault `loss` does, on real sockets.

@@ -10,6 +10,7 @@ Status: open
   - The simulator ran 16 nodes with syncs of up to 0.6 ms and 16,000 orders/s through four restarts and a drain. In 8 seeds no order was refused or took over 5 ms.
   - On 6 simulated nodes, syncs of up to 1 ms also missed nothing in 4 seeds. With 1.5 ms, 4 of about 130,000 orders took 5.2 to 5.7 ms, and none was refused.
   - On 6 real nodes of a busy host, with `order_deadline=200ms` and `failure_timeout=1s`, a drain refused none of 36,426 requests and a rolling restart none of 139,348.
+  - On 6 sharded nodes under `steady`, one drain refused 237 requests, in a second with a p99 of 5.7 ms. A second before the drain had 6.6 ms and 141 refusals.
 
   An order that meets a hand-over waits for up to two further commits. That suggests that the misses are those of commits that are already near the deadline.
   The measured rolling restart had 0.9% of steal time, and about 1% causes misses without any operation. The simulated nodes had unlimited CPU time, so the cost of moving

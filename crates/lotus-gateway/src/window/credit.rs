@@ -40,8 +40,9 @@ const SMALL_LIMIT_PERCENT: u64 = 20;
 /// The queue delay that is too short to be worth a refusal.
 const QUEUE_DELAY_PERCENT: u64 = 5;
 /// A limit falls no lower than this share of what the recent throughput has in flight at the target.
-/// A queue takes several rounds to drain, and each would otherwise cut the limit again.
-const THROUGHPUT_PERCENT: u64 = 90;
+/// A queue takes several rounds to drain, and each would otherwise cut the limit again. Many small firms
+/// have up to twice the limit in flight, so a higher share keeps their latency at the deadline.
+const THROUGHPUT_PERCENT: u64 = 70;
 /// The rounds over which that throughput is averaged.
 const THROUGHPUT_ROUND_COUNT: u64 = 8;
 /// A limit ends after this many order deadlines in which it has not fallen or been reached.
