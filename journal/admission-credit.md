@@ -141,7 +141,7 @@ An episode of the hot instrument now lasts about 8 ms instead of 60. Some of the
 
 **The overload had become worse**, with a mean of 4.5 to 5.3 ms. The lower bound was then 90% of what the throughput needs. The benchmark's 48 firms are mostly below their share, so they have twice the limit
 in flight, and the mean settles at twice 90% of the target. The simulator has two firms and could not show that. One run with the bound and the target 18% lower had the predicted mean of 4.1 ms and 22.6% on time.
-The bound is now 70%, which gives about the same product. That value itself is not timed.
+The bound is now 70%, which gives about the same product. That value is not timed. In the model with 36 credits of 16 firms, it has all of the capacity on time, and 90% had 95%.
 
 ## What remains
 

@@ -155,7 +155,7 @@ fn fill_window(windows: &FirmWindows, action: Action, now: Time) -> Vec<Permit> 
 
 #[test]
 fn answers_most_of_the_capacity_on_time_at_three_times_the_load() {
-    for (gateway_count, firm_count) in [(1, 1), (3, 1), (3, 16), (16, 1), (6, 50)] {
+    for (gateway_count, firm_count) in [(1, 1), (3, 1), (3, 16), (16, 1), (6, 50), (36, 16)] {
         let mut path = Path::new(gateway_count);
         (0..firm_count)
             .for_each(|_| path.add_firm(REPLACE, 1_500_000 / firm_count / gateway_count as u64));
@@ -164,7 +164,7 @@ fn answers_most_of_the_capacity_on_time_at_three_times_the_load() {
         let on_time_count: u64 = path.measure_firms(200).iter().map(|firm| firm.1).sum();
 
         assert!(
-            on_time_count > 95_000,
+            on_time_count > 99_000,
             "{on_time_count} of 100,000 at {gateway_count} gateways with {firm_count} firms"
         );
     }
