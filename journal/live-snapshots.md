@@ -36,5 +36,6 @@ and the replay that replaces a capture would have made it slower still. The inte
 At 3 million requests/s each replica reached the least interval of 8 MiB more than once a second. Their snapshots took 0.8 cores and wrote 54 MB/s on three nodes, with two syncs each.
 A higher constant would lengthen every restart, and leave a moderate load with almost no snapshots. So an interval now also lasts as long as its bytes take at 2 MiB/s of log time, up to four times its bytes.
 The limit on reports ends it at about 22 MiB. By that arithmetic a busy replica writes about 0.4 times as many, and its restart replays up to 0.2 s more.
+In one pair of overloaded runs the snapshot thread fell from 125 to 23 ns per request. That includes a separate change, which finds the term without reading the archive.
 
 A snapshot is still recomputed if a rebuild has passed it, or if two captures are waiting already. The simulator's audit compares every snapshot with a replay.

@@ -46,3 +46,15 @@ These changes ran once in each form on a 32-vCPU EPYC virtual machine: `--scenar
 So the orders cause most of the refusals. Each needs its own read and send on a member's socket, and their rate is twice that of `sustained`, which already keeps a node's three threads about 90% busy.
 In the first run 97% of the refusals were `DeadlineExpired`. A mass quote never waits, so it is refused whenever a saturated node is late.
 That is inferred from the two runs and from the profile of `sustained`; this case was not profiled at its full rate. The second run had too much steal time to show whether quotes alone meet 5 ms.
+
+## An entry against two replaces
+
+Two clusters of three one-thread nodes ran at the same time on the busy Xeon. One got 200,000 entries/s on 4,000 instruments, and the other a script with such changes as 400,000 replaces/s, in bursts of 500.
+
+| CPU time in µs | Three runs |
+|---|---|
+| An entry | 4.8, 6.0, 5.8 |
+| A replace | 4.5, 5.5, 4.9 |
+| An entry as a share of two replaces | 0.54, 0.55, 0.58 |
+
+That still misses one half. Replaces have become cheaper too, and at this low rate an entry bears more of the nodes' fixed costs than in the table above. The earlier rate of 500,000 entries/s was not repeated.
