@@ -146,7 +146,24 @@ These are runs of `throughput --nodes 3 --rate 3000000 --seconds 4` with 0.5 to 
 
 I had expected the smallest pieces to win, as they did in the program. But the three CPUs that no shard or generator has were saturated: snapshots took 0.8 of a core, the archives 0.77,
 the feeds 0.6 and recorded output 0.36, and nine threads waited for them on average. Each piece ends with a wakeup, which then waits milliseconds.
-A block trace also showed that the archives synced 865 times per second, with 1,500 writes of metadata, because each 512 KiB of a group's entries started a job. That is now 2 MiB.
+A block trace also showed that the archives synced 865 times per second, with 1,500 writes of metadata, because each 512 KiB of a group's entries started a job. That is now 2 MiB, and the job prefetches each next entry.
+
+A second series alternated one build on another such host. Runs with over 1% of steal time are marked †.
+
+| Change | p50, ms | p99, ms | Refused, % | The archives' threads, ns per request |
+|---|---|---|---|---|
+| pieces of 1 MiB, jobs of 512 KiB, no prefetch | 2.7, 3.0, 2.2 | 7.5, miss, 10.6 | 0.30, 1.35, 0.73 | 250, 250, 253 |
+| **pieces of 256 KiB, jobs of 2 MiB, prefetch** | 2.8, 2.6, 2.3 | 7.9, 7.6, 7.1 | 0.32, 0.17, 0.14 | 217, 217, 220 |
+| the same with 128 KiB | 3.9†, 2.7 | miss, 7.1 | 2.1, 0.20 | 230, 220 |
+| a second write in flight once 32 KiB are queued | 4.7†, 2.3 | miss, 9.3 | 8.6, 0.65 | |
+| a scheduling slice of 50 ms for pinned threads, so that kernel workers preempt them | 3.3 | miss | 1.8 | |
+| six threads per node, which leaves six CPUs for background work | 3.1 | miss | 4.0 | 197 |
+
+The job size and the prefetch were not timed apart. **The goals of 5 ms and of 100 ns are missed.** With its files in memory the cluster only just reaches 5 ms, so no change to the disk path alone can meet that goal on one host.
+In a profile, the archive's time was half the kernel's and a third compression. Only an archive that takes over the log's compressed bytes would avoid that third.
+
+The first run on a new virtual machine refused 6 and 12% in the two series. The writers then took up to three times their usual CPU time, presumably because the page cache grows into memory that the host has not backed yet.
+Evicting what they have written might avoid that, but sends every read of the day's history to the disk. It was not tried.
 
 ## Whole blocks under `written`
 

@@ -93,4 +93,15 @@ eleven other partitions and the kernel evict between two slices.
 ## End of day
 
 The leader expired 128 orders every 5 ms, so five million needed over three minutes. A batch now has up to twice `commit_window`, 16,384 orders or 2,048 instruments, and a deep book gets several commands in it.
-No order is accepted meanwhile, and a cancel waits for one batch. Over 200,000 orders in 4,000 instruments took 0.41 to 0.46 s, with a shorter pause and batches of half that size. Five million orders were not timed.
+No order is accepted meanwhile, and a cancel waits for one batch. Over 200,000 orders in 4,000 instruments took 0.41 to 0.46 s, with a shorter pause and batches of half that size.
+
+These are single runs of `history_reads` on an idle EPYC host, with all orders in one partition. The goal is 5 s.
+
+| Resting orders | Instruments | Removal | End of day |
+|---|---|---|---|
+| 500,000 | 250,000 | one order after another | 2.0 s |
+| 5 million | 4,000 | the same | 5.3 s on one host, 5.8 s on another |
+| 5 million | 4,000 | after two passes of prefetches over each command's 128 orders | 4.7 s on the second |
+
+The pause between batches was the first suspect, but applying a batch takes longer than it. The time is cache misses: the index bucket, the neighbours and the level of each order. The release has [the same two passes](apply-path.md)
+in another form, and also prefetches the levels; that form is not in this table. Both extremes together, 5 million orders in 250,000 instruments, took 17 s without the prefetches on a busy host, and were not timed on an idle one.
