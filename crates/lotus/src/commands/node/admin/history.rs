@@ -274,3 +274,21 @@ async fn break_trade(
         tokio::time::sleep(BREAK_ATTEMPT_INTERVAL).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sends_a_binary_page_only_to_a_client_of_the_same_release() {
+        for (accepted_types, expected) in [
+            (format!("{BINARY_MEDIA_TYPE}, */*"), BINARY_MEDIA_TYPE),
+            (format!("{BINARY_MEDIA_TYPE}1, */*"), "application/json"),
+            ("*/*".to_owned(), "application/json"),
+        ] {
+            let headers = HeaderMap::from_iter([(ACCEPT, accepted_types.parse().unwrap())]);
+
+            assert_eq!(encode_page(&headers, 7_u64).headers()[CONTENT_TYPE], expected);
+        }
+    }
+}
