@@ -229,7 +229,7 @@ fn one_iteration_serves_a_peer_but_only_part_of_a_client_flood() {
     peer.set_peer_tag(1);
     fixture.run_briefly();
     for (remote, socket) in &clients {
-        (&*remote).write_all(&[0; 1000]).unwrap();
+        (&*remote).write_all(&[0; 4000]).unwrap();
         write_bytes(socket, b"report");
     }
     remote_peer.write_all(b"heartbeat").unwrap();
@@ -240,8 +240,8 @@ fn one_iteration_serves_a_peer_but_only_part_of_a_client_flood() {
     fixture.driver.run_iteration().unwrap();
 
     assert_eq!((peer.get_input_length(), peer.get_output_length()), (9, 0));
-    assert!(count_input() < 100_000 && count_output() > 600);
-    fixture.run_until(|| (count_input(), count_output()) == (200_000, 0));
+    assert!(count_input() < 400_000 && count_output() > 600);
+    fixture.run_until(|| (count_input(), count_output()) == (800_000, 0));
 }
 
 #[test]
