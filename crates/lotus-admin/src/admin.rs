@@ -19,8 +19,8 @@ use ureq::typestate::AgentScope;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RESPONSE_LENGTH: u64 = 256 << 20;
-/// The `postcard` form of a large answer. It is not self-describing, so it names the release, and a
-/// node of another release answers with JSON.
+/// The `postcard` form of a large answer, after the long names of its instruments. It is not
+/// self-describing, so it names the release, and a node of another release answers with JSON.
 pub const BINARY_MEDIA_TYPE: &str =
     concat!("application/x-lotus-postcard; release=", env!("CARGO_PKG_VERSION"));
 
@@ -31,10 +31,13 @@ struct ResponseBody {
 
 impl ResponseBody {
     fn decode<T: DeserializeOwned>(&self) -> Result<T> {
-        Ok(match self.is_binary {
-            true => postcard::from_bytes(&self.bytes)?,
-            false => serde_json::from_slice(&self.bytes)?,
-        })
+        if !self.is_binary {
+            return Ok(serde_json::from_slice(&self.bytes)?);
+        }
+        let (names, value): (Vec<&str>, T) = postcard::from_bytes(&self.bytes)?;
+        // Parsing a long name makes its key display as that name.
+        names.into_iter().try_for_each(|name| name.parse::<lotus_types::Symbol>().map(drop))?;
+        Ok(value)
     }
 }
 

@@ -14,10 +14,11 @@ use lotus_admin::{
 };
 use lotus_partition::{
     ArchivedReplay, BreakSearch, History, HistoryError, OrderQuery, TraceQuery, TraceSearch,
-    TradePage, TradeQuery, TradeState,
+    TradePage, TradeQuery, TradeSide, TradeState,
 };
 use lotus_runtime::JobQueue;
 use lotus_types::PartitionId;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::sync::{Mutex, Semaphore, oneshot};
 
@@ -109,17 +110,21 @@ async fn query_trades(
     Json(query): Json<TradeQuery>,
 ) -> Result<Response, ApiError> {
     let history = api.capture_history(partition).await?;
-    Ok(encode_page(&headers, find_trades(&api, partition, history, query).await?))
+    let page = find_trades(&api, partition, history, query).await?;
+    Ok(encode_page(&headers, &page, &page.sides))
 }
 
-/// Writing and parsing JSON takes three times as long as finding the trades.
-fn encode_page(headers: &HeaderMap, page: impl serde::Serialize) -> Response {
+/// Writing and parsing JSON takes three times as long as finding the trades. `sides` are those of `page`.
+fn encode_page(headers: &HeaderMap, page: &impl serde::Serialize, sides: &[TradeSide]) -> Response {
     let accepted_types = headers.get(ACCEPT).and_then(|value| value.to_str().ok()).unwrap_or("");
     if accepted_types.split(',').all(|media_type| media_type.trim() != BINARY_MEDIA_TYPE) {
         return Json(page).into_response();
     }
+    let symbols = sides.iter().map(|side| side.execution.report.symbol);
+    let long_symbols = BTreeSet::from_iter(symbols.filter(|symbol| symbol.has_long_name()));
+    let names = Vec::from_iter(long_symbols.iter().map(ToString::to_string));
     let mut body = Vec::new();
-    lotus_types::append_encoded(&mut body, &page);
+    lotus_types::append_encoded(&mut body, &(names, page));
     ([(CONTENT_TYPE, BINARY_MEDIA_TYPE)], body).into_response()
 }
 
@@ -142,7 +147,8 @@ async fn query_stream(
         }
         false => find_trades(&api, partition, history, query).await?,
     };
-    Ok(encode_page(&headers, StreamPage { day_number, history: identity, page }))
+    let page = StreamPage { day_number, history: identity, page };
+    Ok(encode_page(&headers, &page, &page.page.sides))
 }
 
 async fn find_trades(
@@ -288,7 +294,7 @@ mod tests {
         ] {
             let headers = HeaderMap::from_iter([(ACCEPT, accepted_types.parse().unwrap())]);
 
-            assert_eq!(encode_page(&headers, 7_u64).headers()[CONTENT_TYPE], expected);
+            assert_eq!(encode_page(&headers, &7, &[]).headers()[CONTENT_TYPE], expected);
         }
     }
 }
