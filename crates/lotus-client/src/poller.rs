@@ -30,6 +30,10 @@ const IDLE_RECONNECT_INTERVAL_NS: u64 = 500_000;
 /// iteration. Doing all at once would delay the requests of the other machines.
 const SWEEP_BATCH_LENGTH: usize = 64;
 const CLOSE_BATCH_LENGTH: usize = 2;
+/// A send takes about 10 µs. An iteration that does not wait sends for this many of the machines
+/// that rarely do, or for a fraction of all changed ones, so that input is not left unread.
+const MIN_QUIET_SEND_COUNT: usize = 12;
+const QUIET_SEND_DIVISOR: usize = 8;
 
 #[derive(Debug)]
 struct Slot<M> {
@@ -187,16 +191,23 @@ impl<M: StateMachine> Poller<M> {
         self.flush_machines(false);
     }
 
-    /// With `may_gather`, leaves out the machines that have sent too recently.
+    /// With `may_gather`, leaves out the machines that have sent too recently, and the quiet ones
+    /// beyond the budget of one iteration.
     fn flush_machines(&mut self, may_gather: bool) {
         let (mut dirty_indexes, now) = (std::mem::take(&mut self.dirty_indexes), self.get_time());
+        let mut budget = MIN_QUIET_SEND_COUNT.max(dirty_indexes.len() / QUIET_SEND_DIVISOR);
         dirty_indexes.retain(|&index| {
-            if may_gather && now < self.slots[index].send_limiter.get_send_time(1) {
+            let limiter = &self.slots[index].send_limiter;
+            let is_quiet = !limiter.has_recent_send(now);
+            if may_gather && (now < limiter.get_send_time(1) || is_quiet && budget == 0) {
                 return true;
             }
             self.execute_commands(index, now);
             let slot = &mut self.slots[index];
             slot.is_dirty = false;
+            if may_gather && is_quiet && slot.send_limiter.has_recent_send(now) {
+                budget -= 1;
+            }
             // A delayed login that is no longer needed must not delay the machine's other timers.
             if slot.is_delayed && slot.machine.get_reconnect_priority().is_none() {
                 (slot.timer, slot.is_delayed) = (None, false);
@@ -219,7 +230,8 @@ impl<M: StateMachine> Poller<M> {
     /// unless it is zero. An iteration can end earlier with no event.
     ///
     /// With a zero `timeout`, a machine that sends more than 5,000 times per second keeps its
-    /// output for a later iteration, for at most 200 µs. [`flush`](Self::flush) sends it at once.
+    /// output for a later iteration, for at most 200 µs. If many other machines have output, it
+    /// is spread over several iterations. [`flush`](Self::flush) sends everything at once.
     pub fn poll(
         &mut self,
         timeout: Duration,

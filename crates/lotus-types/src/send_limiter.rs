@@ -8,6 +8,7 @@
 const BURST_COUNT: u64 = 2;
 /// Output of this size gains nothing by waiting.
 const LARGE_OUTPUT_BYTES: usize = 16 << 10;
+const RECENT_SEND_NS: u64 = 4_000_000;
 
 /// Paces the sends of one connection, in a node or a client. Times are in nanoseconds.
 #[derive(Debug)]
@@ -35,6 +36,12 @@ impl SendLimiter {
             1..LARGE_OUTPUT_BYTES => self.schedule_end.saturating_sub(self.interval * BURST_COUNT),
             _ => 0,
         }
+    }
+
+    /// Returns whether the connection has sent within the last few milliseconds.
+    #[inline]
+    pub fn has_recent_send(&self, now: u64) -> bool {
+        now < self.schedule_end + RECENT_SEND_NS
     }
 
     /// Records a send at `now`. One that did not wait for its time delays no later send.
