@@ -28,6 +28,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [From a committed entry to its published events](apply-path.md)
 - [Cache misses on the order path](cache-misses.md)
 - [Short hops on sharded nodes](short-hops.md)
+- [One million requests per second from 60,000 sessions](many-sessions.md)
 - [The order and the pacing of a node's sends](send-order.md)
 - [A budget of instructions for a request](instruction-budget.md)
 - [Partitions per node, and other trade-offs at the open](partition-count.md)

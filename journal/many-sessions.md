@@ -1,0 +1,45 @@
+# One million requests per second from 60,000 sessions
+
+**Problem.** On six nodes with three threads each, that load had 1% of refusals in two runs and a p99 of 177 ms in the third, and nobody knew why.
+
+## Where the time goes
+
+A temporary trace recorded each shard's phases, every iteration and log write over 1.5 ms, and the generators' iterations. One 32-core EPYC virtual machine ran everything.
+
+| Work of one node | Cores |
+|---|---|
+| Sends to members: 63,000/s at 14 µs | 0.88 |
+| Reads from members, and polls | 0.30 |
+| Sends to peers, 38,000/s, and reads from them | 0.34 |
+| Shard 0's routing, log and sessions | 0.28 |
+| Replication and frames on the two other shards | 0.25 |
+| Applying: 1.5 µs on a leader, 1.1 µs on a standby | 0.62 |
+| Sessions on those shards | 0.16 |
+
+All 18 shards are 88 to 98% busy, and the eight generators 93%. The background threads of all nodes take 1.3 cores. About 200,000 requests per second come from sessions that send three per second,
+so each needs two sends and two reads that nothing can merge. Over loopback a send includes the receiver's TCP path.
+
+**The p99 of hundreds of milliseconds is the generators' lag.** A generator without spare time takes very long to recover from a stall, and latency counts from the scheduled time.
+With five generators the lag's p99 was 68 ms and the requests' 75 ms, while the gateways measured 2.1 ms at the median and 4.7 ms at p99, and 0.2% were refused.
+
+**The refusals follow the time that the host withholds.** Over 80% of them are expired deadlines. Steal time also slows the virtual disk, whose median write goes from 0.4 to 0.7 ms.
+
+| Steal time | Refused |
+|---|---|
+| 0.2 to 0.7% | 0.02 to 0.2% |
+| 1.6 to 3.5% | 0.3 to 2.2% |
+| 4 to 7% | 10 to 15% |
+| 10 to 17% | 33 to 63% |
+
+## Guesses that were wrong
+
+| Guess | Result, one run each |
+|---|---|
+| 60,000 sockets miss the caches | With 6,000 sessions a send took 12.5 µs, and with 48 sessions 10.8 µs |
+| A fourth thread for each node, with five generators instead of eight | The shards fell to 70 to 75% and responses to 2.0 and 5.2 ms, but the generators lagged by a second |
+| Busy sessions' sends are the cost: gather them for 400 or 500 µs | The nodes' sends fell by 0 to 12%, and the latency did not |
+| Ten generators | No gain: p50 3.6 against 3.4 ms |
+| Shard 0 takes a quarter of the sessions instead of a third | It fell from 98 to 90% and the others rose to 97%; p50 3.4 ms in both |
+
+So the nodes and the load need about 27 of the 32 cores, and a p99 of 3 ms is out of this host's reach. The peak of 2 million/s saturates both sides: the shards were 93 to 99% busy, and the generators 256 ms behind.
+With `durability=written` the opening second on six nodes has a p99 of 1.7 ms, so its distance from 2.5 ms is the disk's. A burst of 10,000 requests still had 6.6 ms then, which is CPU time.
