@@ -243,7 +243,6 @@ impl Driver {
         let deadline = deadlines.into_iter().flatten().min().unwrap_or(Time::MAX);
         let is_idle = deadline > now && !self.runtime.has_work() && !self.network.has_work();
         if !is_idle {
-            self.runtime.set_waiting_clients(self.network.has_waiting_clients());
             self.runtime.run_turn_with_flushes(&mut System::flush_channels);
         }
         // After a failure, such as that of the disk, nothing more may leave the node.

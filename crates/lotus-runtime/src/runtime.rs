@@ -12,8 +12,6 @@ use crate::{Class, Clock, ExitReason, JobRequest, Supervisor, SupervisorOptions,
 const MAX_ALARMS_PER_TURN: usize = 1024;
 /// The least time between two flushes of the channels by a turn's foreground classes.
 const CHANNEL_FLUSH_INTERVAL: Duration = Duration::from_micros(20);
-/// The least time between two turns with background work while sockets wait for the driver.
-const BACKGROUND_INTERVAL: Duration = Duration::from_micros(500);
 
 /// The parameters of a [`Runtime`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,9 +29,6 @@ pub struct Runtime {
     system: System,
     root_supervisor: Supervisor,
     activation_history: ActivationHistory,
-    /// See [`set_waiting_clients`](Self::set_waiting_clients).
-    has_waiting_clients: Option<bool>,
-    next_background_time: Time,
 }
 
 impl Runtime {
@@ -41,13 +36,7 @@ impl Runtime {
     pub fn new(clock: impl Clock + 'static, options: RuntimeOptions) -> Runtime {
         let system = System::new(Box::new(clock), options.seed);
         let root_supervisor = Supervisor::start_root(&system, options.root_supervisor);
-        Runtime {
-            system,
-            root_supervisor,
-            activation_history: ActivationHistory::default(),
-            has_waiting_clients: None,
-            next_background_time: Time::ZERO,
-        }
+        Runtime { system, root_supervisor, activation_history: ActivationHistory::default() }
     }
 
     /// Returns the services of the node.
@@ -58,12 +47,6 @@ impl Runtime {
     /// Returns the root of the supervision tree.
     pub fn get_root_supervisor(&self) -> &Supervisor {
         &self.root_supervisor
-    }
-
-    /// For a driver whose sockets take time: reports whether it has clients to serve. From the first
-    /// call on, background work yields to those and to new output, for at most 500 µs.
-    pub fn set_waiting_clients(&mut self, has_waiting_clients: bool) {
-        self.has_waiting_clients = Some(has_waiting_clients);
     }
 
     /// Fires the due timers, then runs the highest class that has both work and budget, until none
@@ -83,17 +66,10 @@ impl Runtime {
         self.fire_alarms();
         state.channels.wake_receivers();
         let (turn_start_time, turn_start_count) = (self.system.get_time(), get_reduction_count());
-        let can_postpone = turn_start_time < self.next_background_time;
-        let should_postpone = || {
-            can_postpone
-                && (self.has_waiting_clients)
-                    .is_some_and(|it| it || self.system.get_network().has_work())
-        };
         let interval = self.activation_history.open_interval(turn_start_time);
         let (mut budget, mut flush_time) = (TurnBudget::new(), turn_start_time);
         while !self.system.is_stopped()
             && let Some(class) = state.run_queues.get_highest_class(budget.open_classes)
-            && !(class == Class::Background && should_postpone())
             && let Some(task) = state.run_queues.pop(class)
         {
             let (start_time, start_count) = (self.system.get_time(), get_reduction_count());
@@ -110,9 +86,6 @@ impl Runtime {
             let get_name = || task.get_header().name.clone();
             interval.record(get_name, reduction_count, duration.as_micros() as u64);
             budget.charge_activation(class, reduction_count, duration);
-            if class == Class::Background {
-                self.next_background_time = start_time + duration + BACKGROUND_INTERVAL;
-            }
         }
         let (end_time, reduction_count) =
             (self.system.get_time(), get_reduction_count() - turn_start_count);

@@ -70,9 +70,7 @@ pub(super) struct Connection {
     /// The injected loss that the socket has.
     loss_ppm: u32,
     loss_meter: LossMeter,
-    pub send_limiter: lotus_types::SendLimiter,
-    /// Whether it is in the driver's queue of client writes.
-    pub is_write_queued: bool,
+    send_limiter: lotus_types::SendLimiter,
 }
 
 impl Connection {
@@ -98,7 +96,6 @@ impl Connection {
             loss_ppm: 0,
             loss_meter: LossMeter::default(),
             send_limiter: Default::default(),
-            is_write_queued: false,
         }
     }
 

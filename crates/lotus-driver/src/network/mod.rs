@@ -1,7 +1,7 @@
 //! Serves a runtime's network port with TCP and UDP sockets.
 //!
 //! Sockets with a peer tag are read and written in every iteration. All other sockets, called
-//! clients here, share per-iteration budgets. A queue may hold the key of a closed
+//! clients here, share per-iteration budgets in FIFO order. A queue may hold the key of a closed
 //! connection, or of a newer one that reuses it; serving a connection needlessly is harmless.
 
 mod budget;
@@ -18,7 +18,6 @@ mod pacing;
 mod peer_datagrams;
 mod stream;
 pub(crate) mod warning_limiter;
-mod write_queue;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
@@ -43,17 +42,15 @@ use limits::AcceptedConnections;
 use listener::Listener;
 pub(crate) use listener::ListenerTable;
 pub(crate) use pacing::Pacing;
-use write_queue::{WriteClass, WriteQueue};
 
 /// The most bytes read from one socket in an iteration.
 const PEER_READ_SIZE: usize = 256 << 10;
 const CLIENT_READ_SIZE: usize = 16 << 10;
 /// The budget of one iteration for all clients together, besides those of [`Pacing`].
 const MAX_CLIENT_READ_BYTES: usize = 256 << 10;
-/// While over [`MAX_WRITE_BACKLOG`] clients wait for a write, clients are read only in one of this
-/// many iterations, so that responses cannot fall ever further behind.
+/// While client output is backlogged, clients are read only in one of this many iterations. The
+/// write budget then exceeds the read budget, so responses cannot fall ever further behind.
 const BACKLOG_READ_INTERVAL: usize = 4;
-const MAX_WRITE_BACKLOG: usize = 96;
 const MAX_RESERVED_CONNECTIONS: usize = 1 << 18;
 
 /// A connection's token is its key; a listener's is its key plus this offset.
@@ -86,13 +83,12 @@ pub(crate) struct OsNetwork {
     client_reads: VecDeque<usize>,
     /// Clients with more input than one read takes. They follow the others, which they must not delay.
     backlog_reads: VecDeque<usize>,
-    client_writes: WriteQueue,
-    /// When the current iteration began.
-    iteration_time: Time,
+    /// Clients that are closing or whose send buffer has capacity again.
+    client_writes: VecDeque<usize>,
     /// When connections have delayed output or a retransmission. An entry is stale unless its time
     /// is the connection's `write_time`.
     write_timers: BinaryHeap<Reverse<(Time, usize)>>,
-    /// How many consecutive iterations have ended above [`MAX_WRITE_BACKLOG`].
+    /// How many consecutive iterations have exhausted the client write budget.
     backlogged_iteration_count: usize,
     faults: PeerFaults,
     read_buffer: Box<[u8]>,
@@ -127,8 +123,7 @@ impl OsNetwork {
             peer_reads: VecDeque::new(),
             client_reads: VecDeque::new(),
             backlog_reads: VecDeque::new(),
-            client_writes: WriteQueue::default(),
-            iteration_time: Time::ZERO,
+            client_writes: VecDeque::new(),
             write_timers: BinaryHeap::new(),
             backlogged_iteration_count: 0,
             faults: PeerFaults::default(),
@@ -139,16 +134,12 @@ impl OsNetwork {
 
     /// Returns whether a socket can be served without waiting for an event or a deadline.
     pub fn has_work(&self) -> bool {
-        !(self.peer_reads.is_empty() && self.backlog_reads.is_empty())
-            || self.has_waiting_clients()
+        let queues =
+            [&self.peer_reads, &self.client_reads, &self.backlog_reads, &self.client_writes];
+        queues.iter().any(|queue| !queue.is_empty())
             || self.datagrams.is_readable
             || self.peer_socket.as_ref().is_some_and(|socket| socket.input_time.is_some())
             || self.system.get_network().has_work()
-    }
-
-    /// Returns whether the budgets have left a client without its read or write.
-    pub fn has_waiting_clients(&self) -> bool {
-        !self.client_reads.is_empty() || self.client_writes.get_length() > 0
     }
 
     pub fn get_next_deadline(&self) -> Option<Time> {
@@ -197,7 +188,6 @@ impl OsNetwork {
 
     /// Accepts and reads within the budgets. Returns the number of client reads.
     pub fn read_input(&mut self, now: Time) -> u32 {
-        self.iteration_time = now;
         self.complete_handshake_steps(now);
         for _ in 0..self.peer_reads.len() {
             let Some(key) = self.peer_reads.pop_front() else { break };
@@ -254,7 +244,7 @@ impl OsNetwork {
         while let Some(port) = network.pop_dirty_peer_socket() {
             port.get_token().into_iter().for_each(|key| self.write_connection(key));
         }
-        let mut now = self.system.get_time();
+        let now = self.system.get_time();
         while let Some(&Reverse((time, key))) = self.write_timers.peek()
             && time <= now
         {
@@ -263,31 +253,25 @@ impl OsNetwork {
                 && connection.write_time == time
             {
                 connection.write_time = Time::MAX;
-                self.queue_write(key, WriteClass::Busy);
+                self.schedule_write(key);
             }
         }
-        while let Some(port) = network.pop_dirty_socket() {
-            let Some(key) = port.get_token() else { continue };
-            let is_busy = self.connections[key].send_limiter.has_recent_send(now.0);
-            self.queue_write(key, if is_busy { WriteClass::Busy } else { WriteClass::Quiet });
+        for index in 0..self.pacing.max_client_writes {
+            // The two sources alternate, so that thousands of closes do not delay responses.
+            let mut pop_scheduled = || self.client_writes.pop_front().map(Some);
+            let pop_dirty = || network.pop_dirty_socket().map(|port| port.get_token());
+            let next = match index % 2 {
+                0 => pop_dirty().or_else(pop_scheduled),
+                _ => pop_scheduled().or_else(pop_dirty),
+            };
+            let Some(key) = next else {
+                self.backlogged_iteration_count = 0;
+                return false;
+            };
+            key.into_iter().for_each(|key| self.write_connection(key));
         }
-        if self.client_writes.get_length() > 0 {
-            now = self.system.get_time();
-        }
-        let end_time = now + self.pacing.compute_write_duration(now - self.iteration_time);
-        while now < end_time
-            && let Some(key) = self.client_writes.pop_key()
-        {
-            if let Some(connection) = self.connections.get_mut(key) {
-                connection.is_write_queued = false;
-            }
-            self.write_connection(key);
-            now = self.system.get_time();
-        }
-        let queue_length = self.client_writes.get_length();
-        self.backlogged_iteration_count =
-            if queue_length > MAX_WRITE_BACKLOG { self.backlogged_iteration_count + 1 } else { 0 };
-        queue_length > 0
+        self.backlogged_iteration_count += 1;
+        true
     }
 
     pub fn update_faults(&mut self, update: impl FnOnce(&mut PeerFaults)) {
@@ -447,16 +431,10 @@ impl OsNetwork {
     }
 
     fn schedule_write(&mut self, key: usize) {
-        self.queue_write(key, WriteClass::Resumed);
-    }
-
-    /// Writes to a peer at once.
-    fn queue_write(&mut self, key: usize, class: WriteClass) {
-        let connection = &mut self.connections[key];
-        if connection.is_peer() {
+        if self.connections[key].is_peer() {
             self.write_connection(key);
-        } else if !std::mem::replace(&mut connection.is_write_queued, true) {
-            self.client_writes.push_key(class, key);
+        } else {
+            self.client_writes.push_back(key);
         }
     }
 

@@ -31,8 +31,6 @@ const SINGLE_SLICE_COUNT: u64 = 64;
 const SLICES_PER_TURN: u64 = 4;
 /// A standby that lags less applies in the background class (`journal/short-hops.md`).
 const MAX_DEFERRED_LAG: Duration = Duration::from_millis(4);
-/// How often such a standby applies at most. Longer slices prefetch better.
-const STANDBY_INTERVAL: Duration = Duration::from_micros(1500);
 
 enum Phase {
     /// Before the start, between a book's failure and the restart that follows it, and once the output differs.
@@ -58,10 +56,6 @@ pub struct Applier {
     lag: lag::ApplyLag,
     /// The consecutive slices that have ended inside a command.
     slice_count: u64,
-    /// A standby that has caught up lets entries accumulate until this time.
-    next_deferred_time: Time,
-    /// Whether the timer is set for that.
-    is_accumulating: bool,
     /// Exists while this replica serves the gateways, which it does only in [`Phase::Running`].
     pub(super) leader: Option<Box<Leader>>,
     /// Empty while there is a leader.
@@ -92,8 +86,6 @@ impl Applier {
             has_caught_up: false,
             lag: lag::ApplyLag::default(),
             slice_count: 0,
-            next_deferred_time: Time::ZERO,
-            is_accumulating: false,
             leader: None,
             stream_requests: StreamRequests::default(),
             generation_proposal: None,
@@ -520,33 +512,18 @@ impl Process for Applier {
         }
         self.poll_rebuild(context)?;
         if self.can_defer(context.get_time()) {
-            self.is_accumulating = context.get_time() < self.next_deferred_time;
-            match self.is_accumulating {
-                true => context.set_timer(self.next_deferred_time),
-                false => context.defer_work(),
-            }
+            context.defer_work();
             return Ok(());
         }
         self.apply_committed(context)
     }
 
     fn handle_deferred_work(&mut self, context: &mut Context<Self>) -> Outcome {
-        let get_index = |applier: &Self| applier.get_ledger().map(|ledger| ledger.applied_index);
-        let previous_index = get_index(self);
-        self.apply_committed(context)?;
-        let index = get_index(self);
-        if index > previous_index && index >= Some(self.partition.group.get_commit_index()) {
-            self.next_deferred_time = context.get_time() + STANDBY_INTERVAL;
-        }
-        Ok(())
+        self.apply_committed(context)
     }
 
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = context.get_time();
-        if std::mem::take(&mut self.is_accumulating) && self.can_defer(now) {
-            context.defer_work();
-            return Ok(());
-        }
         match self.phase {
             Phase::AwaitingHistory(time) if now < time => context.set_timer(time),
             Phase::AwaitingHistory(_) => self.start_rebuild(),

@@ -24,14 +24,9 @@ use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::rc::Rc;
-use std::time::Duration;
 
 /// A batch of this size is proposed without waiting for the end of the turn.
 const MAX_BATCH_BYTES: usize = 32 << 10;
-/// An entry costs all replicas as much as several commands. So a batch of fewer commands than the limit
-/// waits for this long after the previous one (`journal/short-hops.md`).
-const PROPOSAL_INTERVAL: Duration = Duration::from_micros(200);
-const SMALL_BATCH_LIMIT: u32 = 64;
 /// Once a batch has this fraction of `mailbox_capacity`, the rest of the burst goes through the
 /// mailboxes, where cancels come first and firms get equal shares.
 const DIRECT_CAPACITY_DIVISOR: usize = 8;
@@ -53,8 +48,6 @@ pub(crate) struct Sequencer {
     is_low_on_space: bool,
     batch: Vec<u8>,
     batch_command_count: u32,
-    /// A small batch waits until this time.
-    next_proposal_time: Time,
     window: CommitWindow,
     saturation: Saturation,
     /// Each firm's cancels, and its mass cancels, since the capacity for cancels became full.
@@ -87,7 +80,6 @@ impl Sequencer {
             interruption_time: Time::ZERO,
             is_low_on_space: false,
             batch: Vec::new(),
-            next_proposal_time: Time::ZERO,
             batch_command_count: 0,
             window: CommitWindow::default(),
             saturation: Saturation::default(),
@@ -555,20 +547,8 @@ fn is_mass_cancel(action: &Action) -> bool {
 impl Process for Sequencer {
     type Message = Infallible;
 
-    fn handle_wakeup(&mut self, context: &mut Context<Self>) -> Outcome {
-        let now = context.get_time();
-        if now < self.next_proposal_time
-            && (1..SMALL_BATCH_LIMIT).contains(&self.batch_command_count)
-        {
-            context.set_timer(self.next_proposal_time);
-        } else if !self.batch.is_empty() {
-            self.next_proposal_time = now + PROPOSAL_INTERVAL;
-            self.propose_batch();
-        }
+    fn handle_wakeup(&mut self, _: &mut Context<Self>) -> Outcome {
+        self.flush_batch();
         Ok(())
-    }
-
-    fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
-        self.handle_wakeup(context)
     }
 }

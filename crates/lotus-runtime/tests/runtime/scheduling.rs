@@ -42,21 +42,6 @@ fn deferred_work_runs_once_after_the_other_classes() {
 }
 
 #[test]
-fn postpones_background_work_for_a_bounded_time_while_clients_wait() {
-    let mut fixture = Fixture::new();
-    let background =
-        fixture.start_with("background", ProcessOptions::with_class(Class::Background));
-    fixture.runtime.set_waiting_clients(true);
-    let mut is_postponed = |elapsed_us| {
-        fixture.clock.advance(std::time::Duration::from_micros(elapsed_us));
-        background.wake();
-        fixture.runtime.run_turn()
-    };
-
-    assert_eq!([500, 499, 1].map(&mut is_postponed), [false, true, false]);
-}
-
-#[test]
 fn flooded_process_does_not_starve_its_class() {
     let mut fixture = Fixture::new();
     let (flooded, other) = (fixture.start_temporary("flooded"), fixture.start_temporary("other"));
