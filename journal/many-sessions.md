@@ -43,3 +43,28 @@ With five generators the lag's p99 was 68 ms and the requests' 75 ms, while the 
 
 So the nodes and the load need about 27 of the 32 cores, and a p99 of 3 ms is out of this host's reach. The peak of 2 million/s saturates both sides: the shards were 93 to 99% busy, and the generators 256 ms behind.
 With `durability=written` the opening second on six nodes has a p99 of 1.7 ms, so its distance from 2.5 ms is the disk's. A burst of 10,000 requests still had 6.6 ms then, which is CPU time.
+
+## Scheduling changes
+
+| Letter | Change |
+|---|---|
+| C | The client's `Poller` sends for its busy sessions first, and for 12 quiet ones, or an eighth of the changed ones, before it reads again. It used to make all of a burst's 250 sends first |
+| W | A driver writes to clients for as long as the iteration has lasted, alternates busy and quiet ones, reads 32 instead of 128, and postpones background work meanwhile |
+| P | A partition proposes small entries at least 200 µs apart |
+| S | A standby applies at most every 1.5 ms |
+
+The variants alternated as switches of one binary, in runs of 3 or 4 s. These are all runs of that series but the first, which warmed up. Figures are the p99 in ms, with the percent of steal time in parentheses.
+
+| Variant | Burst of 10,000 | 1 million/s | Opening second, six nodes | 16 nodes |
+|---|---|---|---|---|
+| None | 6.5 (0.7), 6.1 (0.5), 6.2 (0.1) | 5.2 (0), 6.8 (0.3) | 2.9 (0.1), 2.7 (0) | 9.4 (2.6) |
+| **C** | **5.1 (0.1), 5.0 (0)** | 8.1 (0.3) | | |
+| C, W | 5.8 (0.2), 6.3 (0.6), 5.0 (0.1) | 1.2% refused (1.7), 5.0 (0.3) | 2.6 (0), 2.6 (0.1) | 5.3 (1.4) |
+| C, W, P, S | 6.1 (2.1), 5.4 (0.1) | | | |
+
+**Only C stays.** It gains about 1.1 ms in a burst, and nothing measurable under the sustained load. A request that waits in the poller counts in its latency, but no longer in the generator's lag,
+whose p99 therefore fell from 1.7 to 0.4 ms. The measured version made two passes over the sessions, where the present one sorts them.
+
+I expected most from W, because a request waits for six iterations. It shortened the longest ones, and at 2% of steal time the sustained median went from 3.4 or 3.6 to 3.1 ms, with a faster disk in that run.
+P and S together saved about 2.5% of a core on each partition shard, and 3 million/s on three nodes refused 2.3% instead of 2.9%, both within the noise. They also delay entries, and with them one overload test of the simulator failed.
+The commits before "Remove the driver's time budgets, the proposal interval and standby batches" have W, P and S.

@@ -65,7 +65,7 @@ refused 1.8% instead of 0.4%, in runs with 1.3% and 0.7% of steal time. Larger n
 
 In the two bad runs of the first row, the load generator's own lag had a p99 of 6 and 132 ms. The first sustained run on two other new virtual machines had 57 and 84 ms, and the runs after it 0.3.
 I suspected the first touch of memory that the host has not backed. That does not explain it: after 48 GB had been touched, the third sustained run of `5b4d5d6e` still had a p99
-of 177 ms without steal time, and the other two refused over 1%. The generator's lag was not recorded there, and the cause is open. So the chosen variant's 5.7 ms was one good run of 4 s, which no run of 10 s has repeated.
+of 177 ms without steal time, and the other two refused over 1%. The generator's lag was not recorded there; [later runs](many-sessions.md) point to it. So the chosen variant's 5.7 ms was one good run of 4 s, which no run of 10 s has repeated.
 
 ## What remains
 

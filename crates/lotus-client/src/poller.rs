@@ -31,7 +31,8 @@ const IDLE_RECONNECT_INTERVAL_NS: u64 = 500_000;
 const SWEEP_BATCH_LENGTH: usize = 64;
 const CLOSE_BATCH_LENGTH: usize = 2;
 /// A send takes about 10 µs. An iteration that does not wait sends for this many of the machines
-/// that rarely do, or for a fraction of all changed ones, so that input is not left unread.
+/// that rarely do, or for a fraction of all changed ones, so that input is not left unread
+/// (`journal/many-sessions.md`).
 const MIN_QUIET_SEND_COUNT: usize = 12;
 const QUIET_SEND_DIVISOR: usize = 8;
 
@@ -196,6 +197,11 @@ impl<M: StateMachine> Poller<M> {
     fn flush_machines(&mut self, may_gather: bool) {
         let (mut dirty_indexes, now) = (std::mem::take(&mut self.dirty_indexes), self.get_time());
         let mut budget = MIN_QUIET_SEND_COUNT.max(dirty_indexes.len() / QUIET_SEND_DIVISOR);
+        if may_gather && dirty_indexes.len() > budget {
+            // One send of a busy machine carries many requests, so those go first.
+            dirty_indexes
+                .sort_by_key(|&index| !self.slots[index].send_limiter.has_recent_send(now));
+        }
         dirty_indexes.retain(|&index| {
             let limiter = &self.slots[index].send_limiter;
             let is_quiet = !limiter.has_recent_send(now);
