@@ -63,7 +63,8 @@ The variants alternated as switches of one binary, in runs of 3 or 4 s. These ar
 | C, W, P, S | 6.1 (2.1), 5.4 (0.1) | | | |
 
 **Only C stays.** It gains about 1.1 ms in a burst, and nothing measurable under the sustained load. A request that waits in the poller counts in its latency, but no longer in the generator's lag,
-whose p99 therefore fell from 1.7 to 0.4 ms. The measured version made two passes over the sessions, where the present one sorts them.
+whose p99 therefore fell from 1.7 to 0.4 ms. The measured version made two passes over the sessions, where the present one sorts them. The budget now also needs 20 ms of continuous polling, since a program that polls
+periodically would otherwise send for 12 sessions in each period. Neither change was timed alone.
 
 I expected most from W, because a request waits for six iterations. It shortened the longest ones, and at 2% of steal time the sustained median went from 3.4 or 3.6 to 3.1 ms, with a faster disk in that run.
 P and S together saved about 2.5% of a core on each partition shard, and 3 million/s on three nodes refused 2.3% instead of 2.9%, both within the noise. They also delay entries, and with them one overload test of the simulator failed.

@@ -54,6 +54,7 @@ mod order_session;
 mod poller;
 mod retry;
 mod rotation;
+mod send_budget;
 mod session;
 mod socket;
 mod stream;

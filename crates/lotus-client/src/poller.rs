@@ -5,6 +5,7 @@ use crate::{
     attempts::AttemptWindow,
     gateways::get_abandonment_count,
     machine::convert_to_ns,
+    send_budget::SendBudget,
     socket::{BufferedSocket, ReadStatus},
 };
 use lotus_tls::{TlsClient, TlsOptions};
@@ -30,11 +31,6 @@ const IDLE_RECONNECT_INTERVAL_NS: u64 = 500_000;
 /// iteration. Doing all at once would delay the requests of the other machines.
 const SWEEP_BATCH_LENGTH: usize = 64;
 const CLOSE_BATCH_LENGTH: usize = 2;
-/// A send takes about 10 µs. An iteration that does not wait sends for this many of the machines
-/// that rarely do, or for a fraction of all changed ones, so that input is not left unread
-/// (`journal/many-sessions.md`).
-const MIN_QUIET_SEND_COUNT: usize = 12;
-const QUIET_SEND_DIVISOR: usize = 8;
 
 #[derive(Debug)]
 struct Slot<M> {
@@ -74,6 +70,7 @@ pub struct Poller<M: StateMachine> {
     slots: Vec<Slot<M>>,
     connections: Slab<Connection>,
     dirty_indexes: Vec<usize>,
+    send_budget: SendBudget,
     readable_keys: Vec<usize>,
     /// Connection attempts that failed at once, for the next iteration to report.
     failed_attempts: Vec<(usize, ConnectionId)>,
@@ -126,6 +123,7 @@ impl<M: StateMachine> Poller<M> {
             slots: Vec::new(),
             connections: Slab::new(),
             dirty_indexes: Vec::new(),
+            send_budget: SendBudget::default(),
             readable_keys: Vec::new(),
             failed_attempts: Vec::new(),
             timers: BinaryHeap::new(),
@@ -196,8 +194,9 @@ impl<M: StateMachine> Poller<M> {
     /// beyond the budget of one iteration.
     fn flush_machines(&mut self, may_gather: bool) {
         let (mut dirty_indexes, now) = (std::mem::take(&mut self.dirty_indexes), self.get_time());
-        let mut budget = MIN_QUIET_SEND_COUNT.max(dirty_indexes.len() / QUIET_SEND_DIVISOR);
-        if may_gather && dirty_indexes.len() > budget {
+        let limit = self.send_budget.start_flush(now, dirty_indexes.len());
+        let mut budget = limit.filter(|_| may_gather).unwrap_or(usize::MAX);
+        if dirty_indexes.len() > budget {
             // One send of a busy machine carries many requests, so those go first.
             dirty_indexes
                 .sort_by_key(|&index| !self.slots[index].send_limiter.has_recent_send(now));
@@ -211,7 +210,7 @@ impl<M: StateMachine> Poller<M> {
             self.execute_commands(index, now);
             let slot = &mut self.slots[index];
             slot.is_dirty = false;
-            if may_gather && is_quiet && slot.send_limiter.has_recent_send(now) {
+            if is_quiet && slot.send_limiter.has_recent_send(now) {
                 budget -= 1;
             }
             // A delayed login that is no longer needed must not delay the machine's other timers.
@@ -236,8 +235,9 @@ impl<M: StateMachine> Poller<M> {
     /// unless it is zero. An iteration can end earlier with no event.
     ///
     /// With a zero `timeout`, a machine that sends more than 5,000 times per second keeps its
-    /// output for a later iteration, for at most 200 µs. If many other machines have output, it
-    /// is spread over several iterations. [`flush`](Self::flush) sends everything at once.
+    /// output for a later iteration, for at most 200 µs. While the caller polls continuously, the
+    /// output of many other machines is spread over several iterations.
+    /// [`flush`](Self::flush) sends everything at once.
     pub fn poll(
         &mut self,
         timeout: Duration,

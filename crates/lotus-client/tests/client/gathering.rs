@@ -83,21 +83,15 @@ fn sends_gathered_output_on_flush() {
 }
 
 #[test]
-fn spreads_the_sends_of_many_quiet_machines_over_several_polls() {
+fn sends_for_all_machines_in_one_poll_of_a_periodic_caller() {
     const MACHINE_COUNT: usize = 40;
     let (listener, mut poller) =
         (TcpListener::bind("127.0.0.1:0").unwrap(), Poller::new().unwrap());
-    let count_waiting = |poller: &Poller<Sender>| {
-        (0..MACHINE_COUNT).filter(|&index| !poller.get(index).output.is_empty()).count()
-    };
     for _ in 0..MACHINE_COUNT {
         poller.add(Sender { address: listener.local_addr().ok(), output: vec![1] });
     }
 
-    let waiting_counts = [(); 4].map(|()| {
-        poller.poll(Duration::ZERO, |_, _, ()| {}).unwrap();
-        count_waiting(&poller)
-    });
+    poller.poll(Duration::ZERO, |_, _, ()| {}).unwrap();
 
-    assert_eq!(waiting_counts, [28, 16, 4, 0]);
+    assert!((0..MACHINE_COUNT).all(|index| poller.get(index).output.is_empty()));
 }
