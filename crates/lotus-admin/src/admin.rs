@@ -156,6 +156,12 @@ impl AdminClient {
             let (head, body) = response.map_err(ureq::Error::into_io)?.into_parts();
             let body = body.into_with_config().limit(MAX_RESPONSE_LENGTH).read_to_vec()?;
             let status = head.status;
+            // Every route explains its own 404.
+            ensure!(
+                status != 404 || !body.is_empty(),
+                "HTTP {status}: the node has no such route, so it may run another release; use the \
+                 `lotus` binary that the nodes run"
+            );
             ensure!(
                 status.is_success(),
                 "HTTP {status}: {}",
