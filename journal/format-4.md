@@ -29,3 +29,9 @@ copies and exports. Its secrets protect nothing. Its log has replace chains with
 ids, request ids that repeat across connections, FIX orders and checkpoints, a break, both kill switches, halts by name and of all, a listing
 during that halt, a relisting, two auctions that cancel an offer for `max_order_notional`, a restore, a scheduled day with an operator's
 phase, two ends of day and a cut. It ends with halts and kill switches in force.
+
+`format-4.tar.gz` beside it is the same for 0.4.0, with two partitions and no recorded output, so that every read replays the log. It has mass quotes in products,
+stops, auction-only and dated orders, minimum quantities, self-trade groups, short sales, FIX orders, two auctions, a restore with a generation id, an order at the fill limit, a transfer of credit, a break and a cut.
+Its last snapshot holds live quotes, a triggered quote protection, waiting and dated orders, credit, and a risk group's limits and kill switch. It lacks a second site's
+seal and activation, because a cluster with those would call that site's addresses from the test. The test logs in only with sessions that never have, so no
+login epoch depends on the clock.

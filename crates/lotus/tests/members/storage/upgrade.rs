@@ -60,9 +60,10 @@ fn check_history(path: &str, [offline_count, online_count]: [usize; 2]) -> Venue
             let text = fs::read_to_string(path).unwrap();
             let (arguments, expected) = text.split_once('\n').unwrap();
             let [actual, _] = capture_output(create_command(arguments).arg("--dir").arg(&root), 0);
-            let lines = actual.lines().map(|line| remove_new_columns(arguments, line));
-            let difference =
-                lines.zip(expected.lines()).find(|pair| !has_same_values(pair.0, pair.1));
+            let difference = actual.lines().zip(expected.lines()).find(|&(actual, expected)| {
+                actual != expected
+                    && !has_same_values(remove_new_columns(arguments, actual), expected)
+            });
             assert_eq!(
                 (difference, actual.lines().count()),
                 (None, expected.lines().count()),
@@ -104,6 +105,34 @@ fn replays_the_history_of_format_3_and_releases_its_halts_and_kill_switches() {
         venue.run_command(release, 0);
         assert_order(symbol, session, 0, "accepted");
     }
+    venue.cluster.stop().unwrap();
+    run_lotus("journal verify", venue.directory.path(), 0);
+}
+
+/// `journal/format-4.md` lists what the log contains.
+#[test]
+fn replays_the_history_of_format_4_and_keeps_its_quotes_stops_credit_and_roles() {
+    let venue = check_history("crates/lotus/tests/histories/format-4.tar.gz", [5, 8]);
+
+    for (request, session, status, expected) in [
+        ("new buy AAPL 51 99", 25, 3, "max_order_quantity"),
+        ("new buy AAPL 1 99", 26, 3, "kill switch"),
+        ("new buy AAPL 1 99", 27, 1, "lacks the role"),
+        ("new buy STOP 5000 90", 28, 3, "max_traded_notional"),
+        ("quote QUOTE 1 99 101 1", 45, 3, "quote protection has been triggered"),
+        ("market buy QUOTE 10", 35, 0, "10 at 101.00 as taker"),
+        // This trade triggers a stop, which buys 3 of the 7 at 102.
+        ("new buy STOP 1 101", 35, 0, "1 at 101.00 as taker"),
+        ("new buy STOP 7 102", 45, 0, "4 at 102.00 as taker"),
+    ] {
+        let command = format!("order {request} --session {session} {RETRIES}");
+        venue.assert_output(&command, status, expected);
+    }
+    // An at-the-close sale of 4 meets a good-till-date bid of 9.
+    venue.run_command("admin phase closing-auction", 0);
+    venue.run_command("admin phase closed", 0);
+    venue.run_command("admin end-day", 0);
+    venue.assert_output("book WAIT --session 15 --json", 0, r#""price":"99.00","quantity":5"#);
     venue.cluster.stop().unwrap();
     run_lotus("journal verify", venue.directory.path(), 0);
 }
