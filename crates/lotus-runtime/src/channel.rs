@@ -8,11 +8,15 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
 
 use crate::{Runtime, System, Waker};
 
 /// The most empty batches that wait for reuse.
 const MAX_SPARE_COUNT: usize = 8;
+/// A turn of this age takes no batch that was sent after its start. It dates its input by earlier
+/// readings of the clock, such as the timestamp of an open log entry.
+const MAX_TURN_AGE: Duration = Duration::from_millis(1);
 
 /// What a channel carries at once.
 pub trait Batch: Default + Send + 'static {
@@ -85,6 +89,8 @@ struct SharedState {
     has_arrival: AtomicBool,
     /// The total length of the batches that have left the outbox and have not been taken.
     backlog: AtomicUsize,
+    /// The part of `backlog` from before the receiver's turn. Only the receiver uses it.
+    early_backlog: AtomicUsize,
     doorbell: OnceLock<Arc<Doorbell>>,
 }
 
@@ -203,7 +209,12 @@ impl<B: Batch> Outbox<B> {
 }
 
 /// The receiving end of a channel, on its runtime's thread.
-pub struct Inbox<B>(ChannelReceiver<B>);
+pub struct Inbox<B> {
+    receiver: ChannelReceiver<B>,
+    /// The oldest batch, if it waits for the next turn.
+    deferred_batch: Cell<Option<B>>,
+    system: System,
+}
 
 impl<B: Batch> ChannelReceiver<B> {
     /// Makes the runtime of `system` the receiver. `waker` fires when batches have arrived. A
@@ -213,22 +224,32 @@ impl<B: Batch> ChannelReceiver<B> {
         channels.inboxes.borrow_mut().push((self.shared.clone(), waker));
         self.shared.doorbell.get_or_init(|| channels.doorbell.clone());
         self.shared.signal_arrival();
-        Inbox(self)
+        Inbox { receiver: self, deferred_batch: Cell::new(None), system: system.clone() }
     }
 }
 
 impl<B: Batch> Inbox<B> {
-    /// Returns the oldest batch that has arrived.
+    /// Returns the oldest batch that has arrived. If it has arrived within a turn that has lasted for
+    /// over 1 ms, this returns `None`, and the waker fires in the next turn.
     pub fn take_batch(&self) -> Option<B> {
-        let batch = self.0.batches.try_recv().ok()?;
-        self.0.shared.backlog.fetch_sub(batch.get_length(), Ordering::Relaxed);
+        let ChannelReceiver { batches, shared, .. } = &self.receiver;
+        let batch = self.deferred_batch.take().or_else(|| batches.try_recv().ok())?;
+        let (length, early_length) =
+            (batch.get_length(), shared.early_backlog.load(Ordering::Relaxed));
+        if length > early_length && self.system.read_turn_age() > MAX_TURN_AGE {
+            self.deferred_batch.set(Some(batch));
+            shared.signal_arrival();
+            return None;
+        }
+        shared.early_backlog.store(early_length.saturating_sub(length), Ordering::Relaxed);
+        shared.backlog.fetch_sub(length, Ordering::Relaxed);
         Some(batch)
     }
 
     /// Returns the memory of `batch` to the sender.
     pub fn recycle_batch(&self, mut batch: B) {
         batch.clear();
-        let _ = self.0.spare_batches.try_send(batch);
+        let _ = self.receiver.spare_batches.try_send(batch);
     }
 }
 
@@ -241,6 +262,19 @@ pub(crate) struct Channels {
 }
 
 impl Channels {
+    /// Records which batches precede the turn, before that reads the clock.
+    #[inline]
+    pub fn record_backlogs(&self) {
+        if self.doorbell.is_raised() {
+            for (shared, _) in self.inboxes.borrow().iter() {
+                if shared.has_arrival.load(Ordering::SeqCst) {
+                    let length = shared.backlog.load(Ordering::Relaxed);
+                    shared.early_backlog.store(length, Ordering::Relaxed);
+                }
+            }
+        }
+    }
+
     /// Fires the wakers of the inboxes at which batches have arrived.
     #[inline]
     pub fn wake_receivers(&self) {

@@ -63,9 +63,11 @@ impl Runtime {
     pub fn run_turn_with_flushes(&mut self, flush_channels: &mut dyn FnMut(&System)) -> bool {
         let state = &*self.system.inner;
         state.is_in_turn.set(true);
+        state.channels.record_backlogs();
         self.fire_alarms();
         state.channels.wake_receivers();
         let (turn_start_time, turn_start_count) = (self.system.get_time(), get_reduction_count());
+        state.turn_start_time.set(turn_start_time);
         let interval = self.activation_history.open_interval(turn_start_time);
         let (mut budget, mut flush_time) = (TurnBudget::new(), turn_start_time);
         while !self.system.is_stopped()

@@ -25,6 +25,7 @@ pub(crate) struct SystemState {
     /// The last reading of `clock`.
     now: Cell<Time>,
     pub is_in_turn: Cell<bool>,
+    pub turn_start_time: Cell<Time>,
     /// The reading of the reduction meter at which the running activation must yield.
     pub slice_end: Cell<u64>,
     pub longest_turn: Cell<TurnLength>,
@@ -54,6 +55,7 @@ impl System {
             now: Cell::new(clock.get_time()),
             clock,
             is_in_turn: Cell::new(false),
+            turn_start_time: Cell::new(Time::ZERO),
             slice_end: Cell::new(u64::MAX),
             longest_turn: Cell::default(),
             run_queues: RunQueues::default(),
@@ -83,6 +85,14 @@ impl System {
         let now = self.inner.clock.get_time();
         self.inner.now.set(now);
         now
+    }
+
+    /// Returns for how long the turn has run by now, or zero between turns.
+    pub(crate) fn read_turn_age(&self) -> std::time::Duration {
+        match self.inner.is_in_turn.get() {
+            true => self.inner.clock.get_time() - self.inner.turn_start_time.get(),
+            false => std::time::Duration::ZERO,
+        }
     }
 
     /// Returns [`get_time`](Self::get_time) as Unix nanoseconds. It can step backwards.

@@ -3,6 +3,7 @@
 use crate::fixture::{Fixture, MILLISECOND, send_action};
 use lotus_runtime::testing::ManualClock;
 use lotus_runtime::{Runtime, RuntimeOptions, System, Waker, create_channel};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +48,46 @@ fn publishes_the_batch_of_a_long_activation_before_the_next_one() {
     fixture.runtime.run_turn_with_flushes(&mut System::flush_channels);
 
     assert_eq!((inbox.take_batch(), inbox.take_batch()), (Some(vec![1, 2]), None));
+}
+
+/// The receiver would date such a batch by a time from before the stall.
+#[test]
+fn keeps_a_batch_that_arrives_during_a_stall_for_the_next_turn() {
+    let (mut fixture, (sender, receiver)) = (Fixture::new(), create_channel::<Vec<u8>>());
+    let (other, inbox) = (create_runtime(), receiver.attach(&fixture.system, Waker::noop()));
+    let (outbox, system) = (sender.attach(other.get_system()), other.get_system().clone());
+    let send_value = move |value| {
+        outbox.write(|batch| batch.push(value));
+        system.flush_channels();
+    };
+    let (inbox, clock, values) =
+        (Rc::new(inbox), fixture.clock.clone(), Rc::new(RefCell::default()));
+    let take_values = {
+        let values: Rc<RefCell<Vec<u8>>> = values.clone();
+        move || values.borrow_mut().extend(std::iter::from_fn(|| inbox.take_batch()).flatten())
+    };
+    let (reader, take_later_values) = (fixture.start_temporary("reader"), take_values.clone());
+    send_value(1);
+    send_action(&reader, move |_| {
+        send_value(2);
+        take_values();
+        clock.advance(2 * MILLISECOND);
+        [3, 4].into_iter().for_each(&send_value);
+        take_values();
+        Ok(())
+    });
+
+    let has_work = fixture.runtime.run_turn();
+    assert_eq!((values.take(), has_work), (vec![1, 2], true));
+
+    let clock = fixture.clock.clone();
+    send_action(&reader, move |_| {
+        clock.advance(2 * MILLISECOND);
+        take_later_values();
+        Ok(())
+    });
+    fixture.runtime.run_turn();
+    assert_eq!(values.take(), [3, 4]);
 }
 
 struct ThreadWaker(std::thread::Thread);
