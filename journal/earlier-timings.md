@@ -151,3 +151,10 @@ losing a zone may miss 3% of one second. A drain or rolling restart should miss 
 - After a restart of all nodes with 120 partitions, 15,000 clients are attached in 3.6, 3.4 and 3.7 s. The target is 3 s. †
 - In one run, 64 nodes on the 32 CPUs served 250,000 sessions and 40,000 instruments without a refusal, at a p99 of 83 with raised timeouts. †
 - The design journal has [throughput on 4 to 32 machines](separate-machines.md).
+
+## Two failures before the fix of the archive transfer
+
+At `6723859f`, `two-failures` had three violations in one run, did not end in a second, and passed the third. A local repetition of the hang showed a rebuilt replica whose
+state differed from the log, the symptom of [swapped archive pieces](bugs/archive_pieces_swap_on_shards.md). With that fix, 26 local runs and four timed ones passed.
+
+`five-replicas` had a p99 of 3.1, 2.7 and 3.1 ms at that commit, and 5.3, 3.5 and 7.5 ms at `f35f3368`, on another machine and directly after the heaviest cases. The two were not alternated.
