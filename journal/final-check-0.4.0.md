@@ -44,7 +44,7 @@ All ran on a release build of `aee550f7`, with two threads per node.
 | Run | Result |
 |---|---|
 | Three replicas, seed 20270111, the default 120,000 requests/s, 232 s | passed: 27.2 million requests, 22 faults of all 19 kinds, 37% refused. The longest gap with a quorum was 899 ms |
-| Five replicas, seed 20270110, 20,000 requests/s, 30 minutes of overlapping faults | it had not ended when this was written, so there is no verdict here. A rehearsal of 3 minutes passed on `a842b998`, with 56% refused |
+| Five replicas, seed 20270110, 20,000 requests/s, 30 minutes of overlapping faults | **failed**: 110 gaps between acceptances exceeded 1 s with a quorum, the longest lasting 3.5 s. Every other check passed on 35.4 million requests and 102 faults, with 7.9% refused. A rehearsal of 3 minutes passed on `a842b998`, with 56% refused |
 | Cluster seeds from 5,000,000 | 10,000 ran. One failed: 5,003,282, the wrong check of a member whose outcome has expired |
 | Group seeds from 9,100,000,000 | A million ran. Four failed: three are listed above, and 9,100,883,095 is not diagnosed |
 

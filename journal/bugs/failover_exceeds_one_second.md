@@ -3,7 +3,8 @@
 Status: open
 
 - **Found by** the benchmarks and the independent test of the timing promises.
-- **Symptom.** Gaps of 1.0 to 2.1 s on oversubscribed hosts, one of them with a slow standby.
+- **Symptom.** Gaps of 1.0 to 2.1 s on oversubscribed hosts, one of them with a slow standby. In the [30-minute fault check of five replicas](../final-check-0.4.0.md#the-final-runs),
+  on a busy host, 110 gaps exceeded 1 s and the longest lasted 3.5 s. The four that it printed followed the loss or rollback of two disks at once. Their cause is not diagnosed.
 - **Causes.** The simulator separates three. Its standby had links delayed by 3 ms, and the leader was paused under 1,000 requests/s.
   1. *A node that pauses repeatedly suspected nobody.* Each local pause of 30 ms restarted the wait of one failure timeout. A node that never ran for 60 ms
      at a time was left with Raft's backstop, whose 500 ms are counted in ticks that the pauses stretch.
