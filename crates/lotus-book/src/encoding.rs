@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use std::ops::{Deref, RangeInclusive};
 
 /// The version of the snapshots that contain what [`Book::encode`] writes.
-pub const SNAPSHOT_VERSION: u16 = 4;
+pub const SNAPSHOT_VERSION: u16 = 5;
 /// Leaves room for 2^63 further events.
 const MAX_SEQUENCE: Sequence = Sequence(1 << 63);
 const VALID_PRICES: RangeInclusive<Price> = Price(1)..=Price::MAX;

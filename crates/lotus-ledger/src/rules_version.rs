@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer};
 
 /// The newest rules that this build applies. It is the last cluster version that has changed a rule, a
 /// command or the state.
-pub const RULES_VERSION: u16 = 4;
+pub const RULES_VERSION: u16 = 5;
 
 impl Ledger {
     /// Returns the highest version of an applied [`Command::SetRules`](crate::Command::SetRules), or

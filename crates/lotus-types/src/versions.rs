@@ -1,7 +1,7 @@
 //! The versions that the nodes of a cluster agree on (`docs/internals/formats.md`).
 
 /// The newest cluster version that this release supports. A new cluster starts with it.
-pub const MAX_CLUSTER_VERSION: u16 = 4;
+pub const MAX_CLUSTER_VERSION: u16 = 5;
 /// The oldest cluster version that this release supports. In such a cluster it sends and writes only
 /// what the release of that version can read.
 pub const MIN_CLUSTER_VERSION: u16 = 4;
