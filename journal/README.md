@@ -151,6 +151,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Reading format 1 after the state changes](format-2.md)
 - [Format 3, and an upgrade that stops the cluster](format-3.md)
 - [Format 4: one rules version, and layouts that state their versions](format-4.md)
+- [Version 5: changed rules beside the released ones](version-5.md)
 - [Rolling upgrades](rolling-upgrades.md)
 
 ## Operators' tools and security
