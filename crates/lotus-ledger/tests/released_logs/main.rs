@@ -9,7 +9,8 @@ use digests::{RecordedLog, apply_entry};
 use lotus_ledger::Replay;
 
 fn decode_logs() -> Vec<RecordedLog> {
-    let bytes = lz4_flex::block::decompress_size_prepended(include_bytes!("version-4.lz4")).unwrap();
+    let bytes =
+        lz4_flex::block::decompress_size_prepended(include_bytes!("version-4.lz4")).unwrap();
     postcard::from_bytes(&bytes).unwrap()
 }
 
