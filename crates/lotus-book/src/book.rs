@@ -150,6 +150,11 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
         self.head.scan_length as usize
     }
 
+    /// Returns the rules version that the book follows.
+    pub fn get_rules_version(&self) -> u16 {
+        self.store.pool.rules_version
+    }
+
     /// Returns the rules in effect.
     pub fn get_rules(&self) -> &TradingRules {
         &self.head.state.rules

@@ -1,5 +1,5 @@
-//! Decides from level totals whether a fill-or-kill order would fill, and which prices a market
-//! purchase would reach.
+//! Decides from level totals whether a fill-or-kill order would fill, and whether a market purchase
+//! would exceed a price.
 //!
 //! Under self-trade prevention the answer depends on the firm's own orders on the opposite side. The
 //! first check that needs them builds a [`FirmDepth`], which then follows their changes.
@@ -10,7 +10,7 @@ use crate::owners::Owner;
 use crate::pool::{BookIndex, OrderPool, VISITS_PER_STEP};
 use crate::price_controls::Anchor;
 use crate::selection::{OrderFilter, Selection};
-use crate::{Book, BookHead};
+use crate::{Book, BookHead, RestingOrder};
 use lotus_types::{
     FirmId, OrderOptions, Origin, Price, Quantity, SelfTradePrevention, Sequence, Side,
     charge_reductions,
@@ -21,12 +21,15 @@ use std::ops::{Deref, DerefMut};
 /// An order that this many makers fill needs no totals.
 const SHORT_QUEUE_LENGTH: usize = 8;
 
-/// One firm's orders on one side of a book. It exists only while there is one.
+/// One firm's orders on one side of a book. It exists only while there is one. It is a cache, which no
+/// snapshot has.
 pub(crate) struct FirmDepth {
     /// Their quantities by price.
     ladder: Ladder,
     /// The level key and the reference of each, which is priority order.
     ranks: BTreeSet<(u64, Sequence)>,
+    /// Its waiting orders, which only the build visits.
+    waiting_count: u32,
     /// While it is being built: the orders to add, and whether all of them are selected.
     missing_orders: Option<(Selection, bool)>,
     queue_scan: Option<QueueScan>,
@@ -64,9 +67,6 @@ impl FirmDepth {
     }
 
     /// Takes one step in building it. Returns whether it is complete.
-    ///
-    /// An empty depth is not stored, so building it again takes a single step. A complete
-    /// preparation thus stays complete while the book is unchanged.
     fn build(&mut self, pool: &mut OrderPool, book: BookIndex, side: Side, firm: FirmId) -> bool {
         let Some((mut selection, mut is_selected)) = self.missing_orders.take() else {
             return true;
@@ -75,8 +75,9 @@ impl FirmDepth {
             for _ in 0..VISITS_PER_STEP {
                 let Some(order) = selection.take_order(pool) else { return true };
                 let quantity = pool.orders[order.slot].open_quantity;
-                if !pool.is_waiting(order.slot) {
-                    self.add_quantity(pool, order.slot, quantity.0.into());
+                match pool.is_waiting(order.slot) {
+                    true => self.waiting_count += 1,
+                    false => self.add_quantity(pool, order.slot, quantity.0.into()),
                 }
             }
         } else {
@@ -105,6 +106,19 @@ impl OrderPool {
         }
     }
 
+    /// Records that the waiting `order` has entered or left `book`, if its firm has a depth.
+    pub(crate) fn count_waiting_order(
+        &mut self,
+        book: BookIndex,
+        order: &RestingOrder,
+        delta: i32,
+    ) {
+        if let Some(mut depth) = self.take_firm_depth(book, order.side, order.firm) {
+            depth.waiting_count = depth.waiting_count.strict_add_signed(delta);
+            self.store_firm_depth(book, depth);
+        }
+    }
+
     fn take_firm_depth(
         &mut self,
         book: BookIndex,
@@ -126,6 +140,7 @@ impl OrderPool {
             Box::new(FirmDepth {
                 ladder: Ladder::new(Ladder::create_id(book, side, Some(firm))),
                 ranks: BTreeSet::new(),
+                waiting_count: 0,
                 missing_orders: Some(Default::default()),
                 queue_scan: None,
             })
@@ -133,7 +148,9 @@ impl OrderPool {
     }
 
     fn store_firm_depth(&mut self, book: BookIndex, depth: Box<FirmDepth>) {
-        if depth.missing_orders.is_some() || !depth.ranks.is_empty() {
+        // Before rules version 5, an outcome of `can_buy_above` depends on which depths are stored.
+        let has_waiting_orders = depth.waiting_count > 0 && self.rules_version >= 5;
+        if depth.missing_orders.is_some() || !depth.ranks.is_empty() || has_waiting_orders {
             self.roots[book].firm_depth_count += 1;
             self.firm_depths.insert(depth.ladder.id, depth);
         }
@@ -154,7 +171,7 @@ pub(crate) struct FillQuery {
 #[derive(Clone, Copy, Debug)]
 pub struct MarketPurchase {
     /// The buyer.
-    pub firm: FirmId,
+    pub origin: Origin,
     /// The quantity of the order.
     pub quantity: Quantity,
     /// The options of the order.
@@ -164,14 +181,28 @@ pub struct MarketPurchase {
 }
 
 impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
-    /// Returns whether `purchase` reaches an offer above its `max_price`. Its
-    /// [`Preparation::Purchase`](crate::Preparation::Purchase) must be complete.
+    /// Returns whether `purchase` reaches an offer above its `max_price`.
+    ///
+    /// Before rules version 5, the firm's offers count unless its depth is stored, as it is after a
+    /// [`Preparation::Purchase`](crate::Preparation::Purchase) that needs it. Logs depend on that.
     pub fn can_buy_above(&self, purchase: MarketPurchase) -> bool {
-        let id = Ladder::create_id(self.store.book, Side::Sell, Some(purchase.firm));
+        if self.store.pool.rules_version >= 5 {
+            return self.scan_purchase(purchase).0 > Some(purchase.max_price);
+        }
+        let id = Ladder::create_id(self.store.book, Side::Sell, Some(purchase.origin.firm));
         let depth =
             self.store.pool.firm_depths.get(&id).filter(|_| self.needs_own_offers(purchase));
         self.sum_allowed_offers(purchase.max_price, depth.map(|depth| &depth.ladder))
             .is_some_and(|quantity| quantity < purchase.quantity.0.into())
+    }
+
+    /// Like [`scan_offers`](Self::scan_offers), unless no allowed offer is above the `max_price`.
+    fn scan_purchase(&self, purchase: MarketPurchase) -> (Option<Price>, u32) {
+        let MarketPurchase { origin, quantity, options, max_price } = purchase;
+        match self.sum_allowed_offers(max_price, None) {
+            Some(_) => self.scan_offers(&origin, quantity, options),
+            None => (None, 0),
+        }
     }
 
     /// Returns the quantity that is offered up to `max_price`, if market protection allows a higher
@@ -200,12 +231,15 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
 impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P> {
     /// Takes one step in preparing [`can_buy_above`](Self::can_buy_above). Returns true after the last.
     pub(crate) fn prepare_purchase(&mut self, purchase: MarketPurchase) -> bool {
-        if !self.needs_own_offers(purchase) {
+        if self.store.pool.rules_version >= 5 {
+            self.head.scan_length = self.head.scan_length.max(self.scan_purchase(purchase).1);
+            return true;
+        } else if !self.needs_own_offers(purchase) {
             return true;
         }
         let (book, pool) = (self.store.book, &mut *self.store.pool);
-        let mut depth = pool.take_or_create_firm_depth(book, Side::Sell, purchase.firm);
-        let is_complete = depth.build(pool, book, Side::Sell, purchase.firm)
+        let mut depth = pool.take_or_create_firm_depth(book, Side::Sell, purchase.origin.firm);
+        let is_complete = depth.build(pool, book, Side::Sell, purchase.origin.firm)
             && pool.levels.refresh_sums(&depth.ladder);
         pool.store_firm_depth(book, depth);
         is_complete

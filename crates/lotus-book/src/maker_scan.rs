@@ -1,12 +1,12 @@
-//! Decides, by visiting the orders in its way, whether an immediate order would reach a quantity.
+//! Finds, by visiting the orders in its way, how far an immediate order would trade.
 //!
-//! It serves the orders that level totals cannot decide: those with a minimum quantity or a self-trade
-//! group. It visits no more orders than a match may.
+//! It serves the orders that level totals cannot decide: market purchases, and those with a minimum
+//! quantity or a self-trade group. It reads no cache, and visits no more orders than a match may.
 
 use crate::{Book, BookHead, OrderPool, RestingOrder};
 use lotus_types::{
     CancelReason, OrderOptions, Origin, Price, Quantity, SelfTradePrevention, Side, TimeInForce,
-    charge_reductions,
+    TradingPhase, charge_reductions,
 };
 use std::collections::VecDeque;
 use std::ops::Deref;
@@ -25,6 +25,51 @@ pub(crate) fn find_scanned_quantity(
 }
 
 impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
+    /// Returns whether an incoming order continues after it has reached its own order `maker`.
+    fn cancels_maker_only(
+        &self,
+        prevention: SelfTradePrevention,
+        origin: &Origin,
+        maker: &RestingOrder,
+    ) -> bool {
+        self.restrict_prevention(prevention, origin.session, maker.session)
+            == SelfTradePrevention::CancelResting
+    }
+
+    /// Returns a bound on the prices at which a market purchase trades, if it can trade, and the
+    /// number of visited orders. The bound is that of the last offer that its `quantity` reaches.
+    #[cold]
+    pub fn scan_offers(
+        &self,
+        origin: &Origin,
+        Quantity(mut quantity): Quantity,
+        mut options: OrderOptions,
+    ) -> (Option<Price>, u32) {
+        if let (0, Some(risk_group)) =
+            (options.terms.self_trade_group, self.store.pool.find_risk_group(origin.session))
+        {
+            options.terms.self_trade_group = risk_group.0;
+        }
+        let (prevention, mut price, mut visit_count) = (self.get_prevention(options), None, 0);
+        let is_continuous = self.get_phase() == TradingPhase::Continuous;
+        let mut offers = (self.store)
+            .iterate_crossing_levels(Side::Buy, self.get_protection_price(Side::Buy))
+            .flat_map(|level| self.store.iterate_queue(level.head))
+            .take(if is_continuous { self.get_max_fill_count() as usize } else { 0 });
+        while quantity > 0
+            && let Some(offer) = offers.next()
+        {
+            visit_count += 1;
+            if prevention == SelfTradePrevention::Off || !offer.is_own_for(origin.firm, &options) {
+                (price, quantity) =
+                    (Some(offer.price), quantity.saturating_sub(offer.open_quantity.0));
+            } else if !self.cancels_maker_only(prevention, origin, &offer) {
+                break;
+            }
+        }
+        (price, visit_count)
+    }
+
     /// Returns why the order would trade less than `quantity`, if it would, and the orders visited.
     #[cold]
     pub(crate) fn scan_makers(
@@ -49,7 +94,7 @@ impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
                 visit_count += 1;
                 if prevention != SelfTradePrevention::Off && maker.is_own_for(origin.firm, &options)
                 {
-                    if prevention == SelfTradePrevention::CancelResting {
+                    if self.cancels_maker_only(prevention, origin, &maker) {
                         continue;
                     }
                     return (Some(CancelReason::Unfilled), visit_count);

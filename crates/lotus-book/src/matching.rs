@@ -7,8 +7,8 @@ use crate::price_controls::Anchor;
 use crate::store::OrderKey;
 use crate::{Book, BookHead, OrderPool};
 use lotus_types::{
-    CancelReason, FeedEvent, FirmId, OrderOptions, Price, Quantity, SelfTradePrevention, Side,
-    Timestamp, TradingPhase, charge_reductions,
+    CancelReason, FeedEvent, FirmId, OrderOptions, Price, Quantity, SelfTradePrevention, SessionId,
+    Side, Timestamp, TradingPhase, charge_reductions,
 };
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
@@ -38,6 +38,23 @@ impl<H: Deref<Target = BookHead>, P> Book<H, P> {
 impl<H: Deref<Target = BookHead>, P: Deref<Target = OrderPool>> Book<H, P> {
     pub(crate) fn get_max_fill_count(&self) -> u64 {
         Some(self.store.pool.max_fill_count.into()).filter(|&count| count > 0).unwrap_or(u64::MAX)
+    }
+
+    /// Returns what `prevention` does when an order of `session` reaches its own order `maker`. A
+    /// session in a risk group cancels only that group's orders, whichever self-trade group it names.
+    #[cold]
+    pub(crate) fn restrict_prevention(
+        &self,
+        prevention: SelfTradePrevention,
+        session: SessionId,
+        maker: SessionId,
+    ) -> SelfTradePrevention {
+        let pool = &*self.store.pool;
+        let risk_group = pool.find_risk_group(session).filter(|_| pool.rules_version >= 5);
+        match risk_group.is_none() || risk_group == pool.find_risk_group(maker) {
+            true => prevention,
+            false => SelfTradePrevention::CancelIncoming,
+        }
     }
 
     /// Returns, by priority, at least the orders that an incoming order of `firm` would trade with
@@ -181,6 +198,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
             if maker.is_own_for(taker.firm, &taker.options)
                 && prevention != SelfTradePrevention::Off
             {
+                let prevention = self.restrict_prevention(prevention, taker.session, maker.session);
                 if prevention != SelfTradePrevention::CancelIncoming {
                     self.cancel_slot(slot, CancelReason::SelfTrade, events);
                 }

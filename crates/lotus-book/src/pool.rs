@@ -7,7 +7,8 @@ use crate::ladder::{Ladder, LevelPool};
 use crate::order::RestingOrder;
 use crate::owners::OwnerIndex;
 use lotus_types::{
-    FirmId, OrderId, Quantity, SelfTradePrevention, Sequence, SessionId, Side, TimeInForce,
+    FirmId, OrderId, Quantity, RiskGroupId, SelfTradePrevention, Sequence, SessionId, Side,
+    TimeInForce,
 };
 use std::collections::BTreeMap;
 
@@ -24,6 +25,8 @@ pub struct OrderPool {
     pub rules_version: u16,
     /// See [`WorkLimits::max_fill_count`](lotus_types::WorkLimits). No encoding includes it either.
     pub max_fill_count: u32,
+    /// The sessions that are in a risk group. No encoding includes it either.
+    risk_groups: BTreeMap<SessionId, RiskGroupId>,
     pub(crate) orders: Arena<QueuedOrder>,
     pub(crate) extensions: Arena<Extension>,
     pub(crate) index: HashIndex,
@@ -129,6 +132,7 @@ impl OrderPool {
         Self {
             rules_version: 0,
             max_fill_count: 0,
+            risk_groups: BTreeMap::new(),
             orders: Arena::new(),
             extensions: Arena::new(),
             index: HashIndex::new(hash_seed),
@@ -145,6 +149,18 @@ impl OrderPool {
     /// Returns the number of resting orders in all books.
     pub fn get_order_count(&self) -> usize {
         self.index.get_entry_count()
+    }
+
+    /// Limits the orders that self-trade prevention cancels for `session` to those of `risk_group`.
+    pub fn set_risk_group(&mut self, session: SessionId, risk_group: RiskGroupId) {
+        match risk_group {
+            RiskGroupId::NONE => self.risk_groups.remove(&session),
+            _ => self.risk_groups.insert(session, risk_group),
+        };
+    }
+
+    pub(crate) fn find_risk_group(&self, session: SessionId) -> Option<RiskGroupId> {
+        self.risk_groups.get(&session).copied()
     }
 
     pub(crate) fn add_roots(&mut self) -> BookIndex {

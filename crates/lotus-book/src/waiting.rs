@@ -136,6 +136,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
     pub(crate) fn insert_waiting_order(&mut self, key: OrderKey, order: RestingOrder) {
         let (book, slot) = (self.store.book, self.store.insert_order_into::<true>(key, order));
         self.store.pool.waiting.set_slot(book, &order, Some(slot));
+        self.store.pool.count_waiting_order(book, &order, 1);
     }
 
     #[cold]
@@ -143,6 +144,7 @@ impl<H: DerefMut<Target = BookHead>, P: DerefMut<Target = OrderPool>> Book<H, P>
         let (book, order) = (self.store.book, self.store.get_order(slot));
         self.store.remove_order_from::<true>(slot);
         self.store.pool.waiting.set_slot(book, &order, None);
+        self.store.pool.count_waiting_order(book, &order, -1);
         order
     }
 

@@ -162,7 +162,7 @@ impl JournalModel {
             let (origin, is_fix) =
                 (Origin { session, firm, timestamp }, applied.restated_terms.is_some());
             book.max_fill_count = self.work_limits.max_fill_count;
-            book.default_self_trade_group = self.risk.get_scope(session, firm).risk_group.0;
+            book.risk_groups.insert(session, self.risk.get_scope(session, firm).risk_group);
             book.apply_request(origin, request.request_id, &request.action, is_fix).map(|events| {
                 events
                     .iter()

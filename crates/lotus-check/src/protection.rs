@@ -194,6 +194,9 @@ impl JournalModel {
         let is_current = !book.has_format_1_rules();
         let is_continuous = book.get_phase() == TradingPhase::Continuous;
         let price = match (side, price) {
+            (Side::Buy, None) if is_current && self.rules_version >= 5 => {
+                self.find_purchase_price(applied).unwrap_or(offer)
+            }
             (Side::Buy, None) if is_current => {
                 let Action::New { options, .. } = request.action else { return None };
                 book.find_highest_purchase_price(applied.firm, quantity, options).unwrap_or(offer)
@@ -361,7 +364,10 @@ impl JournalModel {
                 self.check_cancel_step(timestamp, (job_number, max_count), violations)
             }
             ProtectionEvent::Permissions(session, permissions) => {
-                _ = self.risk.permissions.insert(session, permissions)
+                self.risk.permissions.insert(session, permissions);
+                for book in self.books.values_mut() {
+                    book.risk_groups.entry(session).and_modify(|it| *it = permissions.risk_group);
+                }
             }
             ProtectionEvent::Credit(event) => self.check_credit_event(event, violations),
             ProtectionEvent::DefaultLimits(limits) => {

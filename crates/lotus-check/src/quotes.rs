@@ -257,7 +257,7 @@ impl JournalModel {
         let old = self.find_quote(applied.session, symbol, side);
         let AppliedRequest { session, firm, timestamp, .. } = *applied;
         let book = self.books.get_mut(&symbol).expect("the instrument is listed");
-        book.default_self_trade_group = self.risk.get_scope(session, firm).risk_group.0;
+        book.risk_groups.insert(session, self.risk.get_scope(session, firm).risk_group);
         let event = book.apply(Origin { session, firm, timestamp }, RequestId(0), &action)?[0];
         self.protection.count_order(session);
         self.risk.record_order(&AppliedRequest { request, ..*applied });

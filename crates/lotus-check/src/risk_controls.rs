@@ -125,7 +125,7 @@ fn compute_value(price: Price, quantity: Quantity) -> u128 {
     u128::from(price.0) * u128::from(quantity.0)
 }
 
-/// Returns the price of the last offer that a market purchase of `firm` may reach.
+/// Before rules version 5: returns the price of the last offer that a market purchase of `firm` may reach.
 fn find_last_offer(
     book: &ReferenceBook,
     firm: FirmId,
@@ -279,6 +279,14 @@ impl JournalModel {
         }
     }
 
+    /// Returns the price at which a market purchase counts from rules version 5, if it can trade.
+    pub(crate) fn find_purchase_price(&self, applied: &AppliedRequest) -> Option<Price> {
+        let Action::New { quantity, options, .. } = applied.request.action else { return None };
+        let scope = self.risk.get_scope(applied.session, applied.firm);
+        let book = self.books.get(&applied.request.symbol)?;
+        book.find_last_purchase_price(scope, quantity, options, self.work_limits.max_fill_count)
+    }
+
     /// Returns why an order or replace must not reach its book, if it must not.
     pub(crate) fn find_risk_violation(&mut self, applied: &AppliedRequest) -> Option<RejectReason> {
         let mut applied = *applied;
@@ -312,6 +320,9 @@ impl JournalModel {
         let bid = book.get_best_price(Side::Buy);
         let price = match (side, limit) {
             (Side::Buy, Some(price)) => price,
+            (Side::Buy, None) if self.rules_version >= 5 => {
+                self.find_purchase_price(applied).unwrap_or_default()
+            }
             (Side::Buy, None) => {
                 find_last_offer(book, firm, quantity, self.work_limits.max_fill_count)
             }

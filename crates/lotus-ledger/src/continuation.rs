@@ -33,8 +33,9 @@ pub(super) enum Continuation {
     NextStop,
     /// The first instrument that does not have the new rules.
     Rules(InstrumentIndex),
-    /// An admitted request whose book is not prepared, with its firm and the session's order count.
-    UnpreparedRequest(RequestCommand, FirmId, u32),
+    /// An admitted request whose book is not prepared, with its firm, the session's order count and
+    /// the number of its complete preparations.
+    UnpreparedRequest(RequestCommand, FirmId, u32, u8),
     /// A market command whose book is not prepared.
     UnpreparedMarket(MarketCommand),
 }
@@ -78,9 +79,10 @@ impl Ledger {
             Continuation::NextStop => self.activate_next_stop(step).map(|()| true),
             Continuation::Venue(pass) => self.continue_venue_pass(pass, step),
             Continuation::Rules(instrument) => self.continue_rules(instrument, step),
-            Continuation::UnpreparedRequest(command, firm, order_count) => {
-                step.repeat_command(|step| self.apply_action(command, *firm, *order_count, step))
-            }
+            Continuation::UnpreparedRequest(command, firm, order_count, prepared_count) => step
+                .repeat_command(|step| {
+                    self.apply_action(command, (*firm, *order_count), *prepared_count, step)
+                }),
             Continuation::UnpreparedMarket(command) => {
                 step.repeat_command(|step| self.apply_market_command(*command, step))
             }
@@ -88,25 +90,30 @@ impl Ledger {
     }
 
     /// Like [`prepare_book`](Self::prepare_book), for an order. The last step charges its firm.
+    ///
+    /// It advances `prepared_count`, and never repeats a complete preparation, which could discard
+    /// the progress of the next one.
     #[cold]
     pub(super) fn prepare_action(
         &mut self,
         instrument: InstrumentIndex,
         origin: Origin,
         action: &Action,
+        prepared_count: &mut u8,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<bool, ApplyError> {
         if matches!(action, Action::New { options, .. } if options.terms.has_description()) {
             self.sessions.labels.session_filter.insert(origin.session);
         }
         let action = &self.add_self_trade_group(origin.session, *action).unwrap_or(*action);
-        let purchase = self.protection.risk.find_market_purchase(origin.firm, action);
+        let purchase = self.protection.risk.find_market_purchase(origin, action);
         let preparations =
             [Some(Preparation::Action(origin, *action)), purchase.map(Preparation::Purchase)];
-        for preparation in preparations.iter().flatten() {
+        for preparation in preparations.iter().flatten().skip((*prepared_count).into()) {
             if !self.prepare_book(instrument, preparation, step)? {
                 return Ok(false);
             }
+            *prepared_count += 1;
         }
         if matches!(action, Action::New { time_in_force: TimeInForce::GoodTillDate, .. })
             && !self.pending_skips.contains(&step.position)

@@ -429,7 +429,7 @@ impl Ledger {
                 self.apply_protection_request(command, firm, action, step)
             }
             Action::MassQuote { .. } => self.start_mass_quote(command, firm, step),
-            _ => self.apply_action(command, firm, open_order_count, step),
+            _ => self.apply_action(command, (firm, open_order_count), 0, step),
         }
     }
 
@@ -474,8 +474,8 @@ impl Ledger {
     fn apply_action(
         &mut self,
         command: &RequestCommand,
-        firm: FirmId,
-        open_order_count: u32,
+        (firm, open_order_count): (FirmId, u32),
+        mut prepared_count: u8,
         step: &mut Step<'_, impl Books, impl OutputSink>,
     ) -> Result<(), ApplyError> {
         let RequestCommand { session, request_id, instrument, .. } = *command;
@@ -485,10 +485,15 @@ impl Ledger {
         let origin = Origin { session, firm, timestamp: step.timestamp };
         let mut action = &command.action;
         if Preparation::is_required(action)
-            && !self.prepare_action(instrument, origin, action, step)?
+            && !self.prepare_action(instrument, origin, action, &mut prepared_count, step)?
         {
             let command = command.clone();
-            self.set_continuation(Continuation::UnpreparedRequest(command, firm, open_order_count));
+            self.set_continuation(Continuation::UnpreparedRequest(
+                command,
+                firm,
+                open_order_count,
+                prepared_count,
+            ));
             return Ok(());
         }
         self.follow_market_phase(instrument, step)?;

@@ -37,7 +37,8 @@ pub trait OutputSink {
     fn handle_quote_action(&mut self, _action: &AppliedRequest) {}
     /// A member request had no effect, because its firm is in debt for this long.
     fn handle_throttle(&mut self, _gateway: GatewayId, _: &RequestCommand, _debt: Duration) {}
-    /// A cancel has had no effect, because its order cannot be determined. Its session has a record.
+    /// A request has had no effect, because its order or instrument could not be determined. Its
+    /// session may be idle.
     fn handle_overload(&mut self, _gateway: GatewayId, _: &RequestCommand) {}
     /// A member request had no effect, because an earlier connection has used its id.
     fn handle_used_request_id(&mut self, _gateway: GatewayId, _: &RequestCommand) {}

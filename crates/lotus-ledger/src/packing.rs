@@ -13,6 +13,9 @@
 //! | 4, any | Optionally the length of a `Tail`, and that in `postcard` |
 //!
 //! Any bytes after the first are a valid fixed part, so the leader need not decode them.
+//!
+//! A higher instrument index is logged in `postcard`, which has no `ChainState`. From rules version 5,
+//! a cancel with one is logged as `WIDE_INDEX_TAG`, four bytes of the index, and its record.
 
 use crate::encoding::{Item, PACKED_TAG, append_encoded};
 use crate::{ChainState, Command, EntryHeader, RequestCommand};
@@ -24,6 +27,7 @@ use lotus_types::{
 const RECORD_BIT: u8 = 0x80;
 /// The bits of the first byte that must equal `RECORD_BIT`.
 const TAG_MASK: u8 = 0xe0;
+const WIDE_INDEX_TAG: u8 = 0xa0;
 const KIND_MASK: u8 = 3;
 const CANCEL_KIND: u8 = 0;
 const NEW_KIND: u8 = 1;
@@ -291,6 +295,18 @@ impl RecordFields<'_> {
 }
 
 impl RequestCommand {
+    /// Returns whether only rules version 5 and later can log it.
+    #[inline]
+    pub fn needs_wide_index(&self) -> bool {
+        self.chain_state.is_some() && self.instrument > u16::MAX.into()
+    }
+
+    #[cold]
+    fn take_wide_record(input: &mut &[u8]) -> Option<Self> {
+        let instrument = read_integer::<4>(input.split_off(..5)?, 1)? as u32;
+        Some(Self { instrument, ..Self::take_record(input)? })
+    }
+
     #[inline(always)]
     fn take_record(input: &mut &[u8]) -> Option<Self> {
         let (mut command, tail) = Self::take_fixed_fields(input)?;
@@ -347,7 +363,15 @@ impl Item for Command {
     #[inline]
     fn append_packed(&self, output: &mut Vec<u8>) -> bool {
         let Self::Request(request) = self else { return false };
-        let Ok(instrument) = u16::try_from(request.instrument) else { return false };
+        let instrument = match u16::try_from(request.instrument) {
+            Ok(instrument) => instrument,
+            Err(_) if request.needs_wide_index() => {
+                output.push(WIDE_INDEX_TAG);
+                output.extend_from_slice(&request.instrument.to_le_bytes());
+                0
+            }
+            Err(_) => return false,
+        };
         let start = output.len();
         RecordFields::from(request).append_to(output);
         set_leader_fields(&mut output[start..], instrument, request.gateway_epoch);
@@ -358,7 +382,37 @@ impl Item for Command {
     fn take_packed(input: &mut &[u8]) -> Option<Self> {
         match input.first() {
             Some(&PACKED_TAG) => crate::format1::take_request(input).map(Self::Request),
+            Some(&WIDE_INDEX_TAG) => RequestCommand::take_wide_record(input).map(Self::Request),
             _ => RequestCommand::take_record(input).map(Self::Request),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_the_chain_state_of_a_cancel_at_every_instrument_index() {
+        for instrument in [0, 65_535, 65_536, 1_999_999] {
+            let state = ChainState { report_number: 7, links: Vec::new(), is_incomplete: true };
+            let cancel = RequestCommand {
+                session: SessionId(1),
+                login_token: 2,
+                gateway_epoch: 3,
+                request_id: RequestId(4),
+                instrument,
+                action: Action::Cancel { order_id: OrderId(5), side: Side::Sell },
+                previous_order_ids: [OrderId(6)].into(),
+                chain_state: Some(state.into()),
+                label: None,
+            };
+            let (expected, mut bytes) = (Command::Request(cancel), Vec::new());
+
+            expected.append_to(&mut bytes);
+
+            let actual = Command::take_from(&mut &bytes[..]).unwrap();
+            assert_eq!(format!("{actual:?}"), format!("{expected:?}"));
         }
     }
 }

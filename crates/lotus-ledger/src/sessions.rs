@@ -163,6 +163,13 @@ impl SessionTable {
         self.get(session).expect("the session has a record").firm
     }
 
+    /// Returns the firm of a session that has attached, even if it has sent no request.
+    #[inline]
+    pub fn find_firm(&self, session: SessionId) -> Option<FirmId> {
+        let firm = self.get(session).map(|record| record.firm);
+        firm.or_else(|| self.idle_sessions.get(session).map(|idle| idle.firm))
+    }
+
     /// Returns every session that has attached, with its firm.
     pub fn list_firms(&self) -> BTreeMap<SessionId, FirmId> {
         let mut firms = BTreeMap::new();

@@ -125,6 +125,7 @@ impl Replay {
         let mut books = PlainBooks { heads: Vec::new(), pool: OrderPool::new(hash_seed) };
         books.pool.rules_version = ledger.rules_version;
         books.pool.max_fill_count = ledger.work_limits.max_fill_count;
+        ledger.risk_controls.copy_risk_groups(&mut books.pool);
         for _ in ledger.get_instruments() {
             let book_bytes: &[u8];
             (book_bytes, remaining) =

@@ -8,6 +8,7 @@ mod event_allowance;
 mod format_3;
 mod listings;
 mod look_ahead;
+mod market_purchases;
 mod order_lifetimes;
 mod preparations;
 mod renumbered_breaks;

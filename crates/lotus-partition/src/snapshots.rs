@@ -43,6 +43,9 @@ pub(crate) struct SnapshotSchedule {
     due_time: Timestamp,
     overdue_bytes: u64,
     due_report_count: u64,
+    /// Whether the state precedes rules version 5. An outcome of those rules can depend on a cache, so
+    /// a snapshot at their end keeps a restart from computing it again.
+    has_cache_dependent_rules: bool,
     /// The last index at which a snapshot was due and not captured, until a job recomputes it.
     missed_index: Option<u64>,
 }
@@ -57,6 +60,7 @@ impl SnapshotSchedule {
             due_time: Timestamp(0),
             overdue_bytes: 0,
             due_report_count: 0,
+            has_cache_dependent_rules: ledger.get_rules_version() < 5,
             missed_index: None,
         };
         schedule.start_interval(ledger, pool);
@@ -82,10 +86,14 @@ impl SnapshotSchedule {
     #[inline]
     pub fn advance(&mut self, ledger: &Ledger, pool: &OrderPool) -> bool {
         let (day, index) = (&ledger.trading_day, ledger.applied_index);
+        let ends_cache_dependence =
+            self.has_cache_dependent_rules && ledger.get_rules_version() >= 5;
+        self.has_cache_dependent_rules ^= ends_cache_dependence;
         let is_due = ledger.applied_bytes >= self.due_bytes
             && (ledger.get_log_time() >= self.due_time
                 || ledger.applied_bytes >= self.overdue_bytes)
             || ledger.sessions.get_report_count() >= self.due_report_count
+            || ends_cache_dependence && ledger.sessions.get_report_count() > 0
             || day.get_last_boundary().is_some_and(|boundary| boundary.index == index)
             || day.journal_cuts.last().is_some_and(|cut| cut.1 == index);
         if is_due {

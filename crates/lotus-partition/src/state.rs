@@ -93,11 +93,10 @@ impl PartitionState {
         let age_ns = partition.get_wall_time().0.saturating_sub(self.ledger.get_log_time().0);
         let (age, now) = (Duration::from_nanos(age_ns), partition.system.get_time());
         charge_reductions(self.meter.charges.len() / 4);
-        let charges = self.meter.charges.drain(..);
+        let charges = self.meter.drain_charges(&self.ledger);
         let _ = partition.sequencer.call(|sequencer, _| {
-            for charge in charges {
-                let firm = self.ledger.sessions.get_firm(charge.session);
-                sequencer.allowances.charge_firm(firm, charge.count, age, now);
+            for (firm, count) in charges {
+                sequencer.allowances.charge_firm(firm, count, age, now);
             }
         });
     }

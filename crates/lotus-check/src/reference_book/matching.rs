@@ -2,8 +2,8 @@
 
 use super::{ReferenceBook, ReferenceOrder};
 use lotus_types::{
-    CancelReason, FeedEvent, Liquidity, Price, Quantity, ReportKind, SelfTradePrevention,
-    SessionId, Side, TimeInForce, Timestamp, TradingPhase,
+    CancelReason, FeedEvent, Liquidity, OrderOptions, Price, Quantity, ReportKind, RiskGroupId,
+    RiskScope, SelfTradePrevention, SessionId, Side, TimeInForce, Timestamp, TradingPhase,
 };
 
 impl ReferenceBook {
@@ -36,12 +36,12 @@ impl ReferenceBook {
         protection.into_iter().chain(self.get_band_limit(side))
     }
 
-    /// Returns the price of the last offer that a market purchase of `quantity` reaches.
+    /// Before rules version 5: returns the price of the last offer that a market purchase reaches.
     pub(crate) fn find_highest_purchase_price(
         &self,
         firm: lotus_types::FirmId,
         quantity: Quantity,
-        options: lotus_types::OrderOptions,
+        options: OrderOptions,
     ) -> Option<Price> {
         let prevention = options.self_trade_prevention.unwrap_or(self.rules.self_trade_prevention);
         let skips_own_offers =
@@ -54,6 +54,40 @@ impl ReferenceBook {
             }
             remaining_quantity = remaining_quantity.saturating_sub(offer.open_quantity.0);
             price = Some(offer.price);
+        }
+        price
+    }
+
+    /// From rules version 5: returns the price of the last offer with which a market purchase would
+    /// trade, if each iceberg traded at once and no volatility band applied.
+    pub(crate) fn find_last_purchase_price(
+        &self,
+        RiskScope { firm, risk_group }: RiskScope,
+        quantity: Quantity,
+        mut options: OrderOptions,
+        max_fill_count: u32,
+    ) -> Option<Price> {
+        if options.terms.self_trade_group == 0 {
+            options.terms.self_trade_group = risk_group.0;
+        }
+        let limit = self.iterate_market_limits(Side::Buy, None).min().unwrap_or(Price::MAX);
+        let (mut remaining_quantity, mut price) = (quantity.0, None);
+        for (offer, count) in self.offers.values().zip(1..) {
+            let is_reached = self.phase == TradingPhase::Continuous
+                && remaining_quantity > 0
+                && offer.price <= limit
+                && !(1..count).contains(&max_fill_count);
+            match self.find_prevention(
+                offer,
+                &ReferenceOrder { firm, options, ..*offer },
+                risk_group,
+            ) {
+                _ if !is_reached => break,
+                SelfTradePrevention::Off => price = Some(offer.price),
+                SelfTradePrevention::CancelResting => continue,
+                _ => break,
+            }
+            remaining_quantity = remaining_quantity.saturating_sub(offer.open_quantity.0);
         }
         price
     }
@@ -138,15 +172,17 @@ impl ReferenceBook {
         let Self { rules, last_sequence, last_price, operator_price, .. } = *self;
         let mut trial =
             Self { rules, last_sequence, last_price, operator_price, ..Self::new(self.instrument) };
-        trial.max_fill_count = max_fill_count;
+        (trial.max_fill_count, trial.rules_version) = (max_fill_count, self.rules_version);
+        let risk_group = self.get_risk_group(taker.session);
+        trial.risk_groups.insert(taker.session, risk_group);
         let mut copied_quantity = 0;
         for maker in self.get_side(taker.side.get_opposite()).values() {
             if copied_quantity >= taker.open_quantity.0 || !taker.accepts_price(maker.price) {
                 break;
             }
             trial.insert_order(*maker);
-            if !maker.is_own_for(&taker) || self.get_prevention(&taker) == SelfTradePrevention::Off
-            {
+            trial.risk_groups.insert(maker.session, self.get_risk_group(maker.session));
+            if self.find_prevention(maker, &taker, risk_group) == SelfTradePrevention::Off {
                 copied_quantity += maker.displayed_quantity.0;
             }
         }
@@ -157,8 +193,25 @@ impl ReferenceBook {
         }
     }
 
-    fn get_prevention(&self, taker: &ReferenceOrder) -> SelfTradePrevention {
-        taker.options.self_trade_prevention.unwrap_or(self.rules.self_trade_prevention)
+    pub(super) fn get_risk_group(&self, session: SessionId) -> RiskGroupId {
+        self.risk_groups.get(&session).copied().unwrap_or(RiskGroupId::NONE)
+    }
+
+    /// Returns what happens when `taker`, whose session is in `risk_group`, reaches `maker`.
+    fn find_prevention(
+        &self,
+        maker: &ReferenceOrder,
+        taker: &ReferenceOrder,
+        risk_group: RiskGroupId,
+    ) -> SelfTradePrevention {
+        let is_in_scope = self.rules_version < 5
+            || [RiskGroupId::NONE, self.get_risk_group(maker.session)].contains(&risk_group);
+        match taker.options.self_trade_prevention.unwrap_or(self.rules.self_trade_prevention) {
+            _ if !maker.is_own_for(taker) => SelfTradePrevention::Off,
+            SelfTradePrevention::Off => SelfTradePrevention::Off,
+            _ if !is_in_scope => SelfTradePrevention::CancelIncoming,
+            prevention => prevention,
+        }
     }
 
     /// Trades as much of `taker` as possible. Fails if its remainder must be canceled.
@@ -175,8 +228,7 @@ impl ReferenceBook {
             if (1..fill_count).contains(&self.max_fill_count) {
                 return Err(CancelReason::FillLimit);
             }
-            match self.get_prevention(taker) {
-                _ if !maker.is_own_for(taker) => {}
+            match self.find_prevention(&maker, taker, self.get_risk_group(taker.session)) {
                 SelfTradePrevention::Off => {}
                 SelfTradePrevention::CancelIncoming => return Err(CancelReason::SelfTrade),
                 SelfTradePrevention::CancelResting => {

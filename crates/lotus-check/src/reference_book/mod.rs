@@ -10,8 +10,8 @@ mod stops;
 
 use lotus_types::{
     AveragePrice, BusinessDate, CancelReason, FeedEvent, FirmId, Instrument, OrderId, OrderOptions,
-    Price, Quantity, ReportKind, RequestId, Sequence, SessionId, Side, TimeInForce, Timestamp,
-    TradingPhase, TradingRules,
+    Price, Quantity, ReportKind, RequestId, RiskGroupId, Sequence, SessionId, Side, TimeInForce,
+    Timestamp, TradingPhase, TradingRules,
 };
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -118,8 +118,8 @@ pub struct ReferenceBook {
     pub rules_version: u16,
     /// The most trades and self-trade cancels of an incoming order, or 0 for any number.
     pub max_fill_count: u32,
-    /// That of a new order which names none.
-    pub default_self_trade_group: u32,
+    /// The risk group of each session that has had a request here.
+    pub risk_groups: FxHashMap<SessionId, RiskGroupId>,
     instrument: Instrument,
     rules: TradingRules,
     phase: TradingPhase,
@@ -148,7 +148,7 @@ impl ReferenceBook {
             instrument,
             rules_version: 0,
             max_fill_count: 0,
-            default_self_trade_group: 0,
+            risk_groups: FxHashMap::default(),
             rules: TradingRules::default(),
             phase: TradingPhase::Continuous,
             last_price: None,

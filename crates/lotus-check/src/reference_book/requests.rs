@@ -195,7 +195,7 @@ impl ReferenceBook {
     ) -> Result<(), RejectReason> {
         let acknowledged_options = order.options;
         if order.options.terms.self_trade_group == 0 {
-            order.options.terms.self_trade_group = self.default_self_trade_group;
+            order.options.terms.self_trade_group = self.get_risk_group(order.session).0;
         }
         let may_rest = limit.is_some() && order.time_in_force.can_rest();
         let is_continuous = self.phase == TradingPhase::Continuous;

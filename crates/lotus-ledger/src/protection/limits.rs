@@ -65,7 +65,7 @@ impl RiskTable {
             limit_order = book.convert_waiting_order(action);
             action = &limit_order;
         }
-        match self.check_limits(origin.firm, open_order_count, action, book) {
+        match self.check_limits(origin, open_order_count, action, book) {
             Err(reason)
                 if reason != RejectReason::KillSwitch && is_reduction(origin, action, book) =>
             {
@@ -77,7 +77,7 @@ impl RiskTable {
 
     fn check_limits(
         &self,
-        firm: FirmId,
+        origin @ Origin { firm, .. }: Origin,
         open_order_count: u32,
         action: &Action,
         book: BookRef,
@@ -108,7 +108,7 @@ impl RiskTable {
         }
         let max_notional = scale_notional(limits.max_order_notional);
         if max_notional != 0 && exceeds_notional(book, side, price, quantity, max_notional)
-            || (self.find_market_purchase(firm, action)).is_some_and(|purchase| {
+            || (self.find_market_purchase(origin, action)).is_some_and(|purchase| {
                 !book.get_rules().is_format_1 && book.can_buy_above(purchase)
             })
         {
@@ -150,17 +150,17 @@ impl RiskTable {
     #[inline]
     pub(crate) fn find_market_purchase(
         &self,
-        firm: FirmId,
+        origin: Origin,
         action: &Action,
     ) -> Option<MarketPurchase> {
         let Action::New { side: Side::Buy, price: None, quantity, options, .. } = *action else {
             return None;
         };
         Some(MarketPurchase {
-            firm,
+            origin,
             quantity,
             options,
-            max_price: self.find_max_price(firm, quantity, 0)?,
+            max_price: self.find_max_price(origin.firm, quantity, 0)?,
         })
     }
 

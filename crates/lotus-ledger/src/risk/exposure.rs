@@ -74,9 +74,14 @@ impl CreditTable {
         book: BookRef,
     ) -> Option<ValuedOrder> {
         match book.convert_waiting_order(action) {
-            Action::New { side, price: limit, quantity, time_in_force, .. } => {
+            Action::New { side, price: limit, quantity, time_in_force, options, .. } => {
+                let price = match (side, limit) {
+                    (Side::Buy, None) if book.get_rules_version() >= 5 => {
+                        book.scan_offers(&origin, quantity, options).0.unwrap_or_default()
+                    }
+                    _ => find_highest_price(book, origin.firm, (side, limit, quantity)),
+                };
                 // The book rejects a higher price or quantity, and sums of these values cannot overflow.
-                let price = find_highest_price(book, origin.firm, (side, limit, quantity));
                 Some(ValuedOrder {
                     price,
                     total_quantity: quantity,

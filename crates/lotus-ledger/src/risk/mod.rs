@@ -13,7 +13,7 @@ pub(crate) use revaluation::AuctionRevaluation;
 use crate::copy_on_write::{Shared, SharedMap};
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RequestCommand, Step};
 use exposure::{ValuedOrder, compute_value};
-use lotus_book::BookRef;
+use lotus_book::{BookRef, OrderPool};
 use lotus_types::{
     Action, CreditLimit, FirmId, Origin, Permissions, Price, ProtectionEvent, RejectReason,
     RiskGroupId, RiskLimits, RiskScope, RiskState, SessionId, charge_reductions,
@@ -53,6 +53,13 @@ enum Violation {
 impl RiskControls {
     pub fn get_permissions(&self, session: SessionId) -> Permissions {
         self.permissions.get(&session).copied().unwrap_or_default()
+    }
+
+    /// Gives the sessions' risk groups to a `pool` that was decoded.
+    pub fn copy_risk_groups(&self, pool: &mut OrderPool) {
+        for (&session, permissions) in self.permissions.list_entries() {
+            pool.set_risk_group(session, permissions.risk_group);
+        }
     }
 
     pub fn get_scope(&self, session: SessionId, firm: FirmId) -> RiskScope {
@@ -100,6 +107,7 @@ impl Ledger {
                 true => _ = self.risk_controls.permissions.remove(&session),
                 false => self.risk_controls.permissions.insert(session, permissions),
             }
+            step.books.get_pool().set_risk_group(session, permissions.risk_group);
             self.risk_controls.is_active = true;
             let event = ProtectionEvent::Permissions(session, permissions);
             step.sink.handle_protection(step.timestamp, event);

@@ -1,7 +1,8 @@
 //! Finds the no-ops in a partition's output: the cancels, mass cancels and kill switch requests that
 //! canceled no order.
 
-use lotus_types::{Action, AppliedRequest, ReportKind, SessionId};
+use lotus_ledger::Ledger;
+use lotus_types::{Action, AppliedRequest, FirmId, ReportKind, SessionId};
 
 /// Consecutive no-ops of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +34,13 @@ impl Meter {
         {
             self.add_charge(session);
         }
+    }
+
+    /// Removes the charges, and returns the firm and the count of each.
+    pub fn drain_charges(&mut self, ledger: &Ledger) -> impl Iterator<Item = (FirmId, u32)> {
+        // A request that is refused before its admission leaves its session without a record.
+        (self.charges.drain(..))
+            .filter_map(|charge| Some((ledger.sessions.find_firm(charge.session)?, charge.count)))
     }
 
     #[inline(never)]

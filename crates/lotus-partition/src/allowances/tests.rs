@@ -15,6 +15,14 @@ const ENGAGE: Action = Action::Protection(ProtectionAction::KillSwitch { is_enga
 const RELEASE: Action = Action::Protection(ProtectionAction::KillSwitch { is_engaged: false });
 
 impl OutputSink for Meter {
+    fn handle_overload(
+        &mut self,
+        _: lotus_types::GatewayId,
+        command: &lotus_ledger::RequestCommand,
+    ) {
+        self.add_charge(command.session);
+    }
+
     fn handle_request(&mut self, request: &AppliedRequest) {
         Meter::handle_request(self, request);
     }
@@ -51,6 +59,18 @@ fn create_filtered_allowances() -> Allowances {
     allowances.charge_firm(FIRM, 11_000, Duration::ZERO, NOW);
     assert_eq!(allowances.count_admitted(1, create_cancel(9)), INITIAL_CREDIT_COUNT);
     allowances
+}
+
+#[test]
+fn charges_a_first_request_that_the_listing_of_its_symbol_has_overtaken() {
+    let (mut log, mut meter) = (TestLog::new(), Meter::default());
+    let request = create_request(2, create_iceberg(1));
+    log.append_commands([lotus_ledger::Command::RejectUnlisted("A".parse().unwrap(), request)]);
+
+    let ledger = log.apply_entries(&mut meter).ledger;
+
+    assert!(ledger.sessions.get(SessionId(2)).is_none());
+    assert_eq!(Vec::from_iter(meter.drain_charges(&ledger)), [(FirmId(2), 1)]);
 }
 
 #[test]

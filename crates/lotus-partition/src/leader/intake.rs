@@ -269,7 +269,7 @@ impl Intake<'_> {
             return decline_request(DeclineReason::Throttled(debt));
         }
         let now = self.leader.partition.system.get_time();
-        let submission = Submission {
+        let mut submission = Submission {
             command: RequestCommand {
                 gateway_epoch,
                 instrument: instrument.unwrap_or(0),
@@ -284,11 +284,20 @@ impl Intake<'_> {
         let Some(instrument) = instrument else {
             return sequencer.sequence_unlisted(submission, symbol, now);
         };
-        sequencer.admit_request(submission, now, |order_id| {
+        let is_live = |order_id| {
             let owners = &self.leader.partition.owners;
             owners.read_book(pool, instrument, |book| book.contains_order(session, order_id))
                 == Some(true)
-        });
+        };
+        if submission.command.needs_wide_index() && ledger.get_rules_version() < 5 {
+            // The log cannot store the chain, without which only the named order is certain.
+            if !is_live(action.get_order_id()) {
+                return decline_request(DeclineReason::Refused(RefuseReason::Overloaded));
+            }
+            let command = &mut submission.command;
+            (command.previous_order_ids, command.chain_state) = Default::default();
+        }
+        sequencer.admit_request(submission, now, is_live);
     }
 }
 

@@ -1,0 +1,157 @@
+//! The value of a market purchase, and whose orders it may cancel.
+
+use super::venue::*;
+use super::*;
+use SelfTradePrevention::{CancelBoth, CancelResting};
+use TimeInForce::{Day, FillOrKill, ImmediateOrCancel};
+
+/// Sessions 11 and 12 of firm 1 are in the risk groups 1 and 2. The partition has half of each credit limit.
+fn create_market(rules: TradingRules, limits: RiskLimits) -> Replay {
+    let mut replay = create_venue(1);
+    let permissions = [(11, 1), (12, 2)].map(|(session, group)| {
+        (SessionId(session), Permissions { risk_group: RiskGroupId(group), ..Default::default() })
+    });
+    let commands = [
+        create_attach(12, 1, 1),
+        Command::SetRules(crate::RULES_VERSION),
+        Command::Market(MarketCommand::SetRules(rules)),
+        Command::Credit(CreditCommand::SetInitialShare((TOTAL_CREDIT_SHARE / 2) as u64)),
+        Command::SetPermissions(permissions.into()),
+        Command::Protection(ProtectionCommand::SetDefaultLimits(limits)),
+    ];
+    apply_commands(&mut replay, commands);
+    replay
+}
+
+/// Also checks that a replica without caches gives the same reports.
+fn send_action(replay: &mut Replay, session: u32, action: Action) -> Vec<ReportKind> {
+    let output = apply_in_slices(replay, &[create_request(session, 0, action)]);
+    output.reports.iter().map(|report| report.kind).collect()
+}
+
+/// `price` is in currency units.
+fn create_offer(order_id: u64, price: u64, quantity: u64) -> Action {
+    create_new(order_id, (Side::Sell, price * Price::SCALE, quantity), Day, OrderOptions::NONE)
+}
+
+fn create_purchase(
+    quantity: u64,
+    time_in_force: TimeInForce,
+    prevention: SelfTradePrevention,
+    self_trade_group: u32,
+) -> Action {
+    let terms = OrderTerms { self_trade_group, ..OrderTerms::NONE };
+    let options =
+        OrderOptions { self_trade_prevention: Some(prevention), terms, ..OrderOptions::NONE };
+    let (order_id, side, quantity) = (OrderId(99), Side::Buy, Quantity(quantity));
+    Action::New { order_id, side, price: None, quantity, time_in_force, options }
+}
+
+fn find_rejection(reports: &[ReportKind]) -> Option<RejectReason> {
+    reports.iter().find_map(|kind| match *kind {
+        ReportKind::Rejected { reason, .. } => Some(reason),
+        _ => None,
+    })
+}
+
+/// Firm 1 offers 100 at 100 and has a cached depth. Firm 2 offers 1 at 100 and 100 at 104.
+fn create_cached_depth(rules: TradingRules, max_traded_notional: u64) -> Replay {
+    let limits =
+        RiskLimits { max_order_notional: 10_000, max_traded_notional, ..Default::default() };
+    let mut replay = create_market(rules, limits);
+    send_action(&mut replay, 10, create_offer(1, 100, 100));
+    send_action(&mut replay, 20, create_offer(1, 100, 1));
+    for order_id in [2, 3] {
+        send_action(&mut replay, 20, create_offer(order_id, 104, 50));
+    }
+    let options = OrderOptions { self_trade_prevention: Some(CancelResting), ..OrderOptions::NONE };
+    let terms = (Side::Buy, 100 * Price::SCALE, 2);
+    assert_eq!(send_action(&mut replay, 10, create_new(2, terms, FillOrKill, options)).len(), 2);
+    replay
+}
+
+#[test]
+fn rejects_a_purchase_beyond_the_credit_of_the_partition_with_and_without_a_cached_depth() {
+    let mut replay = create_cached_depth(TradingRules::default(), 30_000);
+
+    let purchase = create_purchase(100, ImmediateOrCancel, CancelResting, 0);
+    let reports = send_action(&mut replay, 10, purchase);
+
+    assert_eq!(find_rejection(&reports), Some(RejectReason::NotionalLimit));
+}
+
+#[test]
+fn rejects_a_purchase_at_the_close_with_and_without_a_cached_depth() {
+    let rules = TradingRules { price_band_bps: 100, ..TradingRules::default() };
+    let mut replay = create_cached_depth(rules, 0);
+    // This trade sets the reference price, so that the band excludes the offers at 104.
+    let bid = create_new(4, (Side::Buy, 99 * Price::SCALE, 1), Day, OrderOptions::NONE);
+    send_action(&mut replay, 20, bid);
+    send_action(&mut replay, 12, create_offer(1, 99, 1));
+    let phase = TradingPhase::ClosingAuction;
+    apply_commands(&mut replay, create_phase_change(phase).into_iter().take(1));
+
+    let purchase = create_purchase(100, ImmediateOrCancel, CancelResting, 0);
+    let reports = send_action(&mut replay, 10, purchase);
+
+    assert_eq!(find_rejection(&reports), Some(RejectReason::AuctionInProgress));
+}
+
+#[test]
+fn values_a_purchase_with_the_offers_of_another_risk_group() {
+    let limits = RiskLimits { max_order_notional: 10_000, ..RiskLimits::default() };
+    let mut replay = create_market(TradingRules::default(), limits);
+    send_action(&mut replay, 20, create_offer(1, 100, 1));
+    send_action(&mut replay, 12, create_offer(1, 104, 90));
+
+    let purchase = create_purchase(100, ImmediateOrCancel, CancelResting, 0);
+    let reports = send_action(&mut replay, 11, purchase);
+
+    assert_eq!(find_rejection(&reports), Some(RejectReason::NotionalLimit));
+}
+
+#[test]
+fn values_a_purchase_for_own_limits_and_credit_only_at_prices_that_it_reaches() {
+    for kind in [LimitKind::MaxOrderNotional, LimitKind::MaxTradedNotional] {
+        for (market_protection_bps, quantity, display_quantity) in [(500, 10, 0), (0, 1000, 10)] {
+            let rules = TradingRules { market_protection_bps, ..TradingRules::default() };
+            let mut replay = create_market(rules, RiskLimits::default());
+            let options = OrderOptions { display_quantity, ..OrderOptions::NONE };
+            let terms = (Side::Sell, 100 * Price::SCALE, quantity);
+            send_action(&mut replay, 20, create_new(1, terms, Day, options));
+            send_action(&mut replay, 20, create_offer(2, 5000, 100));
+            let limit =
+                ProtectionAction::SetLimit { risk_group: RiskGroupId::NONE, kind, value: 6000 };
+            send_action(&mut replay, 10, Action::Protection(limit));
+
+            let purchase = create_purchase(20, ImmediateOrCancel, CancelResting, 0);
+            let reports = send_action(&mut replay, 10, purchase);
+
+            assert!(matches!(reports[..], [ReportKind::Accepted { .. }, ..]), "{reports:?}");
+        }
+    }
+}
+
+#[test]
+fn cancels_a_resting_order_only_within_the_scope_of_the_login() {
+    // The seller, the buyer, the buyer's self-trade group, and whether the offer stays.
+    let cases = [(12, 11, 2, true), (10, 11, 0, true), (11, 11, 0, false), (12, 10, 0, false)];
+    for (seller, buyer, group, is_kept) in cases {
+        for time_in_force in [ImmediateOrCancel, FillOrKill] {
+            for prevention in [CancelResting, CancelBoth] {
+                let mut replay = create_market(TradingRules::default(), RiskLimits::default());
+                send_action(&mut replay, seller, create_offer(1, 100, 1));
+                send_action(&mut replay, 20, create_offer(1, 101, 1));
+
+                let purchase = create_purchase(1, time_in_force, prevention, group);
+                send_action(&mut replay, buyer, purchase);
+
+                let book = replay.books.get_book(0);
+                let actual = [seller, 20].map(|id| book.contains_order(SessionId(id), OrderId(1)));
+                let is_killed = (time_in_force, prevention) == (FillOrKill, CancelBoth);
+                let expected = [is_kept || is_killed, is_kept || prevention == CancelBoth];
+                assert_eq!(actual, expected, "session {buyer} after {seller}: {purchase:?}");
+            }
+        }
+    }
+}
