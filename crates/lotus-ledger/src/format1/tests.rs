@@ -18,7 +18,7 @@ fn converts_each_snapshot_to_the_state_that_its_log_gives() {
 
         let actual = Replay::upgrade_snapshot(snapshot.to_vec()).unwrap();
 
-        assert_eq!((snapshot[0], actual[0].into()), (1, lotus_book::SNAPSHOT_VERSION));
+        assert_eq!((snapshot[0], actual[0].into()), (1, lotus_types::FIRST_CLUSTER_VERSION));
         assert!(actual == replay.encode_snapshot(), "the states differ after entry {index}");
     }
     assert_eq!(replay.ledger.trading_day.get_day_number(), 2);
