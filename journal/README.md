@@ -21,6 +21,7 @@ Each entry records one decision: the problem, the options with their measurement
 ## Latency and throughput
 
 - [First pass at latency and overload](latency.md)
+- [Where the time goes: six loads against the limit](where-time-goes.md)
 - [The order path against its budget](order-path-budget.md)
 - [The cost of a request on the scheduler thread](request-path.md)
 - [The gateway's share of a request](gateway-path.md)
