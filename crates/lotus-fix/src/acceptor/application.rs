@@ -55,6 +55,8 @@ pub(super) struct Application {
     pub logon_reply_time: u64,
     /// Whether the member must answer a message before the connection attaches.
     pub awaits_reply: bool,
+    /// Whether the member has answered a probe, so that it has sent no later message with its `Logon`.
+    has_probe_reply: bool,
     clock: MemberClock,
     pub checkpoint: Checkpoint,
     /// Whether a cancel may name a failed replace of an earlier connection.
@@ -110,6 +112,7 @@ impl Application {
             logon,
             logon_reply_time: 0,
             awaits_reply,
+            has_probe_reply: false,
             clock: MemberClock::new(logon.sending_time, output.now.saturating_sub(logon_age)),
             has_lost_aliases: checkpoint.has_replaces,
             has_new_position: true,
@@ -218,6 +221,7 @@ impl Application {
         match message.get_type() {
             HEARTBEAT => {
                 let text = message.get_field(tag::TEST_REQ_ID).unwrap_or("");
+                self.has_probe_reply |= text == LOGON_PROBE_ID || text.starts_with(PROBE_ID_PREFIX);
                 if let Some(Ok(probe_time)) = text.strip_prefix(PROBE_ID_PREFIX).map(str::parse) {
                     self.clock.handle_probe_reply(probe_time, sending_time, now);
                 } else if text == LOGON_PROBE_ID {
@@ -248,6 +252,15 @@ impl Application {
                     message.get_field(tag::TEXT).unwrap_or("").strip_prefix(LOW_NUMBER_PREFIX);
                 let number = text.and_then(|rest| rest.split(' ').next()?.parse().ok());
                 self.expected_outbound = number.unwrap_or(0);
+            }
+            // The engine has dropped a message that it got late, and goes on to answer newer ones.
+            REJECT
+                if received.number >= self.logon.number
+                    && message.has_value(tag::SESSION_REJECT_REASON, "10") =>
+            {
+                self.confirmation.restart();
+                let text = "the Reject says that a message was too old; the next Logon repeats the unconfirmed ones";
+                self.failure = Some(Disconnect::Violation(text.to_owned()));
             }
             LOGON | REJECT | BUSINESS_MESSAGE_REJECT => {}
             kind => {
@@ -296,7 +309,7 @@ impl Application {
         if arrival_time > send_time + MIN_ORDER_LIFETIME / 2 || is_unmeasured {
             self.send_clock_probe(sender);
         }
-        if arrival_time > self.logon_reply_time {
+        if arrival_time > self.logon_reply_time || self.has_probe_reply {
             return send_time;
         }
         let min_age = wall_time.0.saturating_sub(sending_time.0 + MAX_UNMEASURED_SKEW);

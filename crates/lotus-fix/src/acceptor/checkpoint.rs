@@ -68,7 +68,7 @@ pub(super) struct Checkpoint {
     /// The last two forks with a generation id that the session has passed, oldest first. If the
     /// latest generation is lost, they say where its history leaves the surviving one.
     pub forks: BTreeMap<PartitionId, Vec<Fork>>,
-    /// Whether the session has sent a replace. Only that connection knows what its `ClOrdID` stands for.
+    /// Whether the session may have sent a replace. Only that connection knows what its `ClOrdID` stands for.
     pub has_replaces: bool,
 }
 

@@ -71,6 +71,8 @@ struct ReplayProgress {
     highest_number: u32,
     /// The message number of the last request with a report, if it came through FIX.
     last_number: Option<u32>,
+    /// The report number of each FIX request, by message number.
+    report_numbers: BTreeMap<u32, u64>,
     /// The last trade that has filled a resting order, and that order.
     last_fill: Option<(Sequence, OrderId)>,
 }
@@ -142,10 +144,13 @@ impl InDoubt {
             return;
         }
         let message_number = label.map(|label| label.message_number);
-        let ReplayProgress { highest_number, last_number, last_fill } =
+        let ReplayProgress { highest_number, last_number, report_numbers, last_fill } =
             self.progress.entry(partition).or_default();
         if report.kind.get_request_id().is_some() {
             *last_number = message_number;
+            if report_numbers.len() < MAX_JOURNALED_COUNT {
+                report_numbers.extend(message_number.map(|number| (number, report.number)));
+            }
         }
         if let Some(number) = message_number.filter(|number| self.numbers.contains(number)) {
             *highest_number = number.max(*highest_number);
@@ -156,7 +161,9 @@ impl InDoubt {
             ReportKind::Replaced { order_id, new_order_id, .. } => {
                 (Some(order_id), Some(new_order_id).filter(|&new_id| new_id != order_id))
             }
-            // The order ends in the command that has created its id.
+            // A waiting stop cannot be replaced, and its own fills are those of a taker.
+            ReportKind::Triggered { order_id, .. } => (Some(order_id), None),
+            // The order ends in the command that has created its id, or has triggered it.
             ReportKind::Canceled { reason: CancelReason::Unfilled, .. } => return,
             ReportKind::Executed { sequence, liquidity: Liquidity::Taker, .. } => {
                 // If the session has traded with itself, its last request has caused the maker's fill.
@@ -204,6 +211,38 @@ impl InDoubt {
         };
         let is_later = journaled_number.is_some() || change.highest_number > label.message_number;
         (is_later || !change.is_loss).then_some(change.is_loss)
+    }
+
+    /// Returns how often an order may have got the id that the failed replace `request` names, after
+    /// that request. Another login's order is not ordered with a lost request. It counts if the id has
+    /// named another order before, which the request may mean.
+    pub fn count_recreations(&self, resent: &ResentRequest, request: &Request) -> u32 {
+        let (label, symbol) = (&resent.label, request.symbol);
+        let progress = resent.partition.and_then(|partition| self.progress.get(&partition));
+        let earlier_request =
+            progress.and_then(|it| it.report_numbers.range(..label.message_number).next_back());
+        let journaled_number = self.journaled.get(&get_request_key(label)).map(|it| it.1);
+        let min_number = journaled_number.or(earlier_request.map(|it| *it.1)).unwrap_or(0);
+        let order_id = request.action.get_order_id();
+        let native_id = OrderId::parse_native_id(&label.original_client_order_id);
+        let ids = std::iter::once(order_id).chain(native_id.filter(|&id| id != order_id));
+        let changes =
+            ids.flat_map(|id| self.id_changes.range((symbol, id, 0)..=(symbol, id, u64::MAX)));
+        let (mut count, mut has_lost_id) = (0, false);
+        for (&(.., report_number), change) in changes {
+            lotus_types::charge_reductions(1);
+            let is_later = match (journaled_number, change.message_number) {
+                (Some(_), _) => report_number > min_number,
+                (None, Some(message_number)) => message_number > label.message_number,
+                (None, None) => {
+                    change.highest_number > label.message_number
+                        || has_lost_id && report_number > min_number
+                }
+            };
+            count += u32::from(is_later && !change.is_loss);
+            has_lost_id |= change.is_loss;
+        }
+        count
     }
 
     /// Returns whether the request has succeeded, if it has a report.

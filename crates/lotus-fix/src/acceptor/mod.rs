@@ -99,6 +99,8 @@ pub enum Effect {
         has_succeeded: bool,
         /// Whether the id that it creates then named an order which has since lost it, if known.
         is_duplicate: Option<bool>,
+        /// How often an order may have got the id that it replaces, after it.
+        recreation_count: u32,
     },
     /// Replay this partition at once, because a response depends on it.
     Attach(PartitionId),
@@ -195,7 +197,11 @@ impl Acceptor {
             return None;
         }
         (self.is_storing, *has_new_position, checkpoint.next_outbound) = (true, false, limit);
-        checkpoint.encode()
+        // A replace can follow at any time, and only the last checkpoint rules that out.
+        let has_replaces = std::mem::replace(&mut checkpoint.has_replaces, true);
+        let bytes = checkpoint.encode();
+        checkpoint.has_replaces = has_replaces;
+        bytes
     }
 
     /// Reports that every later connection will find the last checkpoint, or a newer one. The first

@@ -90,6 +90,10 @@ impl Inbound {
     }
 }
 
+fn is_recent(sending_time: Timestamp, now: Timestamp) -> bool {
+    sending_time.0.abs_diff(now.0) <= MAX_CLOCK_DIFFERENCE
+}
+
 impl Link {
     /// Validates the standard header, and returns `PossDupFlag`.
     pub(crate) fn check_header(
@@ -111,7 +115,7 @@ impl Link {
         }
         let is_duplicate = message.get_flag(tag::POSS_DUP_FLAG)?;
         let sending_time = message.get_sending_time()?;
-        let is_plausible = sending_time.0.abs_diff(now.0) <= MAX_CLOCK_DIFFERENCE
+        let is_plausible = is_recent(sending_time, now)
             && (!is_duplicate || sending_time >= message.get_field(tag::ORIG_SENDING_TIME)?);
         require(is_plausible, tag::SENDING_TIME, FieldProblem::WrongTime)?;
         (message.iterate_fields())
@@ -163,7 +167,16 @@ impl Link {
         let header = self.check_header(message, output.wall_time);
         if let Err(error) = header {
             self.send_reject(output, (message, number), error, &mut handler);
-            if matches!(error.problem, FieldProblem::WrongCompId | FieldProblem::WrongTime) {
+            // After a correction of the peer's clock, every resend precedes its original. Ending the
+            // connection would leave the gap for the next one.
+            let fills_gap = || {
+                number >= expected
+                    && self.inbound.gap.as_ref().is_some_and(|gap| number <= gap.highest_number)
+                    && message.get_sending_time().is_ok_and(|it| is_recent(it, output.wall_time))
+            };
+            if error.problem == FieldProblem::WrongCompId
+                || error.problem == FieldProblem::WrongTime && !fills_gap()
+            {
                 return Err(error.into());
             }
         }

@@ -214,3 +214,12 @@ fn forgets_a_slow_reply_of_a_member_with_a_slow_clock() {
 
     assert_eq!(member.measure_age(0), 0);
 }
+
+#[test]
+fn takes_no_order_behind_the_reply_to_the_logon_probe_for_one_that_came_with_the_logon() {
+    let mut member = Member::log_on(3000, true);
+
+    member.send_delayed("35=0|112=Logon", 0);
+
+    assert_eq!(member.measure_age(0), 0);
+}

@@ -692,3 +692,37 @@ fn continues_in_a_generation_whose_numbers_are_below_those_of_the_lost_one() {
     let expected = Fork { last_number: 0, generation: 1000, generation_id: GenerationId(11) };
     assert_eq!(gateway.acceptor.unwrap().get_forks()[&partition], [expected]);
 }
+
+#[test]
+fn confirms_no_report_that_the_member_has_rejected_as_too_old() {
+    let mut gateway = Gateway::start();
+    gateway.enter_order(2, "a", 1);
+    gateway.advance_time(1000);
+    gateway.expect_messages(&["35=8|34=2", "35=1|34=3|112=3"]);
+
+    gateway.send("35=0|34=4|112=3");
+    gateway.send("35=3|34=3|45=2|372=8|373=10");
+
+    assert!(gateway.acceptor.is_none());
+    gateway.log_on("34=5");
+    assert_eq!(gateway.get_report_number(), 0);
+    gateway.resend("35=4|34=1|123=Y|36=3");
+    gateway.resend("35=3|34=3|45=2|372=8|373=10");
+    assert!(gateway.acceptor.is_some(), "the resent Reject has ended the next connection");
+}
+
+#[test]
+fn continues_after_the_resend_of_an_order_whose_original_time_was_wrong() {
+    let mut gateway = Gateway::start_with_confirmed_order();
+    gateway.send(&format!("{}|52=20270115-09:00:00", create_order(4, "early")));
+    gateway.expect_messages(&["35=3|45=4|373=10", "35=5"]);
+    gateway.log_on("34=5");
+    gateway.complete_replay(1);
+    gateway.resend("35=4|34=3|123=Y|36=4");
+    gateway.take_messages();
+
+    gateway.send(&format!("{}|43=Y|122=20270115-09:00:00", create_order(4, "early")));
+
+    gateway.expect_messages(&["35=3|45=4|373=10"]);
+    gateway.enter_order(6, "later", 2);
+}

@@ -130,7 +130,9 @@ impl Aliases {
             }
             chain.is_incomplete |= link.data.is_incomplete && !is_exhausted;
             let Some((previous_id, _)) = link.get_previous() else { break };
-            if chain.links.len() == max_length {
+            if chain.links.len() == max_length
+                || link.data.recreation_count > 0 && link.state.is_valid()
+            {
                 (chain.is_incomplete, chain.native_id) =
                     (chain.is_incomplete || !is_exhausted, None);
                 break;

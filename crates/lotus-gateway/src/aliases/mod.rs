@@ -32,16 +32,21 @@ struct AliasState {
     is_exhausted: bool,
     /// Whether the chain ends here because this replace may have been a duplicate, or was sent elsewhere.
     is_incomplete: bool,
+    /// The replayed reports that may have given the replaced id to another order, and whose requests
+    /// were not resent. While there is one, the chain ends here as incomplete.
+    recreation_count: u32,
 }
 
 impl LinkData for AliasState {
     fn inherit_from(&mut self, parent: Self) {
         self.is_previous_absent = parent.is_previous_absent;
+        self.recreation_count = parent.recreation_count;
         self.is_incomplete |= parent.is_incomplete && !parent.is_exhausted;
     }
 
     fn handle_retry(&mut self) {
         (self.is_previous_absent, self.is_previous_recreated) = (false, true);
+        self.recreation_count = self.recreation_count.saturating_sub(1);
     }
 }
 
@@ -181,6 +186,14 @@ impl Aliases {
                     self.links.get_mut(key).expect("it was just inserted").data = data;
                 }
             }
+        }
+    }
+
+    /// Records that `count` replayed reports may have given an order the id that the resent replace
+    /// `request` names, after that request.
+    pub fn record_recreations(&mut self, request: &Request, count: u32) {
+        if let Some(link) = get_created_key(request).and_then(|key| self.links.get_mut(key)) {
+            link.data.recreation_count = count;
         }
     }
 

@@ -95,8 +95,15 @@ impl FixState {
                     aliases.record_resend(&request);
                     aliases.set_native_id(&request, native_id);
                 }
-                Effect::ResolveResend { request, has_succeeded, is_duplicate } => {
-                    member.get_aliases().resolve_resend(&request, has_succeeded, is_duplicate)
+                Effect::ResolveResend {
+                    request,
+                    has_succeeded,
+                    is_duplicate,
+                    recreation_count,
+                } => {
+                    let aliases = member.get_aliases();
+                    aliases.resolve_resend(&request, has_succeeded, is_duplicate);
+                    aliases.record_recreations(&request, recreation_count);
                 }
                 Effect::Attach(partition) => member.require_attachment(partition),
                 Effect::Rewind(report_numbers) => member.rewind_reports(&report_numbers),

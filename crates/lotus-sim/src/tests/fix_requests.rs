@@ -272,7 +272,10 @@ fn cancel_after_resend(requests: &[(&str, &str)], is_lost: bool, expected: &str)
     run_scenario(|simulation| {
         let symbol = simulation.plan.probe_symbols[usize::from(TARGET)];
         let (first, resent_number) = (FixConnection::log_on(simulation, 1), requests.len() as u32);
-        let format_fields = |fields| format!("55={symbol}|40=2|38=1|{fields}");
+        let format_fields = |fields: &str| {
+            let order_type = if fields.contains("|40=") { "" } else { "|40=2" };
+            format!("55={symbol}{order_type}|38=1|{fields}")
+        };
         for (number, &(message_type, fields)) in (2..).zip(requests) {
             match is_lost && number == resent_number {
                 true => first.send_message(simulation, "0", number, ""),
@@ -327,6 +330,70 @@ fn cancels_no_other_order_after_a_resent_replace_onto_an_id_that_was_then_filled
     for is_lost in [false, true] {
         cancel_after_resend(&requests, is_lost, "35=9|11=c|39=2");
     }
+}
+
+#[test]
+fn cancels_no_other_order_after_a_resent_replace_onto_the_id_of_a_stop_that_was_then_filled() {
+    let requests = [
+        ("D", "11=a|54=2|44=0.009"),
+        ("D", "11=m|54=2|44=0.004"),
+        ("D", "11=b|54=1|44=0.005|40=4|99=0.004"),
+        ("D", "11=n|54=2|44=0.005"),
+        ("G", "11=b|41=a|54=2|44=0.008"),
+        ("D", "11=i|54=1|44=0.004|59=3"),
+    ];
+    for is_lost in [false, true] {
+        cancel_after_resend(&requests, is_lost, "35=9|11=c|39=2");
+    }
+}
+
+#[test]
+fn cancels_no_order_that_another_login_has_entered_under_the_old_id_of_a_resent_replace() {
+    for is_lost in [false, true] {
+        run_scenario(|simulation| {
+            let (first, replace) = (FixConnection::log_on(simulation, 1), "11=8|41=7|38=0");
+            first.send_request(simulation, "D", 2, "11=7|38=9");
+            first.send_request(simulation, if is_lost { "0" } else { "G" }, 3, replace);
+            simulation.run_for(2 * ROUND_TRIP)?;
+            let epoch = (WALL_TIME_ORIGIN + simulation.now) / 1000;
+            let native =
+                Connection::log_in_as(simulation, SessionId(0), GATEWAYS[1], epoch, Vec::new());
+            simulation.run_for(2 * ROUND_TRIP)?;
+            let cancel = Action::Cancel { order_id: OrderId(7), side: Side::Sell };
+            native.send_action(simulation, TARGET, 1, cancel);
+            native.send_action(simulation, TARGET, 2, create_order(7, Side::Buy, 5));
+            simulation.run_for(2 * ROUND_TRIP)?;
+
+            let mut second = FixConnection::log_on(simulation, 4);
+            second.send_message(simulation, "4", 1, "123=Y|36=3");
+            second.send_request(simulation, "G", 3, replace);
+            second.expect_message(simulation, "150=0|11=7|54=1")?;
+            simulation.run_for(2 * ROUND_TRIP)?;
+            second.send_request(simulation, "F", 5, "11=c|41=8");
+
+            second.expect_message(simulation, "35=j|379=c|380=4")
+        });
+    }
+}
+
+#[test]
+fn gives_no_order_status_for_the_cancel_of_a_replace_whose_gateway_stored_no_last_checkpoint() {
+    run_scenario(|simulation| {
+        let mut connection = FixConnection::log_on(simulation, 1);
+        connection.send_request(simulation, "D", 2, "11=a|38=9");
+        connection.send_request(simulation, "G", 3, "11=b|41=a|38=0");
+        connection.expect_message(simulation, "35=9|11=b")?;
+        simulation.start_fault(&super::scenarios::create_kill(&[GATEWAYS[0]]));
+        simulation.run_for(SECOND)?;
+
+        let mut connection = FixConnection::connect_to(simulation, GATEWAYS[1]);
+        let fields = format!("98=0|108=30|141=Y|554={}", SECRET.expose_hex());
+        connection.send_message(simulation, "A", 1, &fields);
+        connection.expect_message(simulation, "35=9|11=b")?;
+        connection.send_request(simulation, "F", 2, "11=c|41=b");
+
+        connection.expect_message(simulation, "35=j|379=c|380=1")
+    });
 }
 
 #[test]
@@ -744,5 +811,33 @@ fn answers_a_live_reset_whose_sending_time_is_not_later_with_a_logout() {
 
         let text = "InvalidEpoch: SendingTime (52) is 0 ms before that of the previous Logon";
         connection.expect_message(simulation, &format!("35=5|58={text}"))
+    });
+}
+
+#[test]
+fn shows_no_report_to_a_connection_whose_login_was_revoked_while_its_gateway_was_paused() {
+    run_scenario(|simulation| {
+        add_session(simulation)?;
+        let mut connection = FixConnection::connect(simulation, 0);
+        connection.session = ADDED_SESSION;
+        let fields = format!("98=0|108=30|554={}", SECRET.expose_hex());
+        connection.send_message(simulation, "A", 1, &fields);
+        connection.send_request(simulation, "D", 2, "11=a|38=9");
+        connection.expect_message(simulation, "150=0|11=a")?;
+        // The gateway merges the records that it misses only after it has reached the leaders.
+        let queue = lotus_runtime::JobQueue::Rebuild(u16::MAX);
+        simulation.nodes[GATEWAYS[0]].occupy_job_queue(queue, simulation.now, 6 * SECOND);
+        let pause = Fault::Pause { nodes: vec![GATEWAYS[0]] };
+        simulation.start_fault(&pause);
+        super::control_log::write_many_records(simulation, 4)?;
+        assert!(simulation.change_reference(0, ReferenceChange::SetSecret(ADDED_SESSION, None)));
+        simulation.run_for(SECOND)?;
+
+        simulation.end_fault(&pause);
+
+        simulation.run_for(8 * SECOND)?;
+        let _ = connection.expect_message(simulation, "35=5");
+        assert!(!connection.input.contains("|150=4|"), "{}", connection.input);
+        Ok(())
     });
 }
