@@ -21,8 +21,13 @@ Moving a login would move live orders between credit accounts, escape a kill swi
 ## A group's drop copy
 
 A stream with its own numbers for each group would need counters in the ledger, in each generation and in the recorded chunks. The feed thread filters the firm's stream instead, and
-`DropCopySkipped` keeps the client's check for gaps. It reveals how many reports the firm has. A node that does not know a report's session ends the stream as unavailable, unless its
-records are current and the report is over 10 s old: only a restore or a forced recovery leaves such a session.
+`DropCopySkipped` keeps the client's check for gaps. It reveals how many reports the firm has. The filter uses the group that the partition has logged
+for the session, because a forced recovery can take the login from the control group and leave its reports.
+
+## Every action is classified
+
+Five bugs came from default arms, which gave a new request the role, throttle or order of another. `lotus-types/src/admission.rs` and `Permissions::allows_action` now match every action,
+and the gateway and the leader derive their decisions from them. `gives_every_action_its_roles_throttle_and_order` has the expected table, in a `match` that a new action breaks.
 
 ## Kill switches
 

@@ -140,6 +140,8 @@ pub struct LoginTable {
     revoked_firms: BTreeSet<FirmId>,
     /// Whether the node may lack confirmed records, so that an unknown secret may be valid.
     pub may_be_outdated: bool,
+    /// See [`Logins::poll_missed_records`].
+    pub has_missed_records: bool,
 }
 
 impl LoginTable {
@@ -195,6 +197,7 @@ pub struct Logins {
     /// Whether those include the last record of the initial import.
     pub(crate) is_imported: Cell<bool>,
     has_caught_up: Cell<bool>,
+    has_missed_records: Cell<bool>,
     control: Control,
 }
 
@@ -206,12 +209,14 @@ impl Logins {
                 pages,
                 revoked_firms: BTreeSet::new(),
                 may_be_outdated: false,
+                has_missed_records: false,
             })),
             revoked_sessions: RefCell::default(),
             event_versions: RefCell::default(),
             version: Cell::new(0),
             is_imported: Cell::new(false),
             has_caught_up: Cell::new(false),
+            has_missed_records: Cell::new(false),
             control,
         }
     }
@@ -223,18 +228,35 @@ impl Logins {
             has_caught_up
                 || (self.is_imported.get()
                     && self.control.get_status().has_synchronized_layout
-                    && self.control.list_changes(self.version.get(), 1).is_empty())
+                    && !self.has_unapplied_records())
         });
         self.has_caught_up.get()
     }
 
+    /// Returns whether the node is isolated or paused, or has yet to apply the records from that time.
+    /// A revocation is confirmed without such a node, so it must send no connection any data.
+    #[inline]
+    pub fn poll_missed_records(&self) -> bool {
+        let has_missed_records = !self.control.poll_return_from_absence()
+            || self.has_missed_records.get() && self.has_unapplied_records();
+        self.has_missed_records.set(has_missed_records);
+        has_missed_records
+    }
+
+    fn has_unapplied_records(&self) -> bool {
+        !self.control.list_changes(self.version.get(), 1).is_empty()
+    }
+
     /// Returns the credentials, once the node [has caught up](Self::has_caught_up).
     pub fn get_current_table(&self) -> Option<Arc<LoginTable>> {
-        let may_be_outdated = !self.control.poll_return_from_absence()
-            || !self.control.list_changes(self.version.get(), 1).is_empty();
-        if self.table.borrow().may_be_outdated != may_be_outdated {
-            Arc::make_mut(&mut self.table.borrow_mut()).may_be_outdated = may_be_outdated;
+        let has_missed_records = self.poll_missed_records();
+        let flags = (has_missed_records, has_missed_records || self.has_unapplied_records());
+        let mut table = self.table.borrow_mut();
+        if (table.has_missed_records, table.may_be_outdated) != flags {
+            let table = Arc::make_mut(&mut table);
+            (table.has_missed_records, table.may_be_outdated) = flags;
         }
+        drop(table);
         self.has_caught_up().then(|| self.table.borrow().clone())
     }
 

@@ -50,6 +50,19 @@ pub struct AdminClient {
     timeout: Duration,
 }
 
+/// The error of a call that the node's release does not have.
+#[derive(Debug)]
+pub(crate) struct UnknownRoute;
+
+impl std::fmt::Display for UnknownRoute {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(
+            "HTTP 404 Not Found: the node has no such route, so it may run another release; use \
+             the `lotus` binary that the nodes run",
+        )
+    }
+}
+
 impl AdminClient {
     /// Creates a client for a node's `admin_address`, with the cluster's secret and authorities.
     pub fn for_cluster(config: &ClusterConfig, address: SocketAddr) -> Self {
@@ -157,11 +170,7 @@ impl AdminClient {
             let body = body.into_with_config().limit(MAX_RESPONSE_LENGTH).read_to_vec()?;
             let status = head.status;
             // Every route explains its own 404.
-            ensure!(
-                status != 404 || !body.is_empty(),
-                "HTTP {status}: the node has no such route, so it may run another release; use the \
-                 `lotus` binary that the nodes run"
-            );
+            ensure!(status != 404 || !body.is_empty(), UnknownRoute);
             ensure!(
                 status.is_success(),
                 "HTTP {status}: {}",

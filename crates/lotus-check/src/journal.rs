@@ -135,7 +135,9 @@ impl JournalModel {
                 add_violation!(violations, "the symbol is listed: {applied:?}");
             }
             applied.outcome
-        } else if request.action.is_cancel() && !self.risk.is_permitted(session, request.action) {
+        } else if request.action.is_cancel()
+            && !self.risk.is_permitted(session, request.action, self.rules_version)
+        {
             Err(RejectReason::NotPermitted)
         } else if let Action::Protection(action) = request.action {
             self.apply_protection_request(applied, action)

@@ -57,7 +57,7 @@ impl RiskModel {
         self.scopes.get(&scope).map_or_else(RiskLimits::default, |model| model.limits)
     }
 
-    pub fn is_permitted(&self, session: SessionId, action: Action) -> bool {
+    pub fn is_permitted(&self, session: SessionId, action: Action, rules_version: u16) -> bool {
         let Permissions { roles, risk_group: own } =
             self.permissions.get(&session).copied().unwrap_or_default();
         let (is_risk, has_group) = (roles.has_any(LoginRoles::RISK), own != RiskGroupId::NONE);
@@ -73,10 +73,18 @@ impl RiskModel {
             Action::Protection(ProtectionAction::RiskStatus { risk_group }) => {
                 !has_group || risk_group.0 == 0 || risk_group == own
             }
-            Action::Protection(
-                ProtectionAction::SetQuoteLimits(_) | ProtectionAction::ResetQuoteProtection { .. },
-            ) => !has_group,
-            _ => true,
+            Action::Protection(ProtectionAction::SetQuoteLimits(_)) => {
+                !has_group && (is_risk || rules_version < 5)
+            }
+            Action::Protection(ProtectionAction::ResetQuoteProtection { .. }) => !has_group,
+            Action::Cancel { .. }
+            | Action::MassQuote { .. }
+            | Action::Protection(
+                ProtectionAction::MassCancel { .. }
+                | ProtectionAction::OrderStatus { .. }
+                | ProtectionAction::MassStatus { .. }
+                | ProtectionAction::KillSwitchStatus,
+            ) => true,
         }
     }
 
@@ -302,7 +310,7 @@ impl JournalModel {
             _ => return None,
         };
         let scope = self.risk.get_scope(session, firm);
-        if !self.risk.is_permitted(session, request.action) {
+        if !self.risk.is_permitted(session, request.action, self.rules_version) {
             return Some(RejectReason::NotPermitted);
         } else if self
             .risk

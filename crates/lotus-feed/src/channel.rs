@@ -3,11 +3,11 @@
 use crate::cursor::Encoding;
 use crate::link::ReplicaReport;
 use crate::message_log::{MessageLog, encode_drop_copy};
-use lotus_ledger::ItchSessions;
+use lotus_ledger::{ItchSessions, PermissionTable};
 use lotus_partition::{FeedItem, Numbering};
 use lotus_protocol::ServerMessage;
 use lotus_runtime::{System, Time, Waker};
-use lotus_types::{FeedMessage, Fork, PartitionId, prefetch};
+use lotus_types::{FeedMessage, Fork, PartitionId, Permissions, RiskScope, prefetch};
 use std::cell::{Cell, Ref, RefCell, RefMut};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
@@ -137,6 +137,8 @@ pub(crate) struct Channel {
     pub report: Cell<Option<(ReplicaReport, Time)>>,
     /// Counts the resets, across which no computed state may be reused.
     pub reset_count: Cell<u64>,
+    /// Has the logged risk group of each session with a drop copy up to the live position.
+    pub permissions: RefCell<PermissionTable>,
     /// The drop copies since old ones were last discarded.
     copy_count: Cell<usize>,
     streams: RefCell<BTreeMap<Encoding, Rc<Stream>>>,
@@ -146,9 +148,19 @@ pub(crate) struct Channel {
 
 impl Channel {
     pub fn new(id: PartitionId, system: System, capacity: usize) -> Self {
-        let (report, reset_count, copy_count, native_stream) = Default::default();
+        let (report, reset_count, permissions, copy_count, native_stream) = Default::default();
         let streams = BTreeMap::from([(Encoding::Native, Rc::clone(&native_stream))]).into();
-        Self { id, system, capacity, report, reset_count, copy_count, streams, native_stream }
+        Self {
+            id,
+            system,
+            capacity,
+            report,
+            reset_count,
+            permissions,
+            copy_count,
+            streams,
+            native_stream,
+        }
     }
 
     /// Returns whether this replica publishes what a live leader has recently committed. A stalled
@@ -186,7 +198,13 @@ impl Channel {
                     .borrow_log()
                     .append_message(|output| message.encode(output));
             }
-            FeedItem::DropCopy(firm, copy) => {
+            FeedItem::Permissions(table) => drop(self.permissions.replace(*table)),
+            FeedItem::DropCopy(RiskScope { firm, risk_group }, copy) => {
+                let mut table = self.permissions.borrow_mut();
+                let permissions = table.get_permissions(copy.session);
+                if permissions.risk_group != risk_group {
+                    table.set_permissions(copy.session, Permissions { risk_group, ..permissions });
+                }
                 change_stream(Encoding::DropCopy(firm))
                     .borrow_log()
                     .append_message(|output| encode_drop_copy(*copy, output));

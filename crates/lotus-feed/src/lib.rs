@@ -10,7 +10,6 @@ mod backpressure;
 mod channel;
 mod cursor;
 mod directory;
-mod group_filter;
 mod history;
 mod link;
 mod message_log;
@@ -183,6 +182,22 @@ impl FeedServer {
             Arc::make_mut(table).may_be_outdated = true;
         }
         logins.clone()
+    }
+
+    /// Returns whether the scheduler's last report says that the node may have missed a revocation.
+    fn has_missed_records(&self) -> bool {
+        let report = self.report.borrow();
+        report.iter().flat_map(|report| &report.logins).any(|logins| logins.has_missed_records)
+    }
+
+    /// Returns whether no revocation of `grant` can have been confirmed. Otherwise it gets no data.
+    fn is_grant_confirmed(&self, grant: &Grant) -> bool {
+        let is_recent = |report: &NodeReport| {
+            self.system.get_time() < report.time + lotus_transport::Peers::MIN_ABSENCE
+        };
+        self.report.borrow().as_ref().is_some_and(is_recent)
+            && !self.has_missed_records()
+            && !self.is_revoked(grant)
     }
 
     /// Returns whether the credentials of a connection were revoked or replaced.

@@ -309,7 +309,7 @@ impl SoupConnection {
             if self.grant.is_some_and(|grant| self.server.is_revoked(&grant)) {
                 return Err(close_connection(&self.socket, "the credentials were revoked"));
             }
-            if cursor.channel.is_current() {
+            if cursor.channel.is_current() && !self.server.has_missed_records() {
                 self.stale_since = None;
                 // A heartbeat claims that nothing is missing.
                 send_packet(&self.socket, ServerPacket::Heartbeat);
@@ -337,7 +337,9 @@ impl Process for SoupConnection {
         }
         let has_more_input = self.read_packets(context)?;
         let mut has_more = has_more_input;
-        if self.backpressure.poll_capacity(&self.socket, now) {
+        if self.backpressure.poll_capacity(&self.socket, now)
+            && self.grant.is_none_or(|grant| self.server.is_grant_confirmed(&grant))
+        {
             has_more |= self.send_messages()?;
         }
         let idle_deadline = self.idle_timer.poll_deadline(now, &self.socket, || has_more_input);

@@ -7,7 +7,6 @@ use super::FeedServer;
 use super::backpressure::Backpressure;
 use super::channel::Channel;
 use super::cursor::{Cursor, Encoding, Wait};
-use super::group_filter::GroupFilter;
 use super::history::{
     Failure, SnapshotFormat, SnapshotProgress, SnapshotReader, SnapshotRequest, TradeSelection,
 };
@@ -47,6 +46,7 @@ pub(super) struct Subscriber {
     /// `None` before the login.
     grant: Option<Grant>,
     firm: FirmId,
+    roles: LoginRoles,
     /// The only group whose drop copies it gets, if there is one.
     risk_group: RiskGroupId,
     encoding: Encoding,
@@ -71,6 +71,7 @@ impl Subscriber {
             server,
             grant: None,
             firm: FirmId(0),
+            roles: LoginRoles::NONE,
             risk_group: RiskGroupId::NONE,
             encoding: Encoding::Native,
             sent_layout: None,
@@ -139,6 +140,10 @@ impl Subscriber {
                 });
             }
             (true, ClientMessage::SnapshotRequest { partition, symbol }) => {
+                if !self.roles.has_any(LoginRoles::MARKET_DATA) {
+                    let text = format_args!("SnapshotRequest needs the role market-data");
+                    return Err(Logout::with_text(LogoutReason::NotPermitted, text));
+                }
                 self.queue_snapshot(SnapshotRequest {
                     partition,
                     format: SnapshotFormat::Native,
@@ -181,9 +186,11 @@ impl Subscriber {
         let logins = self.server.get_logins();
         self.firm =
             authenticate_with_table(logins.as_deref(), protocol_version, session, secret, role)?;
+        let permissions = logins.as_ref().and_then(|logins| logins.find_permissions(session));
+        let permissions = permissions.expect("the session has authenticated");
+        self.roles = permissions.roles;
         if role == LoginRoles::DROP_COPY {
-            let permissions = logins.as_ref().and_then(|logins| logins.find_permissions(session));
-            self.risk_group = permissions.expect("the session has authenticated").risk_group;
+            self.risk_group = permissions.risk_group;
         }
         self.connection.socket.set_authenticated(session.0);
         self.grant = logins.map(|logins| logins.create_grant(session));
@@ -207,7 +214,9 @@ impl Subscriber {
     /// Rejects the request unless this node has a current replica of partition `id`.
     fn find_current_channel(&self, id: PartitionId) -> Option<&Rc<Channel>> {
         let reason = match self.server.find_channel(id) {
-            Some(channel) if channel.accepts_requests() => return Some(channel),
+            Some(channel) if channel.accepts_requests() && !self.server.has_missed_records() => {
+                return Some(channel);
+            }
             Some(_) => SubscribeRejectReason::Unavailable,
             None => SubscribeRejectReason::NotHosted,
         };
@@ -256,9 +265,8 @@ impl Subscriber {
         let mut has_more = false;
         let mut is_awaiting_task =
             self.subscriptions.values().any(|subscription| subscription.cursor.is_awaiting_task());
-        let filter = GroupFilter::create(&self.server, self.risk_group);
         for subscription in self.subscriptions.values_mut() {
-            let wait = subscription.send_messages(&self.connection, filter.as_ref());
+            let wait = subscription.send_messages(&self.connection, self.risk_group);
             has_more |= wait == Wait::Nothing;
             if wait == Wait::History && !std::mem::replace(&mut is_awaiting_task, true) {
                 subscription.cursor.request_history(Some(self.firm));
@@ -269,14 +277,17 @@ impl Subscriber {
         has_more
     }
 
-    /// Sends a part of a snapshot, and returns whether more is ready.
-    fn send_snapshot(&mut self, waker: Waker) -> Result<bool, Logout> {
+    /// Sends a part of a snapshot, and returns whether more is ready. Without `is_confirmed`, it only
+    /// starts to compute the snapshot.
+    fn send_snapshot(&mut self, waker: Waker, is_confirmed: bool) -> Result<bool, Logout> {
         if self.snapshot.is_none() {
             let request = self.snapshot_requests.pop_front();
             self.snapshot =
                 request.map(|request| SnapshotReader::new(&self.server, request, self.firm, waker));
         }
-        let Some(snapshot) = &mut self.snapshot else { return Ok(false) };
+        let Some(snapshot) = self.snapshot.as_mut().filter(|_| is_confirmed) else {
+            return Ok(false);
+        };
         let partition = snapshot.partition;
         match snapshot.send_chunk(&self.connection.socket) {
             Ok(SnapshotProgress::Complete) => {}
@@ -299,7 +310,8 @@ impl Subscriber {
         }
         self.next_heartbeat_time = now + CHANNEL_HEARTBEAT_INTERVAL;
         for (&partition, Subscription { cursor, has_sent, .. }) in &mut self.subscriptions {
-            let (next_number, is_current) = (cursor.position, cursor.channel.is_current());
+            let next_number = cursor.position;
+            let is_current = cursor.channel.is_current() && !self.server.has_missed_records();
             if !std::mem::take(has_sent) || !is_current {
                 self.connection.send(&ServerMessage::ChannelHeartbeat {
                     partition,
@@ -342,9 +354,10 @@ impl Process for Subscriber {
             return Err(ExitReason::Normal);
         }
         if self.backpressure.poll_capacity(&connection.socket, now) {
-            has_more |= self.send_messages();
+            let is_confirmed = self.grant.is_some_and(|it| self.server.is_grant_confirmed(&it));
+            has_more |= is_confirmed && self.send_messages();
             has_more |= self
-                .send_snapshot(context.get_waker())
+                .send_snapshot(context.get_waker(), is_confirmed)
                 .map_err(|logout| connection.log_out(logout))?;
         }
         context.set_timer(self.check_timeouts(now).map_err(|logout| connection.log_out(logout))?);

@@ -1,9 +1,9 @@
 //! One subscription on the feed port.
 
 use super::cursor::{Cursor, Wait};
-use super::group_filter::GroupFilter;
 use lotus_access::Connection;
 use lotus_protocol::{ServerMessage, SubscribeRejectReason};
+use lotus_types::RiskGroupId;
 
 pub(super) struct Subscription {
     pub cursor: Cursor,
@@ -14,39 +14,38 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
-    /// Sends the next drop copies that `filter` selects, and `DropCopySkipped` for the others.
-    fn send_group_copies(&mut self, connection: &Connection, filter: &GroupFilter) -> Wait {
+    /// Sends the next drop copies of `risk_group`, and `DropCopySkipped` for the others.
+    fn send_group_copies(&mut self, connection: &Connection, risk_group: RiskGroupId) -> Wait {
         let (partition, mut number, mut count) = (self.cursor.channel.id, self.cursor.position, 0);
         let send_skip = |number, count| {
             if count > 0 {
                 connection.send(&ServerMessage::DropCopySkipped { partition, number, count });
             }
         };
-        let mut is_unknown = false;
+        let channel = self.cursor.channel.clone();
         let wait = self.cursor.read_messages(self.end_number, |bytes| {
-            match filter.selects_copy(bytes) {
-                None => is_unknown = true,
-                Some(false) => count += 1,
-                Some(true) => {
-                    send_skip(number, count);
-                    (number, count) = (number + count + 1, 0);
-                    return connection
-                        .socket
-                        .write_with(|output| output.extend_from_slice(bytes))
-                        .is_ok();
-                }
+            let Ok(Some((ServerMessage::DropCopy { session, .. }, _))) =
+                ServerMessage::decode(bytes)
+            else {
+                unreachable!("each message of a drop copy starts with DropCopy");
+            };
+            if channel.permissions.borrow().get_permissions(session).risk_group != risk_group {
+                count += 1;
+                return true;
             }
-            !is_unknown
+            send_skip(number, count);
+            (number, count) = (number + count + 1, 0);
+            connection.socket.write_with(|output| output.extend_from_slice(bytes)).is_ok()
         });
         send_skip(number, count);
-        if is_unknown { Wait::Unavailable } else { wait }
+        wait
     }
 
-    /// Sends the next messages.
-    pub fn send_messages(&mut self, connection: &Connection, filter: Option<&GroupFilter>) -> Wait {
-        let wait = match filter {
-            Some(filter) => self.send_group_copies(connection, filter),
-            None => self.cursor.read_batches(self.end_number, u64::MAX, |bytes| {
+    /// Sends the next messages. A drop copy has only those of `risk_group`, if that is a group.
+    pub fn send_messages(&mut self, connection: &Connection, risk_group: RiskGroupId) -> Wait {
+        let wait = match risk_group == RiskGroupId::NONE {
+            false => self.send_group_copies(connection, risk_group),
+            true => self.cursor.read_batches(self.end_number, u64::MAX, |bytes| {
                 self.has_sent = true;
                 connection.socket.write_with(|output| output.extend_from_slice(bytes)).is_ok()
             }),

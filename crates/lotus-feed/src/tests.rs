@@ -100,7 +100,10 @@ fn limits_the_drop_copies_of_all_firms_together() {
     let cursors = Vec::from_iter((0..30).map(|firm| fixture.start_copies(FirmId(firm), 1)));
     for number in 1..=RING_CAPACITY as u64 {
         for firm in 0..30 {
-            fixture.publish_item(FeedItem::DropCopy(FirmId(firm), create_copy(number).into()));
+            fixture.publish_item(FeedItem::DropCopy(
+                lotus_types::RiskScope::from_firm(FirmId(firm)),
+                create_copy(number).into(),
+            ));
         }
     }
 

@@ -110,7 +110,9 @@ pub(super) fn explain_refusal(
         ),
         AttachError::OtherFirm => (
             LogoutReason::Revoked,
-            format!("the session has traded for another firm in partition {partition}"),
+            format!(
+                "the session has traded for another firm or risk group in partition {partition}"
+            ),
         ),
     };
     Logout::with_text(reason, text)

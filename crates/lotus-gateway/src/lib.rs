@@ -13,6 +13,8 @@
 //! announcer        sends the leases for cancel on disconnect
 //! ```
 
+#[cfg(test)]
+mod action_tests;
 mod adapter;
 mod aliases;
 mod announcer;

@@ -3,7 +3,7 @@
 use super::route::Stream;
 use super::window::Permit;
 use lotus_runtime::Time;
-use lotus_types::{Action, ProtectionAction, Request, RequestId, charge_reductions};
+use lotus_types::{Action, OrderingClass, ProtectionAction, Request, RequestId, charge_reductions};
 use std::collections::VecDeque;
 
 /// An answered request further than this from both ends of its queue is removed with a batch of others.
@@ -18,11 +18,14 @@ pub(super) fn removes_orders(action: &Action) -> bool {
 
 /// Returns the index of a mass cancel or a kill switch engagement in the key of `Member::exempt_ids`.
 pub(super) fn find_exemption_index(action: &Action) -> Option<usize> {
-    match action {
-        Action::Protection(ProtectionAction::MassCancel { .. }) => Some(0),
-        Action::Protection(ProtectionAction::KillSwitch { is_engaged: true }) => Some(1),
-        Action::Protection(ProtectionAction::GroupKillSwitch { is_engaged: true, .. }) => Some(2),
-        _ => None,
+    use OrderingClass::*;
+    match action.get_ordering_class() {
+        MassCancel => Some(0),
+        Engagement => {
+            let is_own = matches!(action, Action::Protection(ProtectionAction::KillSwitch { .. }));
+            Some(if is_own { 1 } else { 2 })
+        }
+        Order | Cancel | Release | LimitChange | Status => None,
     }
 }
 

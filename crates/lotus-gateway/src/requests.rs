@@ -14,8 +14,8 @@ use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_protocol::{ServerMessage, is_next_request_id};
 use lotus_runtime::Time;
 use lotus_types::{
-    Action, PartitionId, ProtectionAction, RefuseReason, RejectReason, ReportKind, Request,
-    RequestId, Side, Symbol, charge_reductions,
+    Action, OrderingClass, PartitionId, ProtectionAction, RefuseReason, RejectReason, ReportKind,
+    Request, RequestId, Side, Symbol, charge_reductions,
 };
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -34,9 +34,8 @@ const MAX_SPARE_QUEUE_COUNT: usize = 1024;
 /// A larger queue is freed. A flooding session would otherwise enlarge every spare one in turn.
 const MAX_SPARE_QUEUE_CAPACITY: usize = 256;
 
-fn spans_instruments(symbol: Symbol, action: &Action) -> bool {
-    symbol.get_wildcard_partition().is_some()
-        || matches!(action, Action::Protection(ProtectionAction::KillSwitch { .. }))
+pub(super) fn spans_instruments(symbol: Symbol, action: &Action) -> bool {
+    symbol.get_wildcard_partition().is_some() || action.sets_kill_switch()
 }
 
 fn may_select_quotes(action: &Action) -> bool {
@@ -321,13 +320,9 @@ impl Member {
         entry: &mut InFlight,
     ) -> Option<DeclineReason> {
         let now = self.get_time();
-        entry.is_overtaken |= matches!(
-            entry.request.action,
-            Action::Protection(
-                ProtectionAction::KillSwitch { .. } | ProtectionAction::GroupKillSwitch { .. }
-            )
-        ) && entry.request.request_id
-            < self.attachments[usize::from(partition.0)].queue.highest_release_id;
+        entry.is_overtaken |= entry.request.action.sets_kill_switch()
+            && entry.request.request_id
+                < self.attachments[usize::from(partition.0)].queue.highest_release_id;
         if now >= entry.deadline && entry.sent.is_none() {
             return Some(DeclineReason::Refused(RefuseReason::DeadlineExpired));
         } else if now >= entry.deadline || entry.is_overtaken {
@@ -361,13 +356,9 @@ impl Member {
                 None => entry.deadline,
                 Some(_) if is_in_doubt || has_gap => now + FENCE_AFTER,
                 Some((_, send_time)) => {
-                    let fence_after = match entry.request.action {
-                        Action::Protection(
-                            ProtectionAction::MassCancel { .. }
-                            | ProtectionAction::KillSwitch { is_engaged: true }
-                            | ProtectionAction::GroupKillSwitch { is_engaged: true, .. },
-                        ) => FENCE_MASS_CANCEL_AFTER,
-                        _ => FENCE_AFTER,
+                    let fence_after = match find_exemption_index(&entry.request.action) {
+                        Some(_) => FENCE_MASS_CANCEL_AFTER,
+                        None => FENCE_AFTER,
                     };
                     let fence_time = send_time + fence_after.max(options.order_deadline * 4);
                     if now >= fence_time {
@@ -455,11 +446,7 @@ impl Member {
             false => &mut attachment.queue.highest_request_id,
         };
         *highest_id = request.request_id.max(*highest_id);
-        if let Action::Protection(
-            ProtectionAction::KillSwitch { is_engaged: false }
-            | ProtectionAction::GroupKillSwitch { is_engaged: false, .. },
-        ) = request.action
-        {
+        if request.action.get_ordering_class() == OrderingClass::Release {
             attachment.queue.highest_release_id = request.request_id;
         }
         // Unlisted symbols would let `overtaking_ids` grow without a limit.

@@ -14,6 +14,7 @@ use lotus_ledger::{AttachReply, RegisterKind};
 use lotus_runtime::{Context, Outcome, Process, Time};
 use lotus_transport::GroupId;
 use lotus_types::{NodeId, PartitionId, charge_reductions};
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,16 +23,20 @@ use std::time::Duration;
 /// The backstop for a fence that is lost without a change of link or leader. It doubles each time.
 const FENCE_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_FENCE_DOUBLINGS: u32 = 4;
+/// How often a node that has been absent checks whether it has the current logins.
+const SYNCHRONIZATION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The process that keeps a stream to each leader and passes the leaders' items to the sessions.
 pub struct Router {
     gateway: Rc<Gateway>,
     undelivered: UndeliveredRuns,
+    /// The end of the last absence that no longer withholds reports.
+    checked_absence_time: Cell<Time>,
 }
 
 impl Router {
     pub(super) fn new(gateway: Rc<Gateway>) -> Self {
-        Self { gateway, undelivered: UndeliveredRuns::new() }
+        Self { gateway, undelivered: UndeliveredRuns::new(), checked_absence_time: Cell::default() }
     }
 
     /// Closes the streams to `node`, whose link went up or down.
@@ -52,6 +57,10 @@ impl Router {
         id: StreamId,
         mut items: &[u8],
     ) -> postcard::Result<()> {
+        if self.must_withhold_reports() {
+            self.gateway.close_route(id.partition);
+            return Ok(());
+        }
         let (index, stream) = (usize::from(id.partition.0), Stream { leader, nonce: id.nonce });
         while !items.is_empty()
             && self.gateway.routes.get(index).and_then(|route| route.get().get_current_stream())
@@ -62,6 +71,24 @@ impl Router {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a connection's login may have been revoked while this node was paused. The
+    /// leaders check every later login, and an isolated gateway has no connections.
+    #[inline]
+    fn must_withhold_reports(&self) -> bool {
+        let Gateway { peers, reference, .. } = &*self.gateway;
+        let end_time = peers.find_absence_end_time();
+        if end_time.is_some_and(|time| time == self.checked_absence_time.get()) {
+            return false;
+        }
+        let must_withhold = self.gateway.get_session_count() > 0
+            && !peers.is_isolated()
+            && reference.logins.poll_missed_records();
+        if let Some(time) = end_time.filter(|_| !must_withhold) {
+            self.checked_absence_time.set(time);
+        }
+        must_withhold
     }
 
     /// Copies the reports of one session at the start of `items` to its socket, as long as each is
@@ -200,6 +227,9 @@ impl Router {
     fn update_routes(&self, context: &mut Context<Self>) {
         let Gateway { peers, routes, system, .. } = &*self.gateway;
         let now = context.get_time();
+        if self.must_withhold_reports() {
+            return context.set_timer(now + SYNCHRONIZATION_POLL_INTERVAL);
+        }
         for (partition, cell) in (0..).map(PartitionId).zip(routes) {
             let mut route = cell.get();
             let claim = peers.get_leader(GroupId(partition.0));

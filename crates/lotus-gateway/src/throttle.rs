@@ -5,7 +5,7 @@
 use lotus_access::Logout;
 use lotus_protocol::LogoutReason;
 use lotus_runtime::Time;
-use lotus_types::{Action, ProtectionAction, RateLimits, Request, SessionId};
+use lotus_types::{Action, RateClass, RateLimits, Request, SessionId};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -239,18 +239,13 @@ impl Throttle {
         action: &Action,
         part_count: u32,
     ) -> impl Iterator<Item = (Rate, &Bucket)> {
-        let limits = match action {
-            Action::Cancel { .. }
-            | Action::Protection(ProtectionAction::KillSwitch { is_engaged: true }) => [None; 2],
-            // The leader limits those that cancel nothing.
-            _ if action.is_quote_cancel() => [None; 2],
-            // A release is counted because only it lets the next engagement scan the books again.
-            Action::Protection(
-                ProtectionAction::MassCancel { .. }
-                | ProtectionAction::KillSwitch { .. }
-                | ProtectionAction::GroupKillSwitch { .. },
-            ) => [Some((self.mass_cancel_rate, &self.session_buckets.mass_cancels)), None],
-            _ => self.get_request_limits().map(Some),
+        let limits = match action.get_rate_class() {
+            RateClass::Requests => self.get_request_limits().map(Some),
+            RateClass::MassCancels => {
+                [Some((self.mass_cancel_rate, &self.session_buckets.mass_cancels)), None]
+            }
+            // `admit_entries` counts the former, and the leader the latter.
+            RateClass::QuoteEntries | RateClass::NoOpAllowance => [None; 2],
         };
         limits
             .into_iter()
@@ -278,7 +273,7 @@ impl Throttle {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lotus_types::{CancelScope, OrderId, PartitionId, Side, Symbol};
+    use lotus_types::{CancelScope, OrderId, PartitionId, ProtectionAction, Side, Symbol};
 
     const STATUS: Action =
         Action::Protection(ProtectionAction::OrderStatus { order_id: OrderId(1) });

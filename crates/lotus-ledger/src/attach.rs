@@ -104,7 +104,7 @@ pub enum AttachError {
     LostReport(u64),
     /// The login is revoked, or was after it had attached.
     Revoked,
-    /// The session has traded in the partition for another firm.
+    /// The session has traded in the partition for another firm or risk group.
     OtherFirm,
 }
 

@@ -66,7 +66,9 @@ pub use phase_counts::PhaseCounts;
 pub use protection::{FirmRisk, ProtectionCommand, create_wildcard_index, get_wildcard_symbol};
 pub use quotes::QuoteCommand;
 pub use renames::ChainState;
-pub use risk::{CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate};
+pub use risk::{
+    CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate, PermissionTable,
+};
 pub use rules_version::RULES_VERSION;
 pub use sessions::SessionRecord;
 pub use site::{Activation, Promotion, SiteCommand, SiteId, SiteState, SourcePosition};

@@ -76,6 +76,7 @@ impl PartitionState {
             days: DaySummary::new(&self.ledger),
             chunks: Default::default(),
             itch_cursors: Default::default(),
+            permissions: self.ledger.get_permission_table().clone(),
             retention_boundary: self.ledger.retention_boundary,
             log: LogView::try_capture(&partition.group, last_index)?,
             amendments: self.ledger.get_amendments(),

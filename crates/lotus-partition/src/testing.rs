@@ -138,6 +138,7 @@ impl TestLog {
             days: Default::default(),
             chunks: Default::default(),
             itch_cursors: Default::default(),
+            permissions: Default::default(),
         }
     }
 

@@ -129,8 +129,21 @@ impl Control {
     pub fn poll_return_from_absence(&self) -> bool {
         let Some(end_time) = self.0.peers.find_absence_end_time() else { return false };
         let is_synchronized = self.0.synchronization.borrow().absence_end_time == Some(end_time);
-        if !is_synchronized && !self.poll_synchronization(None, end_time, self.can_reach_majority())
-        {
+        if is_synchronized {
+            return true;
+        }
+        // Without a majority, the reachable members must answer. Requiring one sends them the query.
+        let (peers, placement) = (&self.0.peers, self.0.peers.get_placement());
+        let is_unanswered = |node| {
+            let answers = &self.0.synchronization.borrow().answers;
+            node != peers.get_local_node()
+                && placement.is_member(node)
+                && !peers.is_suspected(node)
+                && answers.get(&node).is_none_or(|answer| answer.query_time < end_time.0)
+        };
+        let requires_majority =
+            self.can_reach_majority() || placement.iterate_nodes().any(is_unanswered);
+        if !self.poll_synchronization(None, end_time, requires_majority) {
             return false;
         }
         self.0.synchronization.borrow_mut().absence_end_time = Some(end_time);

@@ -4,6 +4,7 @@
 //! can both depend on it. The journal stores several of these types through `serde`: the order of
 //! fields and variants is part of the journal format, and new variants go last.
 
+mod admission;
 mod audit;
 mod cache;
 mod credit;
@@ -32,6 +33,7 @@ mod terms;
 mod trade_break;
 mod versions;
 
+pub use admission::{OrderingClass, RateClass};
 pub use audit::{AppliedRequest, JournalRecord};
 pub use cache::prefetch;
 pub use credit::{CreditEvent, CreditLimit, CreditTransfers, RiskState, TOTAL_CREDIT_SHARE};

@@ -17,7 +17,7 @@ impl LoginRoles {
     pub const MARKET_DATA: Self = Self(2);
     /// Subscribes to the drop copy.
     pub const DROP_COPY: Self = Self(4);
-    /// Releases kill switches and sets limits.
+    /// Releases kill switches and sets limits, including those of the quote protection.
     pub const RISK: Self = Self(8);
     /// The roles of which the order port requires one.
     pub const ORDER_PORT: Self = Self(Self::TRADE.0 | Self::RISK.0);
@@ -118,28 +118,30 @@ pub struct Permissions {
 }
 
 impl Permissions {
-    /// Returns whether a login with these permissions may send `action`.
-    pub fn allows_action(self, action: &Action) -> bool {
-        let controls_groups =
-            self.roles.has_any(LoginRoles::RISK) && self.risk_group == RiskGroupId::NONE;
+    /// Returns whether a login with these permissions may send `action` under `rules_version`.
+    pub fn allows_action(self, action: &Action, rules_version: u16) -> bool {
+        use ProtectionAction::*;
+        let has_no_group = self.risk_group == RiskGroupId::NONE;
+        let controls_firm = self.roles.has_any(LoginRoles::RISK) && has_no_group;
         match *action {
             Action::New { .. } | Action::Replace { .. } => self.roles.has_any(LoginRoles::TRADE),
-            Action::Protection(ProtectionAction::KillSwitch { is_engaged: false }) => {
-                self.roles.has_any(LoginRoles::RISK)
-            }
-            Action::Protection(ProtectionAction::GroupKillSwitch { risk_group, .. }) => {
-                controls_groups && risk_group != RiskGroupId::NONE
-            }
-            Action::Protection(ProtectionAction::SetLimit { .. }) => controls_groups,
-            Action::Protection(ProtectionAction::RiskStatus { risk_group }) => {
-                [risk_group, RiskGroupId::NONE].contains(&self.risk_group)
-                    || risk_group == RiskGroupId::NONE
-            }
-            Action::Protection(
-                ProtectionAction::SetQuoteLimits(_) | ProtectionAction::ResetQuoteProtection { .. },
-            ) => self.risk_group == RiskGroupId::NONE,
             // Each side of a mass quote is checked as an order, a replace or a cancel.
-            Action::Cancel { .. } | Action::Protection(_) | Action::MassQuote { .. } => true,
+            Action::Cancel { .. } | Action::MassQuote { .. } => true,
+            Action::Protection(action) => match action {
+                MassCancel { .. } | OrderStatus { .. } | MassStatus { .. } | KillSwitchStatus => {
+                    true
+                }
+                KillSwitch { is_engaged } => is_engaged || self.roles.has_any(LoginRoles::RISK),
+                GroupKillSwitch { risk_group, .. } => {
+                    controls_firm && risk_group != RiskGroupId::NONE
+                }
+                SetQuoteLimits(_) if rules_version < 5 => has_no_group,
+                SetLimit { .. } | SetQuoteLimits(_) => controls_firm,
+                ResetQuoteProtection { .. } => has_no_group,
+                RiskStatus { risk_group } => {
+                    has_no_group || [self.risk_group, RiskGroupId::NONE].contains(&risk_group)
+                }
+            },
         }
     }
 }

@@ -249,13 +249,7 @@ impl Action {
     /// Returns whether the action is an order status request. It is ordered like a cancel, but
     /// must not exhaust the capacity that is reserved for cancels.
     pub fn is_status_request(&self) -> bool {
-        use ProtectionAction::{KillSwitchStatus, MassStatus, OrderStatus, RiskStatus};
-        matches!(
-            self,
-            Self::Protection(
-                OrderStatus { .. } | MassStatus { .. } | KillSwitchStatus | RiskStatus { .. }
-            )
-        )
+        self.get_ordering_class() == crate::OrderingClass::Status
     }
 }
 

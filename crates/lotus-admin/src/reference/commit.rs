@@ -5,7 +5,7 @@ use crate::broadcast::{NODE_TIMEOUT, call_all_nodes, retry_until};
 use anyhow::{Context, Result, bail, ensure};
 use lotus_access::{ChangeRequest, ReferenceChange, ReferenceRecord};
 use lotus_config::ClusterConfig;
-use lotus_types::{FirmId, SessionId};
+use lotus_types::{FirmId, Permissions, RiskGroupId, RiskScope, SessionId};
 use std::time::Duration;
 
 /// Returns the newest version of the reference data that a node has.
@@ -14,16 +14,19 @@ pub fn fetch_reference_version(config: &ClusterConfig, timeout: Duration) -> Res
 }
 
 /// Fails if a reachable partition would refuse a login of `changes`, because its session has traded
-/// there for another firm. That needs a control group which has lost the former login.
+/// there for another firm or risk group. That needs a control group which has lost the former login.
 pub fn check_login_firms(
     config: &ClusterConfig,
     changes: &[ReferenceChange],
     timeout: Duration,
 ) -> Result<()> {
     let logins = Vec::from_iter(changes.iter().filter_map(|change| match *change {
-        ReferenceChange::AddLogin(session, firm, ..) => Some((session, firm)),
+        ReferenceChange::AddLogin(session, firm, _, Permissions { risk_group, .. }) => {
+            Some((session, RiskScope { firm, risk_group }))
+        }
         ReferenceChange::Import(ReferenceRecord::Login(session, login)) => {
-            login.hashes.map(|_| (session, login.firm))
+            let risk_group = login.permissions.risk_group;
+            login.hashes.map(|_| (session, RiskScope { firm: login.firm, risk_group }))
         }
         _ => None,
     }));
@@ -32,19 +35,40 @@ pub fn check_login_firms(
     }
     let conflicts = retry_until(timeout, || {
         call_all_nodes(config, 5 * NODE_TIMEOUT, |client| {
-            let answers = logins.chunks(MAX_CHANGE_COUNT).map(|batch| {
-                client.post_json::<Option<(SessionId, FirmId)>>("/reference/other-firm", &batch)
-            });
+            let answers =
+                logins.chunks(MAX_CHANGE_COUNT).map(|batch| find_other_scope(client, batch));
             answers.filter_map(Result::transpose).next().transpose()
         })
     })?;
-    if let Some((session, firm)) = conflicts.into_values().flatten().next() {
+    if let Some((session, RiskScope { firm, risk_group })) =
+        conflicts.into_values().flatten().next()
+    {
+        let group = match risk_group {
+            RiskGroupId::NONE => String::new(),
+            _ => format!(" in risk group {risk_group}"),
+        };
         bail!(
-            "session {session} has traded for firm {firm}, and belongs to it permanently; use a new \
+            "session {session} has traded for firm {firm}{group}, and keeps its firm and risk group permanently; use a new \
              session id"
         );
     }
     Ok(())
+}
+
+/// Returns one of `logins` that the node knows with another scope. Release 0.4.0 compares only firms.
+fn find_other_scope(
+    client: &crate::AdminClient,
+    logins: &[(SessionId, RiskScope)],
+) -> Result<Option<(SessionId, RiskScope)>> {
+    match client.post_json("/reference/other-scope", &logins) {
+        Err(error) if error.is::<crate::admin::UnknownRoute>() => {
+            let firms = Vec::from_iter(logins.iter().map(|(session, scope)| (session, scope.firm)));
+            let conflict: Option<(SessionId, FirmId)> =
+                client.post_json("/reference/other-firm", &firms)?;
+            Ok(conflict.map(|(session, firm)| (session, RiskScope::from_firm(firm))))
+        }
+        result => result,
+    }
 }
 
 /// Returns whether the reference data lacks `firm`, and the firms file does not list it with `name`.

@@ -13,7 +13,6 @@ pub(crate) use trades::TradeSelection;
 
 use crate::FeedServer;
 use crate::cursor::Encoding;
-use crate::group_filter::GroupFilter;
 use crate::link::{CaptureRequest, Source};
 use crate::message_log::{MessageLog, encode_drop_copy};
 use lotus_ledger::{ItchChannel, Replay};
@@ -114,14 +113,14 @@ fn compute_output(
     query: Query,
     source: Source,
     channel: ItchChannel,
-    (state, filter): (&mut Option<Replay>, Option<GroupFilter>),
+    state: &mut Option<Replay>,
 ) -> Result<Output, Failure> {
     let log = match (query, source) {
         (
             Query::Snapshot { format: SnapshotFormat::Trades(selection), .. },
             Source::Log(history),
         ) => {
-            let page = trades::encode_trade_page((channel.partition, &history), selection, filter);
+            let page = trades::encode_trade_page((channel.partition, &history), selection);
             return page.map(Output::Snapshot);
         }
         (Query::Snapshot { format, .. }, Source::Log(history)) => {
@@ -295,19 +294,16 @@ impl HistoryProcess {
         // A reset that preceded the capture must be seen before a state is reused.
         self.server.receive_output();
         let reset_count = self.server.channels[usize::from(partition.0)].reset_count.get();
-        let (cached, filter) = match query {
-            Query::Snapshot { format: SnapshotFormat::Trades(selection), .. } => {
-                (None, GroupFilter::create(&self.server, selection.risk_group))
-            }
-            Query::Snapshot { .. } => (self.states.remove(&partition), None),
-            Query::Messages(_) => (None, None),
+        let cached = match query {
+            Query::Snapshot { format: SnapshotFormat::Trades(_), .. } | Query::Messages(_) => None,
+            Query::Snapshot { .. } => self.states.remove(&partition),
         };
         let channel =
             ItchChannel { partition, partition_count: self.server.options.partition_count };
         let compute = move || {
             let cached = cached.filter(|cached| cached.reset_count == reset_count);
             let mut state = cached.map(|cached| cached.state);
-            (compute_output(query, source, channel, (&mut state, filter)), state)
+            (compute_output(query, source, channel, &mut state), state)
         };
         running.stage =
             Stage::Computing(context.get_system().spawn_job(queue, context.get_waker(), compute));

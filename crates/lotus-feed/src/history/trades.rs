@@ -2,7 +2,6 @@
 
 use super::Failure;
 use super::snapshot::Snapshot;
-use crate::group_filter::GroupFilter;
 use crate::message_log::encode_drop_copy;
 use lotus_partition::{History, TradePage, TradeQuery};
 use lotus_protocol::{ServerMessage, TradePageEnd};
@@ -17,11 +16,10 @@ pub(crate) struct TradeSelection {
     pub cursor: u64,
 }
 
-/// Runs in a job. `filter` must be that of the selection's risk group.
+/// Runs in a job.
 pub(super) fn encode_trade_page(
     (partition, history): (PartitionId, &History),
-    TradeSelection { firm, day_number, cursor, .. }: TradeSelection,
-    filter: Option<GroupFilter>,
+    TradeSelection { firm, risk_group, day_number, cursor }: TradeSelection,
 ) -> Result<Snapshot, Failure> {
     let [ended_day_number, current_day_number] = history.get_day_numbers();
     let day_number = if day_number == 0 { ended_day_number.max(1) } else { day_number };
@@ -42,10 +40,7 @@ pub(super) fn encode_trade_page(
     }
     let mut page = Snapshot::default();
     for copy in sides.iter().map(|side| side.to_drop_copy()) {
-        let is_selected = (filter.as_ref()).map_or(Some(true), |filter| {
-            filter.selects_session(copy.session, || copy.report.timestamp)
-        });
-        if is_selected.ok_or(Failure::Unavailable)? {
+        if [RiskGroupId::NONE, history.get_risk_group(copy.session)].contains(&risk_group) {
             page.append_message(|output| encode_drop_copy(copy, output));
         }
     }

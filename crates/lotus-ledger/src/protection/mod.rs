@@ -373,11 +373,7 @@ impl Ledger {
             }
             _ => own_scope,
         };
-        let may_add_scope = matches!(protection, ProtectionAction::SetLimit { .. })
-            || matches!(protection, ProtectionAction::GroupKillSwitch { .. });
-        if !self.get_permissions(session).allows_action(&action)
-            || may_add_scope && !self.risk_controls.can_update(scope)
-        {
+        if !self.permits_protection(session, firm, protection) {
             let reason = RejectReason::NotPermitted;
             step.sink.handle_request(&AppliedRequest { outcome: Err(reason), ..applied });
             let kind = ReportKind::Rejected { request_id, order_id: action.get_order_id(), reason };

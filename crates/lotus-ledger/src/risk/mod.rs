@@ -5,12 +5,14 @@
 
 mod credit;
 mod exposure;
+mod permissions;
 mod revaluation;
 
 pub use credit::{CreditAccount, CreditCommand, CreditEntry, CreditTable, CreditUpdate};
+pub use permissions::PermissionTable;
 pub(crate) use revaluation::AuctionRevaluation;
 
-use crate::copy_on_write::{Shared, SharedMap};
+use crate::copy_on_write::Shared;
 use crate::{ApplyError, Books, InstrumentIndex, Ledger, OutputSink, RequestCommand, Step};
 use exposure::{ValuedOrder, compute_value};
 use lotus_book::{BookRef, OrderPool};
@@ -20,9 +22,6 @@ use lotus_types::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-
-/// The scopes of one firm that may have a switch or a limit. It bounds the state that a member creates.
-const MAX_FIRM_SCOPE_COUNT: usize = 4096;
 
 /// What a firm has set for one scope. The firm's own switch is in [`FirmRisk`](crate::FirmRisk).
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,8 +35,7 @@ pub(crate) struct ScopeControls {
 pub(crate) struct RiskControls {
     /// Whether any other field has ever affected an order.
     pub is_active: bool,
-    /// Holds no default value.
-    permissions: SharedMap<SessionId, Permissions>,
+    permissions: PermissionTable,
     /// Holds no default value.
     scopes: Shared<BTreeMap<RiskScope, ScopeControls>>,
     credit: CreditTable,
@@ -52,12 +50,12 @@ enum Violation {
 
 impl RiskControls {
     pub fn get_permissions(&self, session: SessionId) -> Permissions {
-        self.permissions.get(&session).copied().unwrap_or_default()
+        self.permissions.get_permissions(session)
     }
 
     /// Gives the sessions' risk groups to a `pool` that was decoded.
     pub fn copy_risk_groups(&self, pool: &mut OrderPool) {
-        for (&session, permissions) in self.permissions.list_entries() {
+        for (&session, permissions) in self.permissions.0.list_entries() {
             pool.set_risk_group(session, permissions.risk_group);
         }
     }
@@ -68,16 +66,6 @@ impl RiskControls {
 
     pub fn get_controls(&self, scope: RiskScope) -> ScopeControls {
         self.scopes.get(&scope).copied().unwrap_or_default()
-    }
-
-    /// Returns whether a request for `scope` stays within [`MAX_FIRM_SCOPE_COUNT`].
-    pub fn can_update(&self, scope @ RiskScope { firm, risk_group }: RiskScope) -> bool {
-        let last = RiskScope { firm, risk_group: RiskGroupId(u32::MAX) };
-        risk_group == RiskGroupId::NONE || self.scopes.contains_key(&scope) || {
-            let count = self.scopes.range(RiskScope::from_firm(firm)..=last).count();
-            charge_reductions(count / 32);
-            count < MAX_FIRM_SCOPE_COUNT
-        }
     }
 
     pub fn update_controls(&mut self, scope: RiskScope, update: impl FnOnce(&mut ScopeControls)) {
@@ -103,10 +91,7 @@ impl Ledger {
     ) {
         charge_reductions(changes.len());
         for &(session, permissions) in changes {
-            match permissions == Permissions::default() {
-                true => _ = self.risk_controls.permissions.remove(&session),
-                false => self.risk_controls.permissions.insert(session, permissions),
-            }
+            self.risk_controls.permissions.set_permissions(session, permissions);
             step.books.get_pool().set_risk_group(session, permissions.risk_group);
             self.risk_controls.is_active = true;
             let event = ProtectionEvent::Permissions(session, permissions);
@@ -218,7 +203,7 @@ impl Ledger {
         let scope = RiskScope { firm: origin.firm, risk_group: permissions.risk_group };
         let ScopeControls { is_killed_by_firm, is_killed_by_group, limits } =
             controls.get_controls(scope);
-        if !permissions.allows_action(action) {
+        if !permissions.allows_action(action, self.rules_version) {
             return Err(Violation::Rejected(RejectReason::NotPermitted));
         } else if is_killed_by_firm || is_killed_by_group {
             return Err(Violation::Rejected(RejectReason::KillSwitch));

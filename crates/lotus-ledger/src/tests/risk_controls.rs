@@ -268,3 +268,28 @@ fn stays_within_the_credit_if_each_cancel_raises_the_auction_price() {
         assert_eq!(replay.books.get_book(0).get_phase(), TradingPhase::Continuous);
     }
 }
+
+#[test]
+fn bounds_the_groups_with_limits_and_the_stopped_groups_separately_from_rules_version_5() {
+    let engage =
+        |id| ProtectionAction::GroupKillSwitch { risk_group: RiskGroupId(id), is_engaged: true };
+    let set_limit = |id| {
+        let (risk_group, kind) = (RiskGroupId(id), LimitKind::MaxOpenOrders);
+        ProtectionAction::SetLimit { risk_group, kind, value: 9 }
+    };
+    for (rules_version, expected) in [(4, [4096, 0, 0]), (5, [4097, 4096, 1])] {
+        let mut replay = create_market();
+        apply_commands(&mut replay, [Command::SetRules(rules_version)]);
+        send_action(&mut replay, 11, create_order(1, Side::Buy, 1, 1));
+        let limits = Vec::from_iter([0].into_iter().chain(10..5000).map(set_limit));
+
+        let counts =
+            [limits, (5000..9100).map(engage).collect(), vec![engage(GROUP.0)]].map(|actions| {
+                let outcomes =
+                    actions.iter().map(|&it| send_action(&mut replay, 10, Action::Protection(it)));
+                outcomes.filter(|kind| !matches!(kind, Some(ReportKind::Rejected { .. }))).count()
+            });
+
+        assert_eq!(counts, expected, "rules version {rules_version}");
+    }
+}

@@ -17,7 +17,7 @@ use lotus_runtime::{
     Address, Class, Context, ExitReason, JobQueue, Outcome, Process, ProcessOptions, Restart,
     Supervisor, Waker,
 };
-use lotus_types::{FirmId, PartitionId, SessionId};
+use lotus_types::{FirmId, PartitionId, RiskGroupId, RiskScope, SessionId};
 use partitions::PartitionUpdater;
 use sessions::SessionUpdater;
 use std::cell::RefCell;
@@ -166,20 +166,24 @@ impl Node {
         )
     }
 
-    /// Returns one of `logins` whose session has traded for another firm in a partition that this node
-    /// leads, with that firm. It skips those that the reference data itself gives to another firm.
-    pub fn find_other_firm(&self, logins: &[(SessionId, FirmId)]) -> Option<(SessionId, FirmId)> {
+    /// Returns one of `logins` whose session has traded for another firm, or another risk group if one
+    /// is given, in a partition that this node leads. It skips those that the reference data refuses.
+    pub fn find_other_scope(
+        &self,
+        logins: &[(SessionId, FirmId, Option<RiskGroupId>)],
+    ) -> Option<(SessionId, RiskScope)> {
         self.list_partitions().into_iter().find_map(|partition| {
             partition.read_serving_ledger(|ledger| {
-                let &(session, _) = logins.iter().find(|&&(session, firm)| {
-                    ledger.has_other_firm(session, firm)
-                        && self
-                            .reference
-                            .logins
-                            .find_record(session)
-                            .is_none_or(|it| it.firm == firm)
-                })?;
-                Some((session, ledger.sessions.get_firm(session)))
+                logins.iter().find_map(|&(session, firm, risk_group)| {
+                    let is_match = |other_firm, other_group| {
+                        firm == other_firm && risk_group.is_none_or(|it| it == other_group)
+                    };
+                    let scope = ledger.find_session_scope(session)?;
+                    let record = self.reference.logins.find_record(session);
+                    (!is_match(scope.firm, scope.risk_group)
+                        && record.is_none_or(|it| is_match(it.firm, it.permissions.risk_group)))
+                    .then_some((session, scope))
+                })
             })?
         })
     }

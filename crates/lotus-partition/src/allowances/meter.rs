@@ -2,7 +2,7 @@
 //! canceled no order.
 
 use lotus_ledger::Ledger;
-use lotus_types::{Action, AppliedRequest, FirmId, ReportKind, SessionId};
+use lotus_types::{AppliedRequest, FirmId, RateClass, ReportKind, SessionId};
 
 /// Consecutive no-ops of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +22,9 @@ pub(crate) struct Meter {
 impl Meter {
     #[inline(always)]
     pub fn handle_request(&mut self, applied: &AppliedRequest) {
-        if applied.outcome.is_err() && matches!(applied.request.action, Action::Cancel { .. }) {
+        if applied.outcome.is_err()
+            && applied.request.action.get_rate_class() == RateClass::NoOpAllowance
+        {
             self.add_charge(applied.session);
         }
     }

@@ -10,10 +10,11 @@ mod tests;
 
 pub(crate) use meter::Meter;
 
+use crate::leader::admission::Target;
 use filter::{CancelFilter, FirmState};
 use lotus_ledger::RequestCommand;
 use lotus_runtime::Time;
-use lotus_types::{FirmId, OrderId, charge_reductions};
+use lotus_types::{FirmId, SessionId, charge_reductions};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
@@ -93,7 +94,7 @@ impl Allowances {
     }
 
     /// Returns the retry hint if `command` must be refused. Otherwise the caller must sequence it.
-    /// `live_target` is the order that a cancel would remove from the applied state.
+    /// `live_target` is what it would cancel or stop in the applied state.
     #[inline(never)]
     pub fn check_request(
         &mut self,
@@ -101,7 +102,32 @@ impl Allowances {
         firm: FirmId,
         is_low_on_space: bool,
         now: Time,
-        live_target: Option<OrderId>,
+        live_target: Option<Target>,
+    ) -> Result<(), Duration> {
+        self.apply_filter(firm, is_low_on_space, now, |filter, state, has_allowance| {
+            filter.admit_request(command, state, has_allowance, now, live_target)
+        })
+    }
+
+    /// Like [`check_request`](Self::check_request), for a request that cannot have an effect.
+    pub fn check_no_op(
+        &mut self,
+        session: SessionId,
+        firm: FirmId,
+        now: Time,
+    ) -> Result<(), Duration> {
+        self.apply_filter(firm, false, now, |filter, state, has_allowance| {
+            has_allowance || filter.admit_no_op(session, state)
+        })
+    }
+
+    /// `admit` gets whether the firm has allowance left.
+    fn apply_filter(
+        &mut self,
+        firm: FirmId,
+        is_low_on_space: bool,
+        now: Time,
+        admit: impl FnOnce(&mut CancelFilter, &mut FirmState, bool) -> bool,
     ) -> Result<(), Duration> {
         let account = self.accounts.entry(firm).or_default();
         if is_low_on_space {
@@ -114,9 +140,7 @@ impl Allowances {
         charge_reductions(1);
         let has_allowance =
             !is_low_on_space && now >= NO_OP_ALLOWANCE.get_debt_end(account.no_op_bucket);
-        let state = &mut account.filter_state;
-        let is_admitted =
-            self.filter.admit_request(command, state, has_allowance, now, live_target);
+        let is_admitted = admit(&mut self.filter, &mut account.filter_state, has_allowance);
         is_admitted.then_some(()).ok_or(FILTER_RETRY_DELAY)
     }
 }

@@ -1,10 +1,12 @@
 use super::filter::INITIAL_CREDIT_COUNT;
 use super::meter::Charge;
 use super::*;
-use crate::leader::admission::find_live_id;
+use crate::leader::admission::{self, find_live_id};
 use crate::testing::{TestLog, create_iceberg, create_request};
 use lotus_ledger::{OutputSink, RoutedReport};
-use lotus_types::{Action, AppliedRequest, CancelScope, ProtectionAction, SessionId, Side};
+use lotus_types::{
+    Action, AppliedRequest, CancelScope, OrderId, ProtectionAction, RiskGroupId, Side,
+};
 
 const NOW: Time = Time(1 << 40);
 const FIRM: FirmId = FirmId(1);
@@ -36,8 +38,10 @@ fn create_cancel(order_id: u64) -> Action {
     Action::Cancel { order_id: OrderId(order_id), side: Side::Sell }
 }
 
-fn find_live_target(command: &RequestCommand) -> Option<OrderId> {
-    find_live_id(command, |order_id| order_id.0 == LIVE_ORDER_ID)
+fn find_live_target(command: &RequestCommand) -> Option<Target> {
+    admission::find_live_target(command, FIRM, &lotus_ledger::Replay::new(1).ledger, |order_id| {
+        order_id.0 == LIVE_ORDER_ID || order_id == OrderId::OFFER_QUOTE
+    })
 }
 
 impl Allowances {
@@ -120,7 +124,7 @@ fn takes_no_live_order_behind_a_duplicated_id_for_the_target_of_a_cancel() {
         find_live_target(&cancel)
     });
 
-    assert_eq!(targets, [Some(order_id), None]);
+    assert_eq!(targets, [Some(Target::Order(order_id)), None]);
 }
 
 #[test]
@@ -202,4 +206,61 @@ fn finds_the_native_order_with_a_high_id_that_a_fix_cancel_names() {
         [native_id, hashed_id, OrderId(1)].map(|live_id| find_live_id(&cancel, |id| id == live_id));
 
     assert_eq!(actual, [Some(native_id), Some(hashed_id), None]);
+}
+
+fn create_group_switch(risk_group: u32, is_engaged: bool) -> Action {
+    let risk_group = RiskGroupId(risk_group);
+    Action::Protection(ProtectionAction::GroupKillSwitch { risk_group, is_engaged })
+}
+
+#[test]
+fn admits_one_cancel_of_live_quotes_in_each_instrument_and_scope() {
+    let mut allowances = create_filtered_allowances();
+    let wildcard = lotus_ledger::create_wildcard_index(lotus_types::PartitionId(0));
+
+    let counts = [0, 1, wildcard].map(|instrument| {
+        [Some(Side::Buy), Some(Side::Sell), None].map(|side| {
+            let action = ProtectionAction::MassCancel { scope: CancelScope::Quotes, side };
+            let command =
+                RequestCommand { instrument, ..create_request(1, Action::Protection(action)) };
+            (0..10).filter(|_| allowances.admit_command(&command, FIRM, NOW)).count()
+        })
+    });
+
+    assert_eq!(counts, [[0, 1, 1], [0, 1, 1], [1, 1, 1]]);
+}
+
+#[test]
+fn admits_one_permitted_engagement_of_each_risk_group_until_its_release() {
+    let mut allowances = create_filtered_allowances();
+
+    let counts = [0, 1, 2, 1].map(|id| allowances.count_admitted(1, create_group_switch(id, true)));
+
+    assert_eq!(counts, [0, 1, 1, 0]);
+    for is_engaged in [false, true] {
+        let command = create_request(1, create_group_switch(1, is_engaged));
+        assert!(allowances.admit_command(&command, FIRM, NOW));
+    }
+}
+
+#[test]
+fn charges_and_limits_every_unthrottled_request_in_an_unlisted_symbol() {
+    let (mut allowances, mut meter) = (create_filtered_allowances(), Meter::default());
+    let actions = [create_cancel(1), Action::QUOTE_CANCEL, ENGAGE, create_group_switch(1, true)];
+    for action in actions {
+        let (request_id, symbol) = (Default::default(), "A".parse().unwrap());
+        meter.handle_request(&AppliedRequest {
+            timestamp: Default::default(),
+            session: SessionId(2),
+            firm: FIRM,
+            request: lotus_types::Request { request_id, symbol, action },
+            restated_terms: None,
+            outcome: Err(lotus_types::RejectReason::UnknownSymbol),
+        });
+    }
+
+    let results = (0..1000).map(|_| allowances.check_no_op(SessionId(2), FIRM, NOW));
+
+    assert_eq!(results.flatten().count() as u32, INITIAL_CREDIT_COUNT);
+    assert_eq!(meter.charges, [Charge { session: SessionId(2), count: 4 }]);
 }

@@ -31,12 +31,18 @@ pub struct History {
     pub(crate) days: DaySummary,
     pub(crate) chunks: ChunkSet,
     pub(crate) itch_cursors: ItchCursors,
+    pub(crate) permissions: lotus_ledger::PermissionTable,
 }
 
 impl History {
     /// Returns the index of the last captured entry.
     pub fn get_last_index(&self) -> u64 {
         self.log.get_last_index()
+    }
+
+    /// Returns the risk group that the partition has logged for `session`.
+    pub fn get_risk_group(&self, session: lotus_types::SessionId) -> lotus_types::RiskGroupId {
+        self.permissions.get_permissions(session).risk_group
     }
 
     pub(super) fn start_replay(

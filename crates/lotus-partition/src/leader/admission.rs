@@ -1,12 +1,15 @@
 //! The bookkeeping behind a leader's admission decisions. It sends nothing and reads no clock.
 
 use foldhash::fast::FixedState;
-use lotus_ledger::{InstrumentIndex, RequestCommand, get_wildcard_symbol};
+use lotus_ledger::{InstrumentIndex, Ledger, RequestCommand, get_wildcard_symbol};
 use lotus_runtime::{Histogram, Time};
-use lotus_types::{Action, FirmId, GatewayId, OrderId, RequestId};
+use lotus_types::{
+    Action, CancelScope, FirmId, GatewayId, OrderId, ProtectionAction, RequestId, RiskGroupId,
+    RiskScope,
+};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 /// The requests that wait behind one order, all of which one activation sequences. Status requests
@@ -25,8 +28,55 @@ pub(crate) struct Submission {
     pub deadline: Time,
     /// When it reached the leader.
     pub enqueue_time: Time,
-    /// The order that a cancel may remove, which the sequencer determines.
-    pub live_target: Option<OrderId>,
+    /// What the request may cancel or stop, which the sequencer determines.
+    pub live_target: Option<Target>,
+}
+
+/// What a request of [`RateClass::NoOpAllowance`](lotus_types::RateClass) names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Target {
+    Order(OrderId),
+    /// Both quotes of an instrument.
+    Quotes,
+    /// The firm's switch for a risk group.
+    Group(RiskGroupId),
+}
+
+/// Returns what `command` names, or `None` if it spans a partition's instruments and groups.
+pub(crate) fn find_named_target(command: &RequestCommand) -> Option<Target> {
+    match command.action {
+        Action::Cancel { order_id, .. } => Some(Target::Order(order_id)),
+        Action::Protection(ProtectionAction::MassCancel { scope: CancelScope::Quotes, side })
+            if get_wildcard_symbol(command.instrument).is_none() =>
+        {
+            Some(side.map_or(Target::Quotes, |side| Target::Order(OrderId::from_quote_side(side))))
+        }
+        Action::Protection(ProtectionAction::GroupKillSwitch { risk_group, is_engaged: true }) => {
+            Some(Target::Group(risk_group))
+        }
+        _ => None,
+    }
+}
+
+/// Returns what `command` of `firm` would cancel or stop in the applied state. `is_live` tells
+/// whether that has an order of its session and instrument.
+pub(crate) fn find_live_target(
+    command: &RequestCommand,
+    firm: FirmId,
+    ledger: &Ledger,
+    is_live: impl Fn(OrderId) -> bool,
+) -> Option<Target> {
+    let Action::Protection(action) = command.action else {
+        return find_live_id(command, is_live).map(Target::Order);
+    };
+    find_named_target(command).filter(|&target| match target {
+        Target::Order(order_id) => is_live(order_id),
+        Target::Quotes => is_live(OrderId::BID_QUOTE) || is_live(OrderId::OFFER_QUOTE),
+        Target::Group(risk_group) => {
+            !ledger.is_group_stopped(RiskScope { firm, risk_group })
+                && ledger.permits_protection(command.session, firm, action)
+        }
+    })
 }
 
 /// Iterates over the ids that a cancel names, in the order in which the ledger tries them.
@@ -61,6 +111,10 @@ impl Submission {
         (self.command.login_token, self.command.gateway_epoch, self.command.instrument, order_id)
     }
 
+    fn get_request_key(&self) -> RequestKey {
+        (self.command.login_token, self.command.gateway_epoch, self.command.request_id)
+    }
+
     fn get_cancel_key(&self) -> CancelKey {
         let RequestCommand { login_token, gateway_epoch, instrument, request_id, .. } =
             self.command;
@@ -73,15 +127,21 @@ impl Submission {
 /// start with the login token, because the request ids of two connections are unordered.
 type OrderKey = (u64, u32, InstrumentIndex, OrderId);
 type CancelKey = (u64, u32, InstrumentIndex, RequestId);
+type RequestKey = (u64, u32, RequestId);
 
 /// The orders and replaces in a partition's mailboxes, and the cancels that wait behind them.
 pub(super) struct QueuedOrders {
     /// For each order id, the latest queued request that names it or has a cancel of it waiting.
     targets: HashMap<OrderKey, RequestId, FixedState>,
-    waiting_cancels: BTreeMap<(u64, u32, RequestId), Vec<Submission>>,
+    waiting_cancels: BTreeMap<RequestKey, Vec<Submission>>,
     /// The cancels and order status requests that are queued or wait, each with the mass status
     /// requests that wait behind it.
     waiting_lists: BTreeMap<CancelKey, Vec<Submission>>,
+    /// The mass status requests in `waiting_lists`.
+    list_keys: BTreeSet<RequestKey>,
+    /// The orders that have left their mailboxes while an earlier mass status request of their
+    /// connection waits. They still count as queued.
+    held_orders: BTreeMap<RequestKey, Submission>,
     /// Includes the mass status requests.
     waiting_cancel_count: usize,
     counts_by_firm: FxHashMap<FirmId, usize>,
@@ -94,6 +154,8 @@ impl QueuedOrders {
             targets: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
             waiting_cancels: BTreeMap::new(),
             waiting_lists: BTreeMap::new(),
+            list_keys: BTreeSet::new(),
+            held_orders: BTreeMap::new(),
             waiting_cancel_count: 0,
             counts_by_firm: FxHashMap::default(),
             order_count: 0,
@@ -189,6 +251,7 @@ impl QueuedOrders {
     pub fn remove_cancel(&mut self, cancel: &Submission) -> Vec<Submission> {
         let lists = self.waiting_lists.remove(&cancel.get_cancel_key()).unwrap_or_default();
         self.waiting_cancel_count -= lists.len();
+        lists.iter().for_each(|list| _ = self.list_keys.remove(&list.get_request_key()));
         lists
     }
 
@@ -208,7 +271,36 @@ impl QueuedOrders {
             cancel => return Some((list, cancel.is_some())),
         }
         self.waiting_cancel_count += 1;
+        self.list_keys.insert((login_token, epoch, request_id));
         None
+    }
+
+    fn has_earlier_list(&self, key @ (login_token, epoch, _): RequestKey) -> bool {
+        self.list_keys.range((login_token, epoch, RequestId(0))..key).next().is_some()
+    }
+
+    /// Makes `order` wait for its connection's earlier mass status requests. Otherwise returns it,
+    /// and whether that is because too many wait.
+    #[inline]
+    pub fn try_hold_order(&mut self, order: Submission) -> Option<(Submission, bool)> {
+        let key @ (login_token, epoch, _) = order.get_request_key();
+        if self.list_keys.is_empty() || !self.has_earlier_list(key) {
+            return Some((order, false));
+        }
+        let earlier_orders = self.held_orders.range((login_token, epoch, RequestId(0))..key);
+        if earlier_orders.count() >= MAX_FOLLOWER_COUNT {
+            return Some((order, true));
+        }
+        self.held_orders.insert(key, order);
+        None
+    }
+
+    /// Returns the connection's first held order, once no earlier mass status request waits.
+    #[inline]
+    pub fn take_held_order(&mut self, login_token: u64, epoch: u32) -> Option<Submission> {
+        let keys = (login_token, epoch, RequestId(0))..=(login_token, epoch, RequestId(u64::MAX));
+        let (&key, _) = self.held_orders.range(keys).next()?;
+        (!self.has_earlier_list(key)).then(|| self.held_orders.remove(&key))?
     }
 }
 
@@ -272,7 +364,7 @@ impl CommitWindow {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lotus_types::{ProtectionAction, SessionId, Side};
+    use lotus_types::{SessionId, Side};
 
     fn create_submission(firm: u32, request_id: u64, order_id: u64) -> Submission {
         let command = RequestCommand {
@@ -370,6 +462,22 @@ mod tests {
         });
 
         assert_eq!(counts, [MAX_FOLLOWER_COUNT / 2, MAX_FOLLOWER_COUNT]);
+    }
+
+    #[test]
+    fn holds_a_later_order_until_the_mass_status_request_has_left() {
+        let mut queued = QueuedOrders::new(1);
+        let cancel = create_submission(1, 2, 10);
+        queued.track_cancel(&cancel);
+        assert!(queued.try_hold_list(create_submission(1, 3, 0)).is_none());
+
+        let is_held = [1, 5, 4].map(|id| queued.try_hold_order(create_submission(1, id, id)));
+
+        assert_eq!(is_held.map(|order| order.is_none()), [false, true, true]);
+        assert!(queued.take_held_order(1, 1).is_none());
+        assert_eq!(queued.remove_cancel(&cancel).len(), 1);
+        let orders = std::iter::from_fn(|| queued.take_held_order(1, 1));
+        assert_eq!(Vec::from_iter(orders.map(|order| order.command.request_id.0)), [4, 5]);
     }
 
     #[test]

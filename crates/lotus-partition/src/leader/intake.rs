@@ -1,7 +1,7 @@
 //! The leader's handling of what gateways send.
 
 use super::Leader;
-use super::admission::Submission;
+use super::admission::{Submission, find_live_target};
 use super::sequencer::Sequencer;
 use super::streams::StreamRequests;
 use crate::Partition;
@@ -17,7 +17,7 @@ use lotus_ledger::{
 use lotus_runtime::Time;
 use lotus_types::{
     Action, FirmId, GatewayId, LoginVersion, ProtectionAction, RefuseReason, RejectReason,
-    SessionId, charge_reductions,
+    RiskScope, SessionId, charge_reductions,
 };
 
 /// Decides on the logins that a gateway, whose records may be older, has authenticated.
@@ -181,10 +181,11 @@ impl Intake<'_> {
         let (mut versions, mut changes) = (versions.iter().copied(), Vec::new());
         batch.attaches.retain(|attach @ &Attach { session, firm, login, .. }| {
             let version = versions.next().unwrap_or_default();
+            let scope = RiskScope { firm, risk_group: version.permissions.risk_group };
             let error = if !self.logins.admit_login(attach, version, &self.state.ledger) {
                 AttachError::Revoked
-            } else if self.state.ledger.has_other_firm(session, firm) {
-                // It would replay the other firm's reports and take over its orders.
+            } else if self.state.ledger.find_session_scope(session).is_some_and(|it| it != scope) {
+                // It would replay the other firm's or group's reports and take over its orders.
                 AttachError::OtherFirm
             } else {
                 let is_changed = self.state.ledger.get_permissions(session) != version.permissions;
@@ -297,7 +298,9 @@ impl Intake<'_> {
             let command = &mut submission.command;
             (command.previous_order_ids, command.chain_state) = Default::default();
         }
-        sequencer.admit_request(submission, now, is_live);
+        sequencer.admit_request(submission, now, |command| {
+            find_live_target(command, firm, ledger, is_live)
+        });
     }
 }
 

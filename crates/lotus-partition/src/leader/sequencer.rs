@@ -4,7 +4,7 @@
 //! closes the owners' order lanes, and orders wait where cancels overtake them and deadlines expire.
 //! While nothing has to wait, a request goes straight into the batch (`journal/request-path.md`).
 
-use super::admission::{CommitWindow, QueuedOrders, Submission, find_live_id};
+use super::admission::{CommitWindow, QueuedOrders, Submission, Target, find_named_target};
 use super::barriers::Barriers;
 use super::saturation::Saturation;
 use crate::Partition;
@@ -18,7 +18,8 @@ use lotus_ledger::{Command, EntryHeader, QuoteCommand, RequestCommand};
 use lotus_options::CANCEL_CAPACITY_FACTOR;
 use lotus_runtime::{Address, Context, Histogram, Lane, Outcome, Process, Time};
 use lotus_types::{
-    Action, FirmId, GatewayId, OrderId, ProtectionAction, RefuseReason, Symbol, charge_reductions,
+    Action, FirmId, GatewayId, OrderId, OrderingClass, ProtectionAction, RateClass, RefuseReason,
+    Symbol, charge_reductions,
 };
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
@@ -176,13 +177,13 @@ impl Sequencer {
     }
 
     /// Sequences a request, puts it into its owner's mailbox, or refuses it.
-    /// `is_live` tells whether the applied state has an order of its session and instrument.
+    /// `find_live_target` returns what a request would cancel or stop in the applied state.
     #[inline(always)]
     pub fn admit_request(
         &mut self,
         mut submission: Submission,
         now: Time,
-        is_live: impl Fn(OrderId) -> bool,
+        find_live_target: impl Fn(&RequestCommand) -> Option<Target>,
     ) {
         let action = &submission.command.action;
         if !action.is_cancel() {
@@ -195,10 +196,10 @@ impl Sequencer {
             }
             // An order is sequenced only while the time left covers a typical commit.
             submission.deadline = submission.deadline - self.window.get_typical_latency(now);
-        } else if let Action::Cancel { order_id, .. } = *action {
+        } else {
             submission.live_target = match self.has_restrictions(now) {
-                true => find_live_id(&submission.command, is_live),
-                false => Some(order_id),
+                true => find_live_target(&submission.command),
+                false => find_named_target(&submission.command),
             };
         }
         if self.count_direct_slots(now) > 0 && !matches!(action, Action::Protection(_)) {
@@ -221,8 +222,8 @@ impl Sequencer {
             self.refuse(&submission, RefuseReason::DeadlineExpired);
         } else if self.count_direct_slots(now) == 0 {
             self.refuse(&submission, RefuseReason::Overloaded);
-        } else if matches!(command.action, Action::Cancel { .. })
-            && let Err(delay) = self.allowances.check_request(command, firm, false, now, None)
+        } else if command.action.get_rate_class() == RateClass::NoOpAllowance
+            && let Err(delay) = self.allowances.check_no_op(command.session, firm, now)
         {
             self.decline(&submission, DeclineReason::Throttled(delay));
         } else if submission.enqueue_time > self.interruption_time {
@@ -370,17 +371,36 @@ impl Sequencer {
         owner: &Address<InstrumentOwner>,
         now: Time,
     ) {
+        let RequestCommand { login_token, gateway_epoch, action, .. } = submission.command;
+        if action.is_cancel() {
+            self.mailbox_request_count -= 1;
+            self.sequence_queued_cancel(submission, now);
+        } else if let Some((order, is_refused)) = self.queued.try_hold_order(submission) {
+            self.sequence_queued_order(order, is_refused, now);
+        }
+        while let Some(order) = self.queued.take_held_order(login_token, gateway_epoch) {
+            charge_reductions(1);
+            self.sequence_queued_order(order, false, now);
+        }
+        if !action.is_cancel() {
+            self.block_if_full(owner, now);
+        }
+    }
+
+    /// Sequences or refuses a queued order, and then the cancels that wait behind it.
+    #[inline]
+    fn sequence_queued_order(&mut self, order: Submission, is_refused: bool, now: Time) {
         self.mailbox_request_count -= 1;
-        let Some(order_id) = submission.command.action.get_created_order_id() else {
-            return self.sequence_queued_cancel(submission, now);
-        };
-        let cancels = self.queued.remove_order(&submission, order_id);
-        self.sequence_request(submission, now);
+        let order_id = order.command.action.get_created_order_id().expect("it is an order");
+        let cancels = self.queued.remove_order(&order, order_id);
+        match is_refused {
+            true => self.refuse(&order, RefuseReason::Overloaded),
+            false => self.sequence_request(order, now),
+        }
         for cancel in cancels {
             charge_reductions(1);
             self.sequence_queued_cancel(cancel, now);
         }
-        self.block_if_full(owner, now);
     }
 
     #[inline(always)]
@@ -529,19 +549,11 @@ impl Sequencer {
 }
 
 fn changes_limits(action: &Action) -> bool {
-    use ProtectionAction::{ResetQuoteProtection, SetLimit, SetQuoteLimits};
-    matches!(
-        action,
-        Action::Protection(SetLimit { .. } | SetQuoteLimits(_) | ResetQuoteProtection { .. })
-    )
+    action.get_ordering_class() == OrderingClass::LimitChange
 }
 
 fn is_mass_cancel(action: &Action) -> bool {
-    use ProtectionAction::{GroupKillSwitch, KillSwitch, MassCancel};
-    matches!(
-        action,
-        Action::Protection(MassCancel { .. } | KillSwitch { .. } | GroupKillSwitch { .. })
-    )
+    action.get_ordering_class() == OrderingClass::MassCancel || action.sets_kill_switch()
 }
 
 impl Process for Sequencer {

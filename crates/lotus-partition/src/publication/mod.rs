@@ -51,8 +51,10 @@ pub enum FeedItem {
     Messages(Box<[FeedMessage]>),
     /// The next ITCH message.
     ItchMessage(lotus_itch::Message),
-    /// A firm's next report.
-    DropCopy(FirmId, Box<DropCopy>),
+    /// A firm's next report, with the risk group of its session.
+    DropCopy(lotus_types::RiskScope, Box<DropCopy>),
+    /// Precedes the start of a drop copy, and has the risk groups of its earlier reports.
+    Permissions(Box<lotus_ledger::PermissionTable>),
     /// All streams are interrupted. After a rebuild, the ring holds the latest native messages.
     Reset(Option<Box<Ring<FeedMessage>>>),
     /// The numbering of the native messages.

@@ -5,7 +5,7 @@ use crate::Partition;
 use crate::history::Ring;
 use crate::state::PartitionState;
 use lotus_ledger::{FirmReportCounter, Ledger, NumberedStream, RoutedReport};
-use lotus_types::{FeedMessage, FirmId, charge_reductions};
+use lotus_types::{FeedMessage, FirmId, RiskScope, charge_reductions};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -104,7 +104,11 @@ impl Publisher {
             let firm = ledger.sessions.get_firm(routed.session);
             let number = self.copy_numbers.get_mut(&firm)?;
             *number += 1;
-            Some(FeedItem::DropCopy(firm, Box::new(routed.to_drop_copy(*number))))
+            let risk_group = ledger.get_permissions(routed.session).risk_group;
+            Some(FeedItem::DropCopy(
+                RiskScope { firm, risk_group },
+                Box::new(routed.to_drop_copy(*number)),
+            ))
         });
         partition.feed_queue.append_items(partition.id, max_count, copies)
     }
@@ -184,6 +188,7 @@ impl Publisher {
                 charge_reductions(4);
                 let counter = self.counter.get_or_insert_with(|| FirmReportCounter::new(firm));
                 let last_number = counter.run_step(&ledger.sessions, || system.should_yield())?;
+                append_item(FeedItem::Permissions(ledger.get_permission_table().clone().into()))?;
                 append_item(describe_stream(ledger, NumberedStream::DropCopy(firm), last_number))?;
                 self.counter = None;
                 entry.insert(last_number);

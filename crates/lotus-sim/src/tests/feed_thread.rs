@@ -7,6 +7,7 @@ use crate::network::{EndpointId, HostIndex, Segment, Service, get_address};
 use crate::plan::{Plan, SECRET};
 use crate::random::{MILLISECOND, SECOND};
 use crate::simulation::{Simulation, Verdict};
+use lotus_access::{ReferenceChange, SecretHashes};
 use lotus_protocol::{
     ClientMessage, Message, PROTOCOL_VERSION, ServerMessage, SubscribeRejectReason,
 };
@@ -30,10 +31,19 @@ impl Reader {
         is_drop_copy: bool,
         request: ClientMessage,
     ) -> Self {
+        let session = SessionId(simulation.plan.member_count as u32);
+        Self::open_as(simulation, (session, node), is_drop_copy, request)
+    }
+
+    fn open_as(
+        simulation: &mut Simulation,
+        (session, node): (SessionId, HostIndex),
+        is_drop_copy: bool,
+        request: ClientMessage,
+    ) -> Self {
         let Simulation { plan, network, now, .. } = simulation;
         let endpoint =
             network.connect(plan.get_member_host(0), get_address(node, Service::Feed), *now);
-        let session = SessionId(plan.member_count as u32);
         let (protocol_version, secret, mut bytes) = (PROTOCOL_VERSION, SECRET, Vec::new());
         match is_drop_copy {
             true => ClientMessage::DropCopyLogin { protocol_version, session, secret },
@@ -365,6 +375,53 @@ fn serves_neither_the_previous_day_nor_its_books_after_a_stall() {
         };
         assert!(is_expected, "{subscription:?}");
         assert!(matches!(snapshot[..], [ServerMessage::SubscribeRejected { .. }]), "{snapshot:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn shows_no_report_to_a_login_that_was_revoked_while_the_node_was_paused() {
+    run_feed_script(|simulation, node| {
+        (1..=4).try_for_each(|id| send_action(simulation, create_order(id, Side::Buy, 10)))?;
+        let (session, firm) =
+            (SessionId(5000), simulation.plan.get_firm(simulation.plan.member_count));
+        let hashes = SecretHashes::compute(&SECRET);
+        let change = ReferenceChange::AddLogin(session, firm, hashes, Default::default());
+        assert!(simulation.change_reference(GATEWAY, change));
+        simulation.run_for(SECOND / 2)?;
+        let pause = Fault::Pause { nodes: vec![node] };
+        simulation.start_fault(&pause);
+        let mut readers = [false, true].map(|is_drop_copy| {
+            Reader::open_as(simulation, (session, node), is_drop_copy, create_subscription(1))
+        });
+        simulation.run_for(SECOND)?;
+        let change = ReferenceChange::SetSecret(session, None);
+        assert!(simulation.change_reference(GATEWAY, change));
+        simulation.run_for(SECOND / 2)?;
+        let links = Vec::from_iter((0..4).map(|other| (other, node)));
+        simulation.start_fault(&Fault::Delay { links, delay: 40 * MILLISECOND });
+
+        simulation.end_fault(&pause);
+
+        receive_input(simulation, &mut readers, SECOND)?;
+        assert_eq!(readers.map(|mut reader| reader.count_stream(1)), [0, 0]);
+        Ok(())
+    });
+}
+
+#[test]
+fn serves_no_retransmission_while_the_node_may_have_missed_a_revocation() {
+    run_feed_script(|simulation, node| {
+        (1..=4).try_for_each(|id| send_action(simulation, create_order(id, Side::Buy, 10)))?;
+        let mut readers = [Reader::open(simulation, node, true, create_subscription(0))];
+        receive_input(simulation, &mut readers, 100 * MILLISECOND)?;
+        simulation.nodes[node].stall_scheduler(simulation.now + SECOND);
+        receive_input(simulation, &mut readers, 250 * MILLISECOND)?;
+        let mut readers = [Reader::open(simulation, node, false, create_subscription(1))];
+
+        receive_input(simulation, &mut readers, 500 * MILLISECOND)?;
+
+        assert_eq!(readers[0].count_stream(1), 0);
         Ok(())
     });
 }

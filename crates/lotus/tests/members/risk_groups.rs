@@ -129,3 +129,31 @@ fn matches_two_sponsored_clients_and_exports_the_terms_of_a_stop() {
     let requests = venue.read_output("journal export --kind requests");
     assert!(requests.contains(",1000000,,,77,short,agency,\n"), "{requests}");
 }
+
+#[test]
+fn serves_a_snapshot_after_a_drop_copy_login_only_with_the_role_market_data() {
+    use lotus_protocol::{ClientMessage, LogoutReason, Message, PROTOCOL_VERSION};
+    let venue = Venue::start();
+    for (id, roles, expected) in [
+        (8, "drop-copy", LogoutReason::NotPermitted),
+        (9, "drop-copy,market-data", LogoutReason::Requested),
+    ] {
+        venue.add_client_login(id, &format!("--roles {roles}"));
+        let path = venue.directory.path().join(format!("{id}.secret"));
+        let (session, secret) = (SessionId(id), lotus_config::read_secret(&path).unwrap());
+        let frames = [
+            ClientMessage::DropCopyLogin { protocol_version: PROTOCOL_VERSION, session, secret },
+            ClientMessage::SnapshotRequest { partition: PartitionId(0), symbol: None },
+            ClientMessage::Logout,
+        ]
+        .map(|message| message.encode_frame());
+        let address = venue.cluster.get_config().nodes[0].feed_address;
+
+        let reason = lotus_testing::retry_until_ok(|| {
+            let (reason, _) = crate::orders::send_until_logout(address, &frames.concat());
+            if reason == LogoutReason::Move { Err(reason) } else { Ok(reason) }
+        });
+
+        assert_eq!(reason, expected, "{roles}");
+    }
+}

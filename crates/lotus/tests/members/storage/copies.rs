@@ -908,3 +908,29 @@ fn adds_a_login_that_only_a_partition_knows_for_no_other_firm() {
         venue.run_operator_command(&format!("{command} 1"), 0);
     }
 }
+
+#[test]
+fn keeps_the_trades_of_a_login_that_only_a_partition_knows_in_its_risk_group() {
+    let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    let lost_login = venue.add_client_login(8, "--risk-group 1");
+    venue.run_command(&format!("order new sell AAPL 3 99 {lost_login} {RETRIES}"), 0);
+    venue.run_command(&format!("order new buy AAPL 3 99 --session 1 {RETRIES}"), 0);
+    restore_backup(&venue.write_backup("backup"), restored.path(), 0);
+    drop(venue);
+    edit_logins(restored.path(), |rows| rows.retain(|row| row.session.0 != 8));
+    // As after a forced recovery, the control group then lacks the login.
+    fs::write(restored.path().join("restored-reference.json"), "[]").unwrap();
+    let venue = Venue::open(restored);
+    let [secret, trades] = ["new.secret", "trades.csv"].map(|it| venue.directory.path().join(it));
+
+    let command =
+        format!("admin add-login 8 --firm 0 --risk-group 2 --secret-file {}", secret.display());
+    let output = venue.run_operator_command(&command, 1);
+
+    assert!(output.contains("session 8 has traded for firm 0 in risk group 1"), "{output}");
+    for (session, risk_group, expected) in [(21, 1, "1 row"), (22, 2, "0 rows")] {
+        let login = venue.add_client_login(session, &format!("--risk-group {risk_group}"));
+        let command = format!("trade-file {} --day 1 {login}", trades.display());
+        venue.assert_output(&command, 0, expected);
+    }
+}

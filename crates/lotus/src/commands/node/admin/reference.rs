@@ -9,7 +9,7 @@ use lotus_access::ChangeRequest;
 use lotus_admin::{ChangeResponse, MAX_CHANGE_COUNT, RecordPage, ReferenceVersions};
 use lotus_node::PrepareError;
 use lotus_placement::Change;
-use lotus_types::{FirmId, PartitionId, SessionId, Symbol};
+use lotus_types::{FirmId, PartitionId, RiskGroupId, RiskScope, SessionId, Symbol};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +26,7 @@ pub(super) fn create_routes() -> Router<Api> {
     Router::new()
         .route("/reference/changes", changes)
         .route("/reference/other-firm", post(find_other_firm))
+        .route("/reference/other-scope", post(find_other_scope))
         .route("/reference/has-sessions/{firm}", get(count_firm_sessions))
         .route("/reference/summary", post(list_summary))
         .route("/reference/versions", get(get_versions))
@@ -60,12 +61,30 @@ async fn submit_changes(
     Err((StatusCode::SERVICE_UNAVAILABLE, "the node is fetching the reference data".to_owned()))
 }
 
+/// What the commands of release 0.4.0 call.
 async fn find_other_firm(
     State(api): State<Api>,
     Json(logins): Json<Vec<(SessionId, FirmId)>>,
 ) -> Answer<Option<(SessionId, FirmId)>> {
+    let logins = Vec::from_iter(logins.into_iter().map(|(session, firm)| (session, firm, None)));
+    let Json(conflict) = find_conflict(&api, &logins).await?;
+    Ok(Json(conflict.map(|(session, scope)| (session, scope.firm))))
+}
+
+async fn find_other_scope(
+    State(api): State<Api>,
+    Json(logins): Json<Vec<(SessionId, RiskScope)>>,
+) -> Answer<Option<(SessionId, RiskScope)>> {
+    let logins = logins.into_iter().map(|(session, it)| (session, it.firm, Some(it.risk_group)));
+    find_conflict(&api, &Vec::from_iter(logins)).await
+}
+
+async fn find_conflict(
+    api: &Api,
+    logins: &[(SessionId, FirmId, Option<RiskGroupId>)],
+) -> Answer<Option<(SessionId, RiskScope)>> {
     for batch in logins.chunks(LOGIN_BATCH_LENGTH).map(<[_]>::to_vec) {
-        let conflicts = api.execute_on_shards(move |_, node| node.find_other_firm(&batch)).await?;
+        let conflicts = api.execute_on_shards(move |_, node| node.find_other_scope(&batch)).await?;
         let conflict = conflicts.into_iter().flatten().next();
         if conflict.is_some() {
             return Ok(Json(conflict));
