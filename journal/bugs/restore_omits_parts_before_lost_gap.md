@@ -11,5 +11,5 @@
   - A linked piece is always named `-from-INDEX`. Under its plain name it would block the new cluster's archiving of a period in which the backup starts.
     An export therefore searches every piece of its part for later entries, whatever the name.
 - **Cost:** the restore replays one copy for each gap.
-- **Limit:** if the backup starts in the middle of an archived copy, that copy is not linked, since it may continue with discarded entries. The restore names the entries that this omits.
+- **Later:** a backup that [starts in the middle of an archived copy](restore_omits_partly_archived_copy.md) needed another fix.
 - **Tests:** `crates/lotus-admin/src/backup/archive_links/tests.rs`.

@@ -11,5 +11,8 @@ Status: fixed
 - **Fix:** ask the operator. The import, and the restore of such a backup, record each missing row. The login is suspended until `keep-login`, and the instrument
   is halted. A suspended login's resting orders must not trade either. Canceling them would lose the orders of a login that was merely added, and refusing
   the start would make released data fail to open. So the partitions in which it has orders are halted; the ledger counts a session's orders only per partition.
-  A venue that 0.2.0 or 0.3.0 has already upgraded has named these records in `lotus status` since then, and is unchanged.
+- **After 0.2.0 or 0.3.0:** a review of the known issues of 0.4.0 found that a venue which one of those has upgraded keeps these records active. By then such a record equals one that
+  another operator has added, and suspending it would halt a live venue. So `upgrade finalize` refuses while an active login or instrument has no row, until it is revoked or
+  `write-files` keeps it. It checks every venue, because a restore or a promotion hides which release created one. The login stays valid until the operator has decided, so the
+  reproduction, which only starts the nodes, is replaced by `finalizes_no_upgrade_while_a_login_or_instrument_without_a_row_can_trade`.
 - **Tests:** `trades_no_order_of_a_stored_record_without_a_row_until_the_operator_decides`, `suspends_a_login_without_a_row_also_after_a_restore_of_format_1`.

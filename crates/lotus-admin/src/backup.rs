@@ -5,6 +5,7 @@
 
 mod archive_links;
 mod contents;
+mod copy_prefixes;
 mod earlier_copies;
 mod restore;
 mod standby;
@@ -18,7 +19,9 @@ use crate::copies::read_complete_copies;
 use crate::reference::back_up_reference;
 use crate::{AdminClient, ClusterStatus};
 use anyhow::{Context, Result, ensure};
-use contents::{BackupDescription, DESCRIPTION_FILE, compute_fingerprints};
+use contents::{
+    BackupDescription, DESCRIPTION_FILE, FIRST_STATED_CLUSTER_VERSION, compute_fingerprints,
+};
 use lotus_config::{ClusterConfig, Transaction, WriteMode, open_text, write_file};
 use lotus_partition::journal_copy::CopyName;
 use lotus_types::PartitionId;
@@ -27,12 +30,15 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::BufReader;
-use std::os::unix::fs::{DirBuilderExt, fchown};
+use std::os::unix::fs::fchown;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 /// The version of the description and of the set of files.
 const BACKUP_FORMAT_VERSION: u16 = 4;
+/// Starts the name of the directory into which one node writes during one run of the command. A node
+/// can continue a copy long after its run has failed, so it never gets a path of the backup itself.
+const STAGING_PREFIX: &str = "unfinished-copies-";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const PARTITION_TIMEOUT: Duration = Duration::from_hours(12);
 
@@ -84,13 +90,17 @@ fn write_backup(
     transaction: &mut Transaction,
 ) -> Result<String> {
     let start_time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
-    ensure!(fs::read_dir(directory)?.next().is_none(), "{} is not empty", directory.display());
+    check_empty_directory(directory)?;
 
     let mut led_partitions = BTreeMap::<u16, Vec<(PartitionId, u64)>>::new();
     let responsive_nodes = list_responsive_nodes(config)?;
     let is_responsive = |id| responsive_nodes.iter().any(|node| node.id == id);
-    let ClusterStatus { nodes, partitions, .. } =
-        ClusterStatus::fetch_nodes(config, STATUS_TIMEOUT, is_responsive);
+    let fetch_status = || ClusterStatus::fetch_nodes(config, STATUS_TIMEOUT, is_responsive);
+    let find_version =
+        |status: &ClusterStatus| status.get_cluster_version().max(status.get_rules_version());
+    let status = fetch_status();
+    let first_version = find_version(&status);
+    let ClusterStatus { nodes, partitions, .. } = status;
     for partition in partitions {
         let describe = || {
             format!("partition {} has no leader: {}", partition.id, partition.describe_replicas())
@@ -102,36 +112,41 @@ fn write_backup(
     }
     let partition_count = config.partition_count;
     let find_base = |partition: PartitionId| bases.get(usize::from(partition.0));
-    let get_copy_path = |partition, leader| {
+    let format_copy_name = |partition, leader| {
         let node = find_base(partition).map_or(leader, |&(_, node)| node);
-        directory.join(CopyName { partition, partition_count, node }.to_string())
+        CopyName { partition, partition_count, node }.to_string()
     };
+    let run_id = getrandom::u64()?;
+    let get_staging_path = |node| directory.join(format!("{STAGING_PREFIX}{run_id:016x}-{node}"));
     transaction.track_new_paths(led_partitions.iter().flat_map(|(&node, partitions)| {
-        partitions.iter().map(move |&(partition, _)| get_copy_path(partition, node))
+        let names = partitions.iter().map(move |&(id, _)| format_copy_name(id, node));
+        names.map(|name| directory.join(name)).chain([get_staging_path(node)])
     }))?;
     transaction.track_new_paths([directory.join(DESCRIPTION_FILE)])?;
     run_in_parallel(led_partitions, |(node, partitions)| {
         let client = AdminClient::for_cluster(config, nodes[usize::from(node)].admin_address);
-        let owner = client.get_json("/backup/owner")?;
+        let (owner, staging_path) = (client.get_json("/backup/owner")?, get_staging_path(node));
+        create_staging_directory(&staging_path, owner)
+            .with_context(|| format!("cannot create {}", staging_path.display()))?;
         let client = client.with_timeout(PARTITION_TIMEOUT);
-        partitions.into_iter().try_for_each(|(id, min_index)| {
-            let path = get_copy_path(id, node);
-            create_copy_directory(&path, owner)
-                .with_context(|| format!("cannot create {}", path.display()))?;
-            let request = BackupRequest {
-                directory: directory.to_owned(),
-                min_index,
-                base: find_base(id).cloned(),
-            };
-            client.post_to_replica((id, "backup"), &request)
-        })
+        for (id, min_index) in partitions {
+            let (name, base) = (format_copy_name(id, node), find_base(id).cloned());
+            let request = BackupRequest { directory: staging_path.clone(), min_index, base };
+            client.post_to_replica::<()>((id, "backup"), &request)?;
+            fs::rename(staging_path.join(&name), directory.join(&name))
+                .with_context(|| format!("cannot move {name} from {}", staging_path.display()))?;
+        }
+        Ok(fs::remove_dir(staging_path)?)
     })?;
     let copies = read_complete_copies(directory)
         .context("the backup directory must be shared with every node")?;
 
     let settings = back_up_reference(config, directory, transaction)?;
+    // An upgrade can be finalized while the nodes copy.
+    let version = first_version.max(find_version(&fetch_status()));
     let description = BackupDescription {
         format_version: BACKUP_FORMAT_VERSION,
+        cluster_version: version.filter(|&version| version >= FIRST_STATED_CLUSTER_VERSION),
         node_count: nodes
             .iter()
             .filter(|node| node.state != lotus_transport::NodeState::Removed)
@@ -148,15 +163,28 @@ fn write_backup(
     check_backup(directory).map(|()| start_time)
 }
 
-/// Creates the directory of a copy for a node that runs as another user, such as a service user.
-/// Only root can do that. For any other caller, the node needs write access to the backup.
-fn create_copy_directory(path: &Path, [user_id, group_id]: [u32; 2]) -> std::io::Result<()> {
+/// Fails if `directory` has anything but what nodes have written for runs that had already failed.
+fn check_empty_directory(directory: &Path) -> Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name();
+        ensure!(
+            name.to_string_lossy().starts_with(STAGING_PREFIX),
+            "{} is not empty: it has {name:?}",
+            directory.display()
+        );
+    }
+    Ok(())
+}
+
+/// Creates a directory with the mode of its parent. Root also gives it to the node's user, such as a
+/// service user. For any other caller, the node needs write access to the backup.
+fn create_staging_directory(path: &Path, [user_id, group_id]: [u32; 2]) -> std::io::Result<()> {
+    fs::create_dir(path)?;
+    let file = fs::File::open(path)?;
+    // A network file system can deny both changes. The node then reports whether it has access.
+    _ = file.set_permissions(path.with_file_name(".").metadata()?.permissions());
     if rustix::process::geteuid().is_root() && user_id != 0 {
-        fs::DirBuilder::new().mode(0o700).create(path)?;
-        // A network file system can deny root this change.
-        if fchown(fs::File::open(path)?, Some(user_id), Some(group_id)).is_err() {
-            fs::remove_dir(path)?;
-        }
+        _ = fchown(file, Some(user_id), Some(group_id));
     }
     Ok(())
 }

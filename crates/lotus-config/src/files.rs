@@ -7,11 +7,13 @@ use serde::de::DeserializeOwned;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
 /// Limit for TOML and secret files. A node takes about 200 bytes.
 const MAX_TEXT_LENGTH: u64 = 4 << 20;
+/// Keeps the name of a temporary file under the file system's limit of 255 bytes.
+const MAX_TEMPORARY_STEM_LENGTH: usize = 200;
 
 /// Returns a new secret from the operating system's random number generator.
 pub fn generate_secret() -> Secret {
@@ -63,7 +65,12 @@ pub fn check_permissions(path: &Path) -> Result<(), ConfigError> {
 
 /// Creates a file for [`read_secret`]. Fails if it exists.
 pub fn write_secret(path: &Path, secret: &Secret) -> Result<(), ConfigError> {
-    write_file(path, format!("{}\n", secret.expose_hex()).as_bytes(), WriteMode::Create)
+    write_file(path, &format_secret(secret), WriteMode::Create)
+}
+
+/// Returns the contents of a file for [`read_secret`].
+pub(crate) fn format_secret(secret: &Secret) -> Vec<u8> {
+    format!("{}\n", secret.expose_hex()).into_bytes()
 }
 
 /// Reads a file that holds one secret and that only its owner can access.
@@ -113,14 +120,27 @@ pub fn publish_file(file: NamedTempFile, path: &Path, mode: WriteMode) -> io::Re
 /// owner of the old file, or else of the closest directory, so that a command which root runs leaves
 /// a service user's files readable.
 pub fn write_file(path: &Path, contents: &[u8], mode: WriteMode) -> Result<(), ConfigError> {
+    write_owned_file(path, contents, mode, None)
+}
+
+/// Like [`write_file`]. With `owner_path`, the file gets the owner of that file in either mode.
+pub(crate) fn write_owned_file(
+    path: &Path,
+    contents: &[u8],
+    mode: WriteMode,
+    owner_path: Option<&Path>,
+) -> Result<(), ConfigError> {
     let write_atomically = || {
-        let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+        let path = resolve_target(path)?;
         let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
         let mut ancestors = path.ancestors().enumerate();
         let existing = ancestors.find_map(|(depth, path)| Some((depth, path.metadata().ok()?)));
         create_directories(directory)?;
-        let mut file = NamedTempFile::new_in(directory)?;
-        if let (WriteMode::Replace, Some((missing_count, metadata))) = (&mode, existing) {
+        let prefix = format_temporary_prefix(&path);
+        let mut file = tempfile::Builder::new().prefix(&prefix).tempfile_in(directory)?;
+        if let Some(owner_path) = owner_path {
+            copy_owner(file.as_file(), &owner_path.metadata()?)?;
+        } else if let (WriteMode::Replace, Some((missing_count, metadata))) = (&mode, existing) {
             copy_owner(file.as_file(), &metadata)?;
             for new_directory in path.ancestors().take(missing_count).skip(1) {
                 copy_owner(&File::open(new_directory)?, &metadata)?;
@@ -130,6 +150,26 @@ pub fn write_file(path: &Path, contents: &[u8], mode: WriteMode) -> Result<(), C
         publish_file(file, &path, mode)
     };
     write_atomically().map_err(|error| ConfigError::new(path, error))
+}
+
+fn resolve_target(path: &Path) -> io::Result<PathBuf> {
+    fs::canonicalize(path).or_else(|_| std::path::absolute(path))
+}
+
+/// Returns how the names start under which [`write_file`] prepares `target`.
+fn format_temporary_prefix(target: &Path) -> String {
+    let name = target.file_name().unwrap_or_default().to_string_lossy();
+    format!(".{}.tmp", &name[..name.floor_char_boundary(MAX_TEMPORARY_STEM_LENGTH)])
+}
+
+/// Returns the files that a killed [`write_file`] has left for `path`.
+pub(crate) fn list_temporary_files(path: &Path) -> Vec<PathBuf> {
+    let Ok(target) = resolve_target(path) else { return Vec::new() };
+    let prefix = format_temporary_prefix(&target);
+    let entries = target.parent().into_iter().flat_map(Path::read_dir).flatten().flatten();
+    (entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(&prefix)))
+        .map(|entry| entry.path())
+        .collect()
 }
 
 /// Only root may give a file away, so any other caller keeps it.

@@ -3,9 +3,14 @@
 //! An operation records each path in an undo log before it writes there, and commits by removing
 //! the log. A failed operation applies the log at once. After a killed one, the next operation on
 //! the directory does, and until then nothing loads the directory.
+//!
+//! The directory is copied to other machines, so its log holds no contents of files outside it. The
+//! record of such a file is stored beside that, and the log only refers to it.
 
 use crate::ConfigError;
-use crate::files::{WriteMode, create_directories, parse_toml, write_file};
+use crate::files::{
+    WriteMode, create_directories, generate_bytes, list_temporary_files, parse_toml, write_file,
+};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -13,9 +18,40 @@ use std::path::{Component, Path, PathBuf};
 
 const UNDO_LOG_NAME: &str = "unfinished.toml";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct UndoLog {
+    #[serde(default)]
+    external_files: Vec<ExternalFile>,
     records: Vec<UndoRecord>,
+}
+
+/// A file outside the directory. A rollback changes it only while its own record exists, so a log
+/// that was copied or edited cannot affect it.
+#[derive(Clone, Serialize, Deserialize)]
+struct ExternalFile {
+    path: PathBuf,
+    #[serde(with = "hex")]
+    record_id: [u8; 8],
+}
+
+impl ExternalFile {
+    fn get_record_path(&self, directory: &Path) -> PathBuf {
+        let extension = format!("{}.{UNDO_LOG_NAME}", hex::encode(self.record_id));
+        directory.join(&self.path).with_added_extension(extension)
+    }
+}
+
+fn read_undo_log(path: &Path) -> Result<UndoLog, ConfigError> {
+    match fs::read_to_string(path) {
+        Ok(text) => parse_toml(path, &text),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(UndoLog::default()),
+        Err(error) => Err(ConfigError::new(path, error)),
+    }
+}
+
+fn write_undo_log(path: &Path, log: &UndoLog) -> Result<(), ConfigError> {
+    let text = toml::to_string(log).map_err(|error| ConfigError::new(path, error))?;
+    write_file(path, text.as_bytes(), WriteMode::Replace)
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,6 +74,7 @@ impl UndoRecord {
 pub struct Transaction {
     directory: PathBuf,
     records: Vec<UndoRecord>,
+    external_files: Vec<ExternalFile>,
 }
 
 impl Transaction {
@@ -64,6 +101,7 @@ impl Transaction {
         let result = operation(&mut transaction);
         if result.is_ok() {
             remove_path(&directory.join(UNDO_LOG_NAME))?;
+            transaction.remove_external_records()?;
         } else {
             // A failed rollback keeps the undo log, so the next operation repeats and reports it.
             let _ = transaction.roll_back();
@@ -101,22 +139,38 @@ impl Transaction {
                 self.add_record(path, None);
             }
         }
+        self.store_undo_log()
+    }
+
+    fn store_undo_log(&self) -> Result<(), ConfigError> {
         let records = self.records.iter().filter(|record| record.is_inside()).cloned().collect();
-        let path = self.directory.join(UNDO_LOG_NAME);
-        let text = toml::to_string(&UndoLog { records });
-        let text = text.map_err(|error| ConfigError::new(&path, error))?;
-        write_file(&path, text.as_bytes(), WriteMode::Replace)
+        let log = UndoLog { external_files: self.external_files.clone(), records };
+        write_undo_log(&self.directory.join(UNDO_LOG_NAME), &log)
     }
 
     /// Like [`track_new_paths`](Self::track_new_paths), but a rollback also restores the contents
-    /// of the files that exist.
+    /// of the files that exist, wherever they are.
     pub fn track_files(&mut self, paths: &[impl AsRef<Path>]) -> Result<(), ConfigError> {
+        let first_index = self.records.len();
         for path in paths.iter().map(AsRef::as_ref).filter(|path| path.is_file()) {
             let convert_error = |error| ConfigError::new(path, error);
             let contents = hex::encode(fs::read(path).map_err(convert_error)?);
             self.add_record(&std::path::absolute(path).map_err(convert_error)?, Some(contents));
         }
-        self.track_new_paths(paths)
+        self.track_new_paths(paths)?;
+        let records = self.records[first_index..].to_vec();
+        for record in records.into_iter().filter(|record| !record.is_inside()) {
+            let file = ExternalFile { path: record.path.clone(), record_id: generate_bytes() };
+            self.external_files.push(file.clone());
+            self.store_undo_log()?;
+            let log = UndoLog { records: vec![record], ..UndoLog::default() };
+            // An operator's file can be in a read-only directory. It cannot be replaced there either.
+            let path = file.get_record_path(&self.directory);
+            if rustix::fs::access(path.with_file_name("."), rustix::fs::Access::WRITE_OK).is_ok() {
+                write_undo_log(&path, &log)?;
+            }
+        }
+        Ok(())
     }
 
     fn add_record(&mut self, path: &Path, contents: Option<String>) {
@@ -125,18 +179,29 @@ impl Transaction {
     }
 
     fn load(directory: &Path) -> Result<Self, ConfigError> {
-        let path = directory.join(UNDO_LOG_NAME);
-        let mut records = match fs::read_to_string(&path) {
-            Ok(text) => parse_toml::<UndoLog>(&path, &text)?.records,
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            Err(error) => return Err(ConfigError::new(&path, error)),
-        };
+        let UndoLog { external_files, mut records } =
+            read_undo_log(&directory.join(UNDO_LOG_NAME))?;
         records.retain(UndoRecord::is_inside);
-        Ok(Self { directory: directory.to_owned(), records })
+        for file in &external_files {
+            let stored = read_undo_log(&file.get_record_path(directory))?.records;
+            records.extend(stored.into_iter().filter(|record| record.path == file.path));
+        }
+        Ok(Self { directory: directory.to_owned(), records, external_files })
+    }
+
+    fn remove_external_records(&mut self) -> Result<(), ConfigError> {
+        self.external_files.drain(..).try_for_each(|file| {
+            let path = file.get_record_path(&self.directory);
+            remove_temporary_files(&path).and_then(|()| remove_path(&path))
+        })
     }
 
     fn roll_back(&mut self) -> Result<(), ConfigError> {
         // Removals come first, because the operation may have filled the disk.
+        for path in self.records.iter().map(|record| &*record.path).chain([UNDO_LOG_NAME.as_ref()])
+        {
+            remove_temporary_files(&self.directory.join(path))?;
+        }
         let (removals, files): (Vec<_>, Vec<_>) =
             self.records.drain(..).partition(|record| record.contents.is_none());
         removals.iter().try_for_each(|record| remove_path(&self.directory.join(&record.path)))?;
@@ -145,11 +210,18 @@ impl Transaction {
                 let (path, contents) = (self.directory.join(path), contents.unwrap_or_default());
                 let contents =
                     hex::decode(contents).map_err(|error| ConfigError::new(&path, error))?;
-                write_file(&path, &contents, WriteMode::Replace)?;
+                if !fs::read(&path).is_ok_and(|actual| actual == contents) {
+                    write_file(&path, &contents, WriteMode::Replace)?;
+                }
             }
         }
+        self.remove_external_records()?;
         remove_path(&self.directory.join(UNDO_LOG_NAME))
     }
+}
+
+fn remove_temporary_files(path: &Path) -> Result<(), ConfigError> {
+    list_temporary_files(path).iter().try_for_each(|path| remove_path(path))
 }
 
 /// Iterates from the absolute `path` towards the root while nothing has that name.
@@ -196,6 +268,34 @@ mod tests {
 
         assert_eq!(fs::read(&old).unwrap(), b"before");
         assert!(other.exists() && !new.parent().unwrap().exists());
+    }
+
+    #[test]
+    fn undoes_a_killed_change_outside_the_directory_but_no_later_one_from_a_copied_log() {
+        let [directory, copy, secrets] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let [old, new] = ["old", "new"].map(|name| secrets.path().join(name));
+        fs::write(&old, "secret").unwrap();
+        let write_files = |transaction: &mut Transaction| {
+            transaction.track_files(&[&old, &new])?;
+            [&old, &new].iter().try_for_each(|path| write_file(path, b"after", WriteMode::Replace))
+        };
+        let operation = |transaction: &mut Transaction| -> Result<(), ConfigError> {
+            write_files(transaction)?;
+            std::panic::resume_unwind(Box::new("killed"))
+        };
+        std::panic::catch_unwind(|| Transaction::run(directory.path(), operation)).unwrap_err();
+        let log = fs::read_to_string(directory.path().join(UNDO_LOG_NAME)).unwrap();
+        assert!(!log.contains(&hex::encode("secret")), "{log}");
+        let recover = |path| Transaction::run(path, |_| Transaction::check_finished(path)).unwrap();
+
+        recover(directory.path());
+
+        assert_eq!((fs::read(&old).unwrap(), new.exists()), (b"secret".to_vec(), false));
+        Transaction::run(directory.path(), write_files).unwrap();
+        fs::write(copy.path().join(UNDO_LOG_NAME), log).unwrap();
+        recover(copy.path());
+        assert_eq!([&old, &new].map(|path| fs::read(path).unwrap()), [b"after"; 2]);
+        assert_eq!(fs::read_dir(secrets.path()).unwrap().count(), 2);
     }
 
     #[test]

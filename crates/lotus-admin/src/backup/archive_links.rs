@@ -1,5 +1,6 @@
 //! Gives a restored cluster the archived history that precedes its backup.
 
+use super::copy_prefixes::{remove_prefixes, write_prefix};
 use super::earlier_copies::ArchivedPeriods;
 use crate::copies::{Copies, JournalCopy};
 use crate::day_parts::parse_name;
@@ -99,13 +100,27 @@ fn link_with_timeout(directory: PathBuf, copies: Vec<JournalCopy>) -> Result<Vec
     let (sender, receiver) = channel();
     let thread = std::thread::spawn(move || {
         remove_links(&directory)?;
+        remove_prefixes(&directory)?;
         if !needs_links {
             return Ok(Vec::new());
         }
         let periods = ArchivedPeriods::find(&old_directory, first_day_number)?;
         let (mut notices, mut incomplete_partitions) = (Vec::new(), Vec::new());
         for history @ (partition, _) in histories {
-            let copies = periods.select_copies(&journals, history, || _ = sender.send(()))?;
+            let report_progress = || _ = sender.send(());
+            let mut copies = periods.select_copies(&journals, history, report_progress)?;
+            for (sources, indexes) in copies.prefixes {
+                let mut results = sources.iter().map(|(path, archive)| {
+                    write_prefix(path, archive, indexes.clone(), &directory, report_progress)
+                        .map_err(|error| {
+                            notices.push(format!("cannot copy {}: {error:#}", path.display()))
+                        })
+                });
+                match results.find_map(Result::ok) {
+                    Some(path) => copies.paths.push((path, Some(*indexes.start()))),
+                    None => copies.gaps.push(indexes.start() + 1..=*indexes.end()),
+                }
+            }
             for (path, first_index) in copies.paths {
                 link_copy(&path, first_index, &directory)?;
                 _ = sender.send(());
@@ -177,7 +192,7 @@ fn link_copy(path: &Path, first_index: Option<u64>, directory: &Path) -> Result<
 }
 
 /// The nodes must be able to write into `path`, and may run as another user than the restore.
-fn create_directory_like(path: &Path, template: &Path) -> std::io::Result<()> {
+pub(super) fn create_directory_like(path: &Path, template: &Path) -> std::io::Result<()> {
     if path.exists() {
         return Ok(());
     }

@@ -6,6 +6,7 @@ use crate::copies::{JournalCopy, read_complete_copies};
 use crate::reference::{BACKUP_FILES, BackupReference};
 use anyhow::{Context, Result, ensure};
 use lotus_config::Settings;
+use lotus_types::MAX_CLUSTER_VERSION;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -16,11 +17,16 @@ pub(super) const DESCRIPTION_FILE: &str = "backup.json";
 const CHECKSUM_KEY: &str = "checksum";
 /// The first `format_version` with a checksum and fingerprints.
 const FIRST_CHECKSUM_VERSION: u16 = 3;
+/// The first cluster version that a description states. Release 0.4.0 refuses the unknown field.
+pub(super) const FIRST_STATED_CLUSTER_VERSION: u16 = 5;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct BackupDescription {
     pub format_version: u16,
+    /// The highest version of the commands, snapshots and records in the backup.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster_version: Option<u16>,
     pub node_count: u16,
     pub partition_count: u16,
     pub settings: Settings,
@@ -142,6 +148,12 @@ fn read_description(backup_directory: &Path) -> Result<BackupDescription> {
     ensure!(
         checksum.map_or(!needs_checksum, |checksum| checksum == compute_checksum(&value)),
         "{path} is damaged or edited: its {CHECKSUM_KEY} is missing or does not match"
+    );
+    let cluster_version = &value["cluster_version"];
+    ensure!(
+        cluster_version.as_u64() <= Some(MAX_CLUSTER_VERSION.into()),
+        "{path} has cluster version {cluster_version}, but this build supports at most \
+         {MAX_CLUSTER_VERSION}; use the release that wrote the backup, or a later one"
     );
     serde_json::from_value(value).with_context(|| format!("cannot read {path}"))
 }

@@ -1,6 +1,6 @@
 //! Selects the archived copies of the history that precedes a backup.
 //!
-//! A copy belongs to that history if it ends with the first entry of a later one. Across a gap it
+//! A copy belongs to that history if it has the first entry of a later one. Across a gap it
 //! must come from the backup's own cluster, and the backup's generations must confirm its feed.
 
 use crate::copies::{Copies, JournalCopy};
@@ -24,11 +24,16 @@ pub(super) struct ArchivedPeriods {
     first_day_number: u32,
 }
 
+/// Several nodes' copies of the same entries.
+type EqualCopies = Vec<(PathBuf, Archive)>;
+
 /// What the archive has of one partition's history before a backup.
 #[derive(Default)]
 pub(super) struct EarlierCopies {
     /// The path and first index of each copy. A loss marker has no index.
     pub paths: Vec<(PathBuf, Option<u64>)>,
+    /// The copies that continue beyond the start of a later one, and the entries that precede that.
+    pub prefixes: Vec<(EqualCopies, RangeInclusive<u64>)>,
     /// The entries after the earliest copy that no selected copy can replay.
     pub gaps: Vec<RangeInclusive<u64>>,
     pub has_day_start: bool,
@@ -136,14 +141,19 @@ impl ArchivedPeriods {
             };
             let position = (candidates.iter())
                 .position(|group| group.last_index == index && shares_entry(group))
-                .or_else(|| candidates.iter().position(|group| precedes_gap(group)))
-                .or_else(|| candidates.iter().position(|group| shares_entry(group)));
+                .or_else(|| candidates.iter().position(|group| shares_entry(group)))
+                .or_else(|| candidates.iter().position(|group| precedes_gap(group)));
             let Some(group) = position.map(|position| candidates.remove(position)) else { break };
             // A copy that continues after `index` can have breaks which the restore has discarded.
-            let is_selected = group.last_index <= index;
-            selected.paths.extend(group.iterate_paths().filter(|_| is_selected));
-            let end_index = if is_selected { group.last_index } else { group.first_index };
-            selected.gaps.extend((end_index < index).then(|| end_index + 1..=index));
+            if group.last_index > index {
+                let copies = group.paths.iter().cloned().zip(group.archives.iter().cloned());
+                selected.prefixes.push((copies.collect(), group.first_index..=index));
+            } else {
+                selected.paths.extend(group.iterate_paths());
+                selected
+                    .gaps
+                    .extend((group.last_index < index).then(|| group.last_index + 1..=index));
+            }
             (index, archives, earliest) = (group.first_index, &group.archives, &group.journals);
         }
         selected.has_day_start = has_day_start(earliest).unwrap_or(false);

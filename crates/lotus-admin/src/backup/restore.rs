@@ -46,7 +46,7 @@ pub fn restore_cluster(
             "{} lists joined nodes; restore into a new directory, or one from a new `lotus init`",
             config.path.display()
         );
-        let login_notices = reference.resolve_unconfirmed_logins(config, unconfirmed_logins)?;
+        let login_notices = reference.resolve_unconfirmed_logins(unconfirmed_logins)?;
         restore_stores(config, copies, None, transaction)?;
         Ok([login_notices, reference.restore_files(config, transaction)?].concat())
     };
@@ -69,7 +69,11 @@ pub fn restore_cluster(
     }
     let line_notices = disable_lines(&mut settings);
     let options = LocalClusterOptions {
-        node_count: description.node_count,
+        // Release 0.4.0 could restore five replicas onto three nodes.
+        node_count: match settings.replicas > Settings::default().replicas {
+            true => description.node_count.max(settings.replicas.into()),
+            false => description.node_count,
+        },
         partition_count: Some(partition_count),
         settings,
         reference_data: ReferenceData::default(),
@@ -108,11 +112,20 @@ fn restore_settings(
         settings.archive_directory.clone_from(&backup_settings.archive_directory);
     }
     let mut notices = Vec::new();
+    if let Err(cause) = lotus_config::check_replica_count(settings.replicas, &config.nodes) {
+        settings.replicas = config.settings.replicas;
+        notices.push(format!(
+            "replicas stays {}, unlike in the backup, because {cause}; add nodes, and then run \
+             `lotus admin set replicas={}`",
+            settings.replicas, backup_settings.replicas
+        ));
+    }
     for [key, old, new] in config.settings.compare_settings(&settings) {
         notices
             .push(format!("{key} is {new} as in the backup, instead of {old} from `lotus init`"));
     }
-    for [key, old, new] in backup_settings.compare_settings(&settings) {
+    let differences = backup_settings.compare_settings(&settings).into_iter();
+    for [key, old, new] in differences.filter(|[key, ..]| key != "replicas") {
         notices.push(format!("the node setting {key} is {new} from `lotus init`, but was {old}"));
     }
     notices.extend(disable_lines(&mut settings));

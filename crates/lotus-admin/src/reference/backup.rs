@@ -136,7 +136,7 @@ fn describe_differences(backup: &Directory, restored: &Directory) -> Vec<String>
     keys.into_iter().map(|(effect, keys)| format!("{}: {effect}", keys.join(", "))).collect()
 }
 
-/// What a restore does with the backup's logins if no current file shows which have been revoked.
+/// What a restore does with the backup's logins, of which it cannot know whether they were revoked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum UnconfirmedLogins {
     /// They are valid as in the backup.
@@ -186,50 +186,37 @@ impl BackupReference {
         self.revoked_firms = firms.iter().filter(|it| it.is_revoked).map(|it| it.id).collect();
     }
 
-    /// Applies `choice` to the backup's valid logins, and returns notices. Fails without a `choice`
-    /// unless the operator has given both a firms file and a logins file.
+    /// Applies `choice` to the backup's valid logins, and returns notices. Fails without a `choice`.
     ///
-    /// The original cluster's files can withdraw access but never confirm it, because they lack the
+    /// Files can withdraw access but never confirm it, because each operator's files lack the
     /// revocations that were made with another `--dir`.
     pub fn resolve_unconfirmed_logins(
         &mut self,
-        config: &ClusterConfig,
         choice: Option<UnconfirmedLogins>,
     ) -> Result<Vec<String>> {
-        let operator_files = load_operator_files(config)?;
         let mut rows = self.files.logins.iter().flatten().peekable();
-        if rows.peek().is_none() {
-            return Ok(Vec::new());
-        }
-        let missing_tables = match (&operator_files.firms, &operator_files.logins) {
-            (None, None) => Some("firms and logins"),
-            (None, Some(_)) => Some("firms"),
-            (Some(_), None) => Some("logins"),
-            (Some(_), Some(_)) => None,
-        };
-        let source = match (choice, missing_tables) {
-            (Some(UnconfirmedLogins::Lock), _) => {
+        match choice {
+            _ if rows.peek().is_none() => Ok(Vec::new()),
+            Some(UnconfirmedLogins::Lock) => {
                 self.records.extend(
                     rows.filter(|row| compute_hashes(row.credential) != SecretHashes::SUSPENDED)
                         .map(|row| create_locked_login(row.session, row.firm, row.permissions)),
                 );
-                return Ok(Vec::new());
+                Ok(Vec::new())
             }
-            (None, Some(tables)) => bail!(
-                "no file shows which {tables} were revoked after the backup, because this \
-                 directory's has no rows of yours, and the original cluster's may be outdated. Give \
-                 the current --firms and --logins to a new `lotus init`, or add \
-                 `--unconfirmed-logins keep` to accept the secrets of the backup, or \
-                 `--unconfirmed-logins lock` to refuse each login until `lotus admin replace-secret`"
+            Some(UnconfirmedLogins::Keep) => Ok(vec![
+                "the firms and logins are valid as in the backup and the files, which the restore \
+                 cannot verify; repeat each later revoke-login, revoke-firm and replace-secret, \
+                 including those with another --dir, before members can reach the gateways"
+                    .to_owned(),
+            ]),
+            None => bail!(
+                "no file shows which firms and logins were revoked after the backup, because each \
+                 lacks the changes that were made with another --dir. Add `--unconfirmed-logins lock` \
+                 to refuse each login until `lotus admin replace-secret`, or `--unconfirmed-logins \
+                 keep` to accept each secret of the backup that no file withdraws"
             ),
-            (_, Some(_)) => "the backup",
-            (_, None) => "the files that you gave to `lotus init`",
-        };
-        Ok(vec![format!(
-            "the firms and logins are valid as in {source}, which the restore cannot verify; repeat \
-             each later revoke-login, revoke-firm and replace-secret, including those with another \
-             --dir, before members can reach the gateways"
-        )])
+        }
     }
 
     /// Gives a cluster that was never started each file in which the operator has put no rows.

@@ -3,8 +3,8 @@
 use super::{Directory, RecordPage};
 use anyhow::{Context, Result};
 use lotus_access::{
-    FirmRecord, ListingRecord, LoginRecord, RecordKey, ReferenceChange, ReferenceRecord,
-    SecretHashes,
+    FirmRecord, ListingRecord, LoginRecord, MissingRow, RecordKey, ReferenceChange,
+    ReferenceRecord, SecretHashes,
 };
 use lotus_config::{
     ClusterConfig, Credential, Firm, LoginRow, ReferenceData, ReferencePrices, WriteMode,
@@ -252,6 +252,16 @@ impl ReferenceFiles {
             .iter_mut()
             .for_each(|rows| rows.retain(|_| is_equal.next() == Some(false)));
         self.list_differences(config, &directory)
+    }
+
+    /// Returns the logins and instruments that can trade in `directory`, and have no row.
+    pub fn list_missing_rows(&self, directory: &Directory) -> Vec<RecordKey> {
+        let keys = BTreeSet::from_iter(self.iterate_records().map(|row| row.get_key()));
+        let can_trade = |record: &&ReferenceRecord| {
+            directory.is_active(record) && MissingRow::from_record(record).is_some()
+        };
+        let records = directory.iterate_records().filter(can_trade);
+        records.map(ReferenceRecord::get_key).filter(|key| !keys.contains(key)).collect()
     }
 
     /// Describes each row of a delisted or revoked record. Such a row is never applied, because it

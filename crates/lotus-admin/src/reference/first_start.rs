@@ -91,7 +91,8 @@ impl RestoredRecords {
     }
 
     /// Fails if one of `rows` gives a session of the backup to another firm. The partitions would
-    /// keep its orders for the former firm, and refuse its logins.
+    /// keep its orders for the former firm, and refuse its logins. A risk group is permanent too, but
+    /// a row may omit it.
     fn check_session_firms(&self, rows: &Directory) -> Result<()> {
         // A revoked login has no row in the backup.
         for record in self.fallback_records.iter().chain(&self.records) {
@@ -103,6 +104,16 @@ impl RestoredRecords {
                     "in the logins file, session {session} has firm {firm}, but belongs to firm {} \
                      permanently; use a new session id",
                     login.firm
+                );
+            }
+            if let ReferenceRecord::Login(session, login) = record
+                && let Some(ReferenceRecord::Login(_, row)) = rows.find_record(record.get_key())
+                && let [actual, expected] = [row, login].map(|it| it.permissions.risk_group)
+                && ![expected, Default::default()].contains(&actual)
+            {
+                bail!(
+                    "in the logins file, session {session} has risk_group {actual}, but has \
+                     risk_group {expected} permanently; use a new session id"
                 );
             }
         }
@@ -137,13 +148,17 @@ impl RestoredRecords {
             let firm = rows.find_session_firm(session)?;
             (row_secret != secret).then(|| create_locked_login(session, firm, Default::default()))
         });
-        let records =
-            self.records.into_iter().map(|record| match rows.find_record(record.get_key()) {
-                Some(row) if !matches!(row, ReferenceRecord::Firm(_, firm) if firm.is_revoked) => {
+        let records = self.records.into_iter().map(|mut record| {
+            match (rows.find_record(record.get_key()), &mut record) {
+                (Some(ReferenceRecord::Firm(_, row)), ReferenceRecord::Firm(_, firm)) => {
+                    firm.name.clone_from(&row.name);
+                    firm.is_revoked |= row.is_revoked;
                     record
                 }
-                _ => deactivate_record(record.clone()).unwrap_or(record),
-            });
+                (Some(_), _) => record,
+                (None, _) => deactivate_record(record.clone()).unwrap_or(record),
+            }
+        });
         // Of two records with the same key, the later one counts.
         let mut directory = Directory::default();
         directory.extend(self.fallback_records);

@@ -16,7 +16,7 @@ pub struct Arguments {
     /// A new directory for a local cluster, or one from `lotus init` that was never started
     #[arg(long = "dir", value_name = "DIR")]
     directory: PathBuf,
-    /// Required unless you gave the current firms and logins files to `lotus init`
+    /// Required, because no file shows every revocation after the backup
     #[arg(long, value_name = "CHOICE")]
     unconfirmed_logins: Option<LoginChoice>,
 }

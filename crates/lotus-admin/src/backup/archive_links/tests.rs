@@ -119,6 +119,28 @@ fn links_the_parts_and_pieces_before_a_lost_gap() {
 }
 
 #[test]
+fn links_the_start_of_the_copy_in_which_a_backup_starts() {
+    let root = tempfile::tempdir().unwrap();
+    let names = ["day-000001-part-000001", "day-000001-part-000002"];
+    for (name, indexes) in names.into_iter().zip([1..=10, 10..=20]) {
+        write_copy(&get_cluster_directory(root.path(), 1).join(name), 1, indexes, 0);
+    }
+    let piece = "incomplete-day-000001-part-000002-from-10";
+
+    // The second restore repeats a killed one, and the third restores the restored cluster.
+    for (owner, start_index) in [(1, 17), (1, 15), (2, 15)] {
+        let (actual, notices) = restore_links(root.path(), owner, start_index, 0);
+
+        assert_eq!((actual, &*notices), (vec![names[0].to_owned(), piece.to_owned()], "Ok([])"));
+        let (path, mut copies) = (get_cluster_directory(root.path(), owner + 1), Copies::default());
+        copies.read_directory(&path.join(piece), |_| true).unwrap();
+        copies.finished[0].check_coverage().unwrap();
+        let archive = copies.finished[0].get_archive();
+        assert_eq!(archive.list_held_ranges(&(1..=20)), [10..=start_index]);
+    }
+}
+
+#[test]
 fn replaces_the_links_of_a_killed_restore_of_another_backup() {
     let root = tempfile::tempdir().unwrap();
     let names = ["day-000001-part-000001", "day-000001-part-000002"];

@@ -3,7 +3,8 @@
 use super::nodes::{open_cluster, wait_until};
 use crate::output::print_result;
 use anyhow::{Context, Result, bail, ensure};
-use lotus_admin::{ClusterStatus, NodeAdministration};
+use lotus_admin::{ClusterStatus, Directory, NodeAdministration, ReferenceFiles};
+use lotus_config::ClusterConfig;
 use lotus_ledger::RULES_VERSION;
 use lotus_node::SiteRole;
 use lotus_transport::NodeState;
@@ -11,6 +12,8 @@ use lotus_types::MAX_CLUSTER_VERSION;
 use serde_json::json;
 use std::path::PathBuf;
 use std::time::Duration;
+
+const MAX_NAMED_ROW_COUNT: usize = 10;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -67,6 +70,24 @@ fn check_releases(status: &ClusterStatus) -> Result<()> {
     Ok(())
 }
 
+/// Fails if a login or an instrument without a row can trade. Releases 0.2.0 and 0.3.0 kept those whose
+/// rows were deleted under 0.1.0, and only the operator can tell them from added ones.
+fn check_rows(config: &ClusterConfig) -> Result<()> {
+    let directory = Directory::fetch_with_logins(config)?;
+    let keys = ReferenceFiles::load(config)?.list_missing_rows(&directory);
+    let names = Vec::from_iter(keys.iter().take(MAX_NAMED_ROW_COUNT).map(ToString::to_string));
+    ensure!(
+        keys.is_empty(),
+        "the files beside {} have no row for {} active logins and instruments, such as {}; `lotus admin \
+         apply-files` lists them. Use `revoke-login` or `delist-instrument` for each that you had \
+         deleted, and then `lotus admin write-files` to keep the others",
+        config.path.display(),
+        keys.len(),
+        names.join(", ")
+    );
+    Ok(())
+}
+
 fn check_completion(status: &ClusterStatus) -> Result<()> {
     for (node, answer) in status.iterate_answers() {
         let version = answer.control.cluster_version;
@@ -119,6 +140,10 @@ fn print_versions(status: &ClusterStatus) -> Result<()> {
 
 fn finalize_upgrade(mut cluster: NodeAdministration, timeout_seconds: u64) -> Result<()> {
     if cluster.status.get_cluster_version() != Some(MAX_CLUSTER_VERSION) {
+        // A standby site copies its records from the primary site, which is finalized first.
+        if cluster.status.find_site_role() != Some(SiteRole::Standby) {
+            check_rows(&cluster.config).context("nothing was changed")?;
+        }
         // A rolling restart could be installing the previous release again.
         let (config, timeout) = (cluster.config.clone(), Duration::from_secs(timeout_seconds));
         lotus_admin::run_with_restart_lease(&config, timeout, |_| {

@@ -753,9 +753,11 @@ fn does_not_trust_original_files_that_lack_a_revocation_with_another_directory()
     run_lotus(&init, &initialized, 0);
     run_lotus(&init, &trusted, 0);
 
-    let output = restore_without_choice(&backup, &created, 1);
-    assert!(output.contains("no file shows which firms and logins were revoked"), "{output}");
-    let output = restore_without_choice(&backup, &trusted, 0);
+    for directory in [&created, &initialized] {
+        let output = restore_without_choice(&backup, directory, 1);
+        assert!(output.contains("no file shows which firms and logins were revoked"), "{output}");
+    }
+    let output = restore_backup(&backup, &trusted, 0);
     assert!(output.contains("which the restore cannot verify"), "{output}");
 
     for restored in [created, initialized] {
@@ -846,6 +848,67 @@ fn refuses_a_row_that_gives_a_session_of_the_backup_to_another_firm() {
     let error = lotus_admin::load_initial_records(&config).unwrap_err().to_string();
 
     assert!(error.contains("session 1 has firm 2, but belongs to firm 1"), "{error}");
+}
+
+#[test]
+fn refuses_a_row_that_gives_a_session_of_the_backup_a_risk_group() {
+    let (venue, restored) = (Venue::start(), tempfile::tempdir().unwrap());
+    restore_backup(&venue.write_backup("backup"), restored.path(), 0);
+    let group = lotus_types::RiskGroupId(7);
+    let config = edit_logins(restored.path(), |rows| rows[1].permissions.risk_group = group);
+
+    let error = lotus_admin::load_initial_records(&config).map(drop).unwrap_err().to_string();
+
+    assert!(error.contains("session 1 has risk_group 7, but has risk_group 0"), "{error}");
+}
+
+#[test]
+fn applies_the_new_name_of_a_firm_with_limits() {
+    let venue = Venue::start();
+    venue.run_operator_command("admin set-limits 2 --max-order-quantity 5", 0);
+    let backup = venue.write_backup("backup");
+    let (config, restored) = (venue.cluster.get_config(), backup.with_file_name("new"));
+    let (firms, text) = (backup.with_file_name("new.csv"), fs::read_to_string(&config.firms_file));
+    fs::write(&firms, text.unwrap().replace("Firm 2", "Renamed")).unwrap();
+    let files = format!("--firms {} --logins {}", firms.display(), config.logins_file.display());
+    run_lotus(&format!("{INIT} {files}"), &restored, 0);
+
+    let output = restore_backup(&backup, &restored, 0);
+
+    assert!(output.contains("firm 2: as in the files"), "{output}");
+    let config = lotus_admin::load_cluster_config(&restored).unwrap();
+    let records = lotus_admin::load_initial_records(&config).unwrap().unwrap();
+    assert!(records.iter().any(|record| {
+        matches!(record, ReferenceRecord::Firm(_, firm) if firm.name == "Renamed" && firm.limits.is_some())
+    }));
+}
+
+#[test]
+fn states_the_cluster_version_of_a_backup_and_refuses_a_later_one() {
+    let venue = Venue::start();
+    let backup = venue.write_backup("backup");
+
+    edit_description(&backup, |description| {
+        assert_eq!(description["cluster_version"], lotus_types::MAX_CLUSTER_VERSION);
+        description["cluster_version"] = (lotus_types::MAX_CLUSTER_VERSION + 1).into();
+    });
+
+    assert_backup_refused(&backup, "use the release that wrote the backup");
+}
+
+#[test]
+fn restores_no_more_replicas_than_the_nodes_can_hold() {
+    let venue = Venue::start();
+    let backup = venue.write_backup("backup");
+    edit_description(&backup, |description| description["settings"]["replicas"] = 5.into());
+    let [initialized, created] = ["initialized", "created"].map(|name| backup.with_file_name(name));
+    run_lotus(INIT, &initialized, 0);
+
+    let [output, _] = [&initialized, &created].map(|it| restore_backup(&backup, it, 0));
+
+    let configs = [initialized, created].map(|it| lotus_admin::load_cluster_config(&it).unwrap());
+    assert_eq!(configs.map(|it| (it.settings.replicas, it.nodes.len())), [(3, 3), (5, 5)]);
+    assert!(output.contains("replicas stays 3"), "{output}");
 }
 
 #[test]

@@ -354,3 +354,23 @@ fn suspends_a_login_without_a_row_also_after_a_restore_of_format_1() {
         venue.assert_output(&query, 3, "no live order");
     }
 }
+
+/// Releases 0.2.0 and 0.3.0 left session 3 active and without a row, as `keep-login` does here.
+#[test]
+fn finalizes_no_upgrade_while_a_login_or_instrument_without_a_row_can_trade() {
+    let venue =
+        Venue::open(extract_cluster("crates/lotus/tests/histories/format-1-deleted-rows.tar.gz"));
+    let path = venue.directory.path().join("logins.csv");
+    let rows = fs::read(&path).unwrap();
+    venue.run_command("admin keep-login 3", 0);
+    fs::write(path, rows).unwrap();
+
+    let text = venue.run_operator_command("admin upgrade finalize", 1);
+
+    assert!(text.contains("session 3") && text.contains("instrument OLD"), "{text}");
+    venue.run_command("admin revoke-login 3", 0);
+    let text = venue.run_operator_command("admin upgrade finalize", 1);
+    assert!(!text.contains("session 3") && text.contains("instrument OLD"), "{text}");
+    venue.run_operator_command("admin write-files", 0);
+    venue.run_operator_command("admin upgrade finalize", 0);
+}

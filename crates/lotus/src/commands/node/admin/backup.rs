@@ -59,7 +59,10 @@ async fn write_backup(
     let path = directory.clone();
     let resolve = move || path.canonicalize().ok().filter(|it| path.is_absolute() && it.is_dir());
     let Ok(Some(canonical_path)) = tokio::task::spawn_blocking(resolve).await else {
-        let message = format!("{directory:?} is not the absolute path of a directory on this node");
+        let message = format!(
+            "{directory:?} is not the absolute path of a directory on this node; the backup \
+             directory must be shared with every node"
+        );
         return Err((StatusCode::UNPROCESSABLE_ENTITY, message));
     };
     let (_permit, guard) = (COPY_PERMITS.try_acquire().ok())
