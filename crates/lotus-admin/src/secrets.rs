@@ -20,6 +20,9 @@ pub struct SecretReport {
     pub active: NodeSecrets,
     /// What its next start would read, unless that would fail.
     pub stored: Option<NodeSecrets>,
+    /// Why `stored` is missing.
+    #[serde(default)]
+    pub load_error: Option<String>,
 }
 
 impl NodeSecrets {

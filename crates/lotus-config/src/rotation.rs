@@ -3,7 +3,8 @@
 //! A node sends the secret in `NAME`, and also accepts those in `NAME.next` and `NAME.previous`. So two
 //! nodes understand each other while they are at most one step of a rotation apart.
 
-use crate::{ConfigError, WriteMode, generate_secret, read_secret, write_file, write_secret};
+use crate::files::{format_secret, write_owned_file};
+use crate::{ConfigError, WriteMode, generate_secret, read_secret};
 use lotus_types::Secret;
 use serde::{Deserialize, Serialize};
 use std::fs;
@@ -80,7 +81,7 @@ impl RotatingSecret {
         if self.is_rotating() {
             return Ok(());
         }
-        write_secret(&self.path.with_added_extension("next"), &next.unwrap_or_else(generate_secret))
+        self.write_sibling("next", &next.unwrap_or_else(generate_secret), WriteMode::Create)
     }
 
     /// The second step: makes the next secret the current one. It can be repeated after an interruption.
@@ -88,9 +89,7 @@ impl RotatingSecret {
         if self.next.is_none() {
             return Ok(());
         }
-        let contents = format!("{}\n", self.current.expose_hex());
-        let previous_path = self.path.with_added_extension("previous");
-        write_file(&previous_path, contents.as_bytes(), WriteMode::Replace)?;
+        self.write_sibling("previous", &self.current, WriteMode::Replace)?;
         self.sync_change(fs::rename(self.path.with_added_extension("next"), &self.path))
     }
 
@@ -100,6 +99,17 @@ impl RotatingSecret {
             return Ok(());
         }
         self.sync_change(fs::remove_file(self.path.with_added_extension("previous")))
+    }
+
+    /// A node does not start unless it can read the file, so it gets the owner of the current one.
+    fn write_sibling(
+        &self,
+        extension: &str,
+        secret: &Secret,
+        mode: WriteMode,
+    ) -> Result<(), ConfigError> {
+        let path = self.path.with_added_extension(extension);
+        write_owned_file(&path, &format_secret(secret), mode, Some(&self.path))
     }
 
     fn sync_change(&self, result: std::io::Result<()>) -> Result<(), ConfigError> {
@@ -112,6 +122,24 @@ impl RotatingSecret {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::write_secret;
+    use std::os::unix::fs::{MetadataExt, chown};
+
+    #[test]
+    fn gives_the_files_of_a_rotation_the_owner_of_the_current_secret() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("peer.secret");
+        write_secret(&path, &generate_secret()).unwrap();
+        // Only root can give the file to another user.
+        _ = chown(&path, Some(65534), None);
+        let expected = path.metadata().unwrap().uid();
+
+        RotatingSecret::load(path.clone()).unwrap().add_next(None).unwrap();
+        RotatingSecret::load(path.clone()).unwrap().switch_to_next().unwrap();
+
+        let paths = [path.with_added_extension("previous"), path];
+        assert_eq!(paths.map(|path| path.metadata().unwrap().uid()), [expected; 2]);
+    }
 
     #[test]
     fn accepts_the_adjacent_steps_of_a_rotation_and_no_others() {

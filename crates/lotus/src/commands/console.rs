@@ -41,10 +41,13 @@ pub fn run(Arguments { directory, port }: Arguments) -> Result<()> {
 
 /// Serves a console on loopback until the process exits, and returns a link that logs in.
 pub(super) fn start_console(
-    config: ClusterConfig,
+    mut config: ClusterConfig,
     port: u16,
     demo: Option<Arc<dyn DemoControls>>,
 ) -> Result<String> {
+    // Unlike a node, this process is not restarted when a secret is retired. It must therefore accept
+    // only the secret that it sends, and leave the decision about that to the nodes.
+    (config.admin_secret.next, config.admin_secret.previous) = (None, None);
     let listener = HttpListener::bind((Ipv4Addr::LOCALHOST, port).into())?;
     let address = listener.get_address()?;
     let console = Console::new(config, address, demo);

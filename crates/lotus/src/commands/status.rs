@@ -73,6 +73,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             }
             write_tolerance(&mut output, &status)?;
             status.describe_upgrade().iter().try_for_each(|text| writeln!(output, "{text}"))?;
+            if config.admin_secret.is_rotating() || config.peer_secret.is_rotating() {
+                let text = "The old secrets are valid until `lotus admin rotate-secrets --retire`.";
+                writeln!(output, "A rotation is unfinished. {text}")?;
+            }
             write_waits(&mut output, status.partitions.iter())?;
             missing_restrictions.iter().try_for_each(|it| write_restriction(&mut output, it))?;
             let directory = arguments.directory.display();

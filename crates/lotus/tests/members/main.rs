@@ -32,6 +32,7 @@ mod reference_data;
 mod reference_files;
 mod risk_groups;
 mod sbe;
+mod secrets;
 mod security;
 mod soup;
 mod standby;

@@ -3,7 +3,7 @@
 use super::nodes::open_cluster;
 use super::restart::{self, run_node_command};
 use crate::output::print_result;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lotus_admin::{NodeAdministration, NodeSecrets, find_other_directory, load_cluster_config};
 use lotus_config::{ClusterConfig, ConfigError, RotatingSecret};
 use lotus_node::SiteRole;
@@ -32,8 +32,9 @@ fn list_secrets(config: &ClusterConfig) -> [&RotatingSecret; 2] {
 }
 
 impl Arguments {
-    /// Restarts the nodes that do not use the secrets of the local directory.
-    fn deploy_secrets(&self) -> Result<NodeAdministration> {
+    /// Restarts the nodes that do not use the secrets of the local directory. Also returns whether
+    /// there were any.
+    fn deploy_secrets(&self) -> Result<(NodeAdministration, bool)> {
         let cluster = open_cluster(&self.restart.directory)?;
         let (expected, reports) =
             (NodeSecrets::new(&cluster.config), cluster.fetch_secret_reports()?);
@@ -59,6 +60,13 @@ impl Arguments {
             }
         }
         let mut reports = cluster.fetch_secret_reports()?;
+        for (id, report) in &reports {
+            if let Some(cause) = &report.load_error {
+                bail!(
+                    "node {id} could not start again: {cause}; correct that, and run this command again"
+                );
+            }
+        }
         let outdated_ids = Vec::from_iter(
             reports.iter().filter(|it| it.1.stored.as_ref() != Some(&expected)).map(|it| it.0),
         );
@@ -68,10 +76,11 @@ impl Arguments {
             self.restart.directory.display()
         );
         reports.retain(|_, report| report.active != expected);
-        if !reports.is_empty() {
+        let needs_restart = !reports.is_empty();
+        if needs_restart {
             restart::restart_cluster(&self.restart, &Vec::from_iter(reports.into_keys()))?;
         }
-        Ok(cluster)
+        Ok((cluster, needs_restart))
     }
 
     /// Takes `step` for both secrets, and deploys them.
@@ -88,7 +97,7 @@ impl Arguments {
         );
         list_secrets(&config).into_iter().try_for_each(step)?;
         drop(lock);
-        self.deploy_secrets()
+        Ok(self.deploy_secrets()?.0)
     }
 }
 
@@ -108,7 +117,7 @@ fn find_other_secret(cluster: &NodeAdministration, is_retiring: bool) -> Result<
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let cluster = arguments.deploy_secrets()?;
+    let (cluster, has_restarted) = arguments.deploy_secrets()?;
     let other_secret = find_other_secret(&cluster, arguments.retire)?;
     if arguments.retire {
         ensure!(other_secret.is_none(), "run this command without --retire on both sites first");
@@ -122,14 +131,28 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             json!({ "state": "retired" }),
         );
     }
+    let secrets = list_secrets(&cluster.config);
+    let is_resumed = secrets.iter().any(|secret| secret.is_rotating());
+    let has_unfinished_step = secrets.iter().any(|secret| secret.next.is_some())
+        || has_restarted && secrets.iter().all(|secret| secret.previous.is_some());
+    if is_resumed && !has_unfinished_step {
+        print_result("An earlier rotation awaits --retire.", json!({ "state": "unchanged" }))?;
+        bail!("no secret was replaced; run this command with --retire, and then again without it");
+    }
     let add_next = |secret: &RotatingSecret| {
         secret.add_next(other_secret.filter(|_| *secret == cluster.config.admin_secret))
     };
     let cluster = arguments.take_step(&cluster, add_next)?;
     arguments.take_step(&cluster, RotatingSecret::switch_to_next)?;
+    if is_resumed {
+        eprintln!(
+            "warning: this has completed an earlier rotation, with the secrets that it had created; \
+             if those can have leaked since, rotate again after --retire"
+        );
+    }
     print_result(
         "The nodes use the new secrets. Give other operators the new admin secret, and write new ones \
          with `lotus admin metrics-secret` and `stream-secret`. Then run this command with --retire.",
-        json!({ "state": "switched" }),
+        json!({ "state": "switched", "is_resumed": is_resumed }),
     )
 }

@@ -1,6 +1,7 @@
 //! The HTTP admin API. It runs on its own thread, which also parses and serializes; the scheduler
 //! executes one short closure per request, between two turns. Each topic has its own module.
 
+mod authentication;
 mod backup;
 mod faults;
 mod file_monitor;
@@ -19,17 +20,15 @@ mod status;
 mod threads;
 
 use super::RunningNode;
-use crate::http_server::{HttpListener, has_bearer_token};
+use crate::http_server::HttpListener;
 use anyhow::Result;
-use axum::Router;
-use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::{StatusCode, header};
-use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
+use authentication::{Authenticator, authenticate_request};
+use axum::extract::DefaultBodyLimit;
+use axum::http::StatusCode;
+use axum::{Router, middleware};
 use lotus_config::ClusterConfig;
 use lotus_driver::NodeTls;
 use lotus_placement::{Change, ChangeError};
-use lotus_types::Secret;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -48,9 +47,6 @@ type Answer<T> = Result<axum::Json<T>, ApiError>;
 
 #[derive(Clone)]
 struct Api {
-    secrets: Vec<Secret>,
-    metrics_secrets: Vec<Secret>,
-    stream_secrets: Vec<Secret>,
     allows_faults: bool,
     archive_directory: Option<std::path::PathBuf>,
     file_report: watch::Receiver<lotus_admin::FileReport>,
@@ -117,11 +113,7 @@ pub(super) fn start_server(
     let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
     let allows_faults = config.settings.fault_injection;
     let secrets = Vec::from_iter(config.admin_secret.iterate_accepted());
-    let [metrics_secrets, stream_secrets] = config.list_read_only_secrets();
     let api = Api {
-        secrets: secrets.clone(),
-        metrics_secrets,
-        stream_secrets,
         allows_faults,
         archive_directory: super::options::get_archive_directory(config),
         file_report: file_monitor::start_monitor(config, node_id, requests.clone())?,
@@ -144,7 +136,7 @@ pub(super) fn start_server(
         .merge(status::create_routes())
         .merge(history::create_routes(config.partition_count))
         .layer(DefaultBodyLimit::max(MAX_BODY_LENGTH))
-        .layer(middleware::from_fn_with_state(api.clone(), authenticate_request))
+        .layer(middleware::from_fn_with_state(Authenticator::new(config), authenticate_request))
         .merge(health::create_routes())
         .with_state(api);
 
@@ -155,19 +147,4 @@ pub(super) fn start_server(
     let tls = tls.map(|tls| tls.server.clone());
     HttpListener::bind(address)?.start_server(router, tls, secrets)?;
     Ok(receiver)
-}
-
-async fn authenticate_request(State(api): State<Api>, request: Request, next: Next) -> Response {
-    let read_only_secrets = match request.uri().path() {
-        "/metrics" => Some(&api.metrics_secrets),
-        path if path == "/stream" || path.starts_with("/stream/") => Some(&api.stream_secrets),
-        _ => None,
-    };
-    if read_only_secrets.is_some_and(|secrets| has_bearer_token(request.headers(), secrets))
-        || has_bearer_token(request.headers(), &api.secrets)
-    {
-        return next.run(request).await;
-    }
-    let message = "expected the header `Authorization: Bearer <admin secret>`";
-    (StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Bearer")], message).into_response()
 }

@@ -46,13 +46,15 @@ async fn get_layout(State(api): State<Api>) -> Answer<Layout> {
 }
 
 async fn get_secret_report(Extension(config): Config) -> Answer<SecretReport> {
-    let stored = ClusterConfig::load(&config.path).ok().as_ref().map(NodeSecrets::new);
-    Ok(Json(SecretReport { active: NodeSecrets::new(&config), stored }))
+    let result = ClusterConfig::load(&config.path);
+    let stored = result.as_ref().ok().map(NodeSecrets::new);
+    let load_error = result.err().map(|error| error.to_string());
+    Ok(Json(SecretReport { active: NodeSecrets::new(&config), stored, load_error }))
 }
 
 /// The holder of an old admin secret must not get the secrets that replace it.
 async fn get_cluster_files(Extension(config): Config) -> Answer<ClusterFiles> {
-    let Json(SecretReport { active, stored }) =
+    let Json(SecretReport { active, stored, .. }) =
         get_secret_report(Extension(config.clone())).await?;
     if stored.is_some_and(|stored| stored != active)
         || config.peer_secret.is_rotating()
