@@ -85,7 +85,9 @@ pub use status::{
     ClusterStatus, FileReport, MissingRestriction, NodeReport, PartitionSummary, ReplicaSummary,
     StatusResponse, has_working_disks,
 };
-pub use stream::{DayTotals, PartitionCursor, StreamEvent, StreamPage, StreamReader};
+pub use stream::{
+    DayTotals, PartitionCursor, REPLAY_ERROR_PREFIX, StreamEvent, StreamPage, StreamReader,
+};
 pub use threads::map_concurrently;
 pub use trades::{BreakRequest, BreakResponse, BreakSummary, break_trade, visit_trades};
 pub use unconfirmed::UnconfirmedCommand;

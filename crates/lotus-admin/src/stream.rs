@@ -1,14 +1,18 @@
 //! Reads all of a venue's trades or order events through the read-only routes of the admin API.
 
-use crate::AdminClient;
+mod reader;
+#[cfg(test)]
+mod tests;
+
+pub use reader::StreamReader;
+
 use anyhow::{Context, Result, ensure};
 use lotus_partition::{HistoryIdentity, TradePage, TradeQuery, TradeSide};
 use lotus_types::{PartitionId, ReportKind, SessionId, Timestamp};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::time::{Duration, Instant};
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Starts the error of a node that has a current replica, but cannot read the requested history.
+pub const REPLAY_ERROR_PREFIX: &str = "cannot replay the journal";
 
 /// The answer to `POST /stream/{partition}`, which for `day_number` 0 only states the current day.
 #[derive(Serialize, Deserialize)]
@@ -19,6 +23,9 @@ pub struct StreamPage {
     pub history: HistoryIdentity,
     /// The reports.
     pub page: TradePage,
+    /// False if the replica accepts orders, and therefore has everything that any other has had.
+    #[serde(default)]
+    pub may_lag: bool,
 }
 
 /// The trades of one partition's day that stand.
@@ -60,6 +67,7 @@ fn identify_report(side: &TradeSide) -> ReportIdentity {
 /// How far a reader has come in one partition.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionCursor {
+    /// The default until the partition has answered.
     history: HistoryIdentity,
     position: StreamPosition,
     /// The position at the last report that was yielded. If another history has that report, it has
@@ -67,108 +75,68 @@ pub struct PartitionCursor {
     last_report: Option<(StreamPosition, ReportIdentity)>,
 }
 
-/// Polls the nodes, and moves to another when one cannot answer.
-pub struct StreamReader {
-    clients: Vec<AdminClient>,
+/// Turns the pages of one partition into events. It does no I/O.
+struct PartitionReader {
+    partition: PartitionId,
     includes_orders: bool,
-    /// How long all nodes may fail.
-    timeout: Duration,
-    /// The client that has answered last, for each partition.
-    client_indexes: Vec<usize>,
+    cursor: PartitionCursor,
+    /// The sides of a trade are consecutive, but a page can end between them. This is the first, and
+    /// the start of the next page.
+    first_side: Option<(TradeSide, u64)>,
+    /// Another history, in which the next page looks for the last report that was yielded.
+    unverified_history: Option<HistoryIdentity>,
 }
 
-impl StreamReader {
-    /// Asks one of `clients` for the number of partitions.
-    pub fn connect(
-        clients: Vec<AdminClient>,
-        includes_orders: bool,
-        timeout: Duration,
-    ) -> Result<Self> {
-        let mut reader = Self { clients, includes_orders, timeout, client_indexes: vec![0] };
-        let partition_count: u16 = reader.send_request(0, |client| client.get_json("/stream"))?;
-        reader.client_indexes = (0..partition_count.into()).collect();
-        Ok(reader)
+impl PartitionReader {
+    fn new(partition: PartitionId, includes_orders: bool, cursor: PartitionCursor) -> Self {
+        Self { partition, includes_orders, cursor, first_side: None, unverified_history: None }
     }
 
-    /// Returns the number of partitions.
-    pub fn get_partition_count(&self) -> usize {
-        self.client_indexes.len()
-    }
-
-    fn send_request<T: DeserializeOwned>(
-        &mut self,
-        partition_index: usize,
-        send: impl Fn(&AdminClient) -> Result<T>,
-    ) -> Result<T> {
-        let (index, start) = (&mut self.client_indexes[partition_index], Instant::now());
-        loop {
-            let mut errors = Vec::new();
-            for _ in &self.clients {
-                match send(&self.clients[*index % self.clients.len()]) {
-                    Ok(answer) => return Ok(answer),
-                    Err(error) => errors.push(format!("{error:#}")),
-                }
-                *index += 1;
+    /// Returns the query whose answer [`handle_page`](Self::handle_page) needs next.
+    fn create_query(&self) -> TradeQuery {
+        let PartitionCursor { position, last_report, .. } = self.cursor;
+        let (day_number, after_index) = match (last_report, &self.first_side) {
+            (Some((position, identity)), _) if self.unverified_history.is_some() => {
+                (position.day_number, identity.0 - 1)
             }
-            ensure!(start.elapsed() < self.timeout, "no node answers:\n{}", errors.join("\n"));
-            std::thread::sleep(RETRY_INTERVAL);
-        }
-    }
-
-    fn fetch_page(
-        &mut self,
-        partition: PartitionId,
-        day_number: u32,
-        after_index: u64,
-    ) -> Result<StreamPage> {
-        let query = TradeQuery {
-            day_number,
-            firm: None,
-            after_index,
-            includes_orders: self.includes_orders,
+            (_, Some((_, after_index))) => (position.day_number, *after_index),
+            (_, None) => (position.day_number, position.report_position),
         };
-        let path = format!("/stream/{partition}");
-        self.send_request(partition.0.into(), |client| client.post_json(&path, &query))
+        TradeQuery { day_number, firm: None, after_index, includes_orders: self.includes_orders }
     }
 
-    /// Returns a cursor for each partition, at the start of `first_day_number`. The default is the
-    /// earliest day that a partition is in.
-    pub fn create_cursors(
-        &mut self,
-        first_day_number: Option<u32>,
-    ) -> Result<Vec<PartitionCursor>> {
-        let partitions = (0..self.get_partition_count() as u16).map(PartitionId);
-        let pages = partitions.map(|it| self.fetch_page(it, 0, 0)).collect::<Result<Vec<_>>>()?;
-        let current_day_number = pages.iter().map(|page| page.day_number).min();
-        let day_number = first_day_number.or(current_day_number).unwrap_or(1);
-        let position = StreamPosition { day_number, ..Default::default() };
-        let create_cursor =
-            |StreamPage { history, .. }| PartitionCursor { history, position, last_report: None };
-        Ok(pages.into_iter().map(create_cursor).collect())
+    /// Fails if `answer` may lack a yielded report only because its replica lags.
+    fn check_replica(&self, answer: &StreamPage) -> Result<()> {
+        let history = &self.cursor.history;
+        ensure!(
+            !answer.may_lag
+                || *history == HistoryIdentity::default()
+                || history.find_first_changed_day(&answer.history).is_none()
+                || !answer.history.may_precede(history),
+            "this replica of partition {} may lag behind the cursor, which only the leader can tell",
+            self.partition
+        );
+        Ok(())
     }
 
-    /// Moves `cursor` to `history`, which may differ from the cursor's from `changed_day_number` on.
-    /// Fails if it lacks a report that was yielded.
-    fn change_history(
-        &mut self,
-        partition: PartitionId,
-        cursor: &mut PartitionCursor,
-        history: HistoryIdentity,
-        changed_day_number: u32,
-    ) -> Result<()> {
+    /// Moves the cursor to the history of `answer`, which may differ from the cursor's from
+    /// `changed_day_number` on. Fails if it lacks a report that was yielded.
+    fn change_history(&mut self, answer: StreamPage, changed_day_number: u32) -> Result<()> {
+        let (partition, cursor) = (self.partition, &mut self.cursor);
+        self.first_side = None;
+        let is_verification = (self.unverified_history.take())
+            .is_some_and(|history| history.find_first_changed_day(&answer.history).is_none());
         match cursor.last_report.filter(|(it, _)| it.day_number >= changed_day_number) {
+            Some((position, _))
+                if position.day_number == changed_day_number && !is_verification =>
+            {
+                self.unverified_history = Some(answer.history);
+                return Ok(());
+            }
             Some((position, identity)) => {
-                let mut has_survived = false;
-                if position.day_number == changed_day_number {
-                    let answer = self.fetch_page(partition, changed_day_number, identity.0 - 1)?;
-                    if history.find_first_changed_day(&answer.history).is_some() {
-                        // The next page compares the cursor with that history.
-                        return Ok(());
-                    }
-                    has_survived = answer.page.sides.first().map(identify_report) == Some(identity);
-                }
                 ensure!(
-                    has_survived,
+                    position.day_number == changed_day_number
+                        && answer.page.sides.first().map(identify_report) == Some(identity),
                     "a restore or forced recovery of partition {partition} has discarded events that \
                      were printed; discard those of day {changed_day_number} and later, delete the \
                      cursor, and start again with --from-day {changed_day_number}"
@@ -182,68 +150,69 @@ impl StreamReader {
             }
             None => {}
         }
-        cursor.history = history;
+        cursor.history = answer.history;
         Ok(())
     }
 
-    /// Passes the next events of `partition` and their day to `visit`, until that returns false after
-    /// one. `cursor` follows them. Returns whether more are ready.
-    pub fn read_events(
+    /// Passes the events of `answer` and their day to `visit`, until that returns false after one.
+    /// The cursor follows them. Returns whether more are ready.
+    fn handle_page(
         &mut self,
-        partition: PartitionId,
-        cursor: &mut PartitionCursor,
+        answer: StreamPage,
         mut visit: impl FnMut(u32, StreamEvent) -> Result<bool>,
     ) -> Result<bool> {
-        // The sides of a trade are consecutive, but a page can end between them.
-        let (mut after_index, mut first_side) =
-            (cursor.position.report_position, None::<TradeSide>);
-        loop {
-            let StreamPage { day_number, history, page } =
-                self.fetch_page(partition, cursor.position.day_number, after_index)?;
-            if let Some(changed_day_number) = cursor.history.find_first_changed_day(&history) {
-                self.change_history(partition, cursor, history, changed_day_number)?;
+        if self.cursor.history == HistoryIdentity::default() || self.cursor.position.day_number == 0
+        {
+            self.cursor.history = answer.history.clone();
+        }
+        if let Some(day_number) = self.cursor.history.find_first_changed_day(&answer.history) {
+            return self.change_history(answer, day_number).map(|()| true);
+        } else if self.unverified_history.take().is_some() {
+            // This page of the cursor's own history starts before the cursor.
+            return Ok(true);
+        } else if self.cursor.position.day_number == 0 {
+            return Ok(false);
+        }
+        let (StreamPage { day_number, history, page, .. }, cursor) = (answer, &mut self.cursor);
+        // A replica that lags must not hide the days that were read.
+        if history.day_number >= cursor.history.day_number {
+            cursor.history = history;
+        }
+        let mut first_side = self.first_side.take().map(|(side, _)| side);
+        for side in page.sides {
+            let other_side = first_side.take();
+            let event = match &other_side {
+                _ if self.includes_orders => StreamEvent::Order(&side),
+                Some(other_side) => {
+                    add_trade(&mut cursor.position.totals, [other_side, &side])?;
+                    StreamEvent::Trade([other_side, &side])
+                }
+                None => {
+                    first_side = Some(side);
+                    continue;
+                }
+            };
+            let should_continue = visit(day_number, event)?;
+            cursor.position.report_position = side.position;
+            cursor.last_report = Some((cursor.position, identify_report(&side)));
+            if !should_continue {
                 return Ok(true);
             }
-            // A replica that lags must not hide the days that were read.
-            if history.day_number >= cursor.history.day_number {
-                cursor.history = history;
+        }
+        match first_side {
+            Some(_) => self.first_side = first_side.zip(page.next_index),
+            None if page.has_day_ended => {
+                visit(day_number, StreamEvent::DayEnded(cursor.position.totals))?;
+                (cursor.position.day_number, cursor.position.totals) =
+                    (day_number + 1, DayTotals::default());
+                return Ok(true);
             }
-            for side in page.sides {
-                let other_side = first_side.take();
-                let event = match &other_side {
-                    _ if self.includes_orders => StreamEvent::Order(&side),
-                    Some(other_side) => {
-                        add_trade(&mut cursor.position.totals, [other_side, &side])?;
-                        StreamEvent::Trade([other_side, &side])
-                    }
-                    None => {
-                        first_side = Some(side);
-                        continue;
-                    }
-                };
-                let should_continue = visit(day_number, event)?;
-                cursor.position.report_position = side.position;
-                cursor.last_report = Some((cursor.position, identify_report(&side)));
-                if !should_continue {
-                    return Ok(true);
-                }
-            }
-            match (&first_side, page.next_index) {
-                (Some(_), Some(next_index)) => after_index = next_index,
-                (Some(_), None) => return Ok(false),
-                (None, _) if page.has_day_ended => {
-                    visit(day_number, StreamEvent::DayEnded(cursor.position.totals))?;
-                    (cursor.position.day_number, cursor.position.totals) =
-                        (day_number + 1, DayTotals::default());
-                    return Ok(true);
-                }
-                (None, next_index) => {
-                    cursor.position.report_position =
-                        cursor.position.report_position.max(page.last_index);
-                    return Ok(next_index.is_some());
-                }
+            None => {
+                cursor.position.report_position =
+                    cursor.position.report_position.max(page.last_index)
             }
         }
+        Ok(page.next_index.is_some())
     }
 }
 

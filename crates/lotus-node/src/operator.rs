@@ -85,6 +85,16 @@ impl Node {
         self.find_partition(id).filter(|partition| partition.is_current())?.capture_history()
     }
 
+    /// Returns the role of this node's site, if the venue has two.
+    pub fn find_site_role(&self) -> Option<crate::SiteRole> {
+        crate::site::read_record(&self.control).map(|record| record.role)
+    }
+
+    /// Returns whether this node's replica of the partition accepts orders.
+    pub fn is_partition_trading(&self, id: PartitionId) -> bool {
+        self.find_partition(id).is_some_and(|partition| partition.is_trading())
+    }
+
     /// Runs `scan` on the background thread of `queue`.
     pub fn spawn_scan(&self, queue: JobQueue, scan: impl FnOnce() + Send + 'static) {
         drop(self.root.get_system().spawn_job(queue, Waker::noop(), scan));

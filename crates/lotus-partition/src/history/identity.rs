@@ -24,6 +24,12 @@ pub struct HistoryIdentity {
 }
 
 impl HistoryIdentity {
+    /// Returns whether this can be an earlier state of `other`, on any site.
+    pub fn may_precede(&self, other: &Self) -> bool {
+        other.generations.starts_with(&self.generations)
+            && [None, other.first_day_end].contains(&self.first_day_end)
+    }
+
     /// Returns the first day in which `other` may differ, or `None` if it is the same history.
     pub fn find_first_changed_day(&self, other: &Self) -> Option<u32> {
         if (&self.cluster_id, &self.generations) == (&other.cluster_id, &other.generations) {

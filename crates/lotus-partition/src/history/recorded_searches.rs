@@ -79,7 +79,8 @@ impl History {
                         &days.generations,
                     ));
                 }
-                position < end
+                // One command can have any number of reports, and is never split among chunks.
+                position < end && sides.len() < MAX_RESULT_COUNT
             };
             let result = chunk.read(|reader| {
                 let mut indexes = match includes_orders {
@@ -97,8 +98,9 @@ impl History {
             if ignore_damage(result)?.is_none() {
                 return Ok(None);
             }
-            position = chunk.span.end.counts.report_count.max(start);
-            if position >= end || sides.len() >= MAX_RESULT_COUNT {
+            let full_page_end = sides.get(MAX_RESULT_COUNT - 1).map(|side| side.position);
+            position = full_page_end.unwrap_or(chunk.span.end.counts.report_count.max(start));
+            if position >= end || full_page_end.is_some() {
                 break;
             }
         }

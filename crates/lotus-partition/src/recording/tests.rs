@@ -80,6 +80,25 @@ fn answers_from_the_chunks_without_reading_the_log() {
 }
 
 #[test]
+fn ends_a_page_inside_the_chunk_of_one_large_command() {
+    let mut log = TestLog::new();
+    log.append_sweep(400);
+    let history = record_history(&log, &mut Vec::new());
+    let (mut pages, mut next_index) = (Vec::new(), Some(0));
+
+    while let Some(after_index) = next_index {
+        let query = TradeQuery { day_number: 1, firm: None, after_index, includes_orders: true };
+        let page = history.find_trades(query).unwrap();
+        next_index = page.next_index;
+        pages.push(Vec::from_iter(page.sides.iter().map(|side| side.position)));
+    }
+
+    assert_eq!(pages.iter().map(Vec::len).max(), Some(1 << 16));
+    let report_count = log.apply_entries(&mut ()).ledger.sessions.get_report_count();
+    assert!(pages.concat().into_iter().eq(1..=report_count));
+}
+
+#[test]
 fn gives_the_same_answers_and_records_again_after_any_damage_of_a_chunk() {
     let (log, mut chunks) = (create_log(), Vec::new());
     record_history(&log, &mut chunks);

@@ -9,6 +9,8 @@ impl Serialize for Symbol {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match serializer.is_human_readable() && self.has_long_name() {
+            // The reader keeps a name for good, so it gets none from untrusted input.
+            true if self.lacks_name() => serializer.serialize_str(&self.format_key()),
             true => serializer.serialize_str(&self.get_text()),
             false => self.0.serialize(serializer),
         }

@@ -1,19 +1,21 @@
 //! `lotus stream`.
 
 use crate::arguments::ConnectionArguments;
-use crate::output::{describe_named_report, format_json, format_trade_id};
+use crate::output::{
+    LineOutput, describe_named_report, format_json, format_trade_id, print_diagnostic,
+};
 use anyhow::{Result, ensure};
 use lotus_admin::{DayTotals, Interrupt, PartitionCursor, StreamEvent, StreamReader, read_json};
 use lotus_config::{WriteMode, write_file};
 use lotus_partition::TradeSide;
-use lotus_types::{PartitionId, Price, ReportKind};
+use lotus_types::{Price, ReportKind};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The least time between two writes of the cursor.
+const SAVE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Print the whole venue's trades or order events as JSON lines, from the start of the day on
 #[derive(clap::Args)]
@@ -56,48 +58,47 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { kind, cursor_path, first_day_number, count, connection } = arguments;
     let (clients, interrupt) = (connection.create_stream_clients()?, Interrupt::install()?);
     let mut reader = StreamReader::connect(clients, kind == EventKind::Orders, connection.timeout)?;
-    let partition_count = reader.get_partition_count();
-    let mut cursor = match cursor_path.as_deref().filter(|path| path.exists()) {
-        Some(path) => read_json(path)?,
-        None => Cursor { kind, partitions: reader.create_cursors(first_day_number)? },
-    };
-    ensure!(
-        (cursor.kind, cursor.partitions.len()) == (kind, partition_count),
-        "--cursor is a cursor for {:?} in {} partitions, not for {kind:?} in {partition_count}",
-        cursor.kind,
-        cursor.partitions.len()
-    );
-    let mut saved_cursor = None;
-    let (mut output, mut remaining_count) =
-        (BufWriter::new(io::stdout().lock()), count.unwrap_or(u64::MAX));
+    match cursor_path.as_deref().filter(|path| path.exists()) {
+        Some(path) => {
+            let (cursor, partition_count) =
+                (read_json::<Cursor>(path)?, reader.get_partition_count());
+            ensure!(
+                (cursor.kind, cursor.partitions.len()) == (kind, partition_count),
+                "--cursor is a cursor for {:?} in {} partitions, not for {kind:?} in {partition_count}",
+                cursor.kind,
+                cursor.partitions.len()
+            );
+            reader.set_cursors(cursor.partitions);
+        }
+        None => reader.start_at_day(first_day_number)?,
+    }
+    let (mut saved_cursor, mut output) = (None, LineOutput::open()?);
+    let mut remaining_count = count.unwrap_or(u64::MAX);
     while remaining_count > 0 && interrupt.check().is_ok() {
-        let mut has_more = false;
-        let result = (0..).map(PartitionId).zip(&mut cursor.partitions).try_for_each(
-            |(partition, cursor)| {
-                has_more |= remaining_count > 0
-                    && reader.read_events(partition, cursor, |day_number, event| {
-                        let mut value = describe_event(event, kind);
-                        (value["day"], value["partition"]) =
-                            (day_number.into(), partition.0.into());
-                        writeln!(output, "{}", format_json(value)?)?;
-                        remaining_count -= 1;
-                        Ok(remaining_count > 0)
-                    })?;
-                anyhow::Ok(())
-            },
-        );
-        // The cursor must not pass a line that was not delivered.
-        output.flush()?;
+        let (start, mut result) = (Instant::now(), Ok(None));
+        while result.is_ok() && remaining_count > 0 && start.elapsed() < SAVE_INTERVAL {
+            result = reader.poll_events(|partition, day_number, event| {
+                let mut value = describe_event(event, kind);
+                (value["day"], value["partition"]) = (day_number.into(), partition.0.into());
+                output.write_line(format_json(value)?)?;
+                remaining_count -= 1;
+                Ok(remaining_count > 0)
+            });
+            output.flush_lines()?;
+            if let Ok(Some(warning)) = &result {
+                print_diagnostic(format_args!("warning: {warning}"));
+            }
+        }
+        let cursor = Cursor { kind, partitions: reader.list_cursors() };
         if let Some(path) =
             cursor_path.as_deref().filter(|_| saved_cursor.as_ref() != Some(&cursor))
         {
-            saved_cursor = Some(cursor.clone());
+            // The cursor must not pass a line that a power loss can take away.
+            output.sync_lines()?;
             write_file(path, &serde_json::to_vec(&cursor)?, WriteMode::Replace)?;
+            saved_cursor = Some(cursor);
         }
         result?;
-        if !has_more {
-            std::thread::sleep(POLL_INTERVAL);
-        }
     }
     Ok(())
 }

@@ -2,12 +2,14 @@
 
 mod feed;
 mod json;
+mod lines;
 mod orders;
 mod report;
 mod trade_file;
 
 pub use feed::{add_generation_id, write_feed_message};
 pub use json::format_json;
+pub use lines::LineOutput;
 pub use orders::{create_order_view, create_trace_view, describe_named_report, print_trace};
 pub use report::{describe_failure, describe_rejection, describe_report};
 pub use trade_file::TradeFile;

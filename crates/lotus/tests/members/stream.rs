@@ -1,6 +1,7 @@
 //! `lotus stream`.
 
 use crate::common::{LOTUS, capture_output, create_command, run_lotus};
+use crate::fix::RawSession;
 use crate::venue::*;
 use lotus_admin::LocalCluster;
 use serde_json::Value;
@@ -192,4 +193,65 @@ fn continues_after_a_restore_when_the_last_printed_trade_has_expired() {
     let lines = read_lines(&restored, &cursor_path, "--kind trades --count 1");
 
     assert_eq!(summarize_lines(&lines), ["4 trade 5"]);
+}
+
+#[test]
+fn prints_rejected_orders_in_two_unlisted_names_with_one_key() {
+    let venue = Venue::start();
+    let mut command = create_command("stream --kind orders --timeout 5 --dir");
+    let mut stream = lotus_testing::Tool::start(command.arg(venue.directory.path()));
+    let mut sessions = [0, 1, 2].map(|node| RawSession::log_on(&venue, node, [node; 2], 1));
+    sessions.iter_mut().for_each(|session| _ = session.receive_message());
+    let mut symbols = std::collections::BTreeSet::new();
+
+    for (index, name) in ["NONE BGAFBLHC", "NONE CHRLQDZV"].repeat(2).into_iter().enumerate() {
+        for session in &mut sessions {
+            session.send("D", &format!("11={index}|55={name}|54=1|38=1|40=2|44=100"));
+            let line: Value = serde_json::from_str(&stream.read_line()).unwrap();
+            symbols.insert(line["symbol"].as_str().unwrap().to_owned());
+        }
+    }
+
+    assert!(symbols.len() == 1 && symbols.iter().all(|it| it.starts_with('#')), "{symbols:?}");
+}
+
+#[test]
+fn prints_a_trade_long_before_the_request_to_a_paused_node_times_out() {
+    let venue = Venue::start();
+    trade_quantity(venue.directory.path(), 3);
+    let nodes = &venue.cluster.get_config().nodes;
+    // The kernel accepts connections for this listener, as it does for a paused node.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut addresses = Vec::from_iter(nodes.iter().map(|node| node.admin_address.to_string()));
+    addresses[usize::from(SYMBOL.get_partition(PARTITION_COUNT).0)] =
+        listener.local_addr().unwrap().to_string();
+    let options = format!("--kind trades --count 1 --address {}", addresses.join(","));
+    let (directory, start) = (venue.directory.path(), std::time::Instant::now());
+
+    let lines = read_lines(directory, &directory.join("cursor"), &options);
+
+    assert_eq!(summarize_lines(&lines), ["1 trade 3"]);
+    assert!(start.elapsed().as_secs() < 50, "{:?}", start.elapsed());
+}
+
+#[test]
+fn reads_only_from_the_site_that_trades_and_follows_a_switchover() {
+    let (venue, workspace) = (Venue::start(), crate::common::Workspace::new());
+    let (directory, cursor_path) = (venue.directory.path(), &workspace.get_path("cursor"));
+    trade_quantity(directory, 3);
+    workspace.run_command(&format!("standby create --dir west --from {}", directory.display()));
+    workspace.run_command("up --dir west --detach");
+    let west = lotus_admin::load_cluster_config(&workspace.get_path("west")).unwrap();
+    let nodes = west.nodes.iter().chain(&venue.cluster.get_config().nodes);
+    let addresses = Vec::from_iter(nodes.map(|node| node.admin_address.to_string())).join(",");
+    let options = format!("--kind trades --count 1 --address {addresses}");
+    let mut lines = read_lines(directory, cursor_path, &options);
+
+    let command = "stream --kind trades --count 1 --timeout 2 --dir west";
+    workspace.assert_failure(command, 1, "this site does not trade");
+    workspace.run_command("standby switchover --dir west");
+    trade_quantity(&workspace.get_path("west"), 4);
+    lines.extend(read_lines(directory, cursor_path, &options));
+
+    assert_eq!(summarize_lines(&lines), ["1 trade 3", "1 trade 4"]);
 }

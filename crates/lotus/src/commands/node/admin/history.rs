@@ -9,9 +9,10 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use lotus_admin::{
-    BINARY_MEDIA_TYPE, BreakRequest, BreakResponse, MAX_ORDER_COUNT, OrderList, StreamPage,
-    TraceView,
+    BINARY_MEDIA_TYPE, BreakRequest, BreakResponse, MAX_ORDER_COUNT, OrderList,
+    REPLAY_ERROR_PREFIX, StreamPage, TraceView,
 };
+use lotus_node::{Node, SiteRole};
 use lotus_partition::{
     ArchivedReplay, BreakSearch, History, HistoryError, OrderQuery, TraceQuery, TraceSearch,
     TradePage, TradeQuery, TradeSide, TradeState,
@@ -52,8 +53,7 @@ impl Api {
         let history = self
             .execute_on_partition(partition, move |node| node.capture_history(partition))
             .await?;
-        let message = format!("the node has no current replica of partition {partition}");
-        history.ok_or((StatusCode::SERVICE_UNAVAILABLE, message))
+        history.ok_or_else(|| create_replica_error(partition))
     }
 
     pub(super) async fn run_scan<R: Send + 'static>(
@@ -89,8 +89,13 @@ impl Api {
     }
 }
 
+fn create_replica_error(partition: PartitionId) -> ApiError {
+    let message = format!("the node has no current replica of partition {partition}");
+    (StatusCode::SERVICE_UNAVAILABLE, message)
+}
+
 fn create_replay_error(cause: impl std::fmt::Display) -> ApiError {
-    (StatusCode::SERVICE_UNAVAILABLE, format!("cannot replay the journal: {cause}"))
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{REPLAY_ERROR_PREFIX}: {cause}"))
 }
 
 async fn get_applied_index(
@@ -111,7 +116,15 @@ async fn query_trades(
 ) -> Result<Response, ApiError> {
     let history = api.capture_history(partition).await?;
     let page = find_trades(&api, partition, history, query).await?;
-    Ok(encode_page(&headers, &page, &page.sides))
+    run_encoder(move || encode_page(&headers, &page, &page.sides)).await
+}
+
+/// Encoding a full page takes long enough to delay a kill switch on the server's only thread.
+async fn run_encoder(
+    encode: impl FnOnce() -> Response + Send + 'static,
+) -> Result<Response, ApiError> {
+    let result = tokio::task::spawn_blocking(encode).await;
+    result.map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))
 }
 
 /// Writing and parsing JSON takes three times as long as finding the trades. `sides` are those of `page`.
@@ -122,7 +135,9 @@ fn encode_page(headers: &HeaderMap, page: &impl serde::Serialize, sides: &[Trade
     }
     let symbols = sides.iter().map(|side| side.execution.report.symbol);
     let long_symbols = BTreeSet::from_iter(symbols.filter(|symbol| symbol.has_long_name()));
-    let names = Vec::from_iter(long_symbols.iter().map(ToString::to_string));
+    // A name that was never listed comes from a member, who can choose two with the same key.
+    let listed_symbols = long_symbols.iter().filter(|symbol| !symbol.lacks_name());
+    let names = Vec::from_iter(listed_symbols.map(ToString::to_string));
     let mut body = Vec::new();
     lotus_types::append_encoded(&mut body, &(names, page));
     ([(CONTENT_TYPE, BINARY_MEDIA_TYPE)], body).into_response()
@@ -134,7 +149,20 @@ async fn query_stream(
     headers: HeaderMap,
     Json(query): Json<TradeQuery>,
 ) -> Result<Response, ApiError> {
-    let history = api.capture_history(partition).await?;
+    let read_state = move |node: &Node| {
+        (
+            node.find_site_role(),
+            node.is_partition_trading(partition),
+            node.capture_history(partition),
+        )
+    };
+    let (role, is_trading, history) = api.execute_on_partition(partition, read_state).await?;
+    // A standby site can fall behind without limit, and a superseded one has trades that are void.
+    if role.is_some_and(|role| role != SiteRole::Primary) {
+        let message = "this site does not trade; list the admin addresses of the primary site too";
+        return Err((StatusCode::SERVICE_UNAVAILABLE, message.to_owned()));
+    }
+    let history = history.ok_or_else(|| create_replica_error(partition))?;
     let identity = history.create_identity().ok_or_else(|| {
         (StatusCode::SERVICE_UNAVAILABLE, format!("partition {partition} is starting a generation"))
     })?;
@@ -147,8 +175,8 @@ async fn query_stream(
         }
         false => find_trades(&api, partition, history, query).await?,
     };
-    let page = StreamPage { day_number, history: identity, page };
-    Ok(encode_page(&headers, &page, &page.page.sides))
+    let page = StreamPage { day_number, history: identity, page, may_lag: !is_trading };
+    run_encoder(move || encode_page(&headers, &page, &page.page.sides)).await
 }
 
 async fn find_trades(
