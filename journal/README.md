@@ -154,6 +154,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Format 4: one rules version, and layouts that state their versions](format-4.md)
 - [Version 5: changed rules beside the released ones](version-5.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [Confining a defect of the ledger](ledger-failures.md)
 
 ## Operators' tools and security
 

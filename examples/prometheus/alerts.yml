@@ -76,6 +76,10 @@ groups:
         expr: max by (instance) (lotus_partition_output_differs) > 0
         labels: { severity: critical }
         annotations: { summary: "A replica on {{ $labels.instance }} computes other reports than its leader" }
+      - alert: LotusReplicaStopped
+        expr: max by (instance) (lotus_partition_stopped) > 0
+        labels: { severity: critical }
+        annotations: { summary: "A ledger on {{ $labels.instance }} has failed; see lotus status" }
       - alert: LotusStandbySiteBehind
         expr: max(min by (partition) (lotus_partition_standby_lag_milliseconds)) > 1000
         for: 30s

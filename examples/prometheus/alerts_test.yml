@@ -28,6 +28,7 @@ tests:
       - { series: 'lotus_disk_level{instance="a"}', values: 0+0x40 1+0x40 }
       - { series: 'lotus_disk_level{instance="b"}', values: 0+0x40 2+0x40 }
       - { series: 'lotus_partition_output_differs{partition="0"}', values: 0+0x60 1+0x20 }
+      - { series: 'lotus_partition_stopped{partition="0"}', values: 0+0x60 1+0x20 }
       - { series: 'lotus_partition_trading{partition="9"}', values: 0+0x81 }
       - { series: 'lotus_partition_standby_lag_milliseconds{partition="9"}', values: 150+0x60 5000+0x20 }
       - { series: 'lotus_partition_archive_failing{partition="0"}', values: 0+0x40 1+0x40 }
@@ -49,6 +50,7 @@ tests:
           - { labels: '{alertname="LotusProcessRestarted"}', value: 1 }
           - { labels: '{alertname="LotusFilesDiffer"}', value: 1 }
           - { labels: '{alertname="LotusOutputDiffers"}', value: 1 }
+          - { labels: '{alertname="LotusReplicaStopped"}', value: 1 }
           - { labels: '{alertname="LotusStandbySiteBehind"}', value: 1 }
           - { labels: '{alertname="LotusArchiveFailing"}', value: 1 }
           - { labels: '{alertname="LotusCertificateExpiring"}', value: 1 }

@@ -171,7 +171,10 @@ fn apply_entries(replay: &mut Replay, entries: &[&[u8]], output: &mut Output) ->
     entries.iter().all(|data| {
         let index = replay.ledger.applied_index + 1;
         let result = replay.ledger.apply_entry(index, data, &mut replay.books, output);
-        assert!(!matches!(result, Err(ApplyError::BookFailed(_))), "{result:?}");
+        assert!(
+            !matches!(result, Err(ApplyError::BookFailed(_) | ApplyError::LedgerFailed(_))),
+            "{result:?}"
+        );
         result.is_ok()
     })
 }

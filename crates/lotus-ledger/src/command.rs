@@ -53,7 +53,8 @@ pub enum Command {
     },
     /// Lists or changes an instrument.
     List(Listing),
-    /// Fault injection: panics in the instrument's owner on every replica.
+    /// Fault injection: panics in the instrument's owner on every replica, or for the highest index
+    /// in the ledger.
     Poison(InstrumentIndex),
     /// Reads or writes a session's checkpoint for the gateway.
     Checkpoint(GatewayId, CheckpointRequest),

@@ -7,6 +7,7 @@ use super::{
 };
 use crate::encoding::{Item, Items};
 use lotus_types::charge_reductions;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// Where applying continues in the entry after `applied_index`.
 #[derive(Clone, Copy, Default)]
@@ -61,7 +62,7 @@ impl Ledger {
     }
 
     /// Applies the committed entries that `get_entry` returns by index. It takes at least one step,
-    /// and asks `should_yield` before each further one.
+    /// and asks `should_yield` before each further one. It catches panics, also those of `sink`.
     pub fn apply_entries<'a>(
         &mut self,
         get_entry: impl Fn(u64) -> Option<&'a [u8]>,
@@ -69,9 +70,21 @@ impl Ledger {
         sink: &mut impl OutputSink,
         should_yield: impl Fn() -> bool,
     ) -> Result<SliceEnd, ApplyError> {
-        let mut cursor = self.log_cursor;
-        let position = CommandPosition { index: self.applied_index + 1, offset: cursor.offset };
+        let (index, offset) = (self.applied_index + 1, self.log_cursor.offset);
+        let position = CommandPosition { index, offset };
         let mut step = Step { position, timestamp: self.log_time, books, sink };
+        catch_unwind(AssertUnwindSafe(|| self.apply_steps(get_entry, &mut step, should_yield)))
+            .unwrap_or(Err(ApplyError::LedgerFailed(step.position)))
+    }
+
+    #[inline(always)]
+    fn apply_steps<'a>(
+        &mut self,
+        get_entry: impl Fn(u64) -> Option<&'a [u8]>,
+        step: &mut Step<'_, impl Books, impl OutputSink>,
+        should_yield: impl Fn() -> bool,
+    ) -> Result<SliceEnd, ApplyError> {
+        let mut cursor = self.log_cursor;
         let mut look_ahead = LookAhead::default();
         let mut has_progress = false;
         let slice_end = 'slice: loop {
@@ -80,9 +93,9 @@ impl Ledger {
             if has_progress && should_yield() {
                 break SliceEnd::BetweenCommands;
             }
-            self.renumber_if_declared(&mut step)?;
+            self.renumber_if_declared(step)?;
             if cursor.read_length == 0 && !data.is_empty() {
-                cursor.read_length = self.apply_header(data, &mut step)?;
+                cursor.read_length = self.apply_header(data, step)?;
             }
             let mut commands = &data[cursor.read_length..];
             while self.continuation.is_some() || cursor.read_length < data.len() {
@@ -93,18 +106,18 @@ impl Ledger {
                     };
                 }
                 charge_reductions(1);
+                let offset = (index, cursor.read_length);
                 if self.continuation.is_some() {
-                    self.continue_command(&mut step, &should_yield)?;
-                    self.withdraw_triggered_quotes(&mut step);
+                    self.continue_command(step, offset, &should_yield)?;
+                    self.withdraw_triggered_quotes(step);
                     self.activate_triggered_stops();
                     continue;
                 }
-                let offset = (index, cursor.read_length);
                 look_ahead.prepare_command(offset, &get_entry, self, step.books);
-                self.apply_next_command(&mut commands, &mut step)?;
+                self.apply_next_command(&mut commands, step)?;
                 cursor.read_length = data.len() - commands.len();
                 step.position.offset += 1;
-                self.withdraw_triggered_quotes(&mut step);
+                self.withdraw_triggered_quotes(step);
                 self.activate_triggered_stops();
             }
             if !self.pending_skips.is_empty() {

@@ -40,6 +40,7 @@ mod session_map;
 mod sessions;
 mod site;
 mod snapshot;
+mod step_limit;
 mod stops;
 mod symbol_table;
 #[cfg(test)]
@@ -99,6 +100,9 @@ pub enum ApplyError {
     /// The book panicked. None of that command's output was released.
     #[error("the book failed on command {} of entry {}", .0.offset, .0.index)]
     BookFailed(CommandPosition),
+    /// The ledger or its sink panicked, or the command does not end.
+    #[error("the ledger failed on command {} of entry {}", .0.offset, .0.index)]
+    LedgerFailed(CommandPosition),
     /// The log skips or renumbers a command that this ledger has applied.
     #[error("command {} of entry {} was applied, but the log skips or renumbers it", .0.offset, .0.index)]
     SkipMissed(CommandPosition),
@@ -179,6 +183,8 @@ pub struct Ledger {
     pub site: Box<SiteState>,
     #[serde(skip)]
     continuation: Transient<Option<Box<Continuation>>>,
+    #[serde(skip)]
+    step_counter: step_limit::StepCounter,
     #[serde(skip)]
     log_cursor: entries::LogCursor,
     /// Whether a resting order may have been entered for a firm that its session has left.
@@ -313,6 +319,7 @@ impl Ledger {
                 self.start_generation(GenerationStart { id, ..start }, step)?
             }
             Command::List(listing) => self.apply_listing(listing, step)?,
+            Command::Poison(InstrumentIndex::MAX) => panic!("fault injection: poisoned ledger"),
             Command::Poison(index) => {
                 if !self.skip_if_declared(index, step)? {
                     self.send_command(index, BookCommand::Poison, step)?;

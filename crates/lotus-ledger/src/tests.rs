@@ -5,6 +5,7 @@ mod bounded_work;
 mod cancel_jobs;
 mod captures;
 mod event_allowance;
+mod failures;
 mod format_3;
 mod listings;
 mod look_ahead;

@@ -174,6 +174,12 @@ impl Node {
         self.root.get_system().crash_process(name)
     }
 
+    /// Fault injection: starts the owner of a listed instrument, so that it can be crashed.
+    pub fn start_instrument_owner(&self, symbol: Symbol) {
+        let id = symbol.get_partition(self.peers.get_placement().get_group_count() as u16);
+        self.find_partition(id).inspect(|partition| partition.start_instrument_owner(symbol));
+    }
+
     /// Fault injection: sequences a command that panics in the instrument's owner on every
     /// replica. Returns false unless this node is trading the instrument.
     pub fn poison_instrument(&self, symbol: Symbol) -> bool {

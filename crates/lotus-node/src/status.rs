@@ -157,6 +157,8 @@ impl NodeStatus {
             Err("the node is fetching the reference data")
         } else if self.has_different_output() {
             Err("the output of a replica differs from its leader's")
+        } else if self.partitions.iter().any(|partition| partition.stop_cause.is_some()) {
+            Err("a replica has stopped after a failure of its ledger")
         } else if !self.partitions.iter().all(can_serve) {
             Err("a replica is rebuilding its books")
         } else if self.is_primary()

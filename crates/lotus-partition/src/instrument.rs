@@ -194,6 +194,13 @@ impl Partition {
         }
     }
 
+    /// Starts the owner of `symbol`, if that is listed and has none yet.
+    pub fn start_instrument_owner(self: &Rc<Self>, symbol: lotus_types::Symbol) {
+        if let Some(index) = self.access_ledger(|ledger| ledger.find_instrument(symbol)).flatten() {
+            self.get_owner(index);
+        }
+    }
+
     /// Starts the next owners that are due. Returns when to call it again.
     #[inline]
     pub(super) fn start_due_owners(self: &Rc<Self>, now: Time) -> Option<Time> {

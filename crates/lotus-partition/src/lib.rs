@@ -23,6 +23,7 @@ mod allowances;
 mod applier;
 pub mod audit;
 mod credit;
+mod failure;
 mod history;
 mod hosted;
 mod inspection;
@@ -43,6 +44,7 @@ mod status;
 #[cfg(test)]
 mod testing;
 mod trace;
+mod watchdog;
 
 pub use applier::Applier;
 pub use applier::unconfirmed::{UnconfirmedChoice, UnconfirmedRequest, UnconfirmedRequests};
@@ -63,6 +65,7 @@ pub use publication::{
 };
 pub use status::{PartitionPhase, PartitionStatus, RetentionStatus};
 pub use trace::{OrderState, OrderTrace, TraceFilter};
+pub use watchdog::{LedgerStall, LedgerWatchdog};
 
 use instrument::Owners;
 use leader::sequencer::Sequencer;
@@ -70,8 +73,8 @@ use lotus_ledger::{Command, CommandPosition, ItchChannel, Ledger};
 use lotus_options::{RulesParser, VenueOptions};
 use lotus_replication::{Group, Replicas};
 use lotus_runtime::{
-    Address, Class, Counter, CounterFamily, ExitReason, JobPanic, ProcessHandle, ProcessOptions,
-    Restart, Strategy, Supervisor, SupervisorOptions, System,
+    Address, Class, Counter, CounterFamily, ProcessHandle, ProcessOptions, Restart, Strategy,
+    Supervisor, SupervisorOptions, System, Time,
 };
 use lotus_transport::{GroupId, Peers};
 use lotus_types::PartitionId;
@@ -146,10 +149,13 @@ pub struct Partition {
     archive_directory: Option<std::path::PathBuf>,
     hash_seed: u64,
     trade_count: Counter,
-    /// The command on which a book failed last, until a rebuild gets past it.
+    /// The command on which a book or the ledger failed last, until a rebuild gets past it.
     last_failure: Cell<Option<CommandPosition>>,
     /// Whether the replica has stopped applying, because its digest differs from its leader's.
     has_different_output: Cell<bool>,
+    /// The last entry at which its digest was equal to a leader's, or was sent as the leader's.
+    verified_index: Cell<u64>,
+    failures: std::cell::RefCell<failure::FailureState>,
     mirror: std::cell::RefCell<mirror::MirrorProgress>,
 }
 
@@ -209,8 +215,15 @@ impl Partition {
             hash_seed: system.generate_random(),
             last_failure: Cell::new(None),
             has_different_output: Cell::new(false),
+            verified_index: Cell::new(0),
+            failures: Default::default(),
             mirror: Default::default(),
         });
+        if let Some(LedgerStall { entry_index, .. }) = watchdog::find_earlier_stall(id) {
+            let cause =
+                format!("the ledger did not return from entry {entry_index} or a later one");
+            partition.record_stop(cause, Time::MAX);
+        }
         partition.group.subscribe(partition.applier.get_waker());
         let shared = partition.clone();
         supervisor.start_child(&partition.sequencer, Restart::Permanent, move || {
@@ -243,6 +256,7 @@ impl Partition {
         PartitionStatus {
             partition: self.id,
             phase: self.get_phase(),
+            stop_cause: self.find_stop().map(|stop| stop.0),
             wait_cause: self.get_wait_cause().filter(|_| replica.is_serving),
             instrument_count,
             feed_number,
@@ -317,32 +331,5 @@ impl Partition {
     /// Captures the applied log for a background query, unless the replica is rebuilding.
     pub fn capture_history(&self) -> Option<History> {
         self.applier.call(|applier, _| applier.capture_history()).ok()?
-    }
-
-    /// Like [`unwrap_job_result`](Self::unwrap_job_result), but returns `None` if the history has a
-    /// gap at present.
-    pub fn unwrap_history_result<T>(
-        &self,
-        result: Result<Result<T, HistoryError>, JobPanic>,
-    ) -> Result<Option<T>, ExitReason> {
-        match result {
-            Ok(Err(error)) if error.is_temporary() => Ok(None),
-            result => self.unwrap_job_result(result).map(Some),
-        }
-    }
-
-    /// Returns the value of a job that replayed entries which this replica has already applied.
-    /// Such a job fails only if the disk does, which stops the node.
-    pub fn unwrap_job_result<T>(
-        &self,
-        result: Result<Result<T, HistoryError>, JobPanic>,
-    ) -> Result<T, ExitReason> {
-        result.map_err(ExitReason::from_error)?.map_err(|error| self.stop_node(&error))
-    }
-
-    fn stop_node(&self, error: &HistoryError) -> ExitReason {
-        let reason = ExitReason::from_error(format_args!("partition {}: {error}", self.id));
-        self.system.stop_node(reason.clone());
-        reason
     }
 }

@@ -11,6 +11,9 @@ pub struct PartitionStatus {
     pub partition: PartitionId,
     /// What the replica does with its log.
     pub phase: PartitionPhase,
+    /// Why it only stores entries, after a failure of its ledger. The phase is then `Rebuilding`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stop_cause: Option<String>,
     /// Why this leader does not follow the schedule.
     pub wait_cause: Option<lotus_days::WaitCause>,
     /// The number of instruments, including probes and delisted ones.

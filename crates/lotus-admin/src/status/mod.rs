@@ -352,6 +352,10 @@ fn list_warnings(StatusResponse { status, files, .. }: &StatusResponse) -> Vec<S
         .chain((!excluding_ids.is_empty()).then(|| describe_conflict(&excluding_ids)))
         .chain(status.has_diverged().then(|| DIVERGENCE_WARNING.to_owned()))
         .chain(output_warning)
+        .chain(status.partitions.iter().filter_map(|it| {
+            let (id, cause) = (it.partition, it.stop_cause.as_ref()?);
+            Some(format!("its replica of partition {id} has stopped, because {cause}"))
+        }))
         .chain(reference_warning)
         .chain(status.membership.deadline_warning.map(|warning| warning.to_string()))
         .chain(files.list_warnings())

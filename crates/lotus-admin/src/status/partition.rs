@@ -48,7 +48,7 @@ pub struct PartitionSummary {
 pub struct ReplicaSummary {
     /// The node that holds it.
     pub node: u16,
-    /// `leader`, `standby`, `lagging`, `joining`, `deposed`, `unreachable`, the step of its recovery or
+    /// `leader`, `standby`, `lagging`, `joining`, `deposed`, `stopped`, `unreachable`, the step of its recovery or
     /// rebuild, or a readiness such as `backfilling`.
     pub state: String,
     /// Whether it is deleted once its replacement is ready.
@@ -156,6 +156,10 @@ impl PartitionSummary {
             format!("their schedule, because {cause}; `lotus admin phase` needs no schedule")
         } else if self.find_node_awaiting_choice().is_some() {
             "an operator, who must keep or discard unconfirmed requests".to_owned()
+        } else if list_replicas("stopped").len() + unreachable.len() == self.replicas.len()
+            && unreachable.len() < self.replicas.len()
+        {
+            "a restart with a repaired release, because their ledger has failed".to_owned()
         } else if self.is_elected {
             "their leader to catch up with its log and with the reference data, which after an \
              outage needs a majority of the control group's voters or of all nodes"
@@ -220,6 +224,7 @@ impl PartitionSummary {
 #[derive(Clone, Copy)]
 struct ReplicaView<'a> {
     phase: PartitionPhase,
+    is_stopped: bool,
     is_generation_current: bool,
     replica: &'a GroupStatus,
 }
@@ -232,11 +237,17 @@ fn find_replica(status: &NodeStatus, group: GroupId) -> Option<ReplicaView<'_>> 
         let replica = status.control.replica.as_ref()?;
         let phase =
             if replica.is_serving { PartitionPhase::Trading } else { PartitionPhase::Standby };
-        return Some(ReplicaView { phase, is_generation_current: true, replica });
+        return Some(ReplicaView {
+            phase,
+            is_stopped: false,
+            is_generation_current: true,
+            replica,
+        });
     }
     let partition = status.partitions.iter().find(|view| view.partition.0 == group.0)?;
     Some(ReplicaView {
         phase: partition.phase,
+        is_stopped: partition.stop_cause.is_some(),
         is_generation_current: partition.is_generation_current,
         replica: &partition.replica,
     })
@@ -311,6 +322,9 @@ pub(super) fn summarize_group(
             None => "joining".to_owned(),
             Some(_) if leader == Some(node) => "leader".to_owned(),
             Some(view) if view.replica.has_diverged() => format_variant(RecoveryPhase::Diverged),
+            Some(view) if view.is_stopped && view.replica.recovery.is_none() => {
+                "stopped".to_owned()
+            }
             Some(view) if is_leading(view.phase) => "deposed".to_owned(),
             Some(view) if leader.is_some() && !view.replica.voters.contains(&NodeId(node)) => {
                 "joining".to_owned()

@@ -1,11 +1,15 @@
 //! Compares the output of a standby with that of its leader (`journal/rolling-upgrades.md`).
 //!
 //! Members have seen the leader's output, so a standby that differs is the one that stops. It keeps
-//! replicating, but neither applies, publishes nor serves until its node restarts.
+//! replicating, but neither applies, publishes nor serves until its node restarts. It also sets aside what it
+//! has computed since its last verified entry, so that neither that restart nor a peer uses it.
 
 use super::Applier;
+use crate::Partition;
 use lotus_frames::{FrameHeader, OutputDigest, send_frame};
+use lotus_journal::Archive;
 use lotus_ledger::Ledger;
+use lotus_runtime::{JobQueue, Waker};
 
 /// The part of the comparison that follows the ends of entries.
 #[derive(Default)]
@@ -80,6 +84,7 @@ impl Applier {
         let (Some((index, value)), group) = (actual, &partition.group) else { return };
         match (expected, leader_term) {
             (None, Some(term)) => {
+                partition.verified_index.set(index);
                 let header =
                     FrameHeader::OutputDigest(partition.id, OutputDigest { term, index, value });
                 let local_node = partition.peers.get_local_node();
@@ -87,11 +92,12 @@ impl Applier {
                     send_frame(&partition.peers, node, header, |_| {});
                 }
             }
+            (Some(expected), None) if expected.value == value => {
+                partition.verified_index.set(index)
+            }
             // In another term, a forced recovery may have given the index to another entry.
             (Some(expected), None)
-                if expected.value != value
-                    && expected.term == group.get_term()
-                    && group.get_status().recovery.is_none() =>
+                if expected.term == group.get_term() && group.get_status().recovery.is_none() =>
             {
                 tracing::error!(
                     partition = %partition.id,
@@ -100,8 +106,47 @@ impl Applier {
                 );
                 partition.has_different_output.set(true);
                 self.start_rebuild();
+                partition.discard_unverified_files();
             }
             _ => {}
         }
     }
+}
+
+impl Partition {
+    /// Each job follows those of the discarded state that may still write such a file.
+    fn discard_unverified_files(&self) {
+        for queue in [JobQueue::Compute, JobQueue::Record, JobQueue::Recompute] {
+            let (id, archive) = (self.id, self.group.get_archive());
+            let (verified_index, archived_index) =
+                (self.verified_index.get(), self.group.get_archived_index());
+            drop(self.system.spawn_job(queue, Waker::noop(), move || {
+                let result = match queue {
+                    JobQueue::Compute => {
+                        quarantine_snapshots(&archive, verified_index, archived_index)
+                    }
+                    _ => archive.list_derived_files().and_then(|names| {
+                        names.iter().try_for_each(|name| archive.remove_derived_file(name))
+                    }),
+                };
+                if let Err(error) = result {
+                    tracing::error!(partition = %id, %error, "cannot discard unverified output");
+                }
+            }));
+        }
+    }
+}
+
+/// Sets aside the snapshots after `verified_index` that a replay from an earlier state can replace.
+fn quarantine_snapshots(
+    archive: &Archive,
+    verified_index: u64,
+    archived_index: u64,
+) -> lotus_journal::Result<()> {
+    let (start_index, mut indexes) =
+        (archive.find_consecutive_start(archived_index) - 1, archive.list_snapshots());
+    let base_index = indexes.iter().copied().find(|&index| start_index > 0 && index >= start_index);
+    let kept_index = verified_index.max(base_index.unwrap_or(start_index));
+    indexes.retain(|index| (kept_index + 1..=archived_index).contains(index));
+    indexes.into_iter().try_for_each(|index| archive.quarantine_snapshot(index))
 }

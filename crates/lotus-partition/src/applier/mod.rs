@@ -12,14 +12,13 @@ use super::leader::streams::StreamRequests;
 use super::replays::Replays;
 use super::skip::{SkipVotes, SkipWait};
 use super::state::{PartitionState, Progress};
-use crate::history::{
-    History, HistoryError, LogView, RETRY_DELAY, Rebuilt, continue_rebuild, rebuild_partition,
-};
+use crate::failure::is_ledger_defect;
+use crate::history::{History, HistoryError, LogView, RETRY_DELAY, RebuildJob, Rebuilt};
 use crate::recording::Recording;
 use crate::status::PartitionPhase;
 use lotus_book::{BookHead, BookRef};
 use lotus_ledger::{ApplyError, Command, CommandPosition, InstrumentIndex, Ledger};
-use lotus_runtime::{Context, ExitReason, Job, JobQueue, Outcome, Process, Time};
+use lotus_runtime::{Context, ExitReason, JobQueue, Outcome, Process, Time};
 use lotus_types::{GatewayId, NodeId, Symbol};
 use std::rc::Rc;
 use std::time::Duration;
@@ -33,14 +32,15 @@ const SLICES_PER_TURN: u64 = 4;
 const MAX_DEFERRED_LAG: Duration = Duration::from_millis(4);
 
 enum Phase {
-    /// Before the start, between a book's failure and the restart that follows it, and once the output differs.
+    /// Before the start, between a book's failure and the restart that follows it, and once the output
+    /// differs or the ledger has failed.
     Stopped,
     /// The log is being captured up to this index, to continue this state if there is one.
     Capturing(LogView, u64, Option<Box<Rebuilt>>),
     /// The index is the end of the log that the job replays.
-    Rebuilding(Job<Result<Rebuilt, HistoryError>>, u64),
-    /// The rebuild found a gap in the history, and is repeated at this time.
-    AwaitingHistory(Time),
+    Rebuilding(RebuildJob, u64),
+    /// The rebuild is repeated at this time, after a gap in the history or too many failures.
+    AwaitingRetry(Time),
     AwaitingSkip(SkipWait),
     /// These books have yet to reach their owners.
     Installing(Box<Rebuilt>, std::vec::IntoIter<BookHead>),
@@ -314,9 +314,15 @@ impl Applier {
         self.replays.reset(&self.partition);
         self.lag = lag::ApplyLag::default();
         self.partition.group.set_eligible(false);
-        if !self.partition.has_different_output.get() {
+        if !self.partition.has_different_output.get() && self.partition.find_stop().is_none() {
             self.start_capture(None);
         }
+    }
+
+    /// Stops the replica until its node restarts.
+    fn stop_applying(&mut self, cause: impl ToString) {
+        self.partition.record_stop(cause, Time::MAX);
+        self.start_rebuild();
     }
 
     fn start_capture(&mut self, previous: Option<Box<Rebuilt>>) {
@@ -328,7 +334,6 @@ impl Applier {
 
     /// Captures more of the log, and starts the rebuild once that is complete.
     fn continue_capture(&mut self) {
-        let Partition { system, applier, options, hash_seed, .. } = &*self.partition;
         let phase = std::mem::replace(&mut self.phase, Phase::Stopped);
         let Phase::Capturing(mut log, last_index, previous) = phase else {
             return self.phase = phase;
@@ -336,15 +341,7 @@ impl Applier {
         if !self.partition.continue_capture(&mut log, last_index) {
             return self.phase = Phase::Capturing(log, last_index, previous);
         }
-        let (options, hash_seed) = (*options, *hash_seed);
-        let job = system.spawn_job(
-            JobQueue::Rebuild(self.partition.id.0),
-            applier.get_waker(),
-            move || match previous {
-                Some(previous) => continue_rebuild(*previous, &log, &options, hash_seed),
-                None => rebuild_partition(&log, &options, hash_seed),
-            },
-        );
+        let job = RebuildJob::spawn(&self.partition, log, previous);
         self.phase = Phase::Rebuilding(job, last_index);
     }
 
@@ -352,7 +349,14 @@ impl Applier {
         let Phase::Rebuilding(job, last_index) = &self.phase else { return Ok(()) };
         let Some(result) = job.try_take() else { return Ok(()) };
         let partition = &self.partition;
-        match result.map_err(ExitReason::from_error)? {
+        let result = match result {
+            Ok(result) => result,
+            Err(panic) => {
+                self.stop_applying(format_args!("the rebuild {panic}"));
+                return Ok(());
+            }
+        };
+        match result {
             // The next entry has left memory during the job.
             Ok(rebuilt)
                 if rebuilt.replay.ledger.applied_index + 1 < partition.group.get_first_index() =>
@@ -374,9 +378,15 @@ impl Applier {
                     self.start_rebuild();
                 }
             }
+            Err(HistoryError::Apply(ApplyError::LedgerFailed(position)))
+                if partition.last_failure.replace(Some(position)) != Some(position) =>
+            {
+                self.start_rebuild()
+            }
+            Err(error) if is_ledger_defect(&error) => self.stop_applying(error),
             Err(error) if error.is_temporary() => {
                 let retry_time = context.get_time() + RETRY_DELAY;
-                self.phase = Phase::AwaitingHistory(retry_time);
+                self.phase = Phase::AwaitingRetry(retry_time);
                 context.set_timer(retry_time);
             }
             Err(error) => return Err(partition.stop_node(&error)),
@@ -490,7 +500,13 @@ impl Applier {
                 self.stop_serving();
                 self.discard_state();
             }
-            Err(error @ (ApplyError::Malformed(_) | ApplyError::UnknownRules(_))) => {
+            // The restart discards the unreleased output, and its rebuild meets a lasting failure again.
+            Err(error @ ApplyError::LedgerFailed(position)) => {
+                partition.last_failure.set(Some(position));
+                return Err(ExitReason::Panic(error.to_string()));
+            }
+            Err(error @ ApplyError::Malformed(_)) => return Err(ExitReason::from_error(error)),
+            Err(error @ ApplyError::UnknownRules(_)) => {
                 return Err(partition.stop_node(&error.into()));
             }
         }
@@ -501,8 +517,13 @@ impl Applier {
 impl Process for Applier {
     type Message = std::convert::Infallible;
 
-    fn handle_start(&mut self, _: &mut Context<Self>) -> Outcome {
+    fn handle_start(&mut self, context: &mut Context<Self>) -> Outcome {
+        self.partition.count_applier_start();
         self.start_rebuild();
+        if let Some((_, end_time)) = self.partition.find_stop().filter(|stop| stop.1 < Time::MAX) {
+            self.phase = Phase::AwaitingRetry(end_time);
+            context.set_timer(end_time);
+        }
         Ok(())
     }
 
@@ -525,8 +546,8 @@ impl Process for Applier {
     fn handle_timer(&mut self, context: &mut Context<Self>) -> Outcome {
         let now = context.get_time();
         match self.phase {
-            Phase::AwaitingHistory(time) if now < time => context.set_timer(time),
-            Phase::AwaitingHistory(_) => self.start_rebuild(),
+            Phase::AwaitingRetry(time) if now < time => context.set_timer(time),
+            Phase::AwaitingRetry(_) => self.start_rebuild(),
             _ => {}
         }
         if let Phase::AwaitingSkip(wait) = &mut self.phase {

@@ -47,12 +47,20 @@ pub(crate) struct LogView {
     pub tolerates_damage: bool,
     pub archived_index: u64,
     pub tail: Vec<Entry>,
+    pub rebuild_owner: Option<super::rebuild::RebuildOwner>,
 }
 
 impl LogView {
     /// `tail` continues from `archived_index`.
     pub fn new(archive: Archive, archived_index: u64, tail: Vec<Entry>) -> Self {
-        Self { archive, other_archives: Vec::new(), tolerates_damage: true, archived_index, tail }
+        Self {
+            archive,
+            other_archives: Vec::new(),
+            tolerates_damage: true,
+            archived_index,
+            tail,
+            rebuild_owner: None,
+        }
     }
 
     /// Starts a capture of the committed entries of `group` up to `last_index`, with the archived ones.

@@ -35,7 +35,9 @@ pub use identity::HistoryIdentity;
 pub(crate) use log_view::{LogView, SharedPrefix, get_skipped_position};
 pub use order_queries::{OpenOrder, OrderQuery, TraceQuery, TraceSearch};
 pub use queries::History;
-pub(crate) use rebuild::{Rebuilt, continue_rebuild, rebuild_partition, write_due_snapshots};
+pub(crate) use rebuild::{RebuildJob, Rebuilt, write_due_snapshots};
+#[cfg(test)]
+pub(crate) use rebuild::{continue_rebuild, rebuild_partition};
 pub(crate) use recorded_searches::DaySummary;
 pub(crate) use recorded_streams::ItchCursors;
 pub(crate) use replay::{apply_log, apply_log_slices, load_latest_state, load_snapshot};

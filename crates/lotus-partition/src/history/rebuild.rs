@@ -3,12 +3,17 @@
 use super::log_view::is_amendment;
 use super::replay::quarantine_discarded_snapshots;
 use super::{HistoryError, LogView, Ring, apply_log, load_latest_state};
+use crate::Partition;
 use crate::recording::Recorder;
 use crate::snapshots::{SnapshotSchedule, store_snapshot};
-use lotus_ledger::{Amendments, OutputSink, Replay, RoutedReport};
+use crate::watchdog::ApplyGuard;
+use lotus_journal::Entry;
+use lotus_ledger::{Amendments, ApplyError, OutputSink, Replay, RoutedReport};
 use lotus_options::VenueOptions;
-use lotus_types::FeedMessage;
+use lotus_runtime::{Job, JobPanic, JobQueue};
+use lotus_types::{FeedMessage, PartitionId};
 use std::ops::ControlFlow;
+use std::sync::{Arc, Weak};
 
 /// A partition's state, ready to be handed to its processes.
 pub(crate) struct Rebuilt {
@@ -17,6 +22,62 @@ pub(crate) struct Rebuilt {
     pub feed: Ring<FeedMessage>,
     pub schedule: SnapshotSchedule,
     pub recorder: Option<Box<Recorder>>,
+}
+
+/// A rebuild in the background. Dropping it ends the job before its next entry.
+pub(crate) struct RebuildJob {
+    job: Job<Option<Result<Rebuilt, HistoryError>>>,
+    _interest: Arc<()>,
+}
+
+/// What the job of a [`RebuildJob`] knows about its owner.
+#[derive(Clone)]
+pub(crate) struct RebuildOwner {
+    partition: PartitionId,
+    interest: Weak<()>,
+}
+
+impl RebuildJob {
+    /// Computes the state at the end of `log`, from `previous` if there is one.
+    pub fn spawn(partition: &Partition, mut log: LogView, previous: Option<Box<Rebuilt>>) -> Self {
+        let (&Partition { id, options, hash_seed, .. }, interest) = (partition, Arc::new(()));
+        log.rebuild_owner =
+            Some(RebuildOwner { partition: id, interest: Arc::downgrade(&interest) });
+        let rebuild = move || {
+            (!log.is_abandoned()).then(|| match previous {
+                Some(previous) => continue_rebuild(*previous, &log, &options, hash_seed),
+                None => rebuild_partition(&log, &options, hash_seed),
+            })
+        };
+        let (queue, waker) = (JobQueue::Rebuild(id.0), partition.applier.get_waker());
+        Self { job: partition.system.spawn_job(queue, waker, rebuild), _interest: interest }
+    }
+
+    pub fn try_take(&self) -> Option<Result<Result<Rebuilt, HistoryError>, JobPanic>> {
+        self.job.try_take()?.transpose()
+    }
+}
+
+impl LogView {
+    /// Returns whether it belongs to a rebuild whose result nobody awaits.
+    fn is_abandoned(&self) -> bool {
+        self.rebuild_owner.as_ref().is_some_and(|owner| owner.interest.strong_count() == 0)
+    }
+
+    /// Applies the next `entry`. The watchdog observes that in a rebuild.
+    pub(super) fn apply_entry(
+        &self,
+        Replay { ledger, books }: &mut Replay,
+        entry: &Entry,
+        sink: &mut impl OutputSink,
+    ) -> Result<(), ApplyError> {
+        let guard =
+            self.rebuild_owner.as_ref().map(|it| ApplyGuard::new(it.partition, entry.index));
+        ledger.apply_entry_slice(entry.index, &entry.data, books, sink, || {
+            guard.iter().for_each(ApplyGuard::count_step);
+            false
+        })
+    }
 }
 
 struct OutputRings {
@@ -68,7 +129,7 @@ pub(crate) fn rebuild_partition(
     let mut schedule = SnapshotSchedule::new(&replay.ledger, &replay.books.pool, options);
     apply_log(&mut replay, log, &mut rings, |replay, _| {
         schedule.pass_entry(&replay.ledger, &replay.books.pool);
-        Ok(true)
+        Ok(!log.is_abandoned())
     })?;
     let recorder = Recorder::create_if_enabled(&replay.ledger, options);
     Ok(Rebuilt { replay, reports: rings.reports, feed: rings.feed, schedule, recorder })
@@ -90,19 +151,19 @@ pub(crate) fn continue_rebuild(
     {
         // One pass, because a second would halve the rate at which a slow disk gains on the log.
         log.visit_entries(*indexes.start(), |entry| {
-            let Replay { ledger, books, .. } = &mut replay;
             // A command that fails may have a skip record, which only a full rebuild looks for.
             if is_amendment(entry)
-                || ledger.apply_entry(entry.index, &entry.data, books, &mut rings).is_err()
+                || log.is_abandoned()
+                || log.apply_entry(&mut replay, entry, &mut rings).is_err()
             {
                 return Ok(ControlFlow::Break(()));
             }
-            schedule.pass_entry(ledger, &books.pool);
+            schedule.pass_entry(&replay.ledger, &replay.books.pool);
             is_complete = entry.index == *indexes.end();
             Ok(ControlFlow::Continue(()))
         })?;
     }
-    if !is_complete {
+    if !is_complete && !log.is_abandoned() {
         drop(replay);
         return rebuild_partition(log, options, hash_seed);
     }
@@ -129,4 +190,20 @@ pub(crate) fn write_due_snapshots(
         }
         Ok(true)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestLog;
+
+    #[test]
+    fn ends_an_abandoned_rebuild_after_its_current_entry() {
+        let mut log = TestLog::new().get_history().log;
+        log.rebuild_owner = Some(RebuildOwner { partition: PartitionId(0), interest: Weak::new() });
+
+        let rebuilt = rebuild_partition(&log, &VenueOptions::default(), 1).unwrap();
+
+        assert_eq!((rebuilt.replay.ledger.applied_index, log.get_last_index()), (1, 2));
+    }
 }

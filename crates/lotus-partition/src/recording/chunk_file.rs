@@ -33,6 +33,8 @@ pub(super) struct StoredChunk {
     pub span: Span,
     /// Set by the reader that finds its file missing or damaged.
     pub is_damaged: AtomicBool,
+    /// Whether the file only marks a span that is too long to record. Its stamp is then inverted.
+    pub is_omitted: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -49,7 +51,7 @@ fn split_key(Key(hash): Key) -> (usize, [u8; 2]) {
 
 impl StoredChunk {
     pub fn new(stamp: u64, span: Span) -> Self {
-        Self { stamp, span, is_damaged: false.into() }
+        Self { stamp, span, is_damaged: false.into(), is_omitted: false }
     }
 
     pub fn get_name(&self) -> String {

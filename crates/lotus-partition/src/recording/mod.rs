@@ -143,14 +143,19 @@ impl Recording {
     fn poll_jobs(&mut self, ledger: &Ledger, partition: &Partition) -> Outcome {
         if let Some(result) = self.gap_job.as_ref().and_then(Job::try_take) {
             (self.gap_job, self.may_have_gap) = (None, false);
-            if let Some(Some(chunks)) = partition.unwrap_history_result(result)? {
+            // A panic only leaves the gap.
+            if let Some(Some(chunks)) = partition.unwrap_history_result(result.or(Ok(Ok(None))))? {
                 (self.recomputed_chunks, self.is_update_due) = (chunks, true);
                 (self.next_search_time, self.may_have_gap) = (Time::ZERO, true);
             }
         }
         if let Some((job, taken_count)) = &self.update_job {
             let Some(result) = job.try_take() else { return Ok(()) };
-            let stored = Arc::new(partition.unwrap_job_result(result)?);
+            let stored = match result {
+                Ok(result) => Arc::new(result.map_err(|error| partition.stop_node(&error))?),
+                // A panic only drops the unwritten chunks.
+                Err(_) => self.chunks.stored.clone(),
+            };
             let old_chunks = (
                 std::mem::replace(&mut self.chunks.stored, stored),
                 Vec::from_iter(self.chunks.unwritten.drain(..taken_count)),

@@ -40,12 +40,13 @@ pub(super) fn find_expired_index(archive: &Archive) -> u64 {
 }
 
 impl ChunkSet {
-    /// Returns the chunks that are neither expired nor known to be damaged, in log order.
+    /// Returns the chunks that are neither omitted, expired nor known to be damaged, in log order.
     pub fn list_chunks<'a>(&'a self, archive: &'a Archive) -> Vec<Chunk<'a>> {
         let stored = (self.stored.iter())
-            .filter(|chunk| !chunk.is_damaged.load(Ordering::Relaxed))
+            .filter(|chunk| !chunk.is_omitted && !chunk.is_damaged.load(Ordering::Relaxed))
             .map(|chunk| Chunk { span: chunk.span, source: Source::File(archive, chunk) });
         let unwritten = (self.unwritten.iter())
+            .filter(|chunk| !chunk.is_omitted)
             .map(|chunk| Chunk { span: chunk.span, source: Source::Memory(chunk) });
         let expired_index = find_expired_index(archive);
         let chunks = stored.chain(unwritten);

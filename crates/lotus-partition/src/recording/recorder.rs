@@ -12,6 +12,10 @@ use std::sync::Arc;
 /// About 400 requests. A reader decodes a whole block for one report.
 const MAX_BLOCK_LENGTH: usize = 8 << 10;
 const MIN_BLOCKS_PER_CHUNK: usize = 4;
+/// A chunk ends only with an entry. If it grows to this multiple of its usual length, and to
+/// [`MIN_OMITTED_LENGTH`], its output is omitted.
+const OMISSION_FACTOR: usize = 16;
+const MIN_OMITTED_LENGTH: usize = 1 << 20;
 
 /// A point in the output.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,6 +52,8 @@ pub(super) struct MemoryChunk {
     pub span: Span,
     pub blocks: Vec<Arc<Block>>,
     pub itch_barriers: Vec<ItchBarrier>,
+    /// Whether it has no blocks, because an entry has too much output. Readers then replay the log.
+    pub is_omitted: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -99,7 +105,12 @@ fn count_periods(Ledger { trading_day, .. }: &Ledger) -> usize {
 
 impl MemoryChunk {
     fn new(start: OutputPosition) -> Self {
-        Self { span: Span { start, end: start }, blocks: Vec::new(), itch_barriers: Vec::new() }
+        Self {
+            span: Span { start, end: start },
+            blocks: Vec::new(),
+            itch_barriers: Vec::new(),
+            is_omitted: false,
+        }
     }
 }
 
@@ -154,7 +165,12 @@ impl Recorder {
     #[cold]
     fn finish_block(&mut self) {
         self.chunk_length += self.encoder.get_length();
-        self.chunk.blocks.extend(self.copy_block());
+        self.chunk.is_omitted |=
+            self.chunk_length > MIN_OMITTED_LENGTH.max(OMISSION_FACTOR * self.max_chunk_length);
+        match self.chunk.is_omitted {
+            true => self.chunk.blocks.clear(),
+            false => self.chunk.blocks.extend(self.copy_block()),
+        }
         self.encoder.start_block();
         self.keys.clear();
         (self.block_start, self.has_trade_key, self.has_labels) = (self.counts, false, false);
@@ -232,10 +248,15 @@ impl Recorder {
 
     /// Returns the open chunk. It can end with part of the output of the entry after its span.
     pub(super) fn copy_chunk(&self) -> MemoryChunk {
-        let MemoryChunk { span, blocks, itch_barriers } = &self.chunk;
+        let MemoryChunk { span, blocks, itch_barriers, is_omitted } = &self.chunk;
         charge_reductions(blocks.len() / 16);
         let blocks = blocks.iter().cloned().chain(self.copy_block()).collect();
-        MemoryChunk { span: *span, blocks, itch_barriers: itch_barriers.clone() }
+        MemoryChunk {
+            span: *span,
+            blocks,
+            itch_barriers: itch_barriers.clone(),
+            is_omitted: *is_omitted,
+        }
     }
 }
 

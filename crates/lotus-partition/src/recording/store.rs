@@ -32,11 +32,12 @@ impl ChunkStore {
         for name in self.archive.list_derived_files()? {
             let previous_index = chunks.last().map_or(0, |last| last.span.end.entry_index);
             match StoredChunk::parse_name(&name).filter(|StoredChunk { stamp, span, .. }| {
-                *stamp == self.stamp
+                [self.stamp, !self.stamp].contains(stamp)
                     && span.start.entry_index >= previous_index
                     && span.end.entry_index <= last_index
             }) {
-                Some(chunk) => chunks.push(Arc::new(chunk)),
+                Some(chunk) => chunks
+                    .push(Arc::new(StoredChunk { is_omitted: chunk.stamp != self.stamp, ..chunk })),
                 None => self.archive.remove_derived_file(&name)?,
             }
         }
@@ -45,7 +46,9 @@ impl ChunkStore {
 
     /// Returns `None` if the disk has no space for it.
     fn write_chunk(&self, chunk: &MemoryChunk) -> Result<Option<Arc<StoredChunk>>> {
-        let stored = StoredChunk::new(self.stamp, chunk.span);
+        let stamp = if chunk.is_omitted { !self.stamp } else { self.stamp };
+        let stored =
+            StoredChunk { is_omitted: chunk.is_omitted, ..StoredChunk::new(stamp, chunk.span) };
         let [index, blocks] = stored.encode_file(chunk);
         let is_written = self.archive.has_spare_space(MIN_RESERVE_FACTOR)?
             && self.archive.write_derived_file(&stored.get_name(), &[&index, &blocks])?;

@@ -269,3 +269,21 @@ fn decodes_the_output_of_colliding_sessions_and_symbols_after_batches() {
     assert!(actual == expected, "the reports differ");
     assert!(actual_messages == messages, "the messages differ");
 }
+
+#[test]
+fn omits_the_output_of_a_huge_entry_for_good_and_answers_from_the_log() {
+    let (mut log, mut chunks) = (create_log(), Vec::new());
+    log.append_sweep(600);
+    log.append_actions(3, [create_order(1, Side::Buy, 1)]);
+
+    let mut history = record_history(&log, &mut chunks);
+
+    let store = create_store(&log);
+    let loaded_chunks = store.load_chunks(history.get_last_index()).unwrap();
+    let get_length = |chunk| log.disk.open_file(&get_path(chunk), OpenMode::Read)?.get_length();
+    let max_length = loaded_chunks.iter().map(|chunk| get_length(chunk).unwrap()).max();
+    assert!(max_length < Some(1 << 20), "max_length is {max_length:?}");
+    assert_eq!(store.find_gap(&loaded_chunks, history.get_last_index(), &history), None);
+    history.chunks.stored = Arc::new(loaded_chunks);
+    assert_eq!(history.compare_recording(CHANNEL).unwrap(), Vec::<String>::new());
+}

@@ -14,22 +14,26 @@ use lotus_types::{NodeId, PartitionId, Symbol};
 use std::time::Duration;
 
 /// Runs `script` under load on a healthy cluster in three zones, and checks the history.
+pub(super) fn set_topology(plan: &mut Plan, (node_count, partition_count): (u16, u16)) {
+    let create_node =
+        |id| NodePlan { zone: id % 3, is_matching: true, is_gateway: true, drift_ppm: 0 };
+    plan.nodes = (0..node_count).map(create_node).collect();
+    plan.partition_count = partition_count;
+    plan.probe_symbols = Symbol::list_probes(partition_count);
+    plan.store.durability = Durability::Synced;
+}
+
 pub(super) fn run_cluster(
-    (node_count, partition_count): (u16, u16),
+    topology: (u16, u16),
     adjust_plan: impl Fn(&mut Plan),
     script: impl Fn(&mut Simulation) -> Verdict,
 ) {
-    let set_topology = |plan: &mut Plan| {
-        let create_node =
-            |id| NodePlan { zone: id % 3, is_matching: true, is_gateway: true, drift_ppm: 0 };
-        plan.nodes = (0..node_count).map(create_node).collect();
-        plan.partition_count = partition_count;
-        plan.probe_symbols = Symbol::list_probes(partition_count);
-        plan.store.durability = Durability::Synced;
+    let create_plan = |plan: &mut Plan| {
+        set_topology(plan, topology);
         adjust_plan(plan);
     };
     for seed in 0..3 {
-        let result = run_simulation(seed, set_topology, |simulation, _| {
+        let result = run_simulation(seed, create_plan, |simulation, _| {
             simulation.wait_until_healthy()?;
             simulation.set_trading(true);
             script(simulation)?;

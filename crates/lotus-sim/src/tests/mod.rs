@@ -17,6 +17,7 @@ mod gateway_moves;
 mod generations;
 mod handover;
 mod hung_disks;
+mod ledger_failures;
 mod link_backlog;
 mod live_market;
 mod logins;

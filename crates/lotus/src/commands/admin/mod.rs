@@ -14,6 +14,7 @@ mod resume_without;
 mod rotation;
 mod schedule;
 mod settings;
+mod stalled_replicas;
 mod target;
 mod trade_file;
 mod upgrade;

@@ -1,6 +1,7 @@
 //! `lotus admin rolling-restart`.
 
 use super::nodes::{find_member, open_cluster, wait_until};
+use super::stalled_replicas::StalledReplicas;
 use crate::output::print_result;
 use anyhow::{Context, Result, anyhow, ensure};
 use lotus_admin::{
@@ -97,10 +98,11 @@ fn restart_nodes(
     timeout_seconds: u64,
     has_lease: &dyn Fn() -> bool,
 ) -> Result<usize> {
+    let stalls = &StalledReplicas::default();
     for (index, node) in nodes.iter().enumerate() {
         let id = node.id;
         check_redundancy(&cluster.status, id)?;
-        wait_until_stoppable(cluster, id, timeout_seconds)?;
+        wait_until_stoppable(cluster, stalls, id, timeout_seconds)?;
         let get_incarnation = |status: &ClusterStatus| {
             Some(status.nodes.get(usize::from(id))?.parsed_status.as_ref()?.membership.incarnation)
         };
@@ -113,7 +115,7 @@ fn restart_nodes(
         wait_until(cluster, timeout_seconds, |status| {
             let is_new = get_incarnation(status).is_some_and(|actual| Some(actual) != incarnation);
             ensure!(is_new, "node {id} has not restarted");
-            check_readiness(status, id, Stage::AfterStart)
+            check_readiness(status, stalls, id, Stage::AfterStart)
         })?;
         // Otherwise leaderships accumulate on a few nodes. Going on without them is safe.
         let return_seconds = 2 * cluster.config.settings.leader_return_delay.as_secs() + 1;
@@ -134,11 +136,12 @@ fn restart_nodes(
 /// can start to hang during any wait, which only another probe shows.
 fn wait_until_stoppable(
     cluster: &mut NodeAdministration,
+    stalls: &StalledReplicas,
     node: u16,
     timeout_seconds: u64,
 ) -> Result<()> {
     let check_status = |status: &ClusterStatus| {
-        check_readiness(status, node, Stage::BeforeStop)?;
+        check_readiness(status, stalls, node, Stage::BeforeStop)?;
         check_peer_disks(status, node, |peer| status.is_disk_stalled(peer))
     };
     repeat_until_timeout(timeout_seconds, |get_remaining_seconds| {
@@ -260,7 +263,13 @@ fn check_relays(status: &ClusterStatus, group: &PartitionSummary, node: u16) -> 
     Ok(())
 }
 
-fn check_readiness(status: &ClusterStatus, node: u16, stage: Stage) -> Result<()> {
+fn check_readiness(
+    status: &ClusterStatus,
+    stalls: &StalledReplicas,
+    node: u16,
+    stage: Stage,
+) -> Result<()> {
+    let stalled_replicas = stalls.list_replicas(status);
     let is_ready = |replica: &ReplicaSummary| {
         let may_lag = stage == Stage::BeforeStop && replica.node == node;
         let is_full = replica.node == node && status.is_disk_full(node);
@@ -274,10 +283,15 @@ fn check_readiness(status: &ClusterStatus, node: u16, stage: Stage) -> Result<()
         if status.depends_on_full_disks(group) {
             return Ok(());
         }
+        // Stalled replicas restart one at a time, and each must be repaired by that.
+        let is_stalled = |node| stalled_replicas.contains(&(group.id, node));
+        let excuses_stalls = is_stalled(node) == (stage == Stage::BeforeStop);
         let is_ready = |replica: &ReplicaSummary| {
             let is_spare =
                 replica.state == "unreachable" && replica.node != node && !replica.is_retiring;
-            is_ready(replica) || (is_spare && has_enough_replicas(group))
+            is_ready(replica)
+                || (excuses_stalls && is_stalled(replica.node) && !replica.is_retiring)
+                || (is_spare && has_enough_replicas(group))
         };
         let mut blocking_replicas = group.replicas.iter().filter(|replica| !is_ready(replica));
         let remark = match blocking_replicas.any(|replica| status.is_disk_full(replica.node)) {
@@ -285,7 +299,8 @@ fn check_readiness(status: &ClusterStatus, node: u16, stage: Stage) -> Result<()
             false => "",
         };
         ensure!(
-            group.leader.is_some() && group.replicas.iter().all(is_ready),
+            (group.leader.is_some() || excuses_stalls && is_stalled(node))
+                && group.replicas.iter().all(is_ready),
             "{}{remark}",
             group.describe_group()
         );

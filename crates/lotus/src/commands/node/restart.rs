@@ -8,10 +8,13 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::mpsc;
 
-fn create_command() -> Result<Command> {
+/// Names the partitions that the watchdog has stopped. Any other restart tries them again.
+pub const STALLS_VARIABLE: &str = "LOTUS_LEDGER_STALLS";
+
+pub fn create_command() -> Result<Command> {
     let mut arguments = std::env::args_os();
     let mut command = Command::new(arguments.next().context("the command line is empty")?);
-    command.args(arguments);
+    command.args(arguments).env_remove(STALLS_VARIABLE);
     Ok(command)
 }
 

@@ -42,7 +42,11 @@ async fn inject_fault(
 /// Of several processes with one name, it crashes that of the first thread that has one.
 async fn crash_process(api: &Api, target: CrashTarget) -> Result<(), ApiError> {
     let (name, mut path) = match target {
-        CrashTarget::Instrument(text) => (format!("instrument-{}", parse_symbol(&text)?), None),
+        CrashTarget::Instrument(text) => {
+            let symbol = parse_symbol(&text)?;
+            api.execute_on_shards(move |_, node| node.start_instrument_owner(symbol)).await?;
+            (format!("instrument-{symbol}"), None)
+        }
         CrashTarget::Name(name) => (name, None),
         CrashTarget::Child { path, name } => (name, Some(path)),
     };

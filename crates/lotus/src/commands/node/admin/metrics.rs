@@ -43,7 +43,10 @@ const NODE_GAUGES: [Gauge<NodeStatus>; 7] = [
     ("resident_memory_bytes", "Resident memory of the process", |_| read_rss_bytes()),
 ];
 
-const PARTITION_GAUGES: [Gauge<PartitionStatus>; 12] = [
+const PARTITION_GAUGES: [Gauge<PartitionStatus>; 13] = [
+    ("partition_stopped", "1 if the replica has stopped after a failure of its ledger", |status| {
+        Some(status.stop_cause.is_some().into())
+    }),
     ("partition_output_differs", "1 if the replica's output differs from its leader's", |status| {
         Some((status.phase == PartitionPhase::OutputDiffers).into())
     }),
@@ -339,6 +342,7 @@ mod tests {
                 partition: PartitionId(0),
                 phase: PartitionPhase::Trading,
                 mirror_lag_ms: None,
+                stop_cause: None,
                 wait_cause: None,
                 instrument_count: 0,
                 feed_number: 0,
