@@ -239,7 +239,7 @@ fn restarts_four_of_five_replicas_while_the_fifth_is_down() {
     cluster.wait_until(|status| status.is_trading && status.tolerated_failure_count == 1);
     let output = cluster.run_command("admin upgrade status --dir cluster");
     assert!(
-        output.contains("Node 3 supports versions 4 to 4.\nNode 4 does not answer"),
+        output.contains("Node 3 supports versions 4 to 5.\nNode 4 does not answer"),
         "{output}"
     );
     assert!(cluster.run_command("admin upgrade finalize --dir cluster").contains("has version 4"));
