@@ -1,5 +1,6 @@
 """The reports of all sessions of a firm."""
 
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -7,7 +8,15 @@ from .channels import DAY_START_NUMBER, UNKNOWN_NUMBER, Channel, ChannelSubscrib
 from .codec import Message
 from .connection import Connection, ConnectionOptions
 from .errors import ProtocolError
-from .messages import Capacity, DropCopy, DropCopyLogin, DropCopySkipped, Report, ShortSale
+from .messages import (
+    Capacity,
+    DropCopy,
+    DropCopyLogin,
+    DropCopySkipped,
+    Heartbeat,
+    Report,
+    ShortSale,
+)
 from .values import get_partition
 
 
@@ -33,7 +42,9 @@ async def receive_copy(
     connection: Connection, header: Message, partition_count: int, channels: Mapping[int, Channel]
 ) -> DropCopyReport:
     """Receives the report that follows `header`, and gives it the generation of its channel."""
-    report = await connection.receive_message()
+    # A heartbeat passes a report that waits for its instrument's name.
+    while isinstance(report := await connection.receive_message(), Heartbeat):
+        pass
     if not isinstance(header, DropCopy) or not isinstance(report, Report):
         raise ProtocolError(f"expected DropCopy and a report, not {header} and {report}")
     partition = get_partition(report.symbol, partition_count)
@@ -72,13 +83,15 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
         # JSON turns the keys into strings.
         self._last_numbers = {int(key): number for key, number in dict(last_numbers or {}).items()}
         self._generation_ids = {int(key): value for key, value in (generation_ids or {}).items()}
+        self._queued_counts: Counter[int] = Counter()
         self._start_number = UNKNOWN_NUMBER if is_live else DAY_START_NUMBER
 
     def get_last_numbers(self) -> dict[int, int]:
         """Returns the position after the events received so far. Save it after handling them.
 
-        It has the last `DropCopyReport.number` by partition. It also covers each partition that a
-        node has served without a report, so that a restart on a later day skips nothing there.
+        It has the last `DropCopyReport.number` by partition, or that of a later report outside the
+        login's risk group. It also covers each partition that a node has served without a report,
+        so that a restart on a later day skips nothing there.
         """
         return dict(self._last_numbers)
 
@@ -99,9 +112,13 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
         }
 
     def _handle_start(self, channel: Channel) -> None:
-        self._last_numbers[channel.partition] = channel.next_number - 1
-        self._generation_ids[channel.partition] = channel.generation_id
+        self._save_channel_position(channel)
         self._state_changed.set()
+
+    def _save_channel_position(self, channel: Channel) -> None:
+        if self._queued_counts[channel.partition] == 0:
+            self._last_numbers[channel.partition] = channel.next_number - 1
+            self._generation_ids[channel.partition] = channel.generation_id
 
     def _is_ready(self) -> bool:
         # A report from before a live stream's start would be skipped.
@@ -111,12 +128,16 @@ class DropCopySubscriber(ChannelSubscriber[DropCopyReport]):
     def _record_delivery(self, event: DropCopyReport) -> None:
         self._last_numbers[event.partition] = event.number
         self._generation_ids[event.partition] = event.generation_id
+        self._queued_counts[event.partition] -= 1
+        self._save_channel_position(self._channels[event.partition])
 
     async def _handle_payload(self, address: str, connection: Connection, message: Message) -> None:
         if isinstance(message, DropCopySkipped):
             if self._advance_channel(address, message.partition, message.number):
                 self._channels[message.partition].next_number = message.number + message.count
+                self._save_channel_position(self._channels[message.partition])
             return
         copy = await receive_copy(connection, message, len(self._replicas), self._channels)
         if self._advance_channel(address, copy.partition, copy.number):
+            self._queued_counts[copy.partition] += 1
             self._queue_event(copy)

@@ -35,6 +35,7 @@ class SessionPosition:
     """What a session needs to continue in another process without a full replay."""
 
     login_epoch: int = 0
+    """The epoch of the latest accepted login."""
     last_request_id: int = 0
     """For information. Each login is issued new ids."""
     last_report_numbers: Sequence[int] = ()
@@ -45,6 +46,8 @@ class SessionPosition:
     """From the last site that accepted a login. A site that it has superseded accepts none."""
     site_proof: int = 0
     """Proves `site_epoch` to the venue."""
+    unstarted_partitions: Sequence[int] = ()
+    """With `skips_replay`, the partitions that still skip their reports and have no number yet."""
 
 
 Outcome = Report | Refused | Invalid | Voided

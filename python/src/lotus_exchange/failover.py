@@ -10,12 +10,12 @@ from dataclasses import replace
 from .attempts import Attempt
 from .client import BACKLOG_LENGTH, Client
 from .clock import LOGIN_TOLERANCE_NS, GatewayClock
-from .codec import encode_message
+from .codec import Message, encode_message
 from .connection import Backoff, Connection, ConnectionOptions, is_temporary
 from .errors import LoggedOutError, LotusError
 from .events import Disconnected, LoggedIn, Outcome, SessionEvent, SessionPosition
 from .gateways import Gateway, Silence, get_directory
-from .held import HeldRequests, Request, RequestBatch
+from .held import HeldRequests, Request, RequestBatch, refuse_request
 from .ledger import Ledger
 from .messages import (
     PROTOCOL_VERSION,
@@ -42,6 +42,8 @@ _MAX_HEARTBEAT_INTERVAL = 1.0
 _MOVE_ALL_SESSIONS = 1
 # A request skips a backoff up to this length, which covers three consecutive failures.
 _MAX_SKIPPED_BACKOFF = 0.02
+# A partition that has not started after a failover's time and an order deadline is unavailable.
+_START_TIMEOUT = 1.0
 
 
 class FailoverSession(Client[SessionEvent]):
@@ -64,7 +66,9 @@ class FailoverSession(Client[SessionEvent]):
             )
         super().__init__(options)
         start = position or SessionPosition()
-        self._ledger = Ledger(start, skips_replay and position is None)
+        self._ledger = Ledger(start, skips_replay)
+        self._accepted_epoch = start.login_epoch
+        self._has_start_timed_out = False
         self._site_epoch, self._site_proof = start.site_epoch, start.site_proof
         self._delivered_numbers = dict(enumerate(self._ledger.last_report_numbers))
         self._delivered_generation_ids = dict(self._ledger.generation_ids)
@@ -92,12 +96,13 @@ class FailoverSession(Client[SessionEvent]):
         ids = self._delivered_generation_ids
         generation_ids = [ids.get(partition, 0) for partition in partitions] if ids else ()
         return SessionPosition(
-            self._ledger.login_epoch,
+            self._accepted_epoch,
             self._ledger.last_request_id,
             numbers,
             generation_ids,
             self._site_epoch,
             self._site_proof,
+            tuple(sorted(self._ledger.unstarted_partitions)),
         )
 
     async def close(self) -> None:
@@ -150,6 +155,12 @@ class FailoverSession(Client[SessionEvent]):
 
     def _send_request(self, request: Request, outcome: asyncio.Future[Outcome]) -> None:
         assert self._connection is not None and self._monitor is not None
+        unstarted = self._ledger.unstarted_partitions
+        if unstarted and self._ledger.get_request_partition(request) in unstarted:
+            # Only a replay from a known number can settle a request whose connection ends.
+            self._ledger.renames.record_request(request, None)
+            refuse_request(request, outcome)
+            return
         if lost_alias := self._ledger.renames.take_lost_alias(request, self._ledger.login_epoch):
             self._connection.send_message(lost_alias)
         self._connection.send_message(request)
@@ -182,16 +193,18 @@ class FailoverSession(Client[SessionEvent]):
 
     def _is_ready(self) -> bool:
         # Only a heartbeat tells a slow link from an outage that must lengthen no order's lifetime.
-        return self._is_logged_in() and self._is_link_measured
+        has_started = not self._ledger.unstarted_partitions or self._has_start_timed_out
+        return self._is_logged_in() and self._is_link_measured and has_started
+
+    def _handle_start_timeout(self) -> None:
+        self._has_start_timed_out = True
+        self._state_changed.set()
 
     def _record_delivery(self, event: SessionEvent) -> None:
         if isinstance(event, Report):
             self._delivered_numbers[self._ledger.get_partition(event.symbol)] = event.number
         elif isinstance(event, ReportsExpired):
             self._delivered_numbers[event.partition] = event.last_report_number
-        elif isinstance(event, ReplayComplete) and self._ledger.skips_replay:
-            self._delivered_numbers[event.partition] = event.last_report_number
-            self._delivered_generation_ids[event.partition] = event.generation_id
         elif isinstance(event, GenerationStarted):
             self._delivered_numbers[event.partition] = event.generation
             self._delivered_generation_ids[event.partition] = event.generation_id
@@ -288,6 +301,10 @@ class FailoverSession(Client[SessionEvent]):
                 round_trip=time.monotonic() - send_time,
             )
             self._connection, self._monitor = connection, stack.enter_context(closing(monitor))
+            if self._ledger.unstarted_partitions:
+                delay = _START_TIMEOUT + accepted.order_deadline_ns / 1e9
+                timer = asyncio.get_running_loop().call_later(delay, self._handle_start_timeout)
+                stack.callback(timer.cancel)
             self._has_waiting_request.clear()
             self._send_held_requests()
             if gateway is not self._get_first_gateway():
@@ -301,9 +318,18 @@ class FailoverSession(Client[SessionEvent]):
                     self._record_exchange(message.client_time, is_login=False)
                 elif isinstance(message, GatewayList | MoveRequest):
                     continue
-                elif (event := self._ledger.handle_message(message)) is not None:
-                    self._queue_event(event)
+                else:
+                    self._handle_ledger_message(message)
             raise LotusError(f"{len(self._events)} events are queued; call receive_event")
+
+    def _handle_ledger_message(self, message: Message) -> None:
+        unstarted = self._ledger.unstarted_partitions
+        if isinstance(message, ReplayComplete) and message.partition in unstarted:
+            # No event of the partition precedes its start, so the position has that at once.
+            self._delivered_numbers[message.partition] = message.last_report_number
+            self._delivered_generation_ids[message.partition] = message.generation_id
+        if (event := self._ledger.handle_message(message)) is not None:
+            self._queue_event(event)
 
     def _record_exchange(self, send_time_ns: int, *, is_login: bool) -> None:
         duration_ns = time.monotonic_ns() - send_time_ns
@@ -313,9 +339,10 @@ class FailoverSession(Client[SessionEvent]):
             self._state_changed.set()
 
     def _should_defer_events(self) -> bool:
-        # An application that is taking events sets the pace of a long replay. Any other may be
-        # waiting for an outcome, so decoding continues.
-        return len(self._events) >= BACKLOG_LENGTH and self._yielding_call_count > 0
+        # The application sets the pace of a long replay, unless it may be waiting for an outcome.
+        return len(self._events) >= BACKLOG_LENGTH and (
+            self._yielding_call_count > 0 or not self._ledger.has_requests()
+        )
 
     async def _log_in(self, connection: Connection) -> LoginAccepted:
         partitions, send_time_ns = self._ledger.begin_login(), time.monotonic_ns()
@@ -327,7 +354,7 @@ class FailoverSession(Client[SessionEvent]):
             cancel_on_disconnect=self._cancel_on_disconnect,
             is_auxiliary=self._is_auxiliary,
             disconnect_grace_period_ms=self._grace_period_ms,
-            skips_replay=self._ledger.skips_replay,
+            skips_replay=self._ledger.is_skipping_replay(),
             site_epoch=self._site_epoch,
             site_proof=self._site_proof,
             partitions=partitions,
@@ -335,6 +362,7 @@ class FailoverSession(Client[SessionEvent]):
         connection.send_message(login)
         accepted = await connection.expect_message(LoginAccepted)
         self._ledger.accept_login(accepted.partition_count, accepted.first_request_id)
+        self._accepted_epoch = login.login_epoch
         if accepted.site_epoch:
             self._site_epoch, self._site_proof = accepted.site_epoch, accepted.site_proof
         self._record_exchange(send_time_ns, is_login=True)

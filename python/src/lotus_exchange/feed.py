@@ -18,6 +18,7 @@ from .messages import (
     SnapshotOrder,
     SnapshotRequest,
 )
+from .symbols import encode_symbol
 from .values import get_partition
 
 
@@ -54,6 +55,8 @@ class FeedSubscriber(ChannelSubscriber[Snapshot | FeedMessage]):
         self.books: dict[str, OrderBook] = {}
         """The books by symbol, after the events that have been received."""
         self._symbols = frozenset(symbols or ())
+        # A caller can give an instrument's name or its key.
+        self._keys = frozenset(map(encode_symbol, self._symbols))
         self._first_number = 1 if is_from_start else UNKNOWN_NUMBER
         # The incomplete snapshot of each partition.
         self._snapshots: defaultdict[int, list[Snapshot]] = defaultdict(list)
@@ -98,8 +101,9 @@ class FeedSubscriber(ChannelSubscriber[Snapshot | FeedMessage]):
     def _complete_snapshot(self, connection: Connection, message: SnapshotComplete) -> None:
         channel = self._channels[message.partition]
         snapshots = self._snapshots.pop(channel.partition, [])
-        listed_symbols = {snapshot.symbol for snapshot in snapshots}
-        if unlisted_symbols := self._list_symbols(channel.partition) - listed_symbols:
+        listed_keys = {encode_symbol(snapshot.symbol) for snapshot in snapshots}
+        symbols = self._list_symbols(channel.partition)
+        if unlisted_symbols := [it for it in symbols if encode_symbol(it) not in listed_keys]:
             raise LotusError(f"the symbols {sorted(unlisted_symbols)} are not listed")
         for snapshot in snapshots:
             self._queue_if_subscribed(snapshot)
@@ -107,7 +111,7 @@ class FeedSubscriber(ChannelSubscriber[Snapshot | FeedMessage]):
         connection.send_message(self._create_request(channel))
 
     def _queue_if_subscribed(self, event: Snapshot | FeedMessage) -> None:
-        if not self._symbols or event.symbol in self._symbols:
+        if not self._keys or encode_symbol(event.symbol) in self._keys:
             self._queue_event(event)
 
     def _record_delivery(self, event: Snapshot | FeedMessage) -> None:

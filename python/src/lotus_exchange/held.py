@@ -46,6 +46,17 @@ Request = (
 _RETRY_AFTER_US = 10_000
 
 
+def refuse_request(request: Request, outcome: asyncio.Future[Outcome]) -> None:
+    """Gives a request that was never sent its retryable outcome."""
+    if not outcome.cancelled():
+        refusal = Refused(
+            request_id=request.request_id,
+            retry_after_us=_RETRY_AFTER_US,
+            reason=RefuseReason.UNAVAILABLE,
+        )
+        outcome.set_result(refusal)
+
+
 @dataclass(eq=False)
 class RequestBatch:
     """The requests of one call, which are sent together or not at all."""
@@ -97,13 +108,7 @@ class HeldRequests:
     def _refuse_batch(self, batch: RequestBatch) -> None:
         self._timers.pop(batch).cancel()
         for request, outcome in batch.requests:
-            if not outcome.cancelled():
-                refusal = Refused(
-                    request_id=request.request_id,
-                    retry_after_us=_RETRY_AFTER_US,
-                    reason=RefuseReason.UNAVAILABLE,
-                )
-                outcome.set_result(refusal)
+            refuse_request(request, outcome)
 
     def _fail_batch(self, batch: RequestBatch, error: Exception) -> None:
         self._timers.pop(batch).cancel()

@@ -46,10 +46,9 @@ class Ledger:
     """Resolves the future of each request with its one outcome."""
 
     def __init__(self, position: SessionPosition, skips_replay: bool = False) -> None:
-        self.skips_replay = skips_replay
-        """Whether a partition without a position starts at the login."""
-        self._started_partitions: set[int] = set()
-        self._listed_partitions: set[int] = set()
+        self._skips_replay = skips_replay
+        self.unstarted_partitions = set(position.unstarted_partitions)
+        """Each skips its reports up to its first `ReplayComplete`, and gets no request before."""
         self.login_epoch = position.login_epoch
         self.last_request_id = position.last_request_id
         self.last_report_numbers = list(position.last_report_numbers)
@@ -66,6 +65,17 @@ class Ledger:
         """Returns the partition of `symbol`. It needs an earlier `accept_login`."""
         return get_partition(symbol, len(self.last_report_numbers))
 
+    def is_skipping_replay(self) -> bool:
+        """Returns whether a partition that the next login omits starts at that login."""
+        if self.last_report_numbers:
+            return bool(self.unstarted_partitions)
+        return self._skips_replay
+
+    def get_request_partition(self, request: Request) -> int:
+        """Returns the partition that `request` goes to."""
+        target = request.entries[0] if isinstance(request, MassQuote) else request
+        return self.get_partition(target.symbol)
+
     def begin_login(self) -> tuple[LoginEntry, ...]:
         """Raises the epoch for a new connection, and returns the `partitions` of its login."""
         self.login_epoch = max(self.login_epoch + 1, time.time_ns() // 1000)
@@ -74,8 +84,6 @@ class Ledger:
         for request in self._requests.values():
             request.is_in_doubt = True
             urgent_partitions.add(request.partition)
-        self._listed_partitions = urgent_partitions | self._started_partitions
-        self._started_partitions |= urgent_partitions
         return tuple(
             LoginEntry(
                 partition=index,
@@ -84,13 +92,15 @@ class Ledger:
                 generation_id=self.generation_ids.get(index, 0),
             )
             for index, number in enumerate(self.last_report_numbers)
-            if not self.skips_replay or index in self._listed_partitions
+            if index not in self.unstarted_partitions
         )
 
     def accept_login(self, partition_count: int, first_request_id: int) -> None:
         """Records the venue's number of partitions, and the request ids of the new connection."""
         self.last_request_id = first_request_id - 1
-        self.last_report_numbers = self.last_report_numbers or [0] * partition_count
+        if not self.last_report_numbers:
+            self.last_report_numbers = [0] * partition_count
+            self.unstarted_partitions = set(range(partition_count if self._skips_replay else 0))
         if (expected_count := len(self.last_report_numbers)) != partition_count:
             raise ValueError(
                 f"the position has {expected_count} partitions, but the venue {partition_count}"
@@ -103,8 +113,7 @@ class Ledger:
 
     def add_request(self, request: Request, outcome: Future[Outcome]) -> None:
         """Records a request that was sent on the current connection."""
-        target = request.entries[0] if isinstance(request, MassQuote) else request
-        partition = self.get_partition(target.symbol)
+        partition = self.get_request_partition(request)
         self._requests[request.request_id] = _Request(request, partition, outcome)
         self.renames.record_request(request, self.login_epoch)
 
@@ -200,11 +209,10 @@ class Ledger:
 
     def _complete_replay(self, message: ReplayComplete) -> None:
         partition, numbers = message.partition, self.last_report_numbers
-        if self.skips_replay and partition < len(numbers):
-            self._started_partitions.add(partition)
-            if partition not in self._listed_partitions:
-                numbers[partition] = message.last_report_number
-                self.generation_ids[partition] = message.generation_id
+        if partition in self.unstarted_partitions:
+            self.unstarted_partitions.remove(partition)
+            numbers[partition] = message.last_report_number
+            self.generation_ids[partition] = message.generation_id
         if partition >= len(numbers) or message.last_report_number > numbers[partition]:
             raise ProtocolError(f"reports are missing before {message}")
         self._replayed_partitions.add(partition)

@@ -20,6 +20,7 @@ from .messages import (
     Replace,
     Replaced,
 )
+from .symbols import encode_symbol
 
 _CAPACITY = 4096
 """Older replaces are only kept as one range of ids."""
@@ -40,19 +41,19 @@ class Renames:
     """The last replace that creates each id, oldest first."""
 
     def __init__(self) -> None:
-        self._renames: OrderedDict[tuple[str, int], _Rename] = OrderedDict()
+        self._renames: OrderedDict[tuple[bytes, int], _Rename] = OrderedDict()
         self._evicted_ids = range(0)
         self._evicted_connection: int | None = None
 
     def record_request(self, request: Request, connection: int | None) -> None:
         """Records `request`. `connection` is `None` if it was never sent."""
         if isinstance(request, NewOrder):
-            if rename := self._renames.get((request.symbol, request.order_id)):
+            if rename := self._find_rename(request.symbol, request.order_id):
                 rename.retry = request
         elif isinstance(request, Replace) and request.new_order_id != request.order_id:
-            parent_key = (request.symbol, request.order_id)
+            parent_key = (encode_symbol(request.symbol), request.order_id)
             has_parent = parent_key in self._renames or request.order_id in self._evicted_ids
-            key = (request.symbol, request.new_order_id)
+            key = (encode_symbol(request.symbol), request.new_order_id)
             self._renames[key] = _Rename(request, connection, has_parent)
             self._renames.move_to_end(key)
             if len(self._renames) > _CAPACITY:
@@ -62,7 +63,7 @@ class Renames:
         """Returns the message, if any, that must precede `request` on `connection`."""
         if not isinstance(request, Cancel | Replace):
             return None
-        if rename := self._renames.get((request.symbol, request.order_id)):
+        if rename := self._find_rename(request.symbol, request.order_id):
             is_lost, rename.connection = rename.connection != connection, connection
         else:
             is_lost = (
@@ -75,12 +76,15 @@ class Renames:
         if not isinstance(request, NewOrder | Replace):
             return
         order_id = request.new_order_id if isinstance(request, Replace) else request.order_id
-        rename = self._renames.get((request.symbol, order_id))
+        rename = self._find_rename(request.symbol, order_id)
         if rename is None or not (request is rename.replace or request is rename.retry):
             return
         is_unknown = isinstance(outcome, Rejected) and outcome.reason == RejectReason.UNKNOWN_ORDER
         if isinstance(outcome, Accepted | Replaced) or (is_unknown and not rename.has_parent):
-            del self._renames[request.symbol, order_id]
+            del self._renames[encode_symbol(request.symbol), order_id]
+
+    def _find_rename(self, symbol: str, order_id: int) -> _Rename | None:
+        return self._renames.get((encode_symbol(symbol), order_id)) if self._renames else None
 
     def _evict_oldest(self) -> None:
         (_, order_id), rename = self._renames.popitem(last=False)

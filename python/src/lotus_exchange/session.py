@@ -51,10 +51,13 @@ class Session(FailoverSession):
     through another gateway. Concurrent requests are sent in the order in which they start.
     Cancelling a call does not withdraw its request, which waits for a login for up to
     `connect_timeout`. Every report, outcomes included, is also an event, exactly once. The session
-    stops if 1,048,576 events are not received.
+    stops if 1,048,576 events are not received while a request awaits its outcome.
 
     Without a `position`, all the session's reports are replayed, or none with `skips_replay`;
-    `fetch_open_orders` then gives its open orders. With `cancel_on_disconnect`, the
+    `fetch_open_orders` then gives its open orders. A partition skips its reports up to its first
+    `ReplayComplete`. The opening waits for that, except in a partition that is unavailable for a
+    second plus the order deadline, whose requests are `Refused` until then.
+    With `cancel_on_disconnect`, the
     venue cancels the session's day orders once it has had no connection for
     `disconnect_grace_period` seconds: 1 to 3,600, or None for the venue's default. `is_auxiliary`
     makes cancel on disconnect ignore this login and the orders that it enters.

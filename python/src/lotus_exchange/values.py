@@ -21,7 +21,7 @@ def format_price(price: int) -> str:
 
 def get_partition(symbol: str, partition_count: int) -> int:
     """Returns the partition of `symbol`, which can be the wildcard `*N` of partition N."""
-    if re.fullmatch(r"\*(0|[1-9][0-9]*)", symbol):
+    if re.fullmatch(r"\*(0|[1-9][0-9]*)", symbol) and int(symbol[1:]) < 2**16:
         return int(symbol[1:]) % partition_count
     key = encode_symbol(symbol)
     fnv_hash = compute_hash(key[:3] + bytes(5) if key[0] & 0x80 else key)

@@ -12,6 +12,9 @@ use lotus_types::{
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// A partition that has not started after the time of a failover is unavailable.
+const START_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// The one outcome of a request. Only a report means that the request was journaled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -41,8 +44,21 @@ pub struct Client {
 
 impl Client {
     /// Logs in, trying the gateways until `timeout`. See [`SessionState::new`] for `position`.
-    /// After a slow login it also waits until [the link is measured](SessionState::is_link_measured).
+    /// After a slow login it also waits until [the link is measured](SessionState::is_link_measured),
+    /// and with `skips_replay` [for the start](Self::wait_for_start) of every partition.
     pub fn connect(
+        options: SessionOptions,
+        position: Option<SessionPosition>,
+        timeout: Duration,
+    ) -> Result<Self, ClientError> {
+        let mut client = Self::log_in(options, position, timeout)?;
+        let elapsed_time = client.driver.get_elapsed_time(client.last_receive_time);
+        client.wait_for_start(None, timeout.saturating_sub(elapsed_time))?;
+        Ok(client)
+    }
+
+    /// Like [`connect`](Self::connect), without waiting for any partition's start.
+    pub fn log_in(
         options: SessionOptions,
         position: Option<SessionPosition>,
         timeout: Duration,
@@ -63,6 +79,37 @@ impl Client {
         let _ =
             client.driver.wait_until(timeout, |state, _| state.is_link_measured().then_some(()));
         Ok(client)
+    }
+
+    /// With [`skips_replay`](SessionOptions::skips_replay), waits for the first `ReplayComplete` of the
+    /// partition of `symbol`, or of all. It leaves out a partition that one connection has not reached
+    /// within a second plus the order deadline. It fails if `timeout` ends without a login.
+    pub fn wait_for_start(
+        &mut self,
+        symbol: Option<Symbol>,
+        timeout: Duration,
+    ) -> Result<(), ClientError> {
+        let start_time = self.driver.poller.get_time();
+        let partition = symbol.map(|symbol| symbol.get_partition(self.get_partition_count()));
+        let has_started = |state: &SessionState| {
+            let unstarted = &state.get_position().unstarted_partitions;
+            partition.map_or(unstarted.is_empty(), |partition| !unstarted.contains(&partition))
+        };
+        let get_remaining_time =
+            |client: &Self| timeout.saturating_sub(client.driver.get_elapsed_time(start_time));
+        while !has_started(self.get_state()) {
+            self.wait_for_login(get_remaining_time(self))?;
+            let start_timeout = START_TIMEOUT + self.get_state().get_order_deadline();
+            let result = self
+                .driver
+                .wait_until(start_timeout.min(get_remaining_time(self)), |state, _| {
+                    (has_started(state) || !state.is_logged_in()).then_some(())
+                })?;
+            if result.is_none() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Sends a request, and waits only if the session is changing gateways. Its outcome is a later

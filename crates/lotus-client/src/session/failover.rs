@@ -22,7 +22,7 @@ impl SessionState {
             && !self.has_raised_epoch
         {
             self.has_raised_epoch = true;
-            self.ledger.position.login_epoch = self.ledger.position.login_epoch.max(value);
+            self.login_epoch = self.login_epoch.max(value);
             is_final = false;
         }
         is_final |= matches!(self.phase, Phase::LoggingOut { .. });

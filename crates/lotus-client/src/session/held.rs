@@ -19,6 +19,17 @@ pub(super) struct HeldRequest {
     pub expiry: Option<u64>,
 }
 
+impl HeldRequest {
+    pub fn create_refusal(&self) -> SessionEvent {
+        SessionEvent::Refused {
+            partition: self.partition,
+            request_id: self.request.request_id,
+            reason: RefuseReason::Unavailable,
+            retry_after: RETRY_INTERVAL,
+        }
+    }
+}
+
 /// In the order of the request ids.
 #[derive(Debug, Default)]
 pub(super) struct HeldRequests {
@@ -54,12 +65,7 @@ impl HeldRequests {
             return;
         }
         let expired = self.requests.extract_if(.., |held| held.deadline <= time);
-        events.extend(expired.map(|held| SessionEvent::Refused {
-            partition: held.partition,
-            request_id: held.request.request_id,
-            reason: RefuseReason::Unavailable,
-            retry_after: RETRY_INTERVAL,
-        }));
+        events.extend(expired.map(|held| held.create_refusal()));
         self.deadline = self.requests.iter().map(|held| held.deadline).min();
     }
 }

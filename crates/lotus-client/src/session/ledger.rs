@@ -11,7 +11,6 @@ use super::{
 use crate::DisconnectReason;
 use lotus_protocol::{MAX_PARTITION_COUNT, PartitionPosition, ServerMessage};
 use lotus_types::{GenerationId, PartitionId, Report, RequestId, Symbol};
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 #[derive(Debug)]
@@ -22,10 +21,8 @@ pub(super) struct Ledger {
     pub renames: Option<Box<super::renames::Renames>>,
     /// Whether any partition has ever attached this instance.
     pub has_attached: bool,
-    /// Whether a partition without a position starts at the login.
-    pub skips_replay: bool,
-    /// With `skips_replay`, the partitions that have had a `ReplayComplete`, so that even 0 is a position.
-    started_partitions: BTreeSet<PartitionId>,
+    /// Whether every partition is unstarted if the position has none.
+    skips_replay: bool,
     /// Whether the current login has had its `ReplayComplete`, for each of the venue's partitions.
     is_replayed: Vec<bool>,
     /// What the first login was issued. This instance has assigned every id from it up to
@@ -35,7 +32,6 @@ pub(super) struct Ledger {
 
 impl Ledger {
     pub fn new(position: Option<SessionPosition>, skips_replay: bool) -> Self {
-        let skips_replay = skips_replay && position.is_none();
         let position = position.unwrap_or_default();
         let partition_count = position.last_report_numbers.len();
         assert!(
@@ -48,10 +44,23 @@ impl Ledger {
             renames: None,
             has_attached: false,
             skips_replay,
-            started_partitions: BTreeSet::new(),
             is_replayed: Vec::new(),
             first_request_id: None,
         }
+    }
+
+    /// Returns whether a partition that the next login omits starts at that login.
+    pub fn is_skipping_replay(&self) -> bool {
+        match self.position.last_report_numbers.is_empty() {
+            true => self.skips_replay,
+            false => !self.position.unstarted_partitions.is_empty(),
+        }
+    }
+
+    /// Returns whether `partition` has a report number. Only then can a replay settle a request.
+    #[inline]
+    pub fn has_started(&self, partition: PartitionId) -> bool {
+        !self.position.unstarted_partitions.contains(&partition)
     }
 
     /// Returns the `partitions` of a login.
@@ -72,10 +81,9 @@ impl Ledger {
         for entry in self.outstanding.iterate() {
             positions[usize::from(entry.partition.0)].is_urgent = true;
         }
-        positions.retain(|position| {
-            position.last_report_number > 0
-                || position.is_urgent
-                || self.started_partitions.contains(&position.partition)
+        positions.retain(|position| match self.is_skipping_replay() {
+            true => self.has_started(position.partition),
+            false => position.last_report_number > 0 || position.is_urgent,
         });
         positions
     }
@@ -89,6 +97,10 @@ impl Ledger {
             && first_request_id.0 > 0
             && (numbers.is_empty() || numbers.len() == usize::from(partition_count));
         if is_valid {
+            if numbers.is_empty() && self.skips_replay {
+                self.position.unstarted_partitions =
+                    (0..partition_count).map(PartitionId).collect();
+            }
             numbers.resize(partition_count.into(), 0);
             self.is_replayed = vec![false; partition_count.into()];
             if self.first_request_id.is_none() {
@@ -153,11 +165,7 @@ impl Ledger {
             ServerMessage::ReplayComplete { partition, last_report_number, generation_id }
                 if self.is_replayed.get(usize::from(partition.0)) == Some(&false) =>
             {
-                if self.skips_replay
-                    && self.started_partitions.insert(partition)
-                    && !self.has_request_in_doubt(partition)
-                    && self.position.last_report_numbers[usize::from(partition.0)] == 0
-                {
+                if self.position.unstarted_partitions.remove(&partition) {
                     self.set_position(partition, last_report_number, generation_id);
                 }
                 return self.complete_replay(partition, last_report_number, events);

@@ -22,20 +22,19 @@ impl SessionState {
 
     pub(super) fn send_login(&mut self, now: u64, connection: ConnectionId) {
         let wall_time_us = now.wrapping_add(self.wall_time_offset) / 1000;
-        let login_epoch = wall_time_us.max(self.ledger.position.login_epoch.saturating_add(1));
-        self.ledger.position.login_epoch = login_epoch;
+        self.login_epoch = wall_time_us.max(self.login_epoch.saturating_add(1));
         let login = ClientMessage::Login {
             protocol_version: PROTOCOL_VERSION,
             session: self.options.credentials.session,
             secret: self.options.credentials.secret,
-            login_epoch,
+            login_epoch: self.login_epoch,
             cancel_on_disconnect: self.options.cancel_on_disconnect,
             is_auxiliary: self.options.is_auxiliary,
             // An invalid period must stay invalid, so that the venue refuses it.
             disconnect_grace_period_ms: (self.options.disconnect_grace_period)
                 .map_or(0, |period| period.as_millis().clamp(1, u32::MAX.into()) as u32),
             next_request_id: self.held.get_first_id().or(self.ledger.get_next_request_id()),
-            skips_replay: self.ledger.skips_replay,
+            skips_replay: self.ledger.is_skipping_replay(),
             site_token: self.ledger.position.site_token,
             partitions: self.ledger.list_positions(),
         };
@@ -73,6 +72,7 @@ impl SessionState {
         {
             return false;
         }
+        self.ledger.position.login_epoch = self.login_epoch;
         if site_token.epoch != 0 {
             self.ledger.position.site_token = site_token;
         }

@@ -72,6 +72,8 @@ pub struct SessionState {
     is_moving: bool,
     /// Unix time minus the caller's time, modulo 2^64.
     wall_time_offset: u64,
+    /// The epoch of the latest attempt, which the venue may have refused.
+    login_epoch: u64,
     has_raised_epoch: bool,
     /// The venue's order deadline at the last login.
     order_deadline_ns: u64,
@@ -101,6 +103,7 @@ impl SessionState {
         let random = Pcg32::seed_from_u64(options.seed);
         Self {
             phase: Phase::Stopped,
+            login_epoch: position.as_ref().map_or(0, |position| position.login_epoch),
             ledger: Ledger::new(position, options.skips_replay),
             commands: CommandQueue::default(),
             backoff: Backoff::default(),

@@ -107,6 +107,7 @@ impl SessionState {
         let request = Request { request_id, symbol, action };
         // A cancel stays with the gateway that knows the replaces in flight before it.
         let must_hold = self.held.get_count() > 0
+            || !self.ledger.has_started(partition)
             || (self.selector.is_target_ready() && !action.is_cancel())
             || self.selector.find_departure(now).is_some();
         match &mut self.phase {
@@ -176,7 +177,13 @@ impl SessionState {
     pub(super) fn send_held_requests(&mut self, now: u64, events: &mut Vec<SessionEvent>) {
         let Phase::LoggedIn { liveness: Liveness { clock, .. }, .. } = self.phase else { return };
         self.held.refuse_expired(now, events);
-        for HeldRequest { request, entries, partition, expiry, .. } in self.held.take_all() {
+        for held in self.held.take_all() {
+            // Waiting for the start would delay the later requests for other partitions.
+            if !self.ledger.has_started(held.partition) {
+                events.push(held.create_refusal());
+                continue;
+            }
+            let HeldRequest { request, entries, partition, expiry, .. } = held;
             self.write_request(
                 now,
                 (request, entries),

@@ -23,8 +23,10 @@ pub struct SessionOptions {
     /// For a tool that uses another program's session: cancel on disconnect then ignores this login
     /// and the orders that it enters. It overrides `cancel_on_disconnect`. FIX does not have it.
     pub is_auxiliary: bool,
-    /// Whether a session without a saved position gets only the reports that follow its first login,
-    /// instead of all. A mass status request then lists its open orders. FIX does not have it.
+    /// Whether a session without a saved position skips each partition's reports up to its first
+    /// [`ReplayComplete`](SessionEvent::ReplayComplete), instead of getting all. Until then, requests
+    /// for that partition are `Refused`; [`Client::connect`](crate::Client::connect) waits for it. A
+    /// mass status request then lists the open orders. FIX does not have it.
     pub skips_replay: bool,
     /// How the blocking client connects. The default allows only loopback addresses.
     pub tls: TlsOptions,
@@ -87,7 +89,7 @@ pub enum OrderLifetime {
 /// that has never logged in.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionPosition {
-    /// Epoch of the latest login.
+    /// Epoch of the latest accepted login.
     pub login_epoch: u64,
     /// The id of the latest request, for information. Another process is issued new ids.
     pub last_request_id: RequestId,
@@ -99,6 +101,10 @@ pub struct SessionPosition {
     /// From the last site that accepted a login. A site that it has superseded accepts none with it.
     #[serde(default)]
     pub site_token: lotus_types::SiteToken,
+    /// With [`skips_replay`](SessionOptions::skips_replay), the partitions that still skip their
+    /// reports and have no number yet.
+    #[serde(default)]
+    pub unstarted_partitions: std::collections::BTreeSet<PartitionId>,
 }
 
 /// A request that was queued for sending. Exactly one outcome event follows.

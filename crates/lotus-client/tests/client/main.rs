@@ -9,6 +9,7 @@ mod harness;
 mod moves;
 mod names;
 mod outcomes;
+mod positions;
 mod sockets;
 mod stream;
 mod subscriber;

@@ -388,31 +388,3 @@ proptest! {
         prop_assert_eq!(reports, venue.journals);
     }
 }
-
-#[test]
-fn skips_the_replay_only_in_partitions_without_a_position_or_a_request_in_doubt() {
-    let options = SessionOptions { skips_replay: true, ..create_session_options() };
-    let mut harness = Harness::start_session(options, None);
-    let list_partitions = |harness: &mut Harness<SessionState>| match harness.wait_for_login() {
-        ClientMessage::Login { skips_replay: true, partitions, .. } => {
-            Vec::from_iter(partitions.iter().map(|it| (it.partition.0, it.last_report_number)))
-        }
-        other => panic!("{other:?}"),
-    };
-    assert_eq!(list_partitions(&mut harness), []);
-    harness.deliver(create_login_accepted(0));
-    harness.deliver(create_replay_complete(0, 0));
-    harness.close();
-    assert_eq!(list_partitions(&mut harness), [(0, 0)]);
-    harness.deliver(create_login_accepted(0));
-    harness.send_order(1);
-    harness.close();
-    assert_eq!(list_partitions(&mut harness), [(0, 0), (1, 0)]);
-    harness.deliver(create_login_accepted(0));
-
-    // The skipped reports could answer the request.
-    harness.deliver(create_replay_complete(1, 5));
-
-    assert!(!harness.machine.is_logged_in());
-    assert_eq!(harness.machine.get_outstanding_count(), 1);
-}

@@ -442,6 +442,20 @@ fn start_scripted_gateway(
     address
 }
 
+#[test]
+fn connects_only_once_the_partitions_have_started() {
+    let first = start_scripted_gateway(10_000, vec![create_replay_complete(0, 3)], drop);
+    let replays = vec![create_replay_complete(0, 3), create_replay_complete(1, 5)];
+    let second = start_scripted_gateway(10_000, replays, |stream| {
+        _ = serve_connection(stream, |_| Vec::new());
+    });
+    let options = SessionOptions { skips_replay: true, ..create_options(&[first, second]) };
+
+    let client = Client::connect(options, None, TIMEOUT).unwrap();
+
+    assert_eq!(client.get_state().get_position().last_report_numbers, [3, 5]);
+}
+
 fn read_message(stream: &mut TcpStream) -> Option<ClientMessage> {
     let (mut input, mut byte) = (Vec::new(), [0]);
     loop {

@@ -246,11 +246,9 @@ fn fails_if_no_node_serves_a_channel() {
 
 #[test]
 fn prints_the_outcome_of_an_order_although_the_replay_of_earlier_reports_would_not_end() {
-    let skips_replay = std::cell::Cell::new(false);
     let arguments = "order new buy AAPL 1 1 --retries 0";
     let mut command = create_command_for_mock(arguments, move |message, send| match message {
-        ClientMessage::Login { skips_replay: value, .. } => {
-            skips_replay.set(value);
+        ClientMessage::Login { skips_replay, .. } => {
             send(ServerMessage::LoginAccepted {
                 firm: FirmId(0),
                 partition_count: 1,
@@ -260,16 +258,15 @@ fn prints_the_outcome_of_an_order_although_the_replay_of_earlier_reports_would_n
                 first_request_id: RequestId(1),
                 site_token: Default::default(),
             });
+            if skips_replay {
+                send(ServerMessage::ReplayComplete {
+                    partition: PartitionId(0),
+                    last_report_number: 7,
+                    generation_id: Default::default(),
+                });
+            }
         }
         ClientMessage::Request { request: Request { request_id, .. }, .. } => {
-            if !skips_replay.get() {
-                return send(ServerMessage::Pending { request_id });
-            }
-            send(ServerMessage::ReplayComplete {
-                partition: PartitionId(0),
-                last_report_number: 7,
-                generation_id: Default::default(),
-            });
             let (order_id, reason) = (OrderId(1), RejectReason::Halted);
             let kind = ReportKind::Rejected { request_id, order_id, reason };
             let timestamp = Timestamp(0);

@@ -108,7 +108,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         tls,
         ..SessionOptions::new(gateways, credentials)
     };
-    let mut client = Client::connect(options, None, arguments.connection.timeout)?;
+    let mut client = Client::log_in(options, None, arguments.connection.timeout)?;
     for action in earlier_actions {
         if let result @ Err(_) = client.submit_everywhere(action, arguments.connection.timeout) {
             return Ok(mass_cancel::print_result(action, result, arguments.json));
@@ -121,6 +121,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         | ProtectionAction::SetLimit { .. },
     ) = action
     {
+        client.wait_for_start(symbol, arguments.connection.timeout)?;
         return list::print_statuses(&mut client, symbol, action, &arguments);
     }
     let Some(symbol) = symbol else {

@@ -32,6 +32,13 @@ pub(super) fn submit_with_retries(
 ) -> Result<Outcome, ClientError> {
     let order_deadline = client.get_state().get_order_deadline();
     let limit = compute_send_limit(arguments.retry_count, order_deadline);
+    let timeout = arguments.connection.timeout;
+    // Half of the time is left for the attempts, whose refusals then name an unavailable partition.
+    let start_timeout = if action.is_cancel() { timeout } else { timeout.min(limit / 2) };
+    match client.wait_for_start(Some(symbol), start_timeout) {
+        Ok(()) | Err(ClientError::Timeout { .. }) => {}
+        Err(error) => return Err(error),
+    }
     let mut attempt_index = 0;
     loop {
         let age = start_time.elapsed();
@@ -42,7 +49,6 @@ pub(super) fn submit_with_retries(
             let reason = RefuseReason::DeadlineExpired;
             return Ok(Outcome::Refused { reason, retry_after: Duration::ZERO });
         }
-        let timeout = arguments.connection.timeout;
         let outcome = match &arguments.command {
             super::Command::Quotes(command) if let Some(entry) = command.create_entry() => {
                 client.submit_quotes(&[entry], timeout)?
