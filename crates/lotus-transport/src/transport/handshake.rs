@@ -237,10 +237,17 @@ impl Handshake {
     ) -> Result<Option<Hello>, HandshakeError> {
         match (frame.kind, self.remote) {
             (FrameKind::Hello, None) => {
+                let remote = Hello::decode(frame.payload);
                 if self.local.request.is_none() {
+                    // A removed node has missed every later upgrade, and its notice has no version.
+                    if let Ok(Hello { identity, request: Some(request), .. }) = &remote
+                        && request.purpose == Purpose::RemovalQuery
+                    {
+                        self.local.identity.versions = identity.versions;
+                    }
                     self.local.encode(output);
                 }
-                let remote = Hello::decode(frame.payload)?;
+                let remote = remote?;
                 self.check_hello(&remote)?;
                 let proof = Self::compute_proof(&self.keys[0], &self.local, &remote);
                 wire::encode_frame(output, FrameKind::Proof, |output| {

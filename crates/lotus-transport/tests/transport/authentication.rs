@@ -4,7 +4,7 @@ use crate::fixture::{Fixture, create_placement, get_address, milliseconds};
 use lotus_runtime::{ExitReason, Socket, Waker};
 use lotus_transport::handshake::{
     Authenticator, DialRequest, Handshake, HandshakeError, Hello, MAX_HANDSHAKE_FRAME_LENGTH,
-    Purpose,
+    Purpose, VersionRange,
 };
 use lotus_transport::wire::{self, Heartbeat};
 use lotus_transport::{ClusterId, ClusterOptions};
@@ -106,6 +106,23 @@ fn refuses_another_format_version() {
     let actual = feed_frames(&mut create_authenticator(1).start_accepting(), &hello);
 
     assert_eq!(actual, Err(HandshakeError::WrongVersion(200)));
+}
+
+#[test]
+fn authenticates_only_a_removal_query_without_a_common_version() {
+    for (purpose, expected) in [(Purpose::RemovalQuery, true), (Purpose::Link(1), false)] {
+        let (mut dialer, mut acceptor) = (create_authenticator(0), create_authenticator(1));
+        dialer.set_versions(VersionRange { min: 4, max: 4 });
+        acceptor.set_versions(VersionRange { min: 5, max: 5 });
+        let (mut hello, mut accepting) = (Vec::new(), acceptor.start_accepting());
+        let mut dialing = dialer.start_dialing(DialRequest { purpose, ..REQUEST }, &mut hello);
+
+        let actual = feed_frames(&mut accepting, &hello)
+            .and_then(|(reply, _)| feed_frames(&mut dialing, &reply))
+            .and_then(|(proof, _)| feed_frames(&mut accepting, &proof));
+
+        assert_eq!(actual.is_ok(), expected, "{purpose:?}");
+    }
 }
 
 #[test]
