@@ -1,10 +1,11 @@
-# A forced recovery of damaged logs can hang, or lose more than it must
+# A forced recovery hung if one survivor contradicted the other's commits
 
-Status: open
+Status: fixed
 
-- **Found by** group seeds 8,200,011,732 and 8,200,079,470 at `a842b998`. Each needs a permanent loss of voters, and damage to every survivor's log.
-- **The hang.** One survivor's log ends at a committed entry, because damage has removed its later ones. The other has a shorter, uncommitted tail of a higher term, which the lost leader had overwritten. The override takes the higher term for the most recent log. The first survivor cannot replace its committed entries with it, so it never votes, and the command has nothing left to force. Stopping the second survivor and passing `--majority-lost` should continue from the first; that was not tried.
-- **The loss.** A sole survivor's log ends before its retained history, so it continues from a snapshot. It takes the newest one that it had at its start, and discards one that an interrupted catch-up has stored since. The command names the last entry that it keeps. A restart of that node before the command should avoid it.
-- **Related seeds,** at `aee550f7`, explained only by reading. In 9,100,640,274 and 9,100,656,434, a sole survivor crashes during its override and then waits for a second forced recovery. In 9,100,062,168, a catch-up that has abandoned two snapshots appends after the first, which the model rejects with a panic. Seed 9,100,883,095 stalls with two of five nodes down while a third voter is replaced, and is not diagnosed.
-- **Not attempted.** The first needs every survivor to drop a tail that another's commit contradicts, before any compares logs. The second needs the end of a received snapshot, which only a start reads.
-- **Test.** `known_issue_forced_recovery_of_damaged_logs` in `crates/lotus-replication/src/consensus/tests.rs` shows the first. Only its seed shows the second.
+- **Found by** group seed 8,200,011,732, and on real processes by the independent test of the admitted area.
+- **Symptom.** Damage had ended one survivor's log at a committed entry. The other had an uncommitted tail of a higher term, which the lost leader had overwritten. The first never voted, and the command had nothing left to force.
+- **Cause.** The override took the higher term for the most recent log. Raft's rule assumes that the later term which committed those entries is in some log, and damage had removed it.
+- **Fix.** At its override, a replica drops its entries of a higher term than a commit that an answerer reports and its log lacks. A replica that was forced to copy such a log stops the group again, so a source that had not restarted takes part in the next override, which the command issues by itself: it forced each replica once, and now repeats that for one without a log to copy.
+  - Argument: an entry of a higher term in a log that lacks a committed entry of the same fork can never commit, so nobody was told of it. Only an override truncates, and it has erased the lineage's record.
+  - Rejected: truncating on any gossiped position, which would change logs outside a forced recovery. Letting the holder of the commit append an entry of the override's term lets two survivors write different entries at one position.
+- **Test.** `forces_survivors_of_which_one_contradicts_the_commits_of_the_other`, which replaces the expected failure. The group simulation now requires the entries of the uncontradicted log.

@@ -1,6 +1,6 @@
 # After a second disk loss, a catch-up discards the last copy of entries that nobody can confirm
 
-Status: fixed
+Status: open, narrowed
 
 - **Found by** a review of [the earlier fix](catch_up_discards_last_copy.md), and reproduced in the group simulation.
 - **Symptom.** Replica A is far behind. B loses its disk and recovers, and C loses its disk while B still backfills. The history between A's log and B's snapshot is then lost, as documented. The gap also included the last entries of A's log, whose commit A never learned. The books are right.
@@ -16,4 +16,6 @@ Status: fixed
   - Always waiting for the silent voter changes nothing: C returns empty and confirms nothing. It also stops a group whose dead voter was complete.
   - The majority position of overrides is no proof of a commit: a later leader had replaced it in 308 of 400,000 seeds. Restricted to logs that still contain it, it held in 100,000 seeds, but peers pass it on, so an old disk can defeat that restriction.
 - **Fix.** B's snapshot now [records every term](../snapshot-terms.md), which decides both histories. The argument above remains for sources without such a snapshot.
-- **Tests.** `keeps_the_last_copy_of_an_entry_through_a_restart_and_a_second_disk_loss` and `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_loss`. The planted bugs are `IgnoreSnapshotTerms`, `DiscardIrrevocableEntries`, `TrustStandbyAmongFive` and `IgnoreUncommittedProposal`.
+- **Third fix.** A snapshot of formats 1 to 3 has no terms, and one that follows damage lacks those before it. The [term starts](many_terms_hide_deposed_requests.md) that every node gossips and stores now decide too: a committed start with the previous term P at index I proves the position (P, I − 1). Only starts of the replica's fork count, up to the source's next entry, are used, because others may be of a discarded history.
+- **No fix exists for the rest.** A has restarted, no surviving snapshot has the terms, and no reachable node has the start of the term after P, as when an earlier release wrote that history. The two histories under "Why a restarted A could not keep them" then leave the same bytes on every node, and P committed in only one. A keeps those entries in a `damaged-*` file.
+- **Tests.** `keeps_the_last_copy_of_an_entry_that_only_a_term_start_confirms`, the expected failure `known_issue_second_disk_loss_discards_unconfirmed_entries`, `keeps_the_last_copy_of_an_entry_through_a_restart_and_a_second_disk_loss` and `keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_loss`. The planted bugs are `IgnoreSnapshotTerms`, `DiscardIrrevocableEntries`, `TrustStandbyAmongFive` and `IgnoreUncommittedProposal`.

@@ -51,6 +51,11 @@ impl AdminClient {
         self.post_json(&format!("/partitions/{id}/resume-without"), &nodes)
     }
 
+    /// Tells the node's replica that the machine which it has left is erased or has rebooted.
+    pub fn declare_old_machine_erased(&self, id: PartitionId) -> Result<()> {
+        self.post_json(&format!("/partitions/{id}/old-machine-erased"), &())
+    }
+
     /// Tells the node's replica that others may have resumed without it, in `term` or later.
     pub fn raise_fence_term(&self, id: PartitionId, term: u64) -> Result<()> {
         self.post_json(&format!("/partitions/{id}/fence-term"), &term)

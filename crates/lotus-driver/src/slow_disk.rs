@@ -73,6 +73,10 @@ impl FileSystem for SlowFileSystem {
         self.inner.map_machine_memory(directory, name, word_count)
     }
 
+    fn identify_location(&self, directory: &Path) -> io::Result<Option<String>> {
+        self.inner.identify_location(directory)
+    }
+
     fn read_boot_id(&self) -> io::Result<String> {
         self.inner.read_boot_id()
     }

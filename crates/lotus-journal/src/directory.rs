@@ -87,6 +87,10 @@ impl Directory {
             .add_context("map the machine's memory for", &self.path)
     }
 
+    pub fn identify_location(&self) -> Result<Option<String>> {
+        self.file_system.identify_location(&self.path).add_context("locate", &self.path)
+    }
+
     pub fn read_boot_id(&self) -> Result<String> {
         self.file_system.read_boot_id().add_context("read the boot id for", &self.path)
     }

@@ -19,6 +19,7 @@ mod error;
 mod file_system;
 pub mod format;
 mod journal;
+mod location;
 mod log;
 mod open_file;
 mod options;

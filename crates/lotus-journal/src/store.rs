@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use crate::archive::{ArchiveScan, scan_archive};
 use crate::directory::Directory;
+use crate::location::{list_moved_groups, record_location};
 use crate::log::boot_marker::{has_stale_marker, remove_markers, write_marker};
 use crate::log::end_marker::{EndMarker, LogEnd};
 use crate::log::manifest::{INITIAL_MANIFEST_NAME, MANIFEST_NAME, Manifest};
@@ -102,6 +103,7 @@ pub fn open_store(
     for (group, archive) in &scan.archives {
         archive.repair(&get_group_directory(&root, *group))?;
     }
+    record_location(&root, &scan.manifest.groups)?;
     remove_markers(&log)?;
     if options.durability == Durability::Written {
         write_marker(&log)?;
@@ -115,7 +117,7 @@ pub fn open_store(
         synced_position: 0,
     };
     let writer = LogWriter::new(factory, EndMarker::create(&log, end)?, segments, &scan.manifest);
-    let contents = StoreContents::new(root, scan, Some(options));
+    let contents = StoreContents::new(root, scan, Some(options))?;
     Ok(Store {
         contents,
         device: LogDevice::new(options.durability, is_direct),
@@ -151,7 +153,7 @@ pub fn read_store_with_segment_size(
         root.lock()?;
         return Err(scan.damage.swap_remove(0));
     }
-    Ok(StoreContents::new(root, scan, None))
+    StoreContents::new(root, scan, None)
 }
 
 struct StoreScan {
@@ -212,9 +214,10 @@ pub struct StoreContents {
 }
 
 impl StoreContents {
-    fn new(root: Directory, scan: StoreScan, options: Option<StoreOptions>) -> Self {
-        let archives = Archives::new(root.clone(), options, &scan.archives);
-        Self { root, options, manifest: scan.manifest, archives }
+    fn new(root: Directory, scan: StoreScan, options: Option<StoreOptions>) -> Result<Self> {
+        let moved_groups = list_moved_groups(&root)?;
+        let archives = Archives::new(root.clone(), options, &scan.archives, moved_groups);
+        Ok(Self { root, options, manifest: scan.manifest, archives })
     }
 
     /// Returns the groups that were created on this disk or have written to it, in order.

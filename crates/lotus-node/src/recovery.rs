@@ -26,6 +26,15 @@ impl Node {
         is_accepted
     }
 
+    /// Calls [`Group::declare_old_machine_erased`](lotus_replication::Group::declare_old_machine_erased),
+    /// if the node has a replica.
+    pub fn declare_old_machine_erased(&self, group: GroupId) {
+        if let Some(replica) = self.find_group(group) {
+            tracing::warn!(group = group.0, "an operator declared the old machine erased");
+            replica.declare_old_machine_erased();
+        }
+    }
+
     /// Calls [`Group::raise_fence_term`](lotus_replication::Group::raise_fence_term), if the node has a replica.
     pub fn raise_fence_term(&self, group: GroupId, term: u64) {
         if let Some(group) = self.find_group(group) {

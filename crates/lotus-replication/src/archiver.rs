@@ -245,6 +245,7 @@ impl Archiver {
         }
         while let Some((last, is_complete)) = self.take_result(self.update_jobs.front()) {
             self.update_jobs.pop_front();
+            consensus.set_detached_snapshot(self.archive.get_detached_snapshot());
             consensus.handle_archive_updated(now, last, is_complete);
         }
         while let Some(chunk) = self.take_result(self.read_jobs.front().map(|read| &read.job))

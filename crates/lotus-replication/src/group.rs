@@ -282,9 +282,14 @@ impl Group {
 
     /// Lets Recovery proceed without `nodes`, on an operator's word that no running voter has an old
     /// disk. Returns false, and changes nothing, unless [`GroupStatus::can_resume_without`] and it waits
-    /// for no other node.
+    /// for no other node, or if [`GroupStatus::has_moved`].
     pub fn resume_without(&self, nodes: lotus_transport::NodeSet) -> bool {
         self.call(|consensus, now| consensus.resume_without(now, nodes)) == Some(true)
+    }
+
+    /// Takes an operator's word that the machine which this replica has left is erased or has rebooted.
+    pub fn declare_old_machine_erased(&self) {
+        self.call(|consensus, _| consensus.declare_old_machine_erased());
     }
 
     /// Reports, before an override, that other replicas may have [resumed](Self::resume_without) in `term`

@@ -259,6 +259,19 @@ impl Log {
         term.map_or(position.term > self.base.term, |term| term != position.term)
     }
 
+    /// Returns the index from which the entries can never commit, because their leader was elected
+    /// without an entry of an earlier term that an answerer has committed since.
+    pub fn find_contradicted_index(&self) -> Option<u64> {
+        let (commit, last) = (self.answered_commit, self.get_last_position());
+        let earlier = self.find_possible_match(LogPosition { index: last.index, ..commit })?;
+        let is_contradicted = last.term > commit.term
+            && get_fork_count(last.term) == get_fork_count(commit.term)
+            && earlier.index >= self.hard_state.commit
+            && commit.index > self.hard_state.commit
+            && !self.contains_position(commit);
+        is_contradicted.then_some(earlier.index + 1)
+    }
+
     /// Returns the last position at or before `other` where a log containing `other` can agree
     /// with this one, or `None` if that lies before the base.
     pub fn find_possible_match(&self, other: LogPosition) -> Option<LogPosition> {
@@ -340,23 +353,28 @@ impl Log {
     }
 
     /// Returns the nodes that were voters at the previous call and in every entry appended since.
-    /// There are none if entries have been skipped or forced meanwhile.
+    /// Of skipped entries only the last counts. There are none if entries have been forced meanwhile.
     pub fn take_continuous_voters(&mut self) -> NodeSet {
         let voters = self.get_configuration().get_voters();
         std::mem::replace(&mut self.continuous_voters, voters)
     }
 
+    /// Drops the entries from `index` on, which must be uncommitted.
+    #[inline]
+    pub fn truncate_entries(&mut self, index: u64) {
+        let (commit, last_index) = (self.hard_state.commit, self.get_last_index());
+        assert!(
+            commit.max(self.base.index) < index && index <= last_index + 1,
+            "cannot replace index {index} with commit index {commit} and last index {last_index}",
+        );
+        self.slots.truncate((index - self.base.index - 1) as usize);
+        self.truncate_term_starts(index - 1);
+    }
+
     /// Appends `entry`, replacing any entries from its index on. Unless it states a configuration,
     /// it takes its predecessor's, and the first entry after an override records its own index.
     pub fn append_entry(&mut self, mut entry: Entry) {
-        let (commit, last_index) = (self.hard_state.commit, self.get_last_index());
-        assert!(
-            commit.max(self.base.index) < entry.index && entry.index <= last_index + 1,
-            "cannot append index {} with commit index {commit} and last index {last_index}",
-            entry.index,
-        );
-        self.slots.truncate((entry.index - self.base.index - 1) as usize);
-        self.truncate_term_starts(entry.index - 1);
+        self.truncate_entries(entry.index);
         let previous_term = self.get_last_position().term;
         if entry.data.is_empty() && entry.term > previous_term {
             if self.term_starts.len() == MAX_TERM_START_COUNT {
@@ -407,7 +425,7 @@ impl Log {
         self.base_configuration = configuration;
         self.archived_index = base.index;
         self.last_empty_index = base.index;
-        self.continuous_voters = NodeSet::default();
+        self.continuous_voters = self.continuous_voters & configuration.get_voters();
         self.hard_state.commit = base.index;
     }
 }

@@ -22,6 +22,9 @@ pub struct ReplicaOptions {
     pub max_message_bytes: u64,
     /// The bytes of entries that a standby may leave unacknowledged.
     pub window_bytes: u64,
+    /// The machine's memory in which a leader keeps the entries that it has sent before its own sync.
+    /// At least half of it is usable.
+    pub sent_entry_bytes: usize,
     /// The bytes of committed entries that start an archive job.
     pub archive_batch_bytes: u64,
     /// The bytes of recent entries that always stay in memory.
@@ -58,6 +61,7 @@ impl Default for ReplicaOptions {
             commit_notice_delay: Duration::from_millis(1),
             max_message_bytes: 64 << 10,
             window_bytes: 1 << 20,
+            sent_entry_bytes: 1 << 20,
             archive_batch_bytes: 2 << 20,
             min_retained_bytes: 4 << 20,
             max_retained_bytes: 32 << 20,

@@ -8,12 +8,13 @@ use std::rc::Rc;
 
 use lotus_runtime::{Context, ExitReason, Outcome, Process, Time, Waker};
 
+use super::chunk::ChunkContent;
 use super::compact::{CompactEntries, CompactHeader};
 use super::consensus::{PeerView, Replica};
 use super::effects::EffectExecutor;
 use super::election_log::ElectionLog;
 use super::group::GroupState;
-use super::message::Message;
+use super::message::{ChunkHeader, Message};
 use super::replicas::Services;
 use lotus_transport::Service;
 use lotus_types::{NodeId, prefetch};
@@ -68,6 +69,11 @@ impl ReplicaProcess {
         self.update_peers(&mut consensus, now);
         if matches!(message, Message::ProbeAnswer(_)) {
             consensus.update_cluster_evidence(now, self.services.get_cluster_evidence());
+        }
+        if let Message::ArchiveChunk(ChunkHeader { content: ChunkContent::Gap { .. }, .. }) =
+            message
+        {
+            consensus.set_term_starts(state.committed_positions.get_term_starts(state.id));
         }
         consensus.handle_message(now, from, message);
         context.wake();
@@ -146,6 +152,9 @@ impl ReplicaProcess {
             let Published { term, leader, is_recovering, .. } = current;
             let (group, leader) = (self.state.id.0, leader.map(|node| node.0));
             tracing::info!(group, term, leader, is_recovering, "replica state changed");
+            if leader.is_some() && !is_recovering {
+                self.services.remove_move_marker(self.state.id);
+            }
         }
         if old != current {
             self.wake_subscribers();

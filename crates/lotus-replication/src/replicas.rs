@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lotus_journal::{Archives, GroupId, Journal, LogPosition, MachineMemory};
-use lotus_runtime::{Address, Class, ProcessOptions, Restart, Supervisor, System};
+use lotus_runtime::{Address, Class, JobQueue, ProcessOptions, Restart, Supervisor, System, Waker};
 
 use super::ReplicaOptions;
 use super::archiver::TransferPacer;
 use super::codec::{DecodeError, decode_frame, decode_group};
 use super::compact::decode_compact;
-use super::consensus::{ClusterEvidence, Consensus, RECORD_WORD_COUNT};
+use super::consensus::{ClusterEvidence, Consensus, MachineState, RECORD_WORD_COUNT};
 use super::group::{Group, GroupState};
 use super::message::Message;
 use super::process::ReplicaProcess;
@@ -48,6 +48,34 @@ pub(super) struct Services {
 impl Services {
     pub fn get_cluster_evidence(&self) -> ClusterEvidence {
         self.evidence_sources.get_evidence(&self.peers, &self.options)
+    }
+
+    fn open_machine_state(&self, group: GroupId) -> MachineState {
+        let map_memory = |name: &str, word_count, fallback_word_count| {
+            let result = self.archives.map_machine_memory(&format!("{name}-{group}"), word_count);
+            result.unwrap_or_else(|error| {
+                let message = "after a restart this replica can need every voter";
+                tracing::warn!(group = group.0, name, %error, "{message}");
+                MachineMemory::allocate(fallback_word_count)
+            })
+        };
+        MachineState {
+            record: map_memory("lineage", RECORD_WORD_COUNT, RECORD_WORD_COUNT),
+            sent_entries: map_memory("sent", self.options.sent_entry_bytes / size_of::<u64>(), 0),
+            has_moved: self.archives.has_moved(group),
+        }
+    }
+
+    /// Call it when Recovery has ended. A marker that stays only makes `resume-without` ask again.
+    pub fn remove_move_marker(&self, group: GroupId) {
+        if self.archives.has_moved(group) {
+            let archives = self.archives.clone();
+            let _ = self.system.spawn_job(JobQueue::Bulk, Waker::noop(), move || {
+                if let Err(error) = archives.remove_move_marker(group) {
+                    tracing::warn!(group = group.0, %error, "cannot remove the marker of a move");
+                }
+            });
+        }
     }
 }
 
@@ -284,12 +312,8 @@ impl Replicas {
             (system.get_time(), peers.get_local_node(), system.generate_random());
         let mut options = *options;
         options.adopts_peer_expiry |= group == CONTROL_GROUP;
-        let name = format!("lineage-{}", group.0);
-        let memory = archives.map_machine_memory(&name, RECORD_WORD_COUNT).unwrap_or_else(|error| {
-            tracing::warn!(group = group.0, %error, "after a restart this replica needs every voter");
-            MachineMemory::allocate(RECORD_WORD_COUNT)
-        });
-        let mut consensus = Consensus::new(now, node, &voters, (stored, memory), options, random);
+        let machine = self.services.open_machine_state(group);
+        let mut consensus = Consensus::new(now, node, &voters, (stored, machine), options, random);
         consensus.set_stored_snapshots(
             archive.find_last_snapshot_index(),
             archive.get_detached_snapshot(),

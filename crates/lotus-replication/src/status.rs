@@ -135,11 +135,23 @@ pub struct GroupStatus {
     pub waiting_for: Vec<NodeId>,
     /// Whether Recovery waits for something that an operator can override.
     pub can_force_recovery: bool,
-    /// Whether this replica has data but cannot reach a majority of its voters.
+    /// Whether it is in Recovery without a log to copy, so that an override interrupts nothing.
+    #[serde(default)]
+    pub lacks_recovery_source: bool,
+    /// Whether this replica has data but cannot reach a majority of its voters, or can otherwise
+    /// continue only as the sole voter.
     pub can_force_sole_voter: bool,
+    /// Whether it reaches a majority that cannot elect a leader, and has a snapshot beyond its log. With
+    /// `can_force_sole_voter`, `last_index` is that snapshot's.
+    #[serde(default)]
+    pub can_force_from_snapshot: bool,
     /// Whether [`Group::resume_without`](crate::Group::resume_without) accepts `waiting_for`.
     #[serde(default)]
     pub can_resume_without: bool,
+    /// Whether that first needs [`Group::declare_old_machine_erased`](crate::Group::declare_old_machine_erased),
+    /// because the data has come from another machine or path since Recovery last ended.
+    #[serde(default)]
+    pub has_moved: bool,
     /// The node whose archive this replica is copying.
     pub catch_up_source: Option<NodeId>,
     /// What its archive holds.

@@ -41,6 +41,8 @@ enum Defect {
     LearnUnconfirmedLineage,
     KeepRecordInRecovery,
     SkipSecondRound,
+    ExcuseAfterMove,
+    KeepLineageInCatchUp,
 }
 
 /// A data directory, and the memory of its machine.
@@ -52,6 +54,8 @@ struct Machine {
     record: Option<u8>,
     /// For each restarting node, the machine whose current lineage this one holds.
     held: [Option<u8>; RESTARTING_COUNT],
+    /// For each of those, the last commit index at which the process of that lineage was running.
+    confirmed_commits: [u8; RESTARTING_COUNT],
     /// Whether the node has run on its other machine since this record's last round.
     is_outdated: bool,
 }
@@ -87,6 +91,8 @@ struct Node {
     led_index: u8,
     /// Whether it has yet to reach the commit index since its restart.
     is_awaiting_leader: bool,
+    /// Whether it has changed its machine since it last recovered.
+    has_moved: bool,
 }
 
 impl Node {
@@ -121,6 +127,15 @@ impl State {
 enum Action {
     Lead(usize),
     Store(usize),
+    /// Stores the committed entries up to `index`, and sees only the last of them.
+    CatchUp {
+        node: usize,
+        index: u8,
+    },
+    /// An operator states, correctly, that the disks of the node and its answerers are current.
+    ResumeWithout(usize),
+    /// The second node answers the first with its id on a new link.
+    ConfirmLineage(usize, usize),
     Probe {
         from: usize,
         to: usize,
@@ -138,6 +153,7 @@ struct Group {
     log: &'static [Configuration],
     restarting_count: usize,
     max_restart_count: u8,
+    has_operator: bool,
     defect: Option<Defect>,
 }
 
@@ -177,6 +193,45 @@ impl Group {
             }
             (state.commit_index, state.leader, state.counted_nodes) = (index, None, 0);
         }
+    }
+
+    fn catch_up(&self, state: &mut State, id: usize, index: u8) {
+        let machine = state.nodes[id].get_machine_mut();
+        for (held, commit) in machine.held.iter_mut().zip(machine.confirmed_commits) {
+            held.take_if(|_| commit < index && !self.has_defect(Defect::KeepLineageInCatchUp));
+        }
+        machine.index = index - 1;
+        self.store_entry(state, id);
+    }
+
+    fn can_resume_without(&self, state: &State, id: usize, round: Round) -> bool {
+        let (nodes, index) = (round.answerers | 1 << id, state.nodes[id].get_machine().index);
+        self.has_operator
+            && self.get_configuration(round.index.max(index)).is_quorum(nodes)
+            && (0..NODE_COUNT).all(|id| nodes >> id & 1 == 0 || !state.has_lost_data(id))
+    }
+
+    fn resume_without(&self, state: &mut State, id: usize, round: Round) {
+        let node = &mut state.nodes[id];
+        let index = node.get_machine().index;
+        *node.get_machine_mut() = Machine { index, ..Machine::default() };
+        node.phase = Phase::BelowFloor(round.index.max(index));
+        // The command is refused until the operator has erased the other machine.
+        if node.has_moved && !self.has_defect(Defect::ExcuseAfterMove) {
+            node.machines[usize::from(1 - node.active)] = Machine::default();
+        }
+    }
+
+    /// Returns whether node `id` may learn the id of `owner`.
+    fn may_learn_lineage(&self, state: &State, id: usize, owner: usize) -> bool {
+        let configuration = self.get_configuration(state.nodes[id].get_machine().index);
+        let is_confirmed = !matches!(state.nodes[owner].phase, Phase::Probing(_))
+            || self.has_defect(Defect::LearnUnconfirmedLineage);
+        is_confirmed
+            && id != owner
+            && configuration.has_voter(id)
+            && configuration.has_voter(owner)
+            && state.nodes[id].phase == Phase::Recovered
     }
 
     fn restart_node(&self, state: &mut State, id: usize, index: u8, is_rebooted: bool) {
@@ -263,16 +318,21 @@ impl Group {
                 (node.phase, node.get_machine_mut().record) = (Phase::Recovered, Some(index));
             }
             node.is_awaiting_leader &= node.phase != Phase::Recovered || index < state.commit_index;
+            node.has_moved &= self.has_operator && node.phase != Phase::Recovered;
         }
         for owner in 0..self.restarting_count {
-            let Node { phase, active, .. } = state.nodes[owner];
-            let is_confirmed = !matches!(phase, Phase::Probing(_))
-                || self.has_defect(Defect::LearnUnconfirmedLineage);
-            for (id, node) in state.nodes.iter_mut().enumerate().filter(|(id, _)| *id != owner) {
-                let configuration = self.get_configuration(node.get_machine().index);
-                let is_voting = configuration.has_voter(id) && configuration.has_voter(owner);
-                if is_confirmed && is_voting && node.phase == Phase::Recovered {
-                    node.get_machine_mut().held[owner].get_or_insert(active);
+            let (active, commit_index) = (state.nodes[owner].active, state.commit_index);
+            for id in 0..NODE_COUNT {
+                let may_learn = self.may_learn_lineage(state, id, owner);
+                let machine = state.nodes[id].get_machine_mut();
+                if may_learn && *machine.held[owner].get_or_insert(active) == active {
+                    machine.confirmed_commits[owner] = commit_index;
+                }
+                // Equivalent states must be equal.
+                if machine.held[owner].is_none()
+                    || machine.confirmed_commits[owner] <= machine.index
+                {
+                    machine.confirmed_commits[owner] = 0;
                 }
             }
         }
@@ -301,6 +361,7 @@ impl Model for Group {
             promised_index: 0,
             led_index: 0,
             is_awaiting_leader: false,
+            has_moved: false,
         };
         let nodes = [node; NODE_COUNT];
         let mut state =
@@ -323,8 +384,13 @@ impl Model for Group {
                 };
                 let nodes = (0..self.count_nodes()).filter(is_unasked).filter(is_next);
                 actions.extend(nodes.map(|to| Action::Probe { from: id, to }));
+                if self.can_resume_without(state, id, round) {
+                    actions.push(Action::ResumeWithout(id));
+                }
             } else if index < state.commit_index || state.leader.is_some() {
                 actions.push(Action::Store(id));
+                let indexes = index + 2..=state.commit_index;
+                actions.extend(indexes.map(|index| Action::CatchUp { node: id, index }));
             } else if node.phase == Phase::Recovered
                 && self.get_configuration(index).has_voter(id)
                 && id <= RESTARTING_COUNT
@@ -332,6 +398,11 @@ impl Model for Group {
             {
                 actions.push(Action::Lead(id));
             }
+            let owners = (0..self.restarting_count).filter(|&owner| {
+                node.get_machine().held[owner] != Some(state.nodes[owner].active)
+                    && self.may_learn_lineage(state, id, owner)
+            });
+            actions.extend(owners.map(|owner| Action::ConfirmLineage(id, owner)));
             if id < self.restarting_count && state.restart_count < self.max_restart_count {
                 for (machine, is_rebooted) in [(0, false), (1, false), (node.active, true)] {
                     let record = node.machines[usize::from(machine)].record;
@@ -353,9 +424,18 @@ impl Model for Group {
                 (state.leader, state.nodes[node].led_index) = (Some(node), state.commit_index + 1);
             }
             Action::Store(node) => self.store_entry(&mut state, node),
+            Action::CatchUp { node, index } => self.catch_up(&mut state, node, index),
+            Action::ResumeWithout(node) => {
+                let Phase::Probing(round) = state.nodes[node].phase else { return None };
+                self.resume_without(&mut state, node, round);
+            }
+            Action::ConfirmLineage(node, owner) => {
+                state.nodes[node].get_machine_mut().held[owner] = Some(state.nodes[owner].active);
+            }
             Action::Probe { from, to } => self.probe_node(&mut state, from, to),
             Action::Restart { node, machine, index, is_rebooted } => {
                 // A disk that is newer than the record is a copy from the node's other machine.
+                state.nodes[node].has_moved |= state.nodes[node].active != machine;
                 state.nodes[node].active = machine;
                 self.restart_node(&mut state, node, index, is_rebooted);
             }
@@ -390,12 +470,12 @@ const CHANGES: [&[Configuration]; 3] = [
 fn find_violation(defect: Option<Defect>) -> Option<Vec<Action>> {
     let extra_count = std::env::var("EXTRA_RESTARTS").map_or(0, |text| text.parse().unwrap());
     let logs = CHANGES
-        .map(|log| (log, 1, 2))
+        .map(|log| (log, 1, 2, false))
         .into_iter()
-        .chain([(&[THREE; 2][..], 2, 3), (&[FIVE; 2], 2, 2)]);
-    logs.into_iter().find_map(|(log, restarting_count, restart_count)| {
-        let group =
-            Group { log, restarting_count, max_restart_count: restart_count + extra_count, defect };
+        .chain([(&[THREE; 2][..], 2, 3, true), (&[FIVE; 2], 2, 2, false)]);
+    logs.into_iter().find_map(|(log, restarting_count, restart_count, has_operator)| {
+        let max_restart_count = restart_count + extra_count;
+        let group = Group { log, restarting_count, max_restart_count, has_operator, defect };
         let checker = group.checker().spawn_dfs().join();
         println!("{defect:?}: {} states", checker.unique_state_count());
         checker.discovery("keeps promises").map(|path| path.into_actions())
@@ -419,6 +499,8 @@ fn finds_a_broken_promise_with_each_defect() {
         LearnUnconfirmedLineage,
         KeepRecordInRecovery,
         SkipSecondRound,
+        ExcuseAfterMove,
+        KeepLineageInCatchUp,
     ] {
         assert!(find_violation(Some(defect)).is_some(), "{defect:?} breaks no promise");
     }

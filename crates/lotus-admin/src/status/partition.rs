@@ -65,6 +65,8 @@ pub struct ReplicaSummary {
     pub can_force_recovery: bool,
     /// Whether `lotus admin resume-without` ends its wait for `waiting_for`.
     pub can_resume_without: bool,
+    /// Whether its data has come from another machine or path since its recovery last ended.
+    pub has_moved: bool,
 }
 
 impl ReplicaSummary {
@@ -358,6 +360,7 @@ pub(super) fn summarize_group(
         }),
         can_force_recovery: view.is_some_and(|view| view.replica.can_force_recovery),
         can_resume_without: view.is_some_and(|view| view.replica.can_resume_without),
+        has_moved: view.is_some_and(|view| view.replica.has_moved),
     };
     let may_be_running = |node: u16| {
         nodes.get(usize::from(node)).is_some_and(|node| node.error.is_some() && !node.is_down)
@@ -414,6 +417,7 @@ mod tests {
             waiting_for: Vec::new(),
             can_force_recovery: false,
             can_resume_without: false,
+            has_moved: false,
         };
         PartitionSummary {
             id: PartitionId(0),

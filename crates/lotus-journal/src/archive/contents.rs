@@ -48,7 +48,7 @@ pub(super) struct Contents {
     /// The entries from this index to `end` have its term and configuration. Not stored.
     pub uniform_start_index: Option<u64>,
     pub snapshots: BTreeSet<u64>,
-    /// The newest intact snapshot, if `end` preceded the retained history when the store was opened.
+    /// The newest intact snapshot that was beyond `end` when the store was opened or received it.
     pub detached_snapshot: Option<ArchiveEnd>,
     /// Snapshots that failed a read. Their files stay until they are replaced.
     pub damaged_snapshots: BTreeSet<u64>,

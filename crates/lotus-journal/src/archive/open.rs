@@ -56,12 +56,11 @@ pub(crate) fn scan_archive(directory: &Directory, group: GroupId) -> Result<Arch
     }
     let first_index = directory.list_numbers::<u64>(START_MARKER_PREFIX)?.pop();
     contents.expired_index = first_index.map_or(0, |index| index.clamp(1, MAX_INDEX) - 1);
-    if (1..=contents.expired_index).contains(&contents.end.position.index.max(1)) {
-        for &index in contents.snapshots.range(contents.expired_index + 1..=MAX_INDEX).rev() {
-            contents.detached_snapshot = read_verified_end(directory, group, index)?;
-            if contents.detached_snapshot.is_some() {
-                break;
-            }
+    let detached_indexes = contents.expired_index.max(contents.end.position.index) + 1..=MAX_INDEX;
+    for &index in contents.snapshots.iter().rev().filter(|it| detached_indexes.contains(it)) {
+        contents.detached_snapshot = read_verified_end(directory, group, index)?;
+        if contents.detached_snapshot.is_some() {
+            break;
         }
     }
     contents.loss_records = names.iter().filter_map(|name| LossRecord::parse_name(name)).collect();

@@ -49,6 +49,14 @@ impl SnapshotOrigin {
         Some(ArchiveEnd { position, configuration: self.configuration })
     }
 
+    /// Returns the last entry of the snapshot at `index`. If that is not recorded, its term is 0 and
+    /// its configuration is unknown.
+    pub fn get_end_at(&self, index: u64) -> ArchiveEnd {
+        let position = LogPosition { term: 0, index };
+        let end = self.get_end().filter(|end| end.position.index == index);
+        end.unwrap_or(ArchiveEnd { position, ..ArchiveEnd::default() })
+    }
+
     /// Adds `entry`. Unless it follows the last one, the table starts again with it.
     pub fn append_entry(&mut self, entry: &Entry) {
         if self.get_end().is_none_or(|end| end.position.index != entry.index - 1) {

@@ -14,6 +14,7 @@ pub struct Archives {
     root: Directory,
     options: Option<StoreOptions>,
     archives: Arc<Mutex<BTreeMap<GroupId, Archive>>>,
+    moved_groups: Arc<Mutex<Vec<GroupId>>>,
 }
 
 impl Archives {
@@ -21,12 +22,26 @@ impl Archives {
         root: Directory,
         options: Option<StoreOptions>,
         scans: &BTreeMap<GroupId, ArchiveScan>,
+        moved_groups: Vec<GroupId>,
     ) -> Self {
         let archives = scans.iter().map(|(&group, scan)| {
             (group, Archive::new(get_group_directory(&root, group), group, options, Some(scan)))
         });
         let archives = Arc::new(Mutex::new(archives.collect()));
-        Self { root, options, archives }
+        Self { root, options, archives, moved_groups: Arc::new(Mutex::new(moved_groups)) }
+    }
+
+    /// Returns whether the data of `group` has moved from another machine or path since the last
+    /// [`remove_move_marker`](Self::remove_move_marker). Does not block on the disk.
+    pub fn has_moved(&self, group: GroupId) -> bool {
+        lock(&self.moved_groups).contains(&group)
+    }
+
+    /// Durably ends [`has_moved`](Self::has_moved) for `group`.
+    pub fn remove_move_marker(&self, group: GroupId) -> crate::Result<()> {
+        crate::location::remove_move_marker(&self.root, group)?;
+        lock(&self.moved_groups).retain(|moved_group| *moved_group != group);
+        Ok(())
     }
 
     /// Returns the words that outlive this process under `name`. Does not block on the disk.

@@ -54,7 +54,7 @@ fn read_origin(handle: &OpenFile, body: BodySummary) -> Result<SnapshotOrigin> {
         .ok_or_else(|| new_body_damage(&handle.path))
 }
 
-/// Returns the last entry of the snapshot at `index`, if that is intact and states it.
+/// Returns the [last entry](SnapshotOrigin::get_end_at) of the snapshot at `index`, if that is intact.
 pub(super) fn read_verified_end(
     directory: &Directory,
     group: GroupId,
@@ -66,7 +66,7 @@ pub(super) fn read_verified_end(
     };
     match directory.open_file(&get_snapshot_name(index), OpenMode::Read).and_then(read) {
         Err(error) if error.is_damage() => Ok(None),
-        result => Ok(result?.get_end().filter(|end| end.position.index == index)),
+        result => Ok(Some(result?.get_end_at(index))),
     }
 }
 
@@ -138,11 +138,14 @@ impl Archive {
         Ok(None)
     }
 
-    /// Returns the last entry of the newest intact snapshot, if damage had ended the entries before the
-    /// retained history when the store was opened. Does not block on the disk.
+    /// Returns the [last entry](SnapshotOrigin::get_end_at) of the newest intact snapshot, if that is beyond the archive's end, as
+    /// after damage or during a catch-up. Does not block on the disk.
     pub fn get_detached_snapshot(&self) -> Option<ArchiveEnd> {
         let contents = lock(&self.0.contents);
-        contents.detached_snapshot.filter(|end| contents.snapshots.contains(&end.position.index))
+        contents.detached_snapshot.filter(|ArchiveEnd { position, .. }| {
+            position.index > contents.end.position.index
+                && contents.snapshots.contains(&position.index)
+        })
     }
 
     /// Keeps the file of a damaged snapshot that is about to be replaced or removed.
@@ -231,9 +234,13 @@ impl Archive {
         }
         if offset >= body.length {
             verify_body(&handle, body)?;
+            let end = read_origin(&handle, body)?.get_end_at(index);
             self.quarantine_if_damaged(index)?;
             directory.publish_file(&handle, &get_snapshot_name(index))?;
             self.add_snapshot(index);
+            if self.get_detached_snapshot().is_none_or(|old| old.position.index <= index) {
+                lock(&self.0.contents).detached_snapshot = Some(end);
+            }
         }
         Ok(())
     }

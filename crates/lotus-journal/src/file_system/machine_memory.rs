@@ -8,13 +8,21 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Once};
+
+use rustix::time::{ClockId, clock_gettime};
 
 use super::{FileSystem, OsFileSystem};
 
 const ROOT: &str = "/dev/shm";
 /// A symbolic link to the data directory, which shows when the files are no longer needed.
 const LINK_NAME: &str = "data-directory";
+/// Lists the device and inode numbers of the data directory's ancestors on its own file system.
+const ANCESTORS_NAME: &str = "ancestors";
+/// A file of over one page must leave this much space free, for the smaller ones.
+const RESERVED_BYTES: u64 = 8 << 20;
+const PAGE_BYTES: u64 = 4096;
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 
 /// A shared handle to words that are zero at first.
@@ -22,14 +30,39 @@ const TMPFS_MAGIC: u64 = 0x0102_1994;
 pub struct MachineMemory(Arc<Backing>);
 
 enum Backing {
-    Heap(Box<[AtomicU64]>),
+    Heap { words: Box<[AtomicU64]>, clock_offset_ms: AtomicU64 },
     File(memmap2::MmapRaw),
 }
 
 impl MachineMemory {
     /// Returns `word_count` words that last only as long as a handle does.
     pub fn allocate(word_count: usize) -> Self {
-        Self(Arc::new(Backing::Heap((0..word_count).map(|_| AtomicU64::new(0)).collect())))
+        let words = (0..word_count).map(|_| AtomicU64::new(0)).collect();
+        Self(Arc::new(Backing::Heap { words, clock_offset_ms: AtomicU64::new(1) }))
+    }
+
+    /// Returns the machine's wall clock minus its monotonic clock. The offset is constant until the
+    /// wall clock is set, as it is after the machine has been reverted to a snapshot.
+    pub fn read_clock_offset_ms(&self) -> u64 {
+        let read_ms = |clock| {
+            let time = clock_gettime(clock);
+            (time.tv_sec * 1000 + time.tv_nsec / 1_000_000) as u64
+        };
+        match &*self.0 {
+            Backing::Heap { clock_offset_ms, .. } => clock_offset_ms.load(Relaxed),
+            Backing::File(_) => read_ms(ClockId::Realtime).abs_diff(read_ms(ClockId::Monotonic)),
+        }
+    }
+
+    /// Advances the wall clock of a simulated machine.
+    ///
+    /// # Panics
+    /// Unless the words come from [`allocate`](Self::allocate).
+    pub fn advance_wall_clock(&self, milliseconds: u64) {
+        let Backing::Heap { clock_offset_ms, .. } = &*self.0 else {
+            panic!("the machine is not simulated");
+        };
+        clock_offset_ms.fetch_add(milliseconds, Relaxed);
     }
 
     /// Returns the words. A store to one survives a crash of the process at any later instruction.
@@ -37,7 +70,7 @@ impl MachineMemory {
     #[allow(unsafe_code)]
     pub fn get_words(&self) -> &[AtomicU64] {
         match &*self.0 {
-            Backing::Heap(words) => words,
+            Backing::Heap { words, .. } => words,
             // SAFETY: the mapping is page-aligned, lives as long as `self`, and is accessed only
             // through atomics. Its file is allocated and private to this user, and never shrinks.
             Backing::File(map) => unsafe {
@@ -74,11 +107,44 @@ fn create_user_directory() -> io::Result<()> {
     Ok(())
 }
 
+/// Returns a hash of the machine's identity and the path of `data_directory`. A reboot does not
+/// change it. A container can lack the machine id, or share that of its image.
+pub(super) fn identify_location(data_directory: &Path) -> io::Result<String> {
+    let mut hasher = blake3::Hasher::new();
+    for path in ["/etc/machine-id", "/proc/sys/kernel/hostname"] {
+        hasher.update(&fs::read(path).unwrap_or_default());
+    }
+    hasher.update(fs::canonicalize(data_directory)?.as_os_str().as_encoded_bytes());
+    Ok(hasher.finalize().to_hex()[..32].to_owned())
+}
+
+fn format_inode(metadata: &fs::Metadata) -> String {
+    format!("{} {}", metadata.dev(), metadata.ino())
+}
+
+/// Returns the contents of [`ANCESTORS_NAME`] for the canonical `data_directory`.
+fn format_ancestors(data_directory: &Path) -> io::Result<String> {
+    let device = fs::metadata(data_directory)?.dev();
+    let ancestors = data_directory.ancestors().skip(1).map_while(|path| fs::metadata(path).ok());
+    let ancestors = ancestors.take_while(|metadata| metadata.dev() == device);
+    Ok(Vec::from_iter(ancestors.map(|metadata| format_inode(&metadata))).join("\n"))
+}
+
+/// Returns whether the data directory of `memory_directory` has been deleted. A missing path does not
+/// prove that, because it may exist in another mount namespace. So the directory that lacks the path
+/// must be the same inode that contained it.
+fn is_orphan(memory_directory: &Path) -> io::Result<bool> {
+    let data_directory = fs::read_link(memory_directory.join(LINK_NAME))?;
+    let inodes = fs::read_to_string(memory_directory.join(ANCESTORS_NAME))?;
+    let ancestor = data_directory.ancestors().skip(1).find_map(|path| fs::metadata(path).ok());
+    Ok(!data_directory.try_exists()?
+        && ancestor.is_some_and(|ancestor| inodes.lines().any(|it| it == format_inode(&ancestor))))
+}
+
 /// Frees the memory of the data directories that have been deleted.
 fn remove_orphans() {
     for entry in fs::read_dir(get_user_directory()).into_iter().flatten().flatten() {
-        let link = entry.path().join(LINK_NAME);
-        if link.is_symlink() && matches!(link.try_exists(), Ok(false)) {
+        if matches!(is_orphan(&entry.path()), Ok(true)) {
             // Another node may be removing it too.
             let _ = fs::remove_dir_all(entry.path());
         }
@@ -95,13 +161,21 @@ pub(super) fn map_file(
     CLEANUP.call_once(remove_orphans);
     let directory = find_memory_directory(data_directory)?;
     fs::create_dir_all(&directory)?;
-    match std::os::unix::fs::symlink(fs::canonicalize(data_directory)?, directory.join(LINK_NAME)) {
+    let data_directory = fs::canonicalize(data_directory)?;
+    match std::os::unix::fs::symlink(&data_directory, directory.join(LINK_NAME)) {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
         _ => {}
     }
+    fs::write(directory.join(ANCESTORS_NAME), format_ancestors(&data_directory)?)?;
     let mut options = OpenOptions::new();
     let file = options.read(true).write(true).create(true).open(directory.join(name))?;
     let length = word_count * size_of::<u64>();
+    let added_bytes = (length as u64).saturating_sub(file.metadata()?.len());
+    if added_bytes > PAGE_BYTES
+        && OsFileSystem.read_available_bytes(&directory)? < added_bytes + RESERVED_BYTES
+    {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
     // A store to an unallocated page of a full file system would raise SIGBUS.
     rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, length as u64)?;
     let map = memmap2::MmapOptions::new().len(length).map_raw(&file)?;
@@ -119,7 +193,6 @@ pub fn erase_machine_memory(data_directory: &Path) -> io::Result<()> {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
-    use std::sync::atomic::Ordering::Relaxed;
 
     fn swap_word(directory: &Path, name: &str, value: u64) -> u64 {
         map_file(directory, name, 3).unwrap().get_words()[2].swap(value, Relaxed)
@@ -149,5 +222,26 @@ mod tests {
         remove_orphans();
 
         assert!(!memory_directory.join("a").exists());
+    }
+
+    /// Another container has another directory at the volume's path, or none.
+    #[test]
+    fn keeps_the_memory_of_a_directory_in_another_mount_namespace() {
+        let root = tempfile::tempdir().unwrap();
+        let [volume, other_volume] = ["volume", "other"].map(|name| root.path().join(name));
+        let data_directory = volume.join("data");
+        fs::create_dir_all(&data_directory).unwrap();
+        fs::create_dir(&other_volume).unwrap();
+        swap_word(&data_directory, "a", 7);
+        let exchange_volumes = || {
+            let (cwd, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+            rustix::fs::renameat_with(cwd, &volume, cwd, &other_volume, flags).unwrap();
+        };
+
+        exchange_volumes();
+        remove_orphans();
+        exchange_volumes();
+
+        assert_eq!(swap_word(&data_directory, "a", 8), 7);
     }
 }

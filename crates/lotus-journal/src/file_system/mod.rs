@@ -67,6 +67,11 @@ pub trait FileSystem: Send + Sync {
     ) -> io::Result<MachineMemory> {
         Err(io::ErrorKind::Unsupported.into())
     }
+    /// Returns an identifier, valid in a file name, of the machine and the path of `directory`, if
+    /// the file system can tell them apart. A reboot does not change it.
+    fn identify_location(&self, _directory: &Path) -> io::Result<Option<String>> {
+        Ok(None)
+    }
     /// Returns the bytes that files under `path` may still grow by.
     fn read_available_bytes(&self, path: &Path) -> io::Result<u64>;
     /// Returns, without blocking, whether a read of a file in a directory has stopped making progress.

@@ -122,6 +122,10 @@ impl FileSystem for OsFileSystem {
         super::machine_memory::map_file(directory, name, word_count)
     }
 
+    fn identify_location(&self, directory: &Path) -> io::Result<Option<String>> {
+        super::machine_memory::identify_location(directory).map(Some)
+    }
+
     fn read_boot_id(&self) -> io::Result<String> {
         let boot_id = platform::read_boot_id()?.trim().to_owned();
         if boot_id.is_empty() { Err(io::Error::other("the boot id is empty")) } else { Ok(boot_id) }

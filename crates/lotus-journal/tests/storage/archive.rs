@@ -225,6 +225,27 @@ fn rejects_a_received_snapshot_with_a_wrong_checksum() {
 }
 
 #[test]
+fn reports_the_newest_received_snapshot_beyond_its_end_before_and_after_a_restart() {
+    let (entries, disk) = (create_entries(1..=200, 1), create_disk());
+    let source = open(&create_disk()).unwrap().get_archive(GROUP);
+    source.append(&entries).unwrap();
+    let target = open(&disk).unwrap().get_archive(GROUP);
+    target.append(&entries[..10]).unwrap();
+
+    for index in [150, 100] {
+        source.write_snapshot(index, b"state").unwrap();
+        let (part, pieces) = source.read_snapshot_part(index, 0, 600, 256).unwrap();
+        target.write_snapshot_part(part, &pieces).unwrap();
+    }
+
+    for archive in [target, open(&disk.copy_disk()).unwrap().get_archive(GROUP)] {
+        assert_eq!(archive.get_detached_snapshot(), Some((&entries[149]).into()));
+        archive.append(&entries[149..]).unwrap();
+        assert_eq!(archive.get_detached_snapshot(), None);
+    }
+}
+
+#[test]
 fn scrubbing_finds_damage_in_every_file() {
     let original = create_disk();
     let archive = open(&original).unwrap().get_archive(GROUP);

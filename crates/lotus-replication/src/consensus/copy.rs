@@ -8,6 +8,7 @@ use lotus_journal::LogPosition;
 use lotus_types::NodeId;
 
 use super::core::Core;
+use super::lineage::record_sent;
 use super::transfer::Transfers;
 use crate::message::{CopyChunk, Message};
 use crate::options::TICKS_PER_TIMEOUT;
@@ -121,14 +122,14 @@ pub fn serve_copy(
     floor: LogPosition,
     previous: LogPosition,
 ) {
-    let log = core.raft.get_log();
-    let source_last = log.get_last_position();
+    let source_last = core.raft.get_log().get_last_position();
     if source_last < floor {
         return;
     }
     if core.raft.is_leader() {
-        core.lineage.record_sent(from, source_last);
+        record_sent(core, from, source_last);
     }
+    let log = core.raft.get_log();
     let message = match log.find_possible_match(previous) {
         Some(previous) => {
             let max_bytes = core.env.options.max_message_bytes;

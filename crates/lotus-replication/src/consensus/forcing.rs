@@ -2,18 +2,19 @@
 //! [fork count](lotus_journal::get_fork_count), from which the application learns of it.
 
 use lotus_journal::{
-    Configuration, Entry, ForcedRange, LogPosition, compute_override_term, get_fork_count,
+    ArchiveEnd, Configuration, Entry, ForcedRange, LogPosition, compute_override_term,
+    get_fork_count,
 };
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
 use super::core::Core;
+use super::peer::Peer;
 use super::probe::RoundSummary;
 use super::recovery::{Markers, Recovery};
 use super::transfer::Transfers;
-use super::vote_gate::Floor;
 use crate::configuration::{ConfigurationExt, create_configuration};
-use crate::message::Message;
+use crate::message::{CopyChunk, Message};
 use crate::raft_adapter::get_raft_id;
 
 /// Makes a sole voter's log more up to date than any that the lost voters can have written
@@ -50,17 +51,21 @@ fn select_reachable_replicas(core: &Core, configuration: Configuration) -> NodeS
     core.peers.select_nodes(|peer| peer.view.is_reachable()) - removed_nodes
 }
 
+/// Returns whether the replica has a floor that a reachable log reaches. Its holder can since have lost
+/// the unsynced end of its log in a restart, or have dropped contradicted entries.
+pub fn is_floor_held(core: &Core, summary: &RoundSummary) -> bool {
+    let reachable_nodes = core.peers.select_nodes(|peer| peer.view.is_reachable());
+    (core.gate.get_floor()).is_some_and(|floor| {
+        reachable_nodes.contains(floor.holder) && summary.last >= floor.position
+    })
+}
+
 /// Returns whether Recovery cannot proceed with the reachable voters, although they are a quorum
 /// and have all answered. Only then is an override useful, and it discards no answer in flight.
 pub fn can_force_recovery(core: &Core, recovery: &Recovery) -> bool {
     let Some(summary) = recovery.prober.summarize_round(core) else { return false };
     let voters = summary.configuration.get_voters();
-    let reachable_nodes = core.peers.select_nodes(|peer| peer.view.is_reachable());
-    // A holder that has restarted since its answer can have lost the unsynced end of its log.
-    let is_floor_held =
-        |floor: Floor| reachable_nodes.contains(floor.holder) && summary.last >= floor.position;
-    let is_waiting = !summary.nodes_with_data_loss.is_empty()
-        || !core.gate.get_floor().is_some_and(is_floor_held);
+    let is_waiting = !summary.nodes_with_data_loss.is_empty() || !is_floor_held(core, &summary);
     let is_about_to_complete = summary.awaits_evidence
         && (summary.missing_nodes | summary.nodes_with_data_loss).is_empty();
     is_waiting
@@ -77,9 +82,15 @@ pub fn can_force_recovery(core: &Core, recovery: &Recovery) -> bool {
 /// [`can_force_recovery`](Self::can_force_recovery). This loses the acknowledged entries that
 /// only the missing or emptied voters had.
 pub fn force_recovery(core: &mut Core, recovery: &mut Recovery, wall_time_ns: u64) -> bool {
-    let summary =
-        recovery.prober.summarize_round(core).filter(|_| can_force_recovery(core, recovery));
-    let Some(summary) = summary else { return false };
+    if !can_force_recovery(core, recovery) {
+        return false;
+    }
+    // Their higher term would make this log the most recent, and the answerer could never adopt it.
+    if let Some(index) = core.raft.get_log().find_contradicted_index() {
+        core.persistence.truncate_log(&mut core.raft, index);
+        core.collect_raft_output();
+    }
+    let summary = recovery.prober.summarize_round(core).expect("a round is open");
     let summary = RoundSummary { is_disk_current: false, ..summary };
     if !summary.is_configuration_known {
         core.raft.get_log_mut().set_founding_configuration(summary.configuration);
@@ -92,17 +103,53 @@ pub fn force_recovery(core: &mut Core, recovery: &mut Recovery, wall_time_ns: u6
     true
 }
 
+/// Stops the group again if an override has made this replica copy a log that contradicts its committed
+/// entries. The source then takes part in the next override, and drops the contradicted entries.
+pub fn check_copy_source(
+    core: &mut Core,
+    recovery: &mut Recovery,
+    from: NodeId,
+    chunk: &CopyChunk,
+) {
+    let log = core.raft.get_log();
+    let mut positions = chunk.entries.iter().map(Entry::get_position).chain([chunk.previous]);
+    if core.gate.get_floor().is_some_and(|floor| floor.nonce == chunk.nonce)
+        && get_fork_count(chunk.source_last.term) < get_fork_count(core.raft.get_term())
+        && get_fork_count(chunk.source_last.term) == get_fork_count(log.get_commit_position().term)
+        && positions.any(|position| log.contradicts_commit(position))
+    {
+        let evidence =
+            format!("the log of node {from} contradicts {:?}", log.get_commit_position());
+        recovery.loss.report_loss(core, &evidence);
+    }
+}
+
+/// Returns whether this replica has a detached snapshot, and reaches a quorum that cannot elect a leader.
+/// Only a sole voter can continue from a snapshot, which may be newer than every log of that quorum.
+pub fn can_force_from_snapshot(core: &Core, transfers: &Transfers) -> bool {
+    transfers.find_detached_snapshot(core).is_some_and(|ArchiveEnd { configuration, .. }| {
+        configuration.is_quorum(select_reachable_replicas(core, configuration))
+            && !configuration.is_quorum(core.peers.select_nodes(Peer::is_available))
+    })
+}
+
 pub fn can_force_sole_voter(core: &Core, transfers: &Transfers, recovery: &Recovery) -> bool {
     let round =
         recovery.prober.summarize_round(core).filter(|summary| summary.is_configuration_known);
     let stored_configuration = (transfers.find_detached_snapshot(core))
         .map_or(core.raft.get_log().get_configuration(), |end| end.configuration);
     let configuration = round.map_or(stored_configuration, |round| round.configuration);
+    // A crash during the override can leave its configuration on a disk that still counts as damaged.
+    let is_interrupted = configuration.get_members() == core.env.node.into()
+        && core.raft.get_log().get_configuration().forced_range.get_end_index() > 0
+        && can_force_recovery(core, recovery);
     stored_configuration.is_known()
         && !recovery.loss.has_diverged()
         && core.raft.get_leader().is_none()
         && !transfers.has_pending_update()
-        && !configuration.is_quorum(select_reachable_replicas(core, configuration))
+        && (is_interrupted
+            || can_force_from_snapshot(core, transfers)
+            || !configuration.is_quorum(select_reachable_replicas(core, configuration)))
 }
 
 /// Makes this replica the only voter, and returns true, if it cannot reach a quorum.

@@ -10,26 +10,38 @@
 //! 1. A voter learns an id only from a replica whose round has completed.
 //! 2. It drops the id before it answers a probe with another, and when an entry gives either of them
 //!    no vote.
+//! 3. A catch-up skips entries. It drops the id too, unless the lineage's process was still running
+//!    after the last of those entries had committed.
 //!
 //! The first round of another lineage therefore had the answer of one of these holders, or followed
 //! a demotion that one of them has stored. `tests/restart_model.rs` checks this.
 //!
 //! Among three voters, a standby counts its leader's entries as [irrevocable](super::irrevocable),
 //! even those that the leader had yet to sync. So the record also has what was sent to each voter,
-//! and a resumed leader first regains that.
+//! and a resumed leader first regains that, normally from its own [memory](super::sent_entries).
+//!
+//! A round without a holder, which an operator can allow, revokes no id there. A node that has moved
+//! may have left a valid record behind, so the operator must first declare that machine erased.
+//!
+//! A virtual machine that is reverted with its memory has an old record. Setting its wall clock then
+//! changes the offset from its monotonic clock, so a record with another offset counts as absent.
 
+use std::collections::BTreeMap;
 use std::slice::SliceIndex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
-use lotus_journal::{LogPosition, MachineMemory, StoredGroup};
+use lotus_journal::{LogPosition, MachineMemory, StoredGroup, get_fork_count};
 use lotus_transport::{MAX_NODE_COUNT, NodeSet};
 use lotus_types::NodeId;
 
 use super::core::Core;
 use super::recovery::{detect_data_loss, is_initial_state};
+use super::sent_entries::SentEntries;
+use super::transfer::Transfers;
 use crate::configuration::ConfigurationExt;
 use crate::message::{Message, ProbeAnswer};
+use crate::options::TICKS_PER_TIMEOUT;
 
 /// The index of the id, which is 0 unless the record is valid.
 const ID_WORD: usize = 0;
@@ -43,15 +55,52 @@ const PEER_WORD_COUNT: usize = 3;
 /// that found this, until Recovery ends.
 const REQUIRED_TERM_WORD: usize = FIRST_PEER_WORD + PEER_WORD_COUNT * MAX_NODE_COUNT;
 const REQUIRED_POSITION_WORD: usize = REQUIRED_TERM_WORD + 1;
-/// The length of a record. Another layout needs another file name.
-pub const RECORD_WORD_COUNT: usize = REQUIRED_POSITION_WORD + 2;
+/// The machine's clock offset when the replica was last known to be current, or 0 before 0.5.0.
+const CLOCK_OFFSET_WORD: usize = REQUIRED_POSITION_WORD + 2;
+/// The length of a record. Any change but an added word needs another file name.
+pub const RECORD_WORD_COUNT: usize = CLOCK_OFFSET_WORD + 1;
+/// The two clocks are not read at the same instant.
+const MAX_CLOCK_OFFSET_ERROR_MS: u64 = 500;
 /// With more members, no uncommitted entry can stem from a configuration of three.
 const MAX_IRREVOCABLE_MEMBER_COUNT: usize = 4;
+
+/// What a replica's process finds in its machine's memory, and knows about that machine.
+#[derive(Clone)]
+pub(crate) struct MachineState {
+    /// [`RECORD_WORD_COUNT`] words.
+    pub record: MachineMemory,
+    /// Any number of words, for [`SentEntries`].
+    pub sent_entries: MachineMemory,
+    /// Whether the data has come from another machine or path, and Recovery has not ended since.
+    pub has_moved: bool,
+}
+
+impl MachineState {
+    /// Returns the state of a machine that has just booted.
+    pub fn allocate(sent_entry_bytes: usize) -> Self {
+        Self {
+            record: MachineMemory::allocate(RECORD_WORD_COUNT),
+            sent_entries: MachineMemory::allocate(sent_entry_bytes / size_of::<u64>()),
+            has_moved: false,
+        }
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct Lineage {
     memory: MachineMemory,
+    pub sent_entries: SentEntries,
     id: u64,
+    /// The voters whose ids have arrived on their current links.
+    confirmed_nodes: NodeSet,
+    /// For some voters, a position that had committed while the process of the held id was running.
+    confirmed_commits: BTreeMap<NodeId, LogPosition>,
+    /// Whether a catch-up has asked for those since the last tick.
+    has_requested_commits: bool,
+    /// The consecutive ticks in which the replica was current with another clock offset.
+    clock_step_ticks: u32,
+    /// Whether an earlier machine may have a record whose id an absent voter holds.
+    pub has_moved: bool,
     /// The voters that have been asked for their ids since the last tick.
     asked_nodes: NodeSet,
     /// Whether the disk does not reach the last valid record, and Recovery has not ended since.
@@ -59,11 +108,21 @@ pub(crate) struct Lineage {
 }
 
 impl Lineage {
-    /// Continues the lineage in `memory` if `stored` reaches its record. Otherwise starts one whose
+    /// Continues the lineage of `machine` if `stored` reaches its record. Otherwise starts one whose
     /// id comes from `random`.
-    pub fn open(memory: MachineMemory, stored: &StoredGroup, random: u64) -> Self {
-        let mut lineage =
-            Self { memory, id: 0, asked_nodes: NodeSet::default(), is_disk_outdated: false };
+    pub fn open(machine: MachineState, stored: &StoredGroup, random: u64) -> Self {
+        let mut lineage = Self {
+            memory: machine.record,
+            sent_entries: SentEntries::new(machine.sent_entries),
+            id: 0,
+            confirmed_nodes: NodeSet::default(),
+            confirmed_commits: BTreeMap::new(),
+            has_requested_commits: false,
+            clock_step_ticks: 0,
+            has_moved: machine.has_moved,
+            asked_nodes: NodeSet::default(),
+            is_disk_outdated: false,
+        };
         lineage.id = lineage.get_word(ID_WORD).load(Relaxed);
         let is_disk_current = !detect_data_loss(stored)
             && !is_initial_state(stored)
@@ -75,11 +134,22 @@ impl Lineage {
         }
         lineage.is_disk_outdated =
             !lineage.is_reached(stored, REQUIRED_TERM_WORD, REQUIRED_POSITION_WORD);
-        if !lineage.has_record() || !is_disk_current {
+        if !lineage.has_record() || !is_disk_current || lineage.has_clock_stepped() {
             lineage.clear_words(..REQUIRED_TERM_WORD);
+            lineage.sent_entries.clear_entries();
             lineage.id = random.max(1);
         }
         lineage
+    }
+
+    fn has_clock_stepped(&self) -> bool {
+        let offset = self.get_word(CLOCK_OFFSET_WORD).load(Relaxed);
+        offset != 0
+            && offset.abs_diff(self.memory.read_clock_offset_ms()) > MAX_CLOCK_OFFSET_ERROR_MS
+    }
+
+    fn record_clock_offset(&self) {
+        self.get_word(CLOCK_OFFSET_WORD).store(self.memory.read_clock_offset_ms(), Release);
     }
 
     fn is_reached(&self, stored: &StoredGroup, term_word: usize, position_word: usize) -> bool {
@@ -121,8 +191,9 @@ impl Lineage {
 
     /// Makes the record valid. The disk must have every promise of the node.
     pub fn start_record(&mut self) {
-        self.is_disk_outdated = false;
-        self.clear_words(REQUIRED_TERM_WORD..);
+        (self.is_disk_outdated, self.has_moved) = (false, false);
+        self.clear_words(REQUIRED_TERM_WORD..CLOCK_OFFSET_WORD);
+        self.record_clock_offset();
         self.get_word(ID_WORD).store(self.id, Release);
     }
 
@@ -144,12 +215,6 @@ impl Lineage {
         self.raise_position(POSITION_WORD, position);
     }
 
-    /// Must precede the sending of the entries up to `position` to `node`.
-    #[inline]
-    pub fn record_sent(&self, node: NodeId, position: LogPosition) {
-        self.raise_position(get_peer_word(node) + 1, position);
-    }
-
     fn get_held_id(&self, node: NodeId) -> u64 {
         self.get_word(get_peer_word(node)).load(Relaxed)
     }
@@ -163,9 +228,37 @@ impl Lineage {
         nodes.filter(|&node| !kept_nodes.contains(node)).for_each(|node| self.set_held_id(node, 0));
     }
 
-    pub fn tick_lineage(&mut self) {
-        self.asked_nodes = NodeSet::default();
+    /// Reports a new link to `node`, whose process may have started a lineage without probing this one.
+    pub fn handle_link_change(&mut self, node: NodeId) {
+        self.confirmed_nodes = self.confirmed_nodes - node.into();
+        self.asked_nodes = self.asked_nodes - node.into();
     }
+
+    /// Records the `commit` in a probe answer of `node`, unless the held id may be of another process.
+    pub fn record_answered_commit(&mut self, node: NodeId, commit: LogPosition) {
+        if self.get_held_id(node) == 0 || self.confirmed_nodes.contains(node) {
+            self.confirmed_commits.insert(node, commit);
+        }
+    }
+
+    /// `is_current` says that the replica has every committed entry. Evidence of that from before a
+    /// revert expires within an election timeout.
+    pub fn tick_lineage(&mut self, is_current: bool) {
+        (self.asked_nodes, self.has_requested_commits) = (NodeSet::default(), false);
+        self.clock_step_ticks =
+            if is_current && self.has_clock_stepped() { self.clock_step_ticks + 1 } else { 0 };
+        if self.clock_step_ticks > TICKS_PER_TIMEOUT {
+            self.record_clock_offset();
+        }
+    }
+}
+
+/// Must precede the sending of the entries up to `position` to `node`.
+#[inline]
+pub(super) fn record_sent(core: &mut Core, node: NodeId, position: LogPosition) {
+    let Core { lineage, raft, .. } = core;
+    lineage.sent_entries.store_entries(raft.get_log(), raft.get_durable_index(), position);
+    lineage.raise_position(get_peer_word(node) + 1, position);
 }
 
 #[inline]
@@ -182,24 +275,46 @@ fn drop_ids_of_former_voters(core: &mut Core) {
     }
 }
 
-fn may_hold_ids(core: &Core, is_catching_up: bool) -> bool {
-    core.lineage.has_record() && !core.gate.is_recovering() && !is_catching_up
+/// Returns the voters whose ids rules 2 and 3 allow.
+fn select_holdable_voters(core: &Core, transfers: &Transfers) -> NodeSet {
+    let Some(index) = transfers.find_bypassed_index() else { return core.continuous_voters };
+    let is_confirmed = |commit: &LogPosition| {
+        commit.index >= index
+            && get_fork_count(commit.term) == get_fork_count(core.raft.get_term())
+            && !core.raft.get_log().is_fork_uncommitted()
+    };
+    let commits = core.lineage.confirmed_commits.iter().filter(|(_, commit)| is_confirmed(commit));
+    core.continuous_voters & commits.map(|(node, _)| *node).collect()
 }
 
-/// Drops the outdated ids, and asks for the missing ones. A catch-up stores entries that the log has
-/// not seen, so it drops all.
-pub(super) fn advance_lineage(core: &mut Core, is_catching_up: bool) {
+fn may_hold_ids(core: &Core) -> bool {
+    core.lineage.has_record() && !core.gate.is_probing()
+}
+
+/// Drops the outdated ids, and asks for the missing ones. It must precede the jobs of `transfers`.
+pub(super) fn advance_lineage(core: &mut Core, transfers: &Transfers) {
     drop_ids_of_former_voters(core);
-    if is_catching_up {
-        core.lineage.drop_held_ids(NodeSet::default());
-    } else if may_hold_ids(core, is_catching_up) {
-        let available_nodes = core.peers.select_nodes(|peer| peer.is_available());
-        let nodes = (core.continuous_voters & available_nodes) - core.lineage.asked_nodes;
-        for node in (nodes - core.env.node.into()).iter() {
-            if core.lineage.get_held_id(node) == 0 {
-                core.lineage.asked_nodes = core.lineage.asked_nodes | node.into();
-                core.env.send(node, Message::LineageRequest);
-            }
+    let voters = select_holdable_voters(core, transfers);
+    if voters != core.continuous_voters {
+        core.lineage.drop_held_ids(voters);
+    }
+    if !may_hold_ids(core) {
+        return;
+    }
+    let available_nodes =
+        core.peers.select_nodes(|peer| peer.is_available()) - core.env.node.into();
+    for node in ((voters & available_nodes) - core.lineage.asked_nodes).iter() {
+        if core.lineage.get_held_id(node) == 0 || !core.lineage.confirmed_nodes.contains(node) {
+            core.lineage.asked_nodes = core.lineage.asked_nodes | node.into();
+            core.env.send(node, Message::LineageRequest);
+        }
+    }
+    if transfers.is_catching_up()
+        && !std::mem::replace(&mut core.lineage.has_requested_commits, true)
+    {
+        let (nonce, lineage_id) = (core.env.create_nonce(), core.lineage.id);
+        for node in (core.continuous_voters & available_nodes).iter() {
+            core.env.send(node, Message::Probe { nonce, lineage_id, is_blocked: false });
         }
     }
 }
@@ -211,10 +326,11 @@ pub(super) fn answer_lineage_request(core: &mut Core, from: NodeId) {
     }
 }
 
-pub(super) fn handle_lineage(core: &mut Core, from: NodeId, id: u64, is_catching_up: bool) {
+pub(super) fn handle_lineage(core: &mut Core, from: NodeId, id: u64, transfers: &Transfers) {
     drop_ids_of_former_voters(core);
-    if may_hold_ids(core, is_catching_up) && core.continuous_voters.contains(from) {
+    if may_hold_ids(core) && select_holdable_voters(core, transfers).contains(from) {
         core.lineage.set_held_id(from, id);
+        core.lineage.confirmed_nodes = core.lineage.confirmed_nodes | from.into();
         core.lineage.asked_nodes = core.lineage.asked_nodes - from.into();
     }
 }

@@ -24,15 +24,14 @@ mod recovery;
 mod replication;
 mod reporting;
 mod reservation;
+mod sent_entries;
 mod steady;
 #[cfg(test)]
 pub(super) mod tests;
 mod transfer;
 mod vote_gate;
 
-use lotus_journal::{
-    ArchiveEnd, Coverage, DiskLevel, LogPosition, LossRecord, MachineMemory, StoredGroup,
-};
+use lotus_journal::{ArchiveEnd, Coverage, DiskLevel, LogPosition, LossRecord, StoredGroup};
 use lotus_runtime::Time;
 use lotus_transport::{LinkSpeed, NodeSet};
 use lotus_types::NodeId;
@@ -51,7 +50,7 @@ use crate::log::Log;
 use crate::message::Message;
 use crate::{GroupStatus, HistoryStatus, Readiness, ReplicaOptions, TermStart};
 
-pub(super) use self::lineage::RECORD_WORD_COUNT;
+pub(super) use self::lineage::{MachineState, RECORD_WORD_COUNT};
 pub(super) use self::output::{Effect, Output, Write};
 pub(super) use self::peer::PeerView;
 pub(super) use self::probe::ClusterEvidence;
@@ -74,23 +73,26 @@ pub(super) struct Consensus {
 }
 
 impl Consensus {
-    /// Creates the replica at the start of an OS process, in Recovery, from its disk and the
-    /// [`RECORD_WORD_COUNT`] words of its machine's memory. `random` must differ between starts.
+    /// Creates the replica at the start of an OS process, in Recovery, from its disk and its
+    /// machine's memory. `random` must differ between starts.
     pub fn new(
         now: Time,
         node: NodeId,
         target: &[NodeId],
-        (stored, memory): (StoredGroup, MachineMemory),
+        (stored, machine): (StoredGroup, MachineState),
         options: ReplicaOptions,
         random: u64,
     ) -> Self {
         let markers = Markers::read(&stored);
         let env = Environment::new(now, node, options, random);
-        let lineage = Lineage::open(memory, &stored, random);
+        let lineage = Lineage::open(machine, &stored, random);
         let mut log = Log::new(stored);
         // The record already reflects the stored entries.
         log.take_continuous_voters();
+        let stored_index = log.get_last_index();
+        lineage.sent_entries.restore_entries(&mut log);
         let mut consensus = Self::create(Core::new(env, log, markers, lineage), target);
+        consensus.core.raft.limit_durable_index(stored_index);
         consensus.recovery.start_recovery(&mut consensus.core);
         consensus.run_required_steps();
         consensus
@@ -185,7 +187,7 @@ impl Consensus {
             Message::TermStarts(starts, _) => self.set_term_starts(starts),
             Message::LineageRequest => lineage::answer_lineage_request(&mut self.core, from),
             Message::Lineage(id) => {
-                lineage::handle_lineage(&mut self.core, from, id, self.transfers.may_bypass_log())
+                lineage::handle_lineage(&mut self.core, from, id, &self.transfers)
             }
             Message::RetentionBoundaryRequest => {
                 if let Some(index) = self.transfers.get_retention_boundary(&self.core) {
@@ -208,12 +210,14 @@ impl Consensus {
                 probe::answer_probe(&mut self.core, from, nonce, lineage_id)
             }
             Message::ProbeAnswer(answer) => {
+                self.core.lineage.record_answered_commit(from, answer.commit);
                 self.recovery.handle_probe_answer(&mut self.core, from, answer)
             }
             Message::CopyRequest { nonce, floor, previous } => {
                 copy::serve_copy(&mut self.core, from, nonce, floor, previous);
             }
             Message::CopyChunk(chunk) => {
+                forcing::check_copy_source(&mut self.core, &mut self.recovery, from, &chunk);
                 self.recovery.copier.handle_copy_chunk(&mut self.core, &self.transfers, from, chunk)
             }
             Message::Behind { base_index, is_urgent } => {
@@ -244,7 +248,7 @@ impl Consensus {
             self.run_required_steps();
             self.transfers.tick_transfer(&mut self.core);
             self.tick_peers();
-            self.core.lineage.tick_lineage();
+            self.core.lineage.tick_lineage(self.core.is_current(now));
         }
         self.transfers.advance_transfer(&mut self.core);
         self.recovery.advance_recovery(&mut self.core, &mut self.transfers);
@@ -256,7 +260,7 @@ impl Consensus {
         membership::advance_membership(&mut self.core, &self.handover, &self.transfers);
         self.core.persistence.advance_reservation(&mut self.core.env, &self.core.raft);
         self.handover.advance_handover(&mut self.core, &self.transfers);
-        lineage::advance_lineage(&mut self.core, self.transfers.may_bypass_log());
+        lineage::advance_lineage(&mut self.core, &self.transfers);
         self.replication.advance_replication(&mut self.core, output);
         self.core.persistence.advance_persistence(
             &mut self.core.env,
@@ -345,6 +349,7 @@ impl Consensus {
         let peer = self.core.peers.get_peer_mut(node);
         (peer.readiness, peer.is_blocked) = (Readiness::Unavailable, false);
         (peer.deferred_request, peer.deferred_vote_term) = (None, None);
+        self.core.lineage.handle_link_change(node);
         self.recovery.prober.discard_answer(node);
         self.recovery.copier.cancel_copy_request(&self.core, node);
         self.core.env.send(
@@ -517,6 +522,11 @@ impl Consensus {
         self.transfers.set_stored_snapshots(last_index, detached);
     }
 
+    /// Must precede each [`handle_archive_updated`](Self::handle_archive_updated).
+    pub fn set_detached_snapshot(&mut self, detached: Option<ArchiveEnd>) {
+        self.transfers.set_detached_snapshot(detached);
+    }
+
     /// Reports the group's term starts that the node knows of, in ascending order.
     pub fn set_term_starts(&mut self, starts: Vec<TermStart>) {
         self.transfers.term_starts = starts;
@@ -668,6 +678,10 @@ impl Consensus {
         let is_accepted = self.recovery.resume_without(&mut self.core, nodes);
         self.run_required_steps();
         is_accepted
+    }
+
+    pub fn declare_old_machine_erased(&mut self) {
+        self.core.lineage.has_moved = false;
     }
 
     pub fn raise_fence_term(&mut self, term: u64) {

@@ -131,6 +131,14 @@ impl Persistence {
         raft.reset_log(end);
     }
 
+    /// Drops the uncommitted entries from `index` on. Only a checkpoint can store that.
+    pub fn truncate_log(&mut self, raft: &mut RaftAdapter, index: u64) {
+        self.invalidate_writes(raft, index);
+        (self.first_unwritten_index, self.is_log_detached, self.is_write_forced) =
+            (None, true, true);
+        raft.truncate_log(index);
+    }
+
     /// Records that no write issued so far covers the entries from `first_index` on.
     fn invalidate_writes(&mut self, raft: &mut RaftAdapter, first_index: u64) {
         for write in self.pending_writes.iter_mut().rev() {

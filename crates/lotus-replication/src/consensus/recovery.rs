@@ -195,10 +195,13 @@ impl Recovery {
     }
 
     /// Takes an operator's word that the disks of the answering voters are current. Returns false, and
-    /// changes nothing, unless `nodes` include all of [`find_excusable_nodes`](Self::find_excusable_nodes).
+    /// changes nothing, unless `nodes` include all of [`find_excusable_nodes`](Self::find_excusable_nodes)
+    /// and no earlier machine can have a [record](lineage).
     pub fn resume_without(&mut self, core: &mut Core, nodes: NodeSet) -> bool {
         let missing_nodes = self.find_excusable_nodes(core).filter(|&it| (it - nodes).is_empty());
-        let Some(missing_nodes) = missing_nodes else { return false };
+        let Some(missing_nodes) = missing_nodes.filter(|_| !core.lineage.has_moved) else {
+            return false;
+        };
         self.prober.excused_nodes = missing_nodes;
         self.check_round(core);
         true

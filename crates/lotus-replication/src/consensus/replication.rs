@@ -8,6 +8,7 @@ use lotus_types::NodeId;
 
 use super::Output;
 use super::core::Core;
+use super::lineage::record_sent;
 use super::peer::{Peer, PeerRole, Standby};
 use crate::Readiness;
 use crate::compact::{CompactHeader, CompactKind};
@@ -107,12 +108,13 @@ fn send_compact(
     let (term, commit) = (core.raft.get_term(), core.raft.get_commit_index());
     let Peer { node, standby, .. } = &mut core.peers[peer_index];
     standby.sent_commit = standby.sent_commit.max(commit.min(indexes.end - 1));
+    let node = *node;
     if kind == CompactKind::Append {
-        core.lineage.record_sent(*node, LogPosition { term, index: indexes.end - 1 });
+        record_sent(core, node, LogPosition { term, index: indexes.end - 1 });
     }
     let header = CompactHeader { kind, term, index: indexes.start - 1, commit };
     core.env.execute_effects(output);
-    output.send_compact(*node, header, core.raft.get_log(), indexes);
+    output.send_compact(node, header, core.raft.get_log(), indexes);
 }
 
 /// Limits what Raft can send to `node` when it handles that standby's `response`.
@@ -160,7 +162,7 @@ pub fn send_raft_message(core: &mut Core, to: NodeId, term: u64, mut body: RaftB
         for entry in entries.iter_mut().filter(|entry| entry.data.is_empty()) {
             entry.configuration = core.raft.get_log().get_configuration_at(entry.index);
         }
-        entries.last().inspect(|entry| core.lineage.record_sent(to, entry.get_position()));
+        entries.last().inspect(|entry| record_sent(core, to, entry.get_position()));
     }
     let commit = match &body {
         RaftBody::Heartbeat { commit, .. } => *commit,

@@ -81,8 +81,12 @@ pub fn get_status(
         recovery: recovery_phase,
         waiting_for,
         can_force_recovery: forcing::can_force_recovery(core, recovery),
+        lacks_recovery_source: (recovery.prober.summarize_round(core))
+            .is_some_and(|summary| !forcing::is_floor_held(core, &summary)),
         can_force_sole_voter,
+        can_force_from_snapshot: forcing::can_force_from_snapshot(core, transfers),
         can_resume_without: recovery.find_excusable_nodes(core).is_some(),
+        has_moved: core.lineage.has_moved,
         catch_up_source: transfers.get_source().filter(|_| transfers.is_catching_up()),
         history: get_history_status(core, transfers),
         leader_change_count: core.election.get_history().change_count,

@@ -53,7 +53,7 @@ impl Fixture {
             Time::ZERO,
             LOCAL,
             &VOTERS,
-            (stored, lotus_journal::MachineMemory::allocate(RECORD_WORD_COUNT)),
+            (stored, MachineState::allocate(0)),
             options,
             0,
         );
@@ -423,24 +423,6 @@ fn waits_for_operator_when_majority_has_lost_data() {
 }
 
 #[test]
-#[should_panic(expected = "contradicts its own commit")]
-fn known_issue_forced_recovery_of_damaged_logs() {
-    let mut fixture = Fixture::start(create_disk(&[1, 1, 1], 3));
-    for (node, last) in [(FIRST, LogPosition::default()), (SECOND, create_position(2, 2))] {
-        let answer = ProbeAnswer { has_lost_data: true, ..fixture.create_answer(3, last) };
-        fixture.receive(node, Message::ProbeAnswer(answer));
-    }
-
-    assert!(fixture.consensus.force_recovery(fixture.now, 0));
-
-    let floor = fixture.consensus.core.gate.get_floor().unwrap().position;
-    assert!(
-        floor.index >= 3,
-        "the replica awaits the log {floor:?}, which contradicts its own commit"
-    );
-}
-
-#[test]
 fn grants_only_the_best_of_the_deferred_pre_votes() {
     let mut fixture = Fixture::start_with_floor(create_position(1, 2));
     fixture.receive_append(2, &[2], 3);
@@ -480,6 +462,34 @@ fn stores_a_chunk_only_if_its_pieces_arrive_in_order() {
 
         assert_eq!(fixture.consensus.transfers.has_pending_update(), expected, "{indexes:?}");
     }
+}
+
+#[test]
+fn asks_the_next_source_for_the_entries_that_an_incomplete_snapshot_would_have_replaced() {
+    let mut fixture = Fixture::start(create_disk(&[1, 1], 2));
+    fixture.answer_probes(1, create_position(1, 2));
+    fixture.consensus.handle_batch_archived(fixture.now, (&create_entries(2, &[1])[0]).into());
+    fixture.receive(SECOND, Message::Behind { base_index: 40, is_urgent: false });
+    let body = lotus_journal::format::BodySummary { length: 2, checksum: 0, trailer_length: 0 };
+    let part = lotus_journal::SnapshotPart { index: 20, offset: 0, body };
+    // Retention removes the first snapshot, and the source fails in the middle of the second.
+    for (first_index, content) in [
+        (10, ChunkContent::Nothing),
+        (20, ChunkContent::Nothing),
+        (20, ChunkContent::Snapshot(part)),
+    ] {
+        let (nonce, _) = fixture.find_archive_request();
+        fixture.receive(SECOND, Message::ArchivePiece { nonce, index: 0, payload: "s".into() });
+        let header = ChunkHeader { first_index, content, ..create_chunk_header(nonce) };
+        fixture.receive(SECOND, Message::ArchiveChunk(header));
+    }
+    fixture.consensus.handle_archive_updated(fixture.now, ArchiveEnd::default(), true);
+    fixture.flush();
+
+    fixture.advance_ticks(11);
+
+    let (_, query) = fixture.find_archive_request();
+    assert!(matches!(query, ArchiveQuery::Entries { first_index: 3, .. }), "{query:?}");
 }
 
 /// Returns the header of one piece with the entries 1 to 4, from a source in term 3.

@@ -94,6 +94,8 @@ pub(super) struct Transfers {
     /// The `UpdateArchive` effects that have not ended. Each that can extend the archive has the
     /// term in which its entries were received.
     pending_updates: VecDeque<Option<u64>>,
+    /// The highest index that one of those has had.
+    max_appended_index: u64,
     unreached_snapshots: UnreachedSnapshots,
     pending_reads: Vec<PendingRead>,
     /// The reads that have exceeded their limit since a transfer last completed.
@@ -105,9 +107,9 @@ impl Transfers {
         self.transfer.is_some()
     }
 
-    /// Returns whether the archive may get entries that the log has not had.
-    pub fn may_bypass_log(&self) -> bool {
-        self.is_catching_up() || self.pending_updates.iter().any(Option::is_some)
+    /// Returns the index up to which a pending update may archive entries that the log has not had.
+    pub fn find_bypassed_index(&self) -> Option<u64> {
+        self.pending_updates.iter().any(Option::is_some).then_some(self.max_appended_index)
     }
 
     pub fn has_pending_update(&self) -> bool {
@@ -128,6 +130,7 @@ impl Transfers {
 
     /// Makes the restarted replica await the updates of `old`, whose jobs outlive their process.
     pub fn await_updates(&mut self, core: &mut Core, old: &Self) {
+        self.max_appended_index = old.max_appended_index;
         self.unreached_snapshots = old.unreached_snapshots;
         self.unreached_snapshots.remaining_update_count = 0;
         if old.has_pending_update() {
@@ -449,6 +452,8 @@ impl Transfers {
             && query
                 == ArchiveQuery::Entries { first_index: start, last_index: start, may_skip: true }
             && matches!(header.content, ChunkContent::Entries { .. });
+        // Only a whole snapshot replaces the skipped entries.
+        let first_skipped_index = transfer.first_skipped_index;
         if !lacks_start_snapshot {
             (transfer.failed_sources, transfer.first_skipped_index) = (NodeSet::default(), None);
         }
@@ -462,7 +467,9 @@ impl Transfers {
             ChunkContent::Snapshot(part) => {
                 let offset = pieces.iter().fold(part.offset, |sum, piece| sum + piece.len() as u64);
                 transfer.snapshot = (offset < part.body.length).then_some((part.index, offset));
-                if transfer.snapshot.is_none() {
+                if transfer.snapshot.is_some() {
+                    transfer.first_skipped_index = first_skipped_index;
+                } else {
                     (transfer.next_index, transfer.may_skip) = (part.index, false);
                     transfer.received_snapshot_index = Some(part.index);
                     self.unreached_snapshots.record_received_snapshot(
@@ -479,6 +486,7 @@ impl Transfers {
                     live_percent =
                         catch_up.take_live_percent(last_index.saturating_sub(first_index) + 1);
                     transfer.next_index = last_index + 1;
+                    self.max_appended_index = self.max_appended_index.max(last_index);
                     ArchiveUpdate::Append(entries)
                 } else {
                     (transfer.next_index, transfer.may_skip) = (last_index + 1, false);

@@ -171,6 +171,12 @@ impl RaftAdapter {
         (raft_log.committed, raft_log.persisted) = (index, index);
     }
 
+    /// Drops the uncommitted entries from `index` on. Raft must have no unstable entries.
+    pub fn truncate_log(&mut self, index: u64) {
+        self.raft.raft_log.store.truncate_entries(index);
+        self.raft.raft_log.unstable.offset = index;
+    }
+
     /// Moves Raft's new entries and hard state into the log. Returns the first new entry's index.
     pub fn store_state(&mut self) -> Option<u64> {
         let (term, vote) = (self.raft.term, self.raft.vote);

@@ -69,9 +69,8 @@ impl ArchiveModel {
 
     pub fn get_detached_snapshot(&self) -> Option<ArchiveEnd> {
         let (index, origin) = self.find_last_origin(u64::MAX)?;
-        origin.get_end().filter(|_| {
-            (self.get_last_position().index.max(1)..index).contains(&self.expired_index)
-        })
+        (index > self.get_last_position().index.max(self.expired_index))
+            .then(|| origin.get_end_at(index))
     }
 
     fn compute_snapshot(&mut self, index: u64) {

@@ -7,6 +7,7 @@ use lotus_journal::{Configuration, Entry, get_fork_count};
 
 use super::archive::{ArchiveModel, compute_checksum};
 use super::{Failure, ViolationKind};
+use crate::TermStart;
 use crate::configuration::ConfigurationExt;
 use crate::consensus::Consensus;
 
@@ -30,6 +31,19 @@ pub(super) struct Checker {
 }
 
 impl Checker {
+    /// Returns the committed first entries of the terms, as the nodes gossip them.
+    pub fn list_term_starts(&self) -> Vec<TermStart> {
+        let pairs = self.committed.windows(2).map(|pair| (pair[0].0.term, &pair[1].0));
+        pairs
+            .filter(|(previous_term, entry)| *previous_term < entry.term)
+            .map(|(previous_term, &Entry { term, index, .. })| TermStart {
+                term,
+                index,
+                previous_term,
+            })
+            .collect()
+    }
+
     /// Checks an entry that `node`, in `term`, holds to be committed.
     pub fn check_entry(&mut self, node: usize, term: u64, entry: &Entry) -> Result<(), Failure> {
         match self.committed.get(entry.index as usize - 1) {

@@ -19,6 +19,8 @@ pub(super) struct Disk {
     /// The last target that the node received; empty for the founding one.
     pub target: Vec<NodeId>,
     pub is_damaged: bool,
+    /// Whether it is a copy from another machine, on which Recovery has not ended.
+    pub has_moved: bool,
     pub hard_state: HardState,
     /// The entries of the write-ahead log.
     pub entries: Vec<Entry>,
@@ -115,10 +117,14 @@ impl World {
                 self.report_coverage(node);
             }
             let last = self.nodes[node].disk.archive.get_end();
+            let detached = self.nodes[node].disk.archive.get_detached_snapshot();
             self.apply_input(node, |consensus, now| match job {
                 _ if !is_awaited => {}
                 Effect::ArchiveBatch(_) => consensus.handle_batch_archived(now, last),
-                Effect::UpdateArchive { .. } => consensus.handle_archive_updated(now, last, true),
+                Effect::UpdateArchive { .. } => {
+                    consensus.set_detached_snapshot(detached);
+                    consensus.handle_archive_updated(now, last, true);
+                }
                 Effect::ReadChunk { to, nonce, .. } => {
                     consensus.handle_chunk_read(to, nonce, chunk);
                 }

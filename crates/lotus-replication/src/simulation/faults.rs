@@ -73,6 +73,7 @@ impl World {
                 self.crash_node(node)?;
                 let Node { disk, memory, old_machine, .. } = &mut self.nodes[node];
                 *old_machine = Some((disk.clone(), memory.take()));
+                disk.has_moved = true;
             }
             Fault::MigrateBack(node) => {
                 self.crash_node(node)?;

@@ -109,6 +109,7 @@ pub fn run_seed(seed: u64, options: SimulationOptions) -> Result<Summary, Violat
     let mut parameters = Parameters::generate(&mut random);
     // These seeds simulate the control group.
     parameters.options.adopts_peer_expiry = seed % 4 == 1;
+    parameters.options.sent_entry_bytes = [0, 256, 4096][(seed % 3) as usize];
     let plan = FaultPlan::generate(&mut random, parameters.spare_count > 0);
     let mut world = World::new(parameters, random, options.is_traced);
     // A witness deposes stale leaders early, so most seeds run without one.

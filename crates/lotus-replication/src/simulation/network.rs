@@ -165,8 +165,11 @@ impl World {
                 self.is_in_transition |=
                     matches!(message, Message::ProbeAnswer(_) | Message::CopyChunk(_));
                 let (view, from) = (self.get_running(to).views[from], NodeId(from as u16));
+                let term_starts = (self.has_witness && matches!(message, Message::ArchiveChunk(_)))
+                    .then(|| self.checker.list_term_starts());
                 self.apply_input(to, |consensus, now| {
                     consensus.update_peer(now, from, view);
+                    term_starts.into_iter().for_each(|starts| consensus.set_term_starts(starts));
                     match decode_group(&frame).and_then(|(_, bytes)| decode_compact(bytes)) {
                         Ok(Some((header, entries))) => consensus.handle_compact(
                             now,

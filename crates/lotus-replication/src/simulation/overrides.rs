@@ -107,20 +107,24 @@ impl World {
     /// Returns how many committed entries the most recent survivor has, with those of its pending jobs.
     /// Returns `None` if only a restore helps: it has no log, or a damaged entry after its newest snapshot.
     fn count_surviving_entries(&mut self, survivors: &[usize]) -> Result<Option<usize>, Failure> {
-        if let [node] = *survivors {
-            let replica = self.get_survivor(node);
-            let snapshot = self.nodes[node].disk.archive.get_detached_snapshot();
-            let first_index = self.nodes[node].disk.archive.get_coverage().first_index;
-            let is_log_expired = replica.get_log().get_last_index() < first_index;
-            if let Some(end) = snapshot
-                && is_log_expired
-                && self.predict_archive(node)?.get_last_position().index < first_index
-            {
-                return Ok(Some(end.position.index as usize));
-            }
+        if let [node] = *survivors
+            && let Some(end) = self.predict_archive(node)?.get_detached_snapshot()
+            && !self.get_survivor(node).get_log().contains_position(end.position)
+        {
+            return Ok(Some(end.position.index as usize));
         }
+        let logs = survivors.iter().map(|&node| self.get_survivor(node).get_log());
+        let commit = logs.map(|log| log.get_commit_position()).max().unwrap_or_default();
         let mut candidates = Vec::new();
         for &node in survivors {
+            // A higher term does not make a log recent that lacks another survivor's committed entry.
+            let log = self.get_survivor(node).get_log();
+            if log.get_last_position().term > commit.term
+                && log.hard_state.commit < commit.index
+                && !log.contains_position(commit)
+            {
+                continue;
+            }
             let archive = self.predict_archive(node)?;
             let last = self.get_survivor(node).get_log().get_last_position();
             candidates.push((last.max(archive.get_last_position()), node, archive));
@@ -146,13 +150,15 @@ impl World {
     /// how many committed entries the `survivors` lose with it.
     fn crash_survivor(&mut self, node: usize, survivors: &[usize]) -> Result<usize, Failure> {
         let old_count = self.count_surviving_entries(survivors)?;
-        let copy_end = self.predict_archive(node)?.get_last_position();
+        let get_end = |archive: &ArchiveModel| {
+            archive.get_detached_snapshot().unwrap_or(archive.get_end()).position
+        };
+        let copy_end = get_end(&self.predict_archive(node)?);
         let log_end = self.get_survivor(node).get_log().get_last_position();
         let archived_index = self.nodes[node].disk.archive.get_last_position().index;
         let stored_count = self.count_stored_entries(node, archived_index);
         self.inject_fault(Fault::Crash(node))?;
-        let is_copy_lost =
-            copy_end > log_end.max(self.nodes[node].disk.archive.get_last_position());
+        let is_copy_lost = copy_end > log_end.max(get_end(&self.nodes[node].disk.archive));
         self.inject_fault(Fault::Start(node))?;
         let counts = old_count.zip(self.count_surviving_entries(survivors)?);
         Ok(counts

@@ -118,6 +118,7 @@ impl Scenario {
                 election_timeout: ELECTION_TIMEOUT,
                 leader_return_delay: RETURN_DELAY,
                 handover_timeout: 5 * MILLISECOND,
+                sent_entry_bytes: 4096,
                 archive_batch_bytes: 15 * ENTRY_BYTES,
                 min_retained_bytes: 114 * ENTRY_BYTES,
                 max_retained_bytes: 910 * ENTRY_BYTES,

@@ -5,7 +5,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lotus_journal::{GroupId, MachineMemory};
+use lotus_journal::GroupId;
 use lotus_runtime::Time;
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
@@ -17,7 +17,7 @@ use super::parameters::Parameters;
 use super::{Failure, Summary, ViolationKind};
 use crate::codec::encode_frame;
 use crate::consensus::{
-    ClusterEvidence, Consensus, Effect, PeerView, RECORD_WORD_COUNT, Replica, Write,
+    ClusterEvidence, Consensus, Effect, MachineState, PeerView, Replica, Write,
 };
 use crate::message::Message;
 use lotus_types::NodeId;
@@ -58,9 +58,9 @@ pub(super) struct Node {
     pub disk: Disk,
     pub old_disk: Disk,
     /// What its machine has kept since it booted.
-    pub memory: Option<MachineMemory>,
+    pub memory: Option<MachineState>,
     /// The disk and the memory of the machine that it has left.
-    pub old_machine: Option<(Disk, Option<MachineMemory>)>,
+    pub old_machine: Option<(Disk, Option<MachineState>)>,
     /// Whether the disk was created, emptied, damaged or rolled back and Recovery has not ended since.
     pub has_lost_data: bool,
     /// Like `has_lost_data`, until the backfill has ended too.
@@ -195,14 +195,15 @@ impl World {
         }
         let (stored, options) = (self.nodes[node].disk.open_group(), self.parameters.options);
         let random = self.random.random();
-        let allocate = || MachineMemory::allocate(RECORD_WORD_COUNT);
+        let allocate = || MachineState::allocate(options.sent_entry_bytes);
         let memory = self.nodes[node].memory.get_or_insert_with(allocate).clone();
+        let machine = MachineState { has_moved: self.nodes[node].disk.has_moved, ..memory };
         self.nodes[node].running = Some(Running {
             consensus: Consensus::new(
                 self.now,
                 NodeId(node as u16),
                 &target,
-                (stored, memory),
+                (stored, machine),
                 options,
                 random,
             )
@@ -339,6 +340,7 @@ impl World {
         self.checker.check_replica(node, consensus, cursor)?;
         self.checker.check_snapshots(node, &disk.archive, next_index..cursor.commit_index + 1)?;
         consensus.set_applied_index(consensus.get_log().hard_state.commit);
+        disk.has_moved &= consensus.is_recovering();
         *has_lost_data &= consensus.is_recovering();
         *has_lost_history = *has_lost_history
             && (consensus.is_recovering()
@@ -397,6 +399,7 @@ impl World {
         let extra_delay = self.nodes[node].extra_sync_delay;
         match effect {
             Effect::Send { to, message } => {
+                assert_ne!(to.get_index(), node, "the replica sends {message:?} to itself");
                 self.summary.copy_chunk_count +=
                     u64::from(matches!(message, Message::CopyChunk(_)));
                 let mut frame = Vec::with_capacity(64);

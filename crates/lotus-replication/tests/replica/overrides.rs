@@ -198,6 +198,10 @@ fn discards_the_snapshots_beyond_the_log_of_the_forced_and_of_a_returning_replic
     }
     fixture.wipe_disk(third);
     [survivor, second].into_iter().for_each(|node| fixture.lose_power(node));
+    // A sole voter would continue from an intact snapshot.
+    let mut paths = fixture.disks[survivor].list_files().into_iter().map(|(path, _)| path);
+    let path = paths.find(|path| path.ends_with("group-0/snapshot-000000000300")).unwrap();
+    fixture.disks[survivor].corrupt_byte(&path, 30).unwrap();
     fixture.restart_node(survivor);
     fixture.harness.advance(SECOND);
 

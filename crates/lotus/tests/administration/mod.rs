@@ -313,6 +313,47 @@ fn refuses_five_replicas_without_five_nodes() {
     }
 }
 
+/// Another path of the data directory stands for another machine, because it has its own record.
+#[test]
+fn resumes_a_moved_node_only_once_its_old_machine_is_erased_and_also_beside_a_cut_off_node() {
+    let cluster = Cluster::start("--nodes 3");
+    let resume = "admin resume-without --dir cluster 0 --disks-are-current";
+    let restart_node = |nodes: &LocalCluster| {
+        nodes.start_node(1).unwrap();
+        cluster.wait_until(|status| {
+            status.iterate_groups().all(|it| it.replicas.iter().any(|it| it.can_resume_without))
+        });
+    };
+    cluster.wait_until(ClusterStatus::is_replicated);
+    let nodes = cluster.open_cluster();
+    nodes.kill_nodes(&[0, 1]).unwrap();
+    let data_directory = &nodes.get_config().nodes[1].data_directory;
+    std::fs::rename(data_directory, cluster.get_path("moved")).unwrap();
+    std::os::unix::fs::symlink(cluster.get_path("moved"), data_directory).unwrap();
+    for _ in 0..2 {
+        restart_node(&nodes);
+        cluster.assert_failure(resume, 2, "the data of node 1 last ran on another machine");
+        let client = nodes.get_admin_client(1);
+        assert!(!client.resume_without(lotus_types::PartitionId(0), &[0]).unwrap());
+        nodes.cut_power(1).unwrap();
+    }
+    restart_node(&nodes);
+
+    cluster.run_command(&format!("{resume} --old-machines-are-erased"));
+
+    // A reboot at the new path is no move.
+    cluster.wait_until(|_| {
+        let mut files = std::fs::read_dir(data_directory).unwrap().flatten();
+        !files.any(|file| file.file_name().to_string_lossy().starts_with("moved-"))
+    });
+    nodes.start_node(0).unwrap();
+    cluster.wait_until(ClusterStatus::is_replicated);
+    cluster.run_command("fault --dir cluster 0:cut:node=0");
+    nodes.cut_power(1).unwrap();
+    restart_node(&nodes);
+    cluster.run_command(resume);
+}
+
 #[test]
 fn resumes_after_a_crash_beside_a_dead_node_and_after_a_power_cut_on_request() {
     let cluster = Cluster::start("--nodes 3");

@@ -153,7 +153,8 @@ impl Transfers {
             if header.term > core.raft.get_term() {
                 core.become_follower(header.term);
             }
-            let has_new_proof = catch_up.tail.compare_terms(core, header.terms.as_ref(), next);
+            let has_new_proof =
+                catch_up.tail.compare_terms(core, header.terms.as_ref(), &self.term_starts, next);
             catch_up.tail.record_gap_source(core, *source, header.terms.is_some());
             if has_new_proof {
                 return;

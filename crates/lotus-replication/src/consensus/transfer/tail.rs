@@ -2,16 +2,18 @@
 //!
 //! Those entries may be the last copy of committed ones. The snapshot that replaces a source's gap
 //! records the term of every entry before it. The entries with those terms are committed, and the
-//! first with another term has been replaced, like all after it.
+//! first with another term has been replaced, like all after it. The term starts that the nodes gossip
+//! say the same, for the terms that an old snapshot or damage has left out of that record.
 //!
 //! Without such a record, the replica commits the entries that
 //! [no leader can have replaced](crate::consensus::irrevocable). If it then skips to a snapshot of
 //! formats 1 to 3, it keeps the rest in a `damaged-*` file.
 
-use lotus_journal::{LogPosition, TermTable};
+use lotus_journal::{Entry, LogPosition, TermTable, get_fork_count};
 use lotus_transport::NodeSet;
 use lotus_types::NodeId;
 
+use crate::TermStart;
 use crate::consensus::core::Core;
 use crate::consensus::irrevocable::find_irrevocable_position;
 use crate::consensus::peer::Peer;
@@ -49,16 +51,27 @@ impl TailEvidence {
         log.archived_index >= required_index
     }
 
-    /// Commits the entries that `terms` or `next`, the committed entry after a source's gap, confirm.
+    /// Commits the entries that `terms`, `starts` or `next`, the committed entry after a source's gap, confirm.
     /// Returns whether this is the first proof that the others have been replaced.
     pub fn compare_terms(
         &mut self,
         core: &mut Core,
         terms: Option<&TermTable>,
+        starts: &[TermStart],
         next: LogPosition,
     ) -> bool {
         self.committed_index = self.committed_index.max(next.index);
-        for &committed in terms.iter().flat_map(|terms| &terms.term_ends).chain([&next]) {
+        // The starts of another fork may be of a discarded history.
+        let fork_count = get_fork_count(core.raft.get_term());
+        let starts = starts.iter().filter(|start| {
+            get_fork_count(start.term) == fork_count
+                && start.term <= next.term
+                && (2..=next.index).contains(&start.index)
+        });
+        let term_ends = (starts.clone())
+            .map(|start| LogPosition { term: start.previous_term, index: start.index - 1 })
+            .chain(terms.iter().flat_map(|terms| &terms.term_ends).copied());
+        for committed in term_ends.chain([next]) {
             // The leader that created `committed` had every earlier entry of its term in its log.
             let candidate = core.raft.get_log().find_possible_match(committed);
             if let Some(position) = candidate.filter(|position| position.term == committed.term) {
@@ -67,15 +80,14 @@ impl TailEvidence {
         }
         core.collect_raft_output();
         let log = core.raft.get_log();
-        let is_replaced = |position: &LogPosition| {
-            terms
-                .and_then(|terms| terms.get_term(position.index))
-                .is_some_and(|term| term != position.term)
+        let is_replaced = |entry: &&Entry| {
+            let term = terms.and_then(|terms| terms.get_term(entry.index));
+            term.is_some_and(|term| term != entry.term)
+                || starts.clone().any(|start| start.has_replaced_entry(entry))
         };
-        let first_uncommitted =
-            log.get_entry(log.hard_state.commit + 1).map(|entry| entry.get_position());
-        first_uncommitted
+        log.get_entry(log.hard_state.commit + 1)
             .filter(is_replaced)
+            .map(Entry::get_position)
             .is_some_and(|position| self.replaced_position.replace(position) != Some(position))
     }
 

@@ -5,14 +5,15 @@
 //! its archive in one, until a job has durably discarded the snapshot. A crash before that leaves
 //! the snapshot beyond the commit index, where the next start finds it again.
 //!
-//! The exception is a log that damage has ended before the retained history. It yields no state, so a
-//! sole voter continues from its newest intact snapshot instead, which is called *detached*.
+//! The exception is a sole voter. Its newest intact snapshot, which is called *detached*, has the effect
+//! of committed entries that its log lacks, so it continues from that instead.
 
-use lotus_journal::{ArchiveEnd, Entry, get_fork_count};
+use lotus_journal::{ArchiveEnd, Entry, LogPosition, get_fork_count};
 
 use super::{Priority, Transfers};
 use crate::chunk::{ArchiveUpdate, EncodedEntries};
 use crate::codec::encode_entries;
+use crate::configuration::{ConfigurationExt, create_configuration};
 use crate::consensus::Effect;
 use crate::consensus::core::Core;
 
@@ -34,10 +35,27 @@ impl Transfers {
             UnreachedSnapshots { last_index, fork_count, detached, remaining_update_count: 0 };
     }
 
-    /// Returns the last entry of the detached snapshot, unless an override may have discarded it.
+    pub fn set_detached_snapshot(&mut self, detached: Option<ArchiveEnd>) {
+        self.unreached_snapshots.detached = detached;
+    }
+
+    /// Returns the last entry of the detached snapshot, unless the log has that entry or an override
+    /// may have discarded it.
     pub fn find_detached_snapshot(&self, core: &Core) -> Option<ArchiveEnd> {
-        self.unreached_snapshots.detached.filter(|_| {
-            core.raft.get_log().get_last_index() < self.backfill.get_coverage().first_index
+        let log = core.raft.get_log();
+        let mut detached = self.unreached_snapshots.detached;
+        // A snapshot of formats 1 to 3 states only its index. Its term is at least the last committed one.
+        if let Some(end) = detached.take_if(|end| end.position.term == 0)
+            && end.position.index > log.get_last_index()
+        {
+            let position = LogPosition { term: log.get_commit_position().term, ..end.position };
+            let configuration = (Some(log.get_configuration()).filter(|it| it.is_known()))
+                .unwrap_or_else(|| create_configuration(core.peers.get_target()));
+            detached = Some(ArchiveEnd { position, configuration });
+        }
+        detached.filter(|end| {
+            end.position.index > log.hard_state.commit
+                && !log.contains_position(end.position)
                 && !self.has_snapshot_before_override(core, core.raft.get_term())
         })
     }
@@ -45,11 +63,17 @@ impl Transfers {
     /// Archives the `entry` of an override after the detached snapshot. Until that has ended, the
     /// replica takes no part in any term.
     pub fn attach_snapshot(&mut self, core: &mut Core, entry: Entry) {
-        let (first_index, max_term, mut piece) = (entry.index, entry.term, Vec::new());
-        encode_entries(&[entry], &mut piece);
-        let entries = EncodedEntries { first_index, max_term, pieces: vec![piece.into()] };
-        self.start_blocking_update(core, ArchiveUpdate::DiscardSnapshots(first_index - 1));
-        self.start_blocking_update(core, ArchiveUpdate::Append(entries));
+        let log = core.raft.get_log();
+        let list_entries = |first, last| Vec::from_iter(log.iterate_entries(first, last, u64::MAX));
+        let committed = list_entries(log.archived_index + 1, log.hard_state.commit);
+        let unconfirmed = list_entries(log.hard_state.commit + 1, entry.index - 1);
+        let updates = [
+            Some(ArchiveUpdate::DiscardSnapshots(entry.index - 1)),
+            create_append(&committed),
+            (!unconfirmed.is_empty()).then_some(ArchiveUpdate::QuarantineEntries(unconfirmed)),
+            create_append(&[entry]),
+        ];
+        updates.into_iter().flatten().for_each(|update| self.start_blocking_update(core, update));
     }
 
     fn start_blocking_update(&mut self, core: &mut Core, update: ArchiveUpdate) {
@@ -77,6 +101,17 @@ impl Transfers {
             self.start_blocking_update(core, update);
         }
     }
+}
+
+fn create_append(entries: &[Entry]) -> Option<ArchiveUpdate> {
+    let (first_index, max_term, mut piece) =
+        (entries.first()?.index, entries.last()?.term, Vec::new());
+    encode_entries(entries, &mut piece);
+    Some(ArchiveUpdate::Append(EncodedEntries {
+        first_index,
+        max_term,
+        pieces: vec![piece.into()],
+    }))
 }
 
 impl UnreachedSnapshots {

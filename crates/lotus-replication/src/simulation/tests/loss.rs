@@ -388,3 +388,36 @@ fn completes_an_override_although_the_uncommitted_entries_of_a_survivor_have_exp
     scenario.wait_for_leader(0, 5 * ELECTION_TIMEOUT);
     scenario.finish();
 }
+
+/// Node 1 has stored the first entry of its term alone. Node 0 has then committed its own earlier entries
+/// with node 2, whose log damage ends among those.
+#[test]
+fn forces_survivors_of_which_one_contradicts_the_commits_of_the_other() {
+    for (survivors, is_restarted) in [([1, 2], true), ([2, 1], true), ([1, 2], false)] {
+        let mut scenario = Scenario::start();
+        scenario.stop_load();
+        scenario.set_isolated(0, true);
+        let entries = [(); 4].map(|()| scenario.propose(0));
+        scenario.wait_until(ELECTION_TIMEOUT, |world| world.checker.leaders.len() == 2);
+        scenario.set_isolated(1, true);
+        scenario.advance(3 * MILLISECOND);
+        scenario.inject(&[ResetLink(1, 2), SetCut(0, 2, false), SetCut(2, 0, false)]);
+        scenario.0.network.get_channel(1, 2).packets.clear();
+        scenario.0.network.get_channel(0, 2).packets.clear();
+        scenario.inject(&[ResetLink(0, 2)]);
+        scenario.advance(5 * ELECTION_TIMEOUT);
+        assert!(scenario.is_committed(&entries[3]));
+        assert!(scenario.get_status(1).last_term > entries[3].term);
+        scenario.inject(&[Crash(0), Crash(2)]);
+        scenario.0.nodes[2].disk = scenario.0.nodes[2].disk.copy_with_damage(entries[3].index);
+        scenario.0.checker.committed.truncate(entries[2].index as usize);
+        if is_restarted {
+            scenario.inject(&[Crash(1), Start(1)]);
+        }
+        scenario.inject(&[Start(2)]);
+        scenario.set_isolated(1, false);
+        scenario.advance(3 * ELECTION_TIMEOUT);
+
+        scenario.0.force_survivors(&survivors).unwrap();
+    }
+}

@@ -158,13 +158,13 @@ fn keeps_the_last_copy_of_an_entry_if_the_silent_voter_has_reported_a_gap_since_
 }
 
 /// Requires that node 1 archives the entry at `index`, although both other nodes lose their disks.
-fn check_last_copy_after_two_disk_losses(mut scenario: Scenario, index: u64) {
-    rebuild_first_node(&mut scenario);
+fn check_last_copy_after_two_disk_losses(scenario: &mut Scenario, index: u64) {
+    rebuild_first_node(scenario);
     scenario.inject(&[Crash(2)]);
     scenario.0.nodes[2].disk = Default::default();
     assert!(scenario.get_status(1).last_index >= index);
 
-    catch_up_from_first_node(&mut scenario, index);
+    catch_up_from_first_node(scenario, index);
     scenario.0.end_faults().unwrap();
     scenario.0.check_settlement().unwrap();
 
@@ -184,7 +184,7 @@ fn keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_l
         if is_process_restarted {
             scenario.inject(&[RestartProcess(1)]);
         }
-        check_last_copy_after_two_disk_losses(scenario, index);
+        check_last_copy_after_two_disk_losses(&mut scenario, index);
     }
 }
 
@@ -192,7 +192,37 @@ fn keeps_the_last_copy_of_an_entry_that_nobody_can_confirm_after_a_second_disk_l
 fn keeps_the_last_copy_of_an_entry_through_a_restart_and_a_second_disk_loss() {
     let (mut scenario, index) = start_with_unconfirmed_entry();
     restart_isolated_node(&mut scenario);
-    check_last_copy_after_two_disk_losses(scenario, index);
+    check_last_copy_after_two_disk_losses(&mut scenario, index);
+}
+
+#[test]
+fn keeps_the_last_copy_of_an_entry_that_only_a_term_start_confirms() {
+    let (mut scenario, index) = start_with_unconfirmed_entry();
+    restart_isolated_node(&mut scenario);
+    scenario.0.nodes[2].disk.archive.origins.clear();
+    let starts = scenario.0.checker.list_term_starts();
+    scenario.0.apply_input(1, |replica, _| replica.set_term_starts(starts)).unwrap();
+
+    check_last_copy_after_two_disk_losses(&mut scenario, index);
+}
+
+#[test]
+#[should_panic(expected = "has discarded the last copy")]
+fn known_issue_second_disk_loss_discards_unconfirmed_entries() {
+    let (mut scenario, index) = start_with_unconfirmed_entry();
+    restart_isolated_node(&mut scenario);
+    scenario.0.nodes[2].disk.archive.origins.clear();
+
+    check_last_copy_after_two_disk_losses(&mut scenario, index);
+}
+
+#[test]
+#[should_panic(expected = "IncompleteHistory")]
+fn known_issue_disk_loss_during_backfill_loses_history() {
+    let (mut scenario, index) = start_with_unconfirmed_entry();
+    check_last_copy_after_two_disk_losses(&mut scenario, index);
+
+    (0..3).try_for_each(|node| scenario.0.check_history(node)).unwrap();
 }
 
 #[test]

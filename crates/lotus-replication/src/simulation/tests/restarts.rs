@@ -1,5 +1,7 @@
 //! Restarts while another voter is down.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use super::*;
 use crate::consensus::Replica;
 use lotus_transport::NodeSet;
@@ -236,9 +238,9 @@ fn waits_with_holders_that_form_no_quorum() {
     assert_eq!(scenario.get_status(1).recovery, Some(RecoveryPhase::Probing));
 }
 
-#[test]
-fn waits_on_a_disk_that_lacks_an_entry_which_the_leader_has_sent_to_the_silent_voter() {
-    let mut scenario = Scenario::start();
+/// Returns a group whose stopped leader has sent the returned entry only to node 1, which is cut off.
+fn start_with_unsynced_entry(sent_entry_bytes: usize) -> (Scenario, lotus_journal::Entry) {
+    let mut scenario = Scenario::start_with(|it| it.options.sent_entry_bytes = sent_entry_bytes);
     scenario.stop_load();
     scenario.inject(&[SetDiskHung(0, true), SetCongested(0, 2, true)]);
     let entry = scenario.propose(0);
@@ -248,10 +250,154 @@ fn waits_on_a_disk_that_lacks_an_entry_which_the_leader_has_sent_to_the_silent_v
     assert_eq!(scenario.get_status(1).last_index, entry.index);
 
     scenario.inject(&[Stop(0), SetDiskHung(0, false)]);
+    (scenario, entry)
+}
+
+#[test]
+fn waits_on_a_disk_that_lacks_an_entry_which_the_leader_has_sent_to_the_silent_voter() {
+    let (mut scenario, entry) = start_with_unsynced_entry(0);
 
     scenario.start_and_assert_waiting(0, 1);
     scenario.finish();
     assert!(scenario.is_committed(&entry));
+}
+
+#[test]
+fn regains_from_its_memory_an_entry_that_it_has_sent_only_to_the_silent_voter() {
+    for is_killed_again in [false, true] {
+        let (mut scenario, entry) = start_with_unsynced_entry(4096);
+        if is_killed_again {
+            scenario.inject(&[SetDiskHung(0, true), Start(0)]);
+            scenario.advance(ELECTION_TIMEOUT);
+            scenario.inject(&[Stop(0), SetDiskHung(0, false)]);
+        }
+        scenario.0.is_proposing = true;
+
+        scenario.start_and_await_commits(0);
+
+        assert!(scenario.is_committed(&entry));
+        scenario.finish();
+    }
+}
+
+#[test]
+fn resumes_after_all_processes_crash_under_load_and_one_stays_down() {
+    for (dead_node, step_count) in (0..3).flat_map(|node| (0..8).map(move |count| (node, count))) {
+        let mut scenario = Scenario::start();
+        scenario.advance(step_count * MILLISECOND / 7);
+        scenario.inject(&[Kill(0), Kill(1), Kill(2), Start((dead_node + 1) % 3)]);
+
+        scenario.start_and_await_commits((dead_node + 2) % 3);
+    }
+}
+
+#[test]
+fn resumes_after_a_move_only_once_the_old_machine_is_declared_erased() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[Kill(0), Migrate(1)]);
+    for _ in 0..2 {
+        scenario.start_and_assert_waiting(1, 0);
+        assert!(!scenario.resume_without(1, 0), "node 0 still holds the id of the old machine");
+        scenario.inject(&[Crash(1)]);
+    }
+    scenario.start_and_assert_waiting(1, 0);
+
+    scenario.0.apply_input(1, |replica, _| replica.declare_old_machine_erased()).unwrap();
+
+    assert!(scenario.resume_without(1, 0));
+    scenario.start_and_await_commits(1);
+    scenario.finish();
+}
+
+#[test]
+fn resumes_after_a_crash_with_a_voter_without_which_it_has_resumed_earlier() {
+    let mut scenario = Scenario::start();
+    scenario.stop_load();
+    scenario.inject(&[Kill(0), Crash(1)]);
+    scenario.start_and_assert_waiting(1, 0);
+    assert!(scenario.resume_without(1, 0));
+    scenario.advance(2 * ELECTION_TIMEOUT);
+    // Node 0 needs no catch-up, which could drop its ids.
+    scenario.inject(&[Start(0)]);
+    scenario.0.is_proposing = true;
+    scenario.advance(2 * ELECTION_TIMEOUT);
+
+    scenario.inject(&[Crash(2), Kill(1)]);
+
+    scenario.start_and_await_commits(1);
+}
+
+#[test]
+fn resumes_after_a_crash_with_a_voter_that_is_catching_up() {
+    for chunk_count in [1, 5, 20] {
+        let mut scenario = Scenario::start();
+        scenario.inject(&[Kill(1)]);
+        scenario.advance(10 * ELECTION_TIMEOUT);
+        scenario.inject(&[Start(1)]);
+        scenario
+            .wait_until(ELECTION_TIMEOUT, |world| world.summary.archive_chunk_count >= chunk_count);
+        assert!(scenario.get_status(1).catch_up_source.is_some());
+
+        scenario.inject(&[Crash(2), Kill(0)]);
+
+        scenario.start_and_await_commits(0);
+    }
+}
+
+/// Reverts the machine of node 1 after it has committed entries with node 0, and then advances its
+/// wall clock by `clock_step_ms`. Node 0 dies, and node 2 lacks those entries.
+fn start_with_reverted_machine(clock_step_ms: u64) -> Scenario {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[Kill(2)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    let record = scenario.0.nodes[1].memory.clone().unwrap().record;
+    let words = Vec::from_iter(record.get_words().iter().map(|word| word.load(Relaxed)));
+    scenario.inject(&[SaveDisk(1)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    scenario.inject(&[Crash(0), RollBack(1), Start(2)]);
+    record.get_words().iter().zip(words).for_each(|(word, value)| word.store(value, Relaxed));
+    record.advance_wall_clock(clock_step_ms);
+    scenario
+}
+
+#[test]
+fn waits_on_a_reverted_machine_whose_wall_clock_has_been_set() {
+    let mut scenario = start_with_reverted_machine(1000);
+
+    scenario.start_and_assert_waiting(1, 0);
+    scenario.finish();
+}
+
+#[test]
+#[should_panic(expected = "LostEntry")]
+fn known_issue_reverted_machine_loses_orders() {
+    start_with_reverted_machine(0).start_and_assert_waiting(1, 0);
+}
+
+#[test]
+fn resumes_after_a_crash_if_it_has_followed_its_leader_since_a_clock_step() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[Crash(2)]);
+    scenario.0.nodes[1].memory.as_ref().unwrap().record.advance_wall_clock(60_000);
+    scenario.advance(2 * ELECTION_TIMEOUT);
+
+    scenario.inject(&[Kill(1)]);
+
+    scenario.start_and_await_commits(1);
+}
+
+#[test]
+#[should_panic(expected = "LostEntry")]
+fn known_issue_resume_without_trusts_old_disks() {
+    let mut scenario = Scenario::start();
+    scenario.inject(&[Crash(2), SaveDisk(1)]);
+    scenario.advance(ELECTION_TIMEOUT);
+    scenario.inject(&[Crash(0), Crash(1), RollBack(1), Start(2)]);
+    scenario.start_and_assert_waiting(1, 0);
+
+    let _ = [1, 2].map(|node| scenario.resume_without(node, 0));
+
+    scenario.advance(5 * ELECTION_TIMEOUT);
 }
 
 /// Node 0 counts the acknowledgement of node 1's lost disk, after the others have answered node 1.

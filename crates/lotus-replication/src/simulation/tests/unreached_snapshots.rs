@@ -5,6 +5,12 @@ use super::*;
 /// Returns a group in which node 1 has stored the snapshot at the returned index, and none of the
 /// entries before it. The other nodes have crashed, and node 2 has an old disk.
 fn start_with_interrupted_catch_up() -> (Scenario, u64) {
+    let (scenario, snapshot_index, _) = start_with_received_snapshot();
+    (scenario, snapshot_index)
+}
+
+/// Also returns the entries that had committed, of which the checker keeps those in the log of node 1.
+fn start_with_received_snapshot() -> (Scenario, u64, Vec<(lotus_journal::Entry, u64)>) {
     let mut scenario = Scenario::start_with(|parameters| parameters.snapshot_interval = 100);
     scenario.stop_load();
     scenario.inject(&[RequestCheckpoint(1)]);
@@ -18,14 +24,15 @@ fn start_with_interrupted_catch_up() -> (Scenario, u64) {
     scenario.wait_until(ELECTION_TIMEOUT, |world| find_index(world) > last_index);
     scenario.0.get_running(1).jobs.clear();
     scenario.inject(&[RestartProcess(1), Crash(0), RollBack(2)]);
+    let committed = scenario.0.checker.committed.clone();
     scenario.0.checker.committed.truncate(last_index as usize);
     let snapshot_index = find_index(&scenario.0);
-    (scenario, snapshot_index)
+    (scenario, snapshot_index, committed)
 }
 
 #[test]
 fn discards_the_snapshot_of_an_interrupted_catch_up_at_an_override() {
-    for survivors in [&[1][..], &[1, 2], &[2]] {
+    for survivors in [&[1, 2][..], &[2]] {
         let (mut scenario, index) = start_with_interrupted_catch_up();
         scenario.inject(&[SetPaused(1, !survivors.contains(&1))]);
         if survivors.contains(&2) {
@@ -41,9 +48,52 @@ fn discards_the_snapshot_of_an_interrupted_catch_up_at_an_override() {
 }
 
 #[test]
+fn forces_a_sole_voter_from_the_snapshot_of_an_interrupted_catch_up() {
+    for faults in [&[][..], &[Crash(1), Start(1)]] {
+        let (mut scenario, index, committed) = start_with_received_snapshot();
+        let old_entries = scenario.0.nodes[1].disk.archive.entries.clone();
+        scenario.inject(faults);
+        scenario.0.checker.committed = committed[..index as usize].to_vec();
+        scenario.advance(3 * ELECTION_TIMEOUT);
+        assert_eq!(scenario.get_status(1).last_index, index);
+
+        scenario.0.force_survivors(&[1]).unwrap();
+
+        let archive = &scenario.0.nodes[1].disk.archive;
+        assert!(archive.snapshots.contains_key(&index));
+        assert!(old_entries.keys().all(|index| archive.entries.contains_key(index)));
+        scenario.0.nodes[0].disk = Default::default();
+        scenario.0.nodes[2].disk = Default::default();
+        scenario.inject(&[Start(0), Start(2)]);
+        scenario.0.check_settlement().unwrap();
+    }
+}
+
+#[test]
+fn forces_a_sole_voter_from_a_snapshot_that_is_newer_than_the_logs_of_a_running_majority() {
+    for faults in [&[Start(2)][..], &[Wipe(2), Start(2)], &[Crash(1), Start(1), Start(2)]] {
+        let (mut scenario, index, committed) = start_with_received_snapshot();
+        scenario.0.checker.committed = committed[..index as usize].to_vec();
+        scenario.inject(faults);
+        scenario.advance(3 * ELECTION_TIMEOUT);
+        let status = scenario.get_status(1);
+        assert!(scenario.get_status(2).can_force_recovery && status.can_force_from_snapshot);
+        assert_eq!(status.last_index, index);
+
+        scenario.0.force_survivors(&[1]).unwrap();
+
+        scenario.0.nodes[0].disk = Default::default();
+        scenario.inject(&[Start(0)]);
+        scenario.0.check_settlement().unwrap();
+    }
+}
+
+#[test]
 fn discards_a_snapshot_after_a_crash_during_the_override() {
     for faults in [&[Crash(1), Start(1)][..], &[RestartProcess(1)]] {
         let (mut scenario, index) = start_with_interrupted_catch_up();
+        // The sole voter continues from its log, as it does if the snapshot is unreadable.
+        scenario.0.apply_input(1, |it, _| it.set_detached_snapshot(None)).unwrap();
         scenario.advance(3 * ELECTION_TIMEOUT);
         scenario.0.parameters.job_delay = 10 * ELECTION_TIMEOUT;
         let result = scenario.0.apply_input(1, |it, now| assert!(it.force_sole_voter(now, 0)));
@@ -127,6 +177,28 @@ fn forces_a_sole_voter_from_its_newest_snapshot_if_its_log_ends_before_the_retai
 }
 
 #[test]
+fn forces_a_sole_voter_from_a_snapshot_without_terms_unless_an_override_may_have_discarded_it() {
+    for (damaged_index, has_override) in [(150, false), (180, false), (180, true)] {
+        let (mut scenario, snapshot_index) = start_with_detached_snapshot(damaged_index);
+        scenario.inject(&[Crash(1)]);
+        let disk = &mut scenario.0.nodes[1].disk;
+        disk.archive.origins.clear();
+        if has_override {
+            disk.hard_state.term = lotus_journal::get_next_fork_term(disk.hard_state.term);
+        }
+        scenario.inject(&[Start(1)]);
+        scenario.advance(3 * ELECTION_TIMEOUT);
+
+        assert_eq!(scenario.get_status(1).last_index == snapshot_index, !has_override);
+        if !has_override {
+            scenario.0.force_survivors(&[1]).unwrap();
+            let archive = &scenario.0.nodes[1].disk.archive;
+            assert!(archive.can_rebuild(archive.get_last_position().index));
+        }
+    }
+}
+
+#[test]
 fn keeps_a_detached_snapshot_through_a_crash_during_the_override() {
     for faults in [&[Crash(1), Start(1)][..], &[RestartProcess(1)]] {
         for step_count in 0..20 {
@@ -136,8 +208,6 @@ fn keeps_a_detached_snapshot_through_a_crash_during_the_override() {
 
             scenario.inject(faults);
             scenario.advance(3 * ELECTION_TIMEOUT);
-            // The disk may have the new configuration, and still be marked as damaged.
-            scenario.0.apply_input(1, |it, now| _ = it.force_recovery(now, 0)).unwrap();
             scenario.0.force_survivors(&[1]).unwrap();
 
             assert!(scenario.0.nodes[1].disk.archive.snapshots.contains_key(&snapshot_index));

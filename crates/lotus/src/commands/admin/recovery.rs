@@ -3,7 +3,9 @@
 mod survivors;
 mod unconfirmed;
 
-use self::survivors::{Survivor, find_survivors, find_unrecoverable_partitions, list_replicas};
+use self::survivors::{
+    Survivor, find_snapshot_holders, find_survivors, find_unrecoverable_partitions, list_replicas,
+};
 use self::unconfirmed::{Choice, resolve_requests};
 use super::fence_terms::send_fence_terms;
 use crate::commands::UsageError;
@@ -108,12 +110,20 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
     for (_, node, _) in &control_replicas {
         writeln!(output, "The control group's replica on node {node} waits for an operator.")?;
     }
+    let ids = Vec::from_iter(waiting().map(|partition| partition.id.0));
+    let mut holders = find_snapshot_holders(list_replicas(&status));
+    holders.retain(|Survivor { group, .. }| {
+        ids.contains(&group.0) || (*group == CONTROL_GROUP && !control_replicas.is_empty())
+    });
+    holders.iter().try_for_each(|holder| writeln!(output, "{holder}"))?;
     confirm_data_loss(&mut output, arguments)?;
     send_fence_terms(&arguments.directory, config, &status)?;
     let needs_override = !control_replicas.is_empty()
         || waiting().any(|partition| partition.find_node_awaiting_choice().is_none());
     let start = || start_recovery(config, &status, arguments.get_timeout());
     let recovery = needs_override.then(start).transpose()?;
+    recovery.iter().try_for_each(|it| force_sole_voters(config, &status, &holders, *it))?;
+    control_replicas.retain(|_| holders.iter().all(|holder| holder.group != CONTROL_GROUP));
     for (&(_, node, _), &recovery) in control_replicas.iter().zip(recovery.iter().cycle()) {
         let request = ForceRecoveryRequest { recovery, is_majority_lost: false };
         let client = create_client(config, &status, node);
@@ -121,8 +131,7 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
             writeln!(output, "Forced the recovery of the control group on node {node}.")?;
         }
     }
-    let ids = Vec::from_iter(waiting().map(|partition| partition.id.0));
-    resume_groups(config, arguments, &ids, recovery, &mut output)?;
+    resume_groups(config, arguments, &ids, recovery, &holders, &mut output)?;
     if !ids.is_empty() {
         writeln!(output, "Partitions {ids:?} have recovered, and are closed.")?;
     }
@@ -130,15 +139,16 @@ pub fn force_recovery(arguments: &ForceRecoveryArguments) -> Result<()> {
 }
 
 /// Waits until the groups `ids` have resumed, and resolves their unconfirmed requests. With a
-/// `recovery`, it also overrides each of their replicas that waits.
+/// `recovery`, it also overrides each of their replicas that waits, except in the groups of `sole_voters`.
 fn resume_groups(
     config: &ClusterConfig,
     arguments: &ForceRecoveryArguments,
     ids: &[u16],
     recovery: Option<Recovery>,
+    sole_voters: &[Survivor],
     output: &mut impl Write,
 ) -> Result<()> {
-    // Each replica is forced once, because a repetition would restart its copying.
+    // A replica that has a log to copy is forced once, because a repetition would restart its copying.
     let (mut forced, mut paths, start) = (BTreeSet::new(), BTreeSet::new(), Instant::now());
     // A sole voter may also need the reference data of nodes that the operator has yet to start.
     let is_pending = |group: &&PartitionSummary| {
@@ -152,12 +162,18 @@ fn resume_groups(
             return print_json(json!({ "recovered_groups": ids, "unconfirmed_files": paths }));
         };
         let mut leaders = Vec::new();
+        for (group, node, replica) in list_replicas(&status) {
+            if replica.can_force_recovery && replica.lacks_recovery_source {
+                forced.remove(&(PartitionId(group.0), node));
+            }
+        }
         for group @ PartitionSummary { id, replicas, .. } in &groups {
             if let Some(node) = group.find_node_awaiting_choice() {
                 leaders.push((*id, create_client(config, &status, node)));
                 continue;
             }
-            let Some(recovery) = recovery else { continue };
+            let has_sole_voter = sole_voters.iter().any(|voter| voter.group.0 == id.0);
+            let Some(recovery) = recovery.filter(|_| !has_sole_voter) else { continue };
             let request = ForceRecoveryRequest { recovery, is_majority_lost: false };
             for node in replicas.iter().filter(|it| it.can_force_recovery).map(|it| it.node) {
                 if !forced.contains(&(*id, node))
@@ -198,6 +214,22 @@ fn confirm_data_loss(output: &mut impl Write, arguments: &ForceRecoveryArguments
     Ok(())
 }
 
+fn force_sole_voters(
+    config: &ClusterConfig,
+    status: &ClusterStatus,
+    survivors: &[Survivor],
+    recovery: Recovery,
+) -> Result<()> {
+    let request = ForceRecoveryRequest { recovery, is_majority_lost: true };
+    for Survivor { group, node, .. } in survivors {
+        ensure!(
+            create_client(config, status, *node).force_recovery(PartitionId(group.0), &request)?,
+            "node {node} refused, because the state of group {group} has changed; run this again"
+        );
+    }
+    Ok(())
+}
+
 fn force_survivors(
     config: &ClusterConfig,
     arguments: &ForceRecoveryArguments,
@@ -234,18 +266,11 @@ fn force_survivors(
     if !survivors.is_empty() {
         send_fence_terms(&arguments.directory, config, status)?;
         let recovery = start_recovery(config, status, arguments.get_timeout())?;
-        let request = ForceRecoveryRequest { recovery, is_majority_lost: true };
-        for Survivor { group, node, .. } in &survivors {
-            ensure!(
-                create_client(config, status, *node)
-                    .force_recovery(PartitionId(group.0), &request)?,
-                "node {node} refused, because the state of group {group} has changed; run this again"
-            );
-        }
+        force_sole_voters(config, status, &survivors, recovery)?;
     }
     let mut ids = Vec::from_iter(undecided().map(|partition| partition.id.0));
     ids.extend(survivors.iter().map(|survivor| survivor.group.0));
-    resume_groups(config, arguments, &ids, None, &mut output)?;
+    resume_groups(config, arguments, &ids, None, &survivors, &mut output)?;
     ensure!(
         unrecoverable_ids.is_empty(),
         "the survivors lead, but partitions {unrecoverable_ids:?} have not recovered; see \

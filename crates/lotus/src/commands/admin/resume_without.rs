@@ -30,7 +30,7 @@ The absent nodes can return with their disks, whether they were stopped or cut o
 /// Without --disks-are-current it only shows the groups that would resume.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The nodes that stay down
+    /// The nodes that stay down or cut off
     #[arg(value_name = "NODE", required = true)]
     nodes: Vec<u16>,
     /// Directory of the cluster
@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Confirm that no running node's data directory was restored from a copy or a snapshot
     #[arg(long)]
     disks_are_current: bool,
+    /// Confirm that each machine from which a running node has moved has since been erased or rebooted
+    #[arg(long)]
+    old_machines_are_erased: bool,
     /// How long to wait until the groups have a leader
     #[arg(long = "timeout", value_name = "SECONDS", default_value_t = 60)]
     timeout_seconds: u64,
@@ -47,7 +50,9 @@ pub struct Arguments {
 impl Arguments {
     /// Returns whether `replica` is in Recovery, and waits only for the absent nodes.
     fn is_resumable(&self, replica: &ReplicaSummary) -> bool {
-        replica.can_resume_without && replica.waiting_for.iter().all(|it| self.nodes.contains(it))
+        replica.can_resume_without
+            && !self.nodes.contains(&replica.node)
+            && replica.waiting_for.iter().all(|it| self.nodes.contains(it))
     }
 
     /// Returns the groups that have a replica on an absent node, and no leader or a resumable replica.
@@ -61,17 +66,32 @@ impl Arguments {
 
     fn check_absence(&self, status: &ClusterStatus) -> Result<()> {
         for &id in &self.nodes {
-            let Some(node) = status.nodes.get(usize::from(id)) else {
+            if usize::from(id) >= status.nodes.len() {
                 bail!(UsageError(format!("the cluster has no node {id}")));
-            };
-            let mut links = status.iterate_answers().flat_map(|(_, it)| &it.membership.links);
+            }
+            // The named nodes can be cut off together.
+            let others = status.iterate_answers().filter(|(it, _)| !self.nodes.contains(&it.id));
+            let mut links = others.flat_map(|(_, it)| &it.membership.links);
             let is_linked = links.any(|it| it.node.0 == id && it.is_connected && !it.is_suspected);
-            ensure!(
-                node.error.is_some() && !is_linked,
-                "node {id} is running; nothing was changed"
-            );
+            ensure!(!is_linked, "node {id} is running; nothing was changed");
         }
         Ok(())
+    }
+
+    /// Fails if a replica would resume whose earlier machine an absent node may still vouch for.
+    fn check_moves(&self, groups: &[&PartitionSummary]) -> Result<()> {
+        let mut replicas = groups.iter().flat_map(|group| &group.replicas);
+        match replicas.find(|replica| replica.has_moved && self.is_resumable(replica)) {
+            Some(ReplicaSummary { node, .. }) if !self.old_machines_are_erased => {
+                bail!(UsageError(format!(
+                    "the data of node {node} last ran on another machine, at another path or under an \
+                     earlier release. If node {node} started from a copy there again, the absent nodes would \
+                     accept that as current, and acknowledged orders would be lost. Delete any such copy \
+                     or reboot its machine, and then add --old-machines-are-erased"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 }
 
@@ -106,11 +126,15 @@ fn resume_groups(
         let groups = arguments.list_waiting_groups(&status);
         let mut resumable_groups = groups.clone();
         resumable_groups.retain(|group| group.replicas.iter().any(|it| arguments.is_resumable(it)));
+        arguments.check_moves(&resumable_groups)?;
         store_fence_terms(&arguments.directory, &resumable_groups)?;
         for group in resumable_groups {
             for replica in group.replicas.iter().filter(|it| arguments.is_resumable(it)) {
                 let address = status.nodes[usize::from(replica.node)].admin_address;
                 let client = AdminClient::for_cluster(config, address);
+                if replica.has_moved {
+                    client.declare_old_machine_erased(group.id)?;
+                }
                 if client.resume_without(group.id, &arguments.nodes)? {
                     ids.insert(group.id.0);
                 }

@@ -32,7 +32,8 @@ pub(super) fn list_replicas(status: &ClusterStatus) -> Vec<Replica> {
 }
 
 fn find_best_replicas(mut replicas: Vec<Replica>) -> BTreeMap<GroupId, Survivor> {
-    replicas.sort_by_key(|(_, _, status)| (status.last_term, status.last_index));
+    // Among equals a log is better than a snapshot, which leaves a gap in the history.
+    replicas.sort_by_key(|(_, _, it)| (it.last_term, it.last_index, !it.can_force_from_snapshot));
     let mut best_replicas = BTreeMap::new();
     for (group, node, status) in replicas.iter().cloned() {
         best_replicas.insert(group, Survivor { group, node, status });
@@ -41,9 +42,19 @@ fn find_best_replicas(mut replicas: Vec<Replica>) -> BTreeMap<GroupId, Survivor>
 }
 
 pub(super) fn find_survivors(replicas: Vec<Replica>) -> Vec<Survivor> {
-    let is_survivor =
-        |best: &Survivor| best.status.can_force_sole_voter && !has_majority(best, &replicas);
+    let is_survivor = |best: &Survivor| {
+        // An interrupted override has already made it the only voter.
+        let is_sole_voter = best.status.voters == [NodeId(best.node)];
+        best.status.can_force_sole_voter && (is_sole_voter || !has_majority(best, &replicas))
+    };
     find_best_replicas(replicas.clone()).into_values().filter(is_survivor).collect()
+}
+
+/// Returns the replicas whose snapshot is more recent than every log of their group's running majority.
+pub(super) fn find_snapshot_holders(replicas: Vec<Replica>) -> Vec<Survivor> {
+    let is_holder =
+        |best: &Survivor| best.status.can_force_from_snapshot && best.status.can_force_sole_voter;
+    find_best_replicas(replicas).into_values().filter(is_holder).collect()
 }
 
 /// Returns the partitions that have neither a majority nor a survivor, followed by the control
@@ -107,6 +118,22 @@ mod tests {
     }
 
     #[test]
+    fn continues_from_a_snapshot_only_if_no_log_reaches_it() {
+        let holder = GroupStatus {
+            last_index: 100,
+            can_force_sole_voter: true,
+            can_force_from_snapshot: true,
+            ..GroupStatus::default()
+        };
+        for (last_index, expected_count) in [(99, 1), (100, 0), (101, 0)] {
+            let other = GroupStatus { last_index, ..GroupStatus::default() };
+            let replicas = vec![(GroupId(0), 0, other), (GroupId(0), 1, holder.clone())];
+
+            assert_eq!(find_snapshot_holders(replicas).len(), expected_count, "{last_index}");
+        }
+    }
+
+    #[test]
     fn finds_a_survivor_only_without_a_quorum_of_a_joint_configuration() {
         let status = GroupStatus {
             voters: [0, 1, 2, 3].map(NodeId).into(),
@@ -122,5 +149,17 @@ mod tests {
 
             assert_eq!(find_survivors(replicas.collect()).len(), expected_count, "{nodes:?}");
         }
+    }
+
+    #[test]
+    fn finds_the_survivor_of_an_interrupted_override() {
+        let status = GroupStatus {
+            voters: vec![NodeId(2)],
+            last_index: 1,
+            can_force_sole_voter: true,
+            ..GroupStatus::default()
+        };
+
+        assert_eq!(find_survivors(vec![(GroupId(0), 2, status)]).len(), 1);
     }
 }

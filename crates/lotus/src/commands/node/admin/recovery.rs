@@ -16,6 +16,7 @@ pub(super) fn create_routes() -> Router<Api> {
         .route("/recoveries", post(merge_recoveries))
         .route("/partitions/{partition}/force-recovery", post(force_recovery))
         .route("/partitions/{partition}/resume-without", post(resume_without))
+        .route("/partitions/{partition}/old-machine-erased", post(declare_old_machine_erased))
         .route("/partitions/{partition}/fence-term", post(raise_fence_term))
         .route(
             "/partitions/{partition}/unconfirmed-requests",
@@ -64,6 +65,14 @@ async fn resume_without(
 ) -> Answer<bool> {
     let resume = move |node: &Node| node.resume_without(GroupId(partition), &nodes);
     api.execute_on_partition(PartitionId(partition), resume).await.map(Json)
+}
+
+async fn declare_old_machine_erased(
+    State(api): State<Api>,
+    Path(partition): Path<u16>,
+) -> Answer<()> {
+    let declare = move |node: &Node| node.declare_old_machine_erased(GroupId(partition));
+    api.execute_on_partition(PartitionId(partition), declare).await.map(Json)
 }
 
 async fn raise_fence_term(
